@@ -1,0 +1,101 @@
+//! The entries of a site's log.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The number of a log entry in commit order. The first entry has position 1; 0 denotes the empty log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WritePosition(pub u64);
+
+crate::define_byte_id!(
+    /// Identifies one opening of one device store (rule W1).
+    ProducerId,
+    12
+);
+
+/// Identifies a write. A producer's sequences start at 1 and have no gaps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WriteId {
+    pub producer: ProducerId,
+    pub sequence: u64,
+}
+
+impl std::fmt::Display for WriteId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}-{}", self.producer, self.sequence)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("write id {0:?} is not 24 hexadecimal digits, a hyphen and a sequence number")]
+pub struct InvalidWriteId(String);
+
+impl std::str::FromStr for WriteId {
+    type Err = InvalidWriteId;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse_fields = || {
+            let (producer, sequence) = text.split_once('-')?;
+            Some(Self {
+                producer: ProducerId(hex::FromHex::from_hex(producer).ok()?),
+                sequence: sequence.parse().ok()?,
+            })
+        };
+        parse_fields().ok_or_else(|| InvalidWriteId(text.to_owned()))
+    }
+}
+
+/// The primary key of a record. Keys sort by collection, then by id, bytewise.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RecordKey {
+    pub collection: String,
+    pub id: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    Put,
+    Patch,
+    Increment,
+    Delete,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Applied,
+    /// A `put` took effect over a version newer than the one that its author last read.
+    Overwrote,
+    /// The write had no effect (rule W2).
+    Conflict,
+    /// The placeholder of an unreadable outbox entry (rule W3).
+    Lost,
+    /// The author's role may not write the collection. The write had no effect.
+    Refused,
+}
+
+impl Outcome {
+    /// Returns whether the write changed its record.
+    pub fn is_effective(self) -> bool {
+        matches!(self, Self::Applied | Self::Overwrote)
+    }
+}
+
+/// One operation on one record. The entries of an atomic batch share a `write_id` and have consecutive positions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub position: WritePosition,
+    pub write_id: WriteId,
+    /// The name in the author's credential.
+    pub device: Arc<str>,
+    /// The author's clock, in milliseconds since 1970. It has no influence on order or retention.
+    pub time_ms: i64,
+    pub key: RecordKey,
+    pub operation: Operation,
+    /// The value as written: JSON text, the bytes of an attachment chunk, or empty for `delete`.
+    pub value: Bytes,
+    pub outcome: Outcome,
+}

@@ -1,0 +1,1 @@
+//! Device library: store, outbox, cache and client API.

@@ -1,0 +1,1 @@
+//! Test lab: real processes, link emulator, workloads and history checker.

@@ -1,0 +1,45 @@
+//! Identifiers that all layers of the protocol share.
+
+use pallas_codec::define_byte_id;
+use pallas_codec::signing::PublicKey;
+use serde::{Deserialize, Serialize};
+
+define_byte_id!(
+    /// Random at the creation of a device store, so that a wiped device is a new member (rule I2).
+    StoreId,
+    8
+);
+
+define_byte_id!(
+    /// Random at each start of a server (rule S3).
+    CandidateId,
+    16
+);
+
+/// One store of one device (rule I2).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub device_key: PublicKey,
+    pub store_id: StoreId,
+}
+
+/// The term of one server. Only a forced recovery raises `generation`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch {
+    pub generation: u16,
+    pub number: u32,
+}
+
+impl From<Epoch> for u64 {
+    fn from(epoch: Epoch) -> Self {
+        Self::from(epoch.generation) << 32 | Self::from(epoch.number)
+    }
+}
+
+/// Identifies a connection within one process. The driver never reuses a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// The number of a batch in the log. The first batch has position 1; 0 denotes the empty log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BatchPosition(pub u64);

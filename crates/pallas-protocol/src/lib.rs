@@ -1,0 +1,6 @@
+//! Sans-IO messages and state machines of servers and devices.
+
+pub mod ids;
+pub mod storage;
+pub mod time;
+pub mod write;

@@ -1,0 +1,48 @@
+//! The durable state of a device, as its state machines see it.
+//!
+//! The driver opens a transaction, passes it to the state machine with one or more events, commits it with one fsync,
+//! and only then sends the resulting messages. If the commit fails, it discards the messages and reloads the state
+//! machine from storage.
+
+use bytes::Bytes;
+
+/// A key space of the device store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Table {
+    /// The store id, promise, register value and epoch certificate.
+    Register,
+    /// Fragments of batches.
+    Tail,
+    /// Fragments of stripes.
+    Fragments,
+    /// The stamp and size of each fragment in `Fragments` (rule D1).
+    FragmentStamps,
+    Outbox,
+    Cache,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StorageError {
+    #[error("stored data failed its checksum")]
+    Corrupt,
+    #[error("the storage cap is reached or the disk is full")]
+    Full,
+    #[error("storage I/O failed: {0}")]
+    Io(String),
+}
+
+/// An open transaction on an ordered, checksummed key-value store. Reads see the transaction's own writes.
+pub trait Storage {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
+
+    /// Returns up to `limit` keys that are not below `start_key`, in ascending order.
+    fn list_keys(&self, table: Table, start_key: &[u8], limit: usize) -> Result<Vec<Vec<u8>>, StorageError>;
+
+    /// Fails with [`StorageError::Full`], and changes nothing, if the entry exceeds [`Storage::available_bytes`].
+    fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<(), StorageError>;
+
+    fn delete(&mut self, table: Table, key: &[u8]) -> Result<(), StorageError>;
+
+    /// The bytes that `table` may still grow by, after the reserves of the other tables.
+    fn available_bytes(&self, table: Table) -> u64;
+}

@@ -1,0 +1,65 @@
+//! Writes, from a device's outbox to the log.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pallas_codec::entry::{Operation, Outcome, RecordKey, WriteId, WritePosition};
+use serde::{Deserialize, Serialize};
+
+/// The limit on the total size of one write's values.
+pub const MAX_WRITE_BYTES: usize = 16 << 20;
+
+/// One operation on one record, before its outcome is known.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub key: RecordKey,
+    pub operation: Operation,
+    pub value: Bytes,
+    /// The precondition on the record's version. Position 0 requires that the record does not exist.
+    pub if_version: Option<WritePosition>,
+    /// The version that the author last read, which decides between `applied` and `overwrote`.
+    pub read_version: Option<WritePosition>,
+}
+
+/// An atomic list of changes. The placeholder of an unreadable outbox entry has none (rule W3).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    pub id: WriteId,
+    /// For a producer's first write, the previous write of the same store (rule W1).
+    pub previous_producer_write: Option<WriteId>,
+    pub time_ms: i64,
+    pub changes: Vec<Change>,
+}
+
+impl Write {
+    /// The write that must be in the log before this one (rule W2).
+    pub fn predecessor(&self) -> Option<WriteId> {
+        match self.id.sequence {
+            0 | 1 => self.previous_producer_write,
+            sequence => Some(WriteId { sequence: sequence - 1, ..self.id }),
+        }
+    }
+
+    /// The number of write positions that this write occupies.
+    pub fn position_count(&self) -> u64 {
+        self.changes.len().max(1) as u64
+    }
+}
+
+/// A write in a batch. Its outcome is a deterministic function of this value and the log before it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdmittedWrite {
+    pub write: Write,
+    /// The name in the author's credential.
+    pub device: Arc<str>,
+    /// Whether the author's role forbids one of the changes.
+    pub is_refused: bool,
+}
+
+/// The result of a saved write. For an atomic batch, `position` is that of its last entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub write_id: WriteId,
+    pub position: WritePosition,
+    pub outcome: Outcome,
+}

@@ -1,0 +1,3 @@
+//! The `pallas` command-line program.
+
+fn main() {}
