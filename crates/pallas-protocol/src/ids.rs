@@ -1,6 +1,8 @@
 //! Identifiers that all layers of the protocol share.
 
 use pallas_codec::define_byte_id;
+use pallas_codec::entry::WritePosition;
+use pallas_codec::hash::Hash;
 use pallas_codec::signing::PublicKey;
 use serde::{Deserialize, Serialize};
 
@@ -43,3 +45,19 @@ pub struct ConnectionId(pub u64);
 /// The number of a batch in the log. The first batch has position 1; 0 denotes the empty log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BatchPosition(pub u64);
+
+impl BatchPosition {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// The end of a prefix of the log. The default is the empty log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPoint {
+    /// The last batch of the prefix.
+    pub batch: BatchPosition,
+    pub batch_hash: Hash,
+    /// The last write of the prefix. A bulk load raises it without adding a batch.
+    pub write: WritePosition,
+}

@@ -1,6 +1,8 @@
 //! Sans-IO messages and state machines of servers and devices.
 
 pub mod ids;
+pub mod message;
+pub mod quorum;
 pub mod storage;
 pub mod time;
 pub mod write;
