@@ -1,5 +1,10 @@
 //! Segment format, encryption, erasure coding, hashes and signatures.
 
+pub mod block;
+pub mod cipher;
+pub mod compression;
 pub mod entry;
+pub mod erasure;
 pub mod hash;
 pub mod signing;
+pub mod versioned;

@@ -1,0 +1,48 @@
+//! zstd compression with a bound on the decompressed size.
+
+use std::cell::RefCell;
+
+use zstd::bulk::{Compressor, Decompressor};
+
+const LEVEL: i32 = 3;
+
+/// The input is not zstd data, or decompresses to more than the limit.
+#[derive(Debug, thiserror::Error)]
+#[error("decompression failed: {0}")]
+pub struct DecompressionError(std::io::Error);
+
+thread_local! {
+    // Creating a context takes longer than compressing a small batch.
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(LEVEL).expect("LEVEL is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// Compresses `data` at zstd level 3.
+pub fn compress(data: &[u8]) -> Vec<u8> {
+    COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(data)).expect("the output buffer has zstd's bound")
+}
+
+/// Decompresses `compressed`, allocating at most `max_size` bytes.
+pub fn decompress(compressed: &[u8], max_size: usize) -> Result<Vec<u8>, DecompressionError> {
+    DECOMPRESSOR
+        .with_borrow_mut(|decompressor| decompressor.decompress(compressed, max_size))
+        .map_err(DecompressionError)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn enforces_the_size_limit() {
+        let data = vec![7; 10_000];
+        let compressed = compress(&data);
+        assert_eq!(decompress(&compressed, data.len()).unwrap(), data);
+        assert!(decompress(&compressed, data.len() - 1).is_err());
+    }
+
+    #[test]
+    fn allocates_the_content_size_instead_of_the_limit() {
+        assert!(decompress(&compress(b"short"), 1 << 30).unwrap().capacity() < 100);
+    }
+}
