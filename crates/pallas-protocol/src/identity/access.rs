@@ -1,0 +1,51 @@
+//! The collections that a device may read and write.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Collections {
+    #[default]
+    All,
+    Only(BTreeSet<String>),
+}
+
+impl Collections {
+    pub fn contains(&self, collection: &str) -> bool {
+        match self {
+            Self::All => true,
+            Self::Only(names) => names.contains(collection),
+        }
+    }
+
+    fn is_subset(&self, other: &Self) -> bool {
+        match self {
+            Self::All => *other == Self::All,
+            Self::Only(names) => names.iter().all(|name| other.contains(name)),
+        }
+    }
+}
+
+/// The permissions in a certificate. The default is unrestricted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    pub read: Collections,
+    pub write: Collections,
+}
+
+impl Access {
+    pub fn can_read(&self, collection: &str) -> bool {
+        self.read.contains(collection)
+    }
+
+    pub fn can_write(&self, collection: &str) -> bool {
+        self.write.contains(collection)
+    }
+
+    /// Returns whether `other` permits everything that this value permits.
+    pub fn is_subset(&self, other: &Self) -> bool {
+        self.read.is_subset(&other.read) && self.write.is_subset(&other.write)
+    }
+}

@@ -1,0 +1,72 @@
+//! Who a node is and what it may do (rules I1 and I4).
+
+mod access;
+mod certificate;
+mod revocation;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+pub use access::{Access, Collections};
+pub use certificate::{Certificate, CertificateError, Subject};
+use pallas_codec::define_byte_id;
+use pallas_codec::signing::PublicKey;
+pub use revocation::{Revocation, RevocationList};
+use serde::{Deserialize, Serialize};
+
+define_byte_id!(
+    /// Random at the creation of a site, so that two sites of the same name share nothing.
+    SiteId,
+    16
+);
+
+/// The trust anchor of a node. Every signature that the node accepts leads to `fleet_key` and covers `id`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    pub fleet_key: PublicKey,
+    pub id: SiteId,
+    pub name: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Server,
+    Device,
+    /// Signs invitations and revocations for one site.
+    Administrator,
+    /// Signs the key that one device generates when it joins.
+    Invitation,
+}
+
+impl std::fmt::Display for Role {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(match self {
+            Self::Server => "server",
+            Self::Device => "device",
+            Self::Administrator => "administrator",
+            Self::Invitation => "invitation",
+        })
+    }
+}
+
+/// The result of verifying a certificate chain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub key: PublicKey,
+    pub name: Arc<str>,
+    pub role: Role,
+    pub access: Access,
+    /// The key of the invitation that signed `key`, if one did.
+    pub invitation: Option<PublicKey>,
+    /// The key of the administrator who signed that invitation, if one did.
+    pub administrator: Option<PublicKey>,
+}
+
+impl Peer {
+    /// Returns a peer with unrestricted access whose certificate the fleet key signed.
+    pub fn new(key: PublicKey, name: impl Into<Arc<str>>, role: Role) -> Self {
+        Self { key, name: name.into(), role, access: Access::default(), invitation: None, administrator: None }
+    }
+}

@@ -1,0 +1,77 @@
+//! Signed revocations (rule I4).
+
+use std::collections::BTreeMap;
+
+use pallas_codec::signing::{PublicKey, Signature, SigningKey};
+use serde::{Deserialize, Serialize};
+
+use super::{Certificate, CertificateError, Peer, Role, Site};
+
+const SIGNATURE_DOMAIN: &str = "pallas revocation 1";
+
+/// Permanently revokes `key`, and every credential whose chain contains it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub key: PublicKey,
+    /// The certificate of the administrator who signed, or `None` if the fleet key did.
+    pub administrator: Option<Certificate>,
+    signature: Signature,
+}
+
+fn encode_for_signature(site: &Site, key: PublicKey) -> Vec<u8> {
+    [site.id.0.as_slice(), &key.0].concat()
+}
+
+impl Revocation {
+    pub fn sign(site: &Site, key: PublicKey, administrator: Option<Certificate>, signing_key: &SigningKey) -> Self {
+        Self { key, administrator, signature: signing_key.sign(SIGNATURE_DOMAIN, &encode_for_signature(site, key)) }
+    }
+
+    pub fn verify(&self, site: &Site) -> Result<(), CertificateError> {
+        let signer_key = match self.administrator.as_slice() {
+            [] => site.fleet_key,
+            chain => site.verify_role(chain, Role::Administrator)?.key,
+        };
+        let is_valid = signer_key.verify(SIGNATURE_DOMAIN, &encode_for_signature(site, self.key), &self.signature);
+        is_valid.then_some(()).ok_or(CertificateError::InvalidSignature)
+    }
+}
+
+/// The revocations of one signer. Grouping them stores each administrator's certificate once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct SignerGroup {
+    administrator: Option<Certificate>,
+    signatures: BTreeMap<PublicKey, Signature>,
+}
+
+/// The revocations that the register carries. The list only grows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevocationList(Vec<SignerGroup>);
+
+impl RevocationList {
+    /// Adds a verified `revocation`, unless its key or its signer is already revoked. Returns whether it was added.
+    pub fn insert(&mut self, revocation: Revocation) -> bool {
+        let Revocation { key, administrator, signature } = revocation;
+        if self.contains(key) || administrator.as_ref().is_some_and(|signer| self.contains(signer.subject.key)) {
+            return false;
+        }
+        match self.0.iter_mut().find(|group| group.administrator == administrator) {
+            Some(group) => group.signatures.extend([(key, signature)]),
+            None => self.0.push(SignerGroup { administrator, signatures: [(key, signature)].into() }),
+        }
+        true
+    }
+
+    pub fn contains(&self, key: PublicKey) -> bool {
+        self.0.iter().any(|group| group.signatures.contains_key(&key))
+    }
+
+    /// Returns whether the list contains any key in the certificate chain of `peer`.
+    pub fn is_revoked(&self, peer: &Peer) -> bool {
+        [Some(peer.key), peer.invitation, peer.administrator].into_iter().flatten().any(|key| self.contains(key))
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.0.iter().flat_map(|group| group.signatures.keys().copied())
+    }
+}

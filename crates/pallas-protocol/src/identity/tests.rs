@@ -1,0 +1,85 @@
+use pallas_codec::signing::SigningKey;
+
+use super::*;
+
+/// Key 0 is the fleet key; key `index + 1` belongs to the certificate at `index` of a chain.
+fn create_key(number: usize) -> SigningKey {
+    SigningKey::from_seed(&[number as u8; 32])
+}
+
+fn create_site(id: u8) -> Site {
+    Site { fleet_key: create_key(0).public_key(), id: SiteId([id; 16]), name: "north".into() }
+}
+
+fn create_edited_chain(roles: &[Role], edit_subject: impl Fn(&mut Subject)) -> Vec<Certificate> {
+    let create_certificate = |(index, &role)| {
+        let key = create_key(index + 1).public_key();
+        let mut subject = Subject { key, name: "tablet".into(), role, access: Access::default() };
+        edit_subject(&mut subject);
+        Certificate::sign(&create_site(1), subject, &create_key(index))
+    };
+    roles.iter().enumerate().map(create_certificate).collect()
+}
+
+fn create_chain(roles: &[Role]) -> Vec<Certificate> {
+    create_edited_chain(roles, |_| {})
+}
+
+fn sign_revocation(revoked_key: usize, signer_role: Role) -> Revocation {
+    let key = create_key(revoked_key).public_key();
+    Revocation::sign(&create_site(1), key, create_chain(&[signer_role]).pop(), &create_key(1))
+}
+
+#[test]
+fn only_administrators_and_invitations_delegate() {
+    let roles = [Role::Server, Role::Device, Role::Administrator, Role::Invitation];
+    for pair in roles.into_iter().flat_map(|issuer| roles.map(|subject| [issuer, subject])) {
+        let expected = matches!(pair, [Role::Administrator, Role::Invitation] | [Role::Invitation, Role::Device]);
+        assert_eq!(create_site(1).verify_chain(&create_chain(&pair)).is_ok(), expected, "{pair:?}");
+    }
+}
+
+#[test]
+fn signature_covers_site_and_role() {
+    let mut chain = create_chain(&[Role::Device]);
+    assert_eq!(create_site(2).verify_chain(&chain), Err(CertificateError::InvalidSignature));
+    chain[0].subject.role = Role::Server;
+    assert_eq!(create_site(1).verify_chain(&chain), Err(CertificateError::InvalidSignature));
+}
+
+#[test]
+fn device_cannot_change_the_name_or_access_of_its_invitation() {
+    let verify_with_invitation = |edit: fn(&mut Subject)| {
+        create_site(1).verify_chain(&create_edited_chain(&[Role::Invitation, Role::Device], |subject| {
+            if subject.role == Role::Invitation {
+                edit(subject);
+            }
+        }))
+    };
+    let renamed = verify_with_invitation(|subject| subject.name = "phone".into());
+    assert!(matches!(renamed, Err(CertificateError::NameMismatch { .. })));
+    let widened = verify_with_invitation(|subject| subject.access.write = Collections::Only(["stock".into()].into()));
+    assert!(matches!(widened, Err(CertificateError::ExcessAccess { .. })));
+}
+
+#[test]
+fn revoking_any_key_of_a_chain_revokes_the_peer() {
+    let chain = create_chain(&[Role::Administrator, Role::Invitation, Role::Device]);
+    let peer = create_site(1).verify_chain(&chain).unwrap();
+    for revoked_key in 1..=4 {
+        let mut list = RevocationList::default();
+        assert!(list.insert(sign_revocation(revoked_key, Role::Administrator)));
+        assert_eq!(list.is_revoked(&peer), revoked_key <= chain.len());
+    }
+}
+
+#[test]
+fn revocation_requires_an_unrevoked_administrator_of_the_site() {
+    assert_eq!(sign_revocation(9, Role::Administrator).verify(&create_site(1)), Ok(()));
+    assert!(sign_revocation(9, Role::Administrator).verify(&create_site(2)).is_err());
+    assert!(sign_revocation(9, Role::Server).verify(&create_site(1)).is_err());
+
+    let mut list = RevocationList::default();
+    assert!(list.insert(sign_revocation(1, Role::Administrator)));
+    assert!(!list.insert(sign_revocation(9, Role::Administrator)));
+}
