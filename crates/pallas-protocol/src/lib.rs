@@ -2,8 +2,12 @@
 
 pub mod identity;
 pub mod ids;
+pub mod index;
+pub mod merge_policy;
 pub mod message;
+pub mod query;
 pub mod quorum;
+pub mod record;
 pub mod storage;
 pub mod time;
 pub mod transport;

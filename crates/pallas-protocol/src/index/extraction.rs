@@ -1,0 +1,50 @@
+//! Finds the values of one field in JSON text, without building a tree.
+
+use std::borrow::Cow;
+
+use serde::Deserialize;
+use serde::de::{Deserializer, IgnoredAny, MapAccess, Visitor};
+use serde_json::value::RawValue;
+
+/// Returns the values at the dotted `path` of the object `json`. An array contributes each of its elements.
+pub(super) fn find_field_values<'a>(json: &'a [u8], path: &str) -> Vec<&'a RawValue> {
+    let (name, remaining_path) = path.split_once('.').map_or((path, None), |(name, rest)| (name, Some(rest)));
+    let Ok(Some(member)) = serde_json::Deserializer::from_slice(json).deserialize_map(MemberFinder { name }) else {
+        return Vec::new();
+    };
+    let is_array = member.get().starts_with('[');
+    let values = if is_array { serde_json::from_str(member.get()).unwrap_or_default() } else { vec![member] };
+    match remaining_path {
+        None => values,
+        Some(path) => values.into_iter().flat_map(|value| find_field_values(value.get().as_bytes(), path)).collect(),
+    }
+}
+
+/// Borrows the name from the input unless it contains escapes.
+#[derive(Deserialize)]
+struct MemberName<'a>(#[serde(borrow)] Cow<'a, str>);
+
+/// Yields the last member called `name`, which is the one that `patch` and `increment` keep.
+struct MemberFinder<'a> {
+    name: &'a str,
+}
+
+impl<'de> Visitor<'de> for MemberFinder<'_> {
+    type Value = Option<&'de RawValue>;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a JSON object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Self::Value, A::Error> {
+        let mut found = None;
+        while let Some(MemberName(name)) = members.next_key()? {
+            if name == self.name {
+                found = Some(members.next_value()?);
+            } else {
+                members.next_value::<IgnoredAny>()?;
+            }
+        }
+        Ok(found)
+    }
+}
