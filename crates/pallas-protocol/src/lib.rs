@@ -1,5 +1,6 @@
 //! Sans-IO messages and state machines of servers and devices.
 
+pub mod client_message;
 pub mod identity;
 pub mod ids;
 pub mod index;

@@ -9,6 +9,12 @@ use serde::{Deserialize, Serialize};
 /// The limit on the total size of one write's values.
 pub const MAX_WRITE_BYTES: usize = 16 << 20;
 
+/// The limit on the changes of one atomic batch.
+pub const MAX_BATCH_CHANGES: usize = 10_000;
+
+/// The approximate encoded size of a write's id, time and lengths.
+const HEADER_BYTES: usize = 32;
+
 /// One operation on one record, before its outcome is known.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
@@ -19,6 +25,13 @@ pub struct Change {
     pub if_version: Option<WritePosition>,
     /// The version that the author last read, which decides between `applied` and `overwrote`.
     pub read_version: Option<WritePosition>,
+}
+
+impl Change {
+    /// Returns a change without a precondition.
+    pub fn new(key: RecordKey, operation: Operation, value: impl Into<Bytes>) -> Self {
+        Self { key, operation, value: value.into(), if_version: None, read_version: None }
+    }
 }
 
 /// An atomic list of changes. The placeholder of an unreadable outbox entry has none (rule W3).
@@ -38,6 +51,12 @@ impl Write {
             0 | 1 => self.previous_producer_write,
             sequence => Some(WriteId { sequence: sequence - 1, ..self.id }),
         }
+    }
+
+    /// The approximate encoded size, which credits count.
+    pub fn size_bytes(&self) -> usize {
+        let get_size = |change: &Change| change.key.collection.len() + change.key.id.len() + change.value.len();
+        HEADER_BYTES + self.changes.iter().map(get_size).sum::<usize>()
     }
 
     /// The number of write positions that this write occupies.

@@ -1,0 +1,142 @@
+//! Messages between the client side of a device and the certified server of its epoch.
+//!
+//! Messages of one connection may be reordered. They are lost only with the connection, so nothing is retransmitted on
+//! a timeout. All the state that they create belongs to one *serving period*: one connection in one epoch, from a
+//! [`SiteNotice`] that accepts writes until the next one with another `serving_period`.
+
+use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
+use serde::{Deserialize, Serialize};
+
+use crate::query::{Query, QueryAnswer};
+use crate::transport::Priority;
+use crate::write::{Receipt, Write};
+
+/// The limit on the ids in one [`ClientRequest::Inquire`].
+pub const MAX_INQUIRY_COUNT: usize = 512;
+
+/// A message above this size travels as bulk data, so that it does not delay reads and small writes.
+const BULK_THRESHOLD_BYTES: usize = 128 << 10;
+
+/// A message from a device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClientRequest {
+    /// Asks which of these writes are saved, so that a new serving period does not upload them again (rule W3).
+    Inquire(Vec<WriteId>),
+    /// Asks for permission to offer one write that is larger than `credit_bytes`.
+    RequestCredit {
+        bytes: u32,
+    },
+    /// Consecutive writes of the outbox. Each gets a [`Receipt`] once it is saved, duplicates included.
+    ///
+    /// An offer that overtook the one with its predecessor waits for it on the server. The device keeps the
+    /// [`Write::size_bytes`] of its unanswered writes within `credit_bytes`.
+    Offer(Vec<Write>),
+    Read(ReadRequest),
+    /// Asks for one [`SiteNotice`] as soon as the saved position has reached this value.
+    WatchSaved(WritePosition),
+    /// Asks for one [`SiteNotice`] as soon as the committed sealed position has reached this value.
+    WatchSealed(WritePosition),
+}
+
+impl ClientRequest {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Offer(writes) if writes.iter().map(Write::size_bytes).sum::<usize>() > BULK_THRESHOLD_BYTES => {
+                Priority::Bulk
+            }
+            _ => Priority::Write,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadRequest {
+    pub read_id: u64,
+    pub query: Query,
+    /// The producers whose last writes the answer must report (rule W4).
+    pub producers: Vec<ProducerId>,
+    /// Whether a restored server that lacks a quorum may answer without confirmation.
+    pub allow_stale: bool,
+}
+
+/// A message from the server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClientReply {
+    /// Sent when a device has accepted the epoch certificate, when `state` changes, and in reply to a watch.
+    Notice(SiteNotice),
+    /// The complete answer to [`ClientRequest::Inquire`].
+    Logged {
+        receipts: Vec<Receipt>,
+    },
+    /// Grants [`ClientRequest::RequestCredit`].
+    Credit {
+        bytes: u32,
+    },
+    Saved {
+        receipts: Vec<Receipt>,
+        credit_bytes: u32,
+    },
+    Read {
+        read_id: u64,
+        result: Result<ReadAnswer, ReadRefusal>,
+    },
+}
+
+impl ClientReply {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Read { .. } => Priority::Write,
+            _ => Priority::Control,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteNotice {
+    /// Increases with each notice, so that the device can ignore one that was overtaken.
+    pub number: u64,
+    /// Changes whenever the server has discarded offers, reads or watches of this connection without a reply. The
+    /// device then sends them again.
+    pub serving_period: u64,
+    pub state: SiteState,
+    pub saved_position: WritePosition,
+    /// The last write under the committed sealed position. The device releases outbox entries up to it (rule W3).
+    pub sealed_position: WritePosition,
+    pub credit_bytes: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SiteState {
+    /// Outboxes wait, and reads fail.
+    Restoring(RestoreProgress),
+    Serving,
+    /// Restored, but with too few devices to save a write or confirm a read. Outboxes wait.
+    NoQuorum,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreProgress {
+    pub verified_bytes: u64,
+    /// Zero until the manifest is known.
+    pub total_bytes: u64,
+    pub remaining_seconds: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadAnswer {
+    pub answer: QueryAnswer,
+    /// False if the answer skipped the confirmation round of rule T4.
+    pub is_confirmed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ReadRefusal {
+    #[error("the server is restoring the site's history; retry later")]
+    Restoring,
+    #[error("too few devices are online to confirm a read; retry later, or use consistency `stale`")]
+    NoQuorum,
+    #[error("the server has too many unanswered reads; retry later")]
+    Overloaded,
+    #[error("this device is revoked, or its role may not read the collection")]
+    Forbidden,
+}
