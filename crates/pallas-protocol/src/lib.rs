@@ -1,6 +1,8 @@
 //! Sans-IO messages and state machines of servers and devices.
 
 pub mod client_message;
+pub mod archive;
+pub mod holder;
 pub mod identity;
 pub mod ids;
 pub mod index;

@@ -1,0 +1,79 @@
+//! The messages between a server's archive and the holders of fragments.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::stripe::{FragmentId, Stamp};
+use crate::transport::Priority;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HolderRequest {
+    /// Stores a fragment, or restamps one that the device already holds (rule D1).
+    Store { id: FragmentId, stamp: Stamp, data: Bytes },
+    /// Reads `length` bytes of a fragment from `offset`.
+    Read { request_id: u64, id: FragmentId, offset: u32, length: u32 },
+    /// Deletes those of `ids` whose stamp is below `floor` (rule D2).
+    Delete { floor: Stamp, ids: Vec<FragmentId> },
+    /// Verifies and lists one page of the device's fragments, from `start`.
+    List { start: FragmentId },
+}
+
+/// `free_bytes` is the space that the device has left for fragments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HolderResponse {
+    /// Sent unrequested on each newly certified connection.
+    Capacity {
+        free_bytes: u64,
+        is_charging: bool,
+    },
+    /// `is_stored` is false if the fragment did not fit.
+    Stored {
+        id: FragmentId,
+        stamp: Stamp,
+        is_stored: bool,
+        free_bytes: u64,
+    },
+    /// `data` is `None` if the fragment is missing, damaged or shorter than the requested range.
+    Data {
+        request_id: u64,
+        data: Option<Bytes>,
+    },
+    Deleted {
+        free_bytes: u64,
+    },
+    /// All intact fragments from `start` up to, but excluding, `next`.
+    Inventory {
+        start: FragmentId,
+        fragments: Vec<(FragmentId, Stamp)>,
+        next: Option<FragmentId>,
+        free_bytes: u64,
+    },
+}
+
+impl HolderRequest {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Read { .. } => Priority::Write,
+            Self::Store { .. } | Self::Delete { .. } | Self::List { .. } => Priority::Bulk,
+        }
+    }
+}
+
+impl HolderResponse {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Capacity { .. } | Self::Stored { .. } | Self::Deleted { .. } => Priority::Write,
+            Self::Data { .. } | Self::Inventory { .. } => Priority::Bulk,
+        }
+    }
+
+    pub fn free_bytes(&self) -> Option<u64> {
+        match *self {
+            Self::Capacity { free_bytes, .. }
+            | Self::Stored { free_bytes, .. }
+            | Self::Deleted { free_bytes }
+            | Self::Inventory { free_bytes, .. } => Some(free_bytes),
+            Self::Data { .. } => None,
+        }
+    }
+}
