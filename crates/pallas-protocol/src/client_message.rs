@@ -1,8 +1,7 @@
 //! Messages between the client side of a device and the certified server of its epoch.
 //!
 //! Messages of one connection may be reordered. They are lost only with the connection, so nothing is retransmitted on
-//! a timeout. All the state that they create belongs to one *serving period*: one connection in one epoch, from a
-//! [`SiteNotice`] that accepts writes until the next one with another `serving_period`.
+//! a timeout. All the state that they create belongs to one *session*: one connection in one epoch.
 
 use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
 use serde::{Deserialize, Serialize};
@@ -14,15 +13,15 @@ use crate::write::{Receipt, Write};
 /// The limit on the ids in one [`ClientRequest::Inquire`].
 pub const MAX_INQUIRY_COUNT: usize = 512;
 
-/// A message above this size travels as bulk data, so that it does not delay reads and small writes.
-const BULK_THRESHOLD_BYTES: usize = 128 << 10;
+/// A write up to this size may be offered alone, whatever the credit. A larger one needs a grant and travels alone.
+pub const MAX_UNREQUESTED_WRITE_BYTES: usize = 64 << 10;
 
 /// A message from a device.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientRequest {
-    /// Asks which of these writes are saved, so that a new serving period does not upload them again (rule W3).
+    /// Asks which of these writes are saved, so that a new session does not upload them again (rule W3).
     Inquire(Vec<WriteId>),
-    /// Asks for permission to offer one write that is larger than `credit_bytes`.
+    /// Asks for permission to offer one write that is larger than [`MAX_UNREQUESTED_WRITE_BYTES`].
     RequestCredit {
         bytes: u32,
     },
@@ -30,7 +29,11 @@ pub enum ClientRequest {
     ///
     /// An offer that overtook the one with its predecessor waits for it on the server. The device keeps the
     /// [`Write::size_bytes`] of its unanswered writes within `credit_bytes`.
-    Offer(Vec<Write>),
+    Offer {
+        writes: Vec<Write>,
+        /// Whether the first write is the oldest of the outbox, so that the device cannot supply its predecessor.
+        is_outbox_start: bool,
+    },
     Read(ReadRequest),
     /// Asks for one [`SiteNotice`] as soon as the saved position has reached this value.
     WatchSaved(WritePosition),
@@ -41,9 +44,7 @@ pub enum ClientRequest {
 impl ClientRequest {
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Offer(writes) if writes.iter().map(Write::size_bytes).sum::<usize>() > BULK_THRESHOLD_BYTES => {
-                Priority::Bulk
-            }
+            Self::Offer { writes, .. } if writes.iter().any(Write::needs_credit_request) => Priority::Bulk,
             _ => Priority::Write,
         }
     }
@@ -95,9 +96,6 @@ impl ClientReply {
 pub struct SiteNotice {
     /// Increases with each notice, so that the device can ignore one that was overtaken.
     pub number: u64,
-    /// Changes whenever the server has discarded offers, reads or watches of this connection without a reply. The
-    /// device then sends them again.
-    pub serving_period: u64,
     pub state: SiteState,
     pub saved_position: WritePosition,
     /// The last write under the committed sealed position. The device releases outbox entries up to it (rule W3).

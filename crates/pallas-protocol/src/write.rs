@@ -59,6 +59,10 @@ impl Write {
         HEADER_BYTES + self.changes.iter().map(get_size).sum::<usize>()
     }
 
+    pub fn needs_credit_request(&self) -> bool {
+        self.size_bytes() > crate::client_message::MAX_UNREQUESTED_WRITE_BYTES
+    }
+
     /// The number of write positions that this write occupies.
     pub fn position_count(&self) -> u64 {
         self.changes.len().max(1) as u64
