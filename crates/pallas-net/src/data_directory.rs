@@ -1,0 +1,126 @@
+//! The data directory of a server or device.
+
+use std::fs::{self, File, Permissions, TryLockError};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use pallas_codec::versioned::{DecodeError, Format};
+use pallas_protocol::identity::{Role, Site};
+use serde::{Deserialize, Serialize};
+
+use crate::Credential;
+use crate::document::{Document, DocumentError};
+use crate::files::{self, FileError};
+
+const BINDING_FILE: &str = "site-binding";
+
+#[derive(Debug, thiserror::Error)]
+pub enum DataDirectoryError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Document(#[from] DocumentError),
+    #[error("data directory {} is in use by another process; stop that process or choose another directory", .0.display())]
+    InUse(PathBuf),
+    #[error("{} is not a pallas data directory and is not empty; choose a new or empty directory", .0.display())]
+    NotEmpty(PathBuf),
+    #[error(
+        "data directory {} belongs to another site, {actual}, but the credential is for {expected}; \
+         use that site's credential or an empty directory", path.display()
+    )]
+    OtherSite { path: PathBuf, expected: String, actual: String },
+    #[error("data directory {} belongs to a {actual}, not a {expected}; choose another directory", path.display())]
+    OtherRole { path: PathBuf, expected: Role, actual: Role },
+    #[error(
+        "data directory {} has format version {actual}, but this build supports up to {supported}; upgrade pallas",
+        path.display()
+    )]
+    TooNew { path: PathBuf, actual: u32, supported: u32 },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Binding {
+    format_version: u32,
+    site: Site,
+    role: Role,
+}
+
+impl Document for Binding {
+    const FORMAT: Format = Format::new("site binding", 1);
+}
+
+/// An owner-only directory that belongs to one site and role, and is locked for as long as this value lives.
+#[derive(Debug)]
+pub struct DataDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataDirectory {
+    /// Opens or creates the directory for the site and role of `credential`. `format_version` is the version of the
+    /// caller's file layout. An error leaves an existing directory unchanged.
+    pub fn open(path: &Path, credential: &Credential, format_version: u32) -> Result<Self, DataDirectoryError> {
+        files::create_private_directory(path)?;
+        let lock = File::open(path).map_err(FileError::wrap("open", path))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => DataDirectoryError::InUse(path.to_owned()),
+            TryLockError::Error(cause) => FileError::wrap("lock", path)(cause).into(),
+        })?;
+        let directory = Self { path: path.to_owned(), _lock: lock };
+        let expected = Binding { format_version, site: credential.site().clone(), role: credential.role() };
+        if directory.join(BINDING_FILE).exists() {
+            directory.check_binding(&expected)?;
+        } else {
+            directory.create_binding(&expected)?;
+        }
+        Ok(directory)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn join(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.path.join(name)
+    }
+
+    /// Atomically and durably replaces the owner-only file `name`.
+    pub fn replace_file(&self, name: impl AsRef<Path>, contents: &[u8]) -> Result<(), FileError> {
+        files::replace_file(&self.join(name), contents)
+    }
+
+    fn create_binding(&self, binding: &Binding) -> Result<(), DataDirectoryError> {
+        if files::list_directory(&self.path)?.iter().any(|entry| !entry.ends_with("lost+found")) {
+            return Err(DataDirectoryError::NotEmpty(self.path.clone()));
+        }
+        fs::set_permissions(&self.path, Permissions::from_mode(0o700))
+            .map_err(FileError::wrap("set the permissions of", &self.path))?;
+        Ok(binding.write_to(&self.join(BINDING_FILE))?)
+    }
+
+    fn check_binding(&self, expected: &Binding) -> Result<(), DataDirectoryError> {
+        let actual = match Binding::read_from(&self.join(BINDING_FILE)) {
+            // Corruption of this one file must not make an intact outbox unreachable.
+            Err(error @ DocumentError::Decode { cause: DecodeError::Corrupt { .. }, .. }) => {
+                tracing::warn!(%error, "rewriting the site binding from the credential");
+                return Ok(expected.write_to(&self.join(BINDING_FILE))?);
+            }
+            result => result?,
+        };
+        let path = self.path.clone();
+        let describe_site = |binding: &Binding| format!("{:?} (id {:?})", binding.site.name, binding.site.id);
+        if actual.site.id != expected.site.id {
+            Err(DataDirectoryError::OtherSite {
+                path,
+                expected: describe_site(expected),
+                actual: describe_site(&actual),
+            })
+        } else if actual.role != expected.role {
+            Err(DataDirectoryError::OtherRole { path, expected: expected.role, actual: actual.role })
+        } else if actual.format_version > expected.format_version {
+            Err(DataDirectoryError::TooNew { path, actual: actual.format_version, supported: expected.format_version })
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,285 @@
+//! The device's endpoint: it finds every server of its site and keeps a connection to each (rule S1).
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pallas_protocol::identity::Role;
+use pallas_protocol::transport::DiscoveryMode;
+use tokio::net::UdpSocket;
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::task::JoinSet;
+
+use crate::discovery::dial_schedule::{BeaconAction, DialOutcome, DialSchedule};
+use crate::discovery::dns_sd::Browser;
+use crate::discovery::packet::{Packet, PacketKind};
+use crate::discovery::socket::{BoundEndpoint, bind_beacon_socket, bind_endpoint};
+use crate::transport::{ConnectionTable, quic};
+use crate::{BEACON_PORT, Credential, Endpoint, Event, NetworkError, PROTOCOL_VERSIONS, Refusal};
+
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(400);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// The probe interval is the length of the search so far divided by this value, so it adds little to any outage.
+const PROBE_BACKOFF_DIVISOR: u32 = 64;
+const VOTER_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// The limit on the addresses that are remembered from connections, and again on those from DNS-SD.
+const MAX_RECENT_ADDRESSES: usize = 6;
+/// A longer datagram is truncated, which loses only fields that this version does not know.
+const BEACON_BUFFER_BYTES: usize = 64;
+
+#[derive(Clone, Debug)]
+pub struct DeviceNetworkOptions {
+    /// The address of the QUIC socket.
+    pub listen: SocketAddr,
+    /// Whether to use DNS-SD and to receive broadcast beacons.
+    pub multicast: bool,
+    /// The address on which to receive beacons, in place of the broadcast port. It works without `multicast`.
+    pub beacon_listen: Option<SocketAddr>,
+    /// Configured and last known addresses at which a server may appear.
+    pub probe_addresses: Vec<SocketAddr>,
+}
+
+impl Default for DeviceNetworkOptions {
+    fn default() -> Self {
+        Self {
+            listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
+            multicast: true,
+            beacon_listen: None,
+            probe_addresses: vec![],
+        }
+    }
+}
+
+/// Controls a device endpoint's search for servers.
+#[derive(Clone)]
+pub struct Discovery {
+    mode: watch::Sender<DiscoveryMode>,
+    network_change: Arc<Notify>,
+}
+
+impl Discovery {
+    /// Does nothing if `mode` is unchanged, so it may be called after every event.
+    pub fn set_mode(&self, mode: DiscoveryMode) {
+        self.mode.send_if_modified(|current| std::mem::replace(current, mode) != mode);
+    }
+
+    /// Probes at once, and moves each connection to the device's new address or finds it dead.
+    pub fn notify_network_change(&self) {
+        self.network_change.notify_one();
+    }
+}
+
+/// Starts a device endpoint on the current tokio runtime, in [`DiscoveryMode::Searching`].
+pub fn start_device(
+    credential: &Credential,
+    options: DeviceNetworkOptions,
+) -> Result<(Endpoint, Discovery, mpsc::Receiver<Event>), NetworkError> {
+    credential.require_role(Role::Device)?;
+    let mut bound = bind_endpoint(options.listen, credential, None)?;
+    let config = quic::build_client_config(credential, PROTOCOL_VERSIONS, options.listen.is_ipv4());
+    bound.quic.set_default_client_config(config);
+    let broadcast_address = options.multicast.then_some((Ipv4Addr::UNSPECIFIED, BEACON_PORT).into());
+    let (table, events) = ConnectionTable::new(credential.site().clone());
+    let discovery = Discovery { mode: watch::Sender::default(), network_change: Arc::default() };
+    let quic = bound.quic.clone();
+    let dialer = Dialer {
+        bound,
+        table: table.clone(),
+        probe: Packet::new(PacketKind::Probe, credential.site().id),
+        beacon_socket: options.beacon_listen.or(broadcast_address).map(bind_beacon_socket).transpose()?,
+        browser: None,
+        schedule: DialSchedule::new(),
+        tasks: JoinSet::new(),
+        connected_addresses: RecentAddresses::default(),
+        resolved_addresses: RecentAddresses::default(),
+        mode: DiscoveryMode::Searching,
+        mode_start_time: Instant::now(),
+        next_probe_time: Instant::now(),
+        options,
+    };
+    let task = tokio::spawn(dialer.run(discovery.clone()));
+    Ok((Endpoint::new(quic, table, task.abort_handle()), discovery, events))
+}
+
+#[derive(Default)]
+struct RecentAddresses(VecDeque<SocketAddr>);
+
+impl RecentAddresses {
+    fn insert(&mut self, address: SocketAddr) {
+        self.0.retain(|other| *other != address);
+        self.0.push_front(address);
+        self.0.truncate(MAX_RECENT_ADDRESSES);
+    }
+}
+
+/// The result of a handshake task or a connection task.
+enum Progress {
+    Established(quinn::Connection),
+    Ended(DialOutcome),
+}
+
+struct Dialer {
+    options: DeviceNetworkOptions,
+    bound: BoundEndpoint,
+    table: Arc<ConnectionTable>,
+    probe: Packet,
+    beacon_socket: Option<UdpSocket>,
+    /// Present only while searching, because receiving multicast drains a phone's battery.
+    browser: Option<Browser>,
+    schedule: DialSchedule,
+    tasks: JoinSet<(SocketAddr, Progress)>,
+    connected_addresses: RecentAddresses,
+    resolved_addresses: RecentAddresses,
+    mode: DiscoveryMode,
+    mode_start_time: Instant,
+    next_probe_time: Instant,
+}
+
+impl Dialer {
+    async fn run(mut self, discovery: Discovery) {
+        let mut modes = discovery.mode.subscribe();
+        self.bound.socket.wait_until_writable().await;
+        self.enter_mode(*modes.borrow_and_update());
+        loop {
+            let is_probing = self.mode != DiscoveryMode::Settled;
+            tokio::select! {
+                Ok(()) = modes.changed() => self.enter_mode(*modes.borrow_and_update()),
+                () = discovery.network_change.notified() => {
+                    self.table.send_keep_alives(|_| true);
+                    self.enter_mode(self.mode);
+                }
+                () = tokio::time::sleep_until(self.next_probe_time.into()), if is_probing => self.send_probes(),
+                Some(reply) = self.bound.packets.recv() => self.handle_probe_reply(reply.source, &reply.packet),
+                Some((source, packet)) = receive_packet(self.beacon_socket.as_ref()) => self.handle_beacon(source, &packet),
+                Some(addresses) = resolve_server(self.browser.as_ref()) => self.handle_resolution(addresses),
+                Some(Ok((address, progress))) = self.tasks.join_next() => self.handle_progress(address, progress),
+            }
+        }
+    }
+
+    fn enter_mode(&mut self, mode: DiscoveryMode) {
+        (self.mode, self.mode_start_time, self.browser) = (mode, Instant::now(), None);
+        if mode != DiscoveryMode::Searching {
+            return self.schedule_probes();
+        }
+        self.send_probes();
+        if self.options.multicast {
+            self.browser = Browser::start(self.probe.site_id, self.options.listen.ip())
+                .inspect_err(|error| tracing::warn!(%error, "DNS-SD is unavailable; beacons and probes still work"))
+                .ok();
+        }
+    }
+
+    fn send_probes(&mut self) {
+        let recent_addresses = self.connected_addresses.0.iter().chain(&self.resolved_addresses.0);
+        let addresses: BTreeSet<_> = self.options.probe_addresses.iter().chain(recent_addresses).collect();
+        addresses.into_iter().for_each(|&address| self.send_probe(address));
+        self.schedule_probes();
+    }
+
+    fn send_probe(&self, address: SocketAddr) {
+        if !self.schedule.is_active(address) {
+            self.bound.socket.send_packet(&self.probe, address, None);
+        }
+    }
+
+    fn schedule_probes(&mut self) {
+        let interval = match self.mode {
+            DiscoveryMode::Searching => {
+                (self.mode_start_time.elapsed() / PROBE_BACKOFF_DIVISOR).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL)
+            }
+            DiscoveryMode::Voter | DiscoveryMode::Settled => VOTER_PROBE_INTERVAL,
+        };
+        self.next_probe_time = Instant::now() + interval.mul_f64(rand::random_range(0.75..1.25));
+    }
+
+    fn handle_resolution(&mut self, addresses: Vec<SocketAddr>) {
+        for address in addresses.into_iter().take(MAX_RECENT_ADDRESSES) {
+            self.resolved_addresses.insert(address);
+            self.send_probe(address);
+        }
+    }
+
+    fn handle_probe_reply(&mut self, source: SocketAddr, packet: &Packet) {
+        if packet.site_id != self.probe.site_id {
+            self.table.record_refusal(source, Refusal::OtherSite);
+        }
+        self.handle_beacon(source, packet);
+    }
+
+    fn handle_beacon(&mut self, source: SocketAddr, packet: &Packet) {
+        if packet.kind != PacketKind::Beacon || packet.site_id != self.probe.site_id {
+            return;
+        }
+        let address = canonicalize_address(source);
+        match self.schedule.handle_beacon(Instant::now(), address, packet.instance_id) {
+            BeaconAction::Ignore => {}
+            BeaconAction::SendKeepAlive => self.table.send_keep_alives(|peer| canonicalize_address(peer) == address),
+            BeaconAction::Dial { timeout } => match Refusal::check_versions(&packet.versions) {
+                Ok(()) => self.start_handshake(address, timeout),
+                Err(refusal) => {
+                    self.table.record_refusal(address, refusal);
+                    self.handle_progress(address, Progress::Ended(DialOutcome::REFUSED));
+                }
+            },
+        }
+    }
+
+    fn start_handshake(&mut self, address: SocketAddr, timeout: Duration) {
+        // The certificate chain identifies the server, so the name is neither sent nor checked.
+        let (connecting, table) = (self.bound.quic.connect(address, "pallas"), self.table.clone());
+        self.tasks.spawn(async move {
+            let Ok(connecting) = connecting else { return (address, Progress::Ended(DialOutcome::REFUSED)) };
+            let progress = match tokio::time::timeout(timeout, connecting).await {
+                Ok(Ok(connection)) => Progress::Established(connection),
+                Ok(Err(error)) => {
+                    table.record_handshake_error(address, &error);
+                    Progress::Ended(DialOutcome::REFUSED)
+                }
+                Err(_) => Progress::Ended(DialOutcome::TimedOut),
+            };
+            (address, progress)
+        });
+    }
+
+    fn handle_progress(&mut self, address: SocketAddr, progress: Progress) {
+        match progress {
+            Progress::Established(connection) => {
+                self.connected_addresses.insert(address);
+                let (table, start_time) = (self.table.clone(), Instant::now());
+                // Outside `tasks`, which a shutdown aborts, so that the connection still reports its end.
+                let connection_task = tokio::spawn(async move { table.run_connection(connection).await });
+                self.tasks.spawn(async move {
+                    let _ = connection_task.await;
+                    (address, Progress::Ended(DialOutcome::Closed { duration: start_time.elapsed() }))
+                });
+            }
+            Progress::Ended(outcome) => {
+                self.schedule.handle_outcome(Instant::now(), address, outcome);
+                // The reply triggers the next dial. The probe also tells an incompatible server this device's versions.
+                self.send_probe(address);
+            }
+        }
+    }
+}
+
+/// A dual-stack socket reports IPv4 peers as mapped IPv6 addresses.
+fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
+    address.set_ip(address.ip().to_canonical());
+    address
+}
+
+async fn receive_packet(socket: Option<&UdpSocket>) -> Option<(SocketAddr, Packet)> {
+    let mut buffer = [0; BEACON_BUFFER_BYTES];
+    loop {
+        let (length, source) = socket?.recv_from(&mut buffer).await.ok()?;
+        if let Some(packet) = Packet::decode(&buffer[..length]) {
+            return Some((source, packet));
+        }
+    }
+}
+
+async fn resolve_server(browser: Option<&Browser>) -> Option<Vec<SocketAddr>> {
+    browser?.resolve_server().await
+}

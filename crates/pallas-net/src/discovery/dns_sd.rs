@@ -1,0 +1,71 @@
+//! DNS-SD over multicast DNS, for networks that forward multicast but not broadcast.
+
+use std::net::{IpAddr, SocketAddr};
+
+use mdns_sd::{IfKind, Receiver, ServiceDaemon, ServiceEvent, ServiceInfo};
+use pallas_protocol::identity::SiteId;
+
+use super::packet::Packet;
+
+const SERVICE_TYPE: &str = "_pallas._udp.local.";
+const SITE_PROPERTY: &str = "site";
+
+/// A multicast DNS thread that stops when this value is dropped.
+pub struct Daemon(ServiceDaemon);
+
+impl Daemon {
+    /// Uses only the interface of `listen_ip`, unless that is the unspecified address.
+    fn start(listen_ip: IpAddr) -> mdns_sd::Result<Self> {
+        let daemon = Self(ServiceDaemon::new()?);
+        if !listen_ip.is_unspecified() {
+            daemon.0.disable_interface(IfKind::All)?;
+            daemon.0.enable_interface(listen_ip)?;
+        } else if listen_ip.is_ipv4() {
+            daemon.0.disable_interface(IfKind::IPv6)?;
+        }
+        Ok(daemon)
+    }
+}
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        // An error means that the thread has already stopped.
+        let _ = self.0.shutdown();
+    }
+}
+
+/// Publishes the server at `address` for as long as the result lives.
+pub fn register_server(beacon: &Packet, address: SocketAddr) -> mdns_sd::Result<Daemon> {
+    let daemon = Daemon::start(address.ip())?;
+    let name = format!("pallas-{:08x}", beacon.instance_id);
+    let properties = [(SITE_PROPERTY, beacon.site_id.to_string())];
+    let service =
+        ServiceInfo::new(SERVICE_TYPE, &name, &format!("{name}.local."), (), address.port(), &properties[..])?;
+    daemon.0.register(service.enable_addr_auto())?;
+    Ok(daemon)
+}
+
+/// Looks for the servers of one site.
+pub struct Browser {
+    _daemon: Daemon,
+    events: Receiver<ServiceEvent>,
+    site_property: String,
+}
+
+impl Browser {
+    pub fn start(site_id: SiteId, listen_ip: IpAddr) -> mdns_sd::Result<Self> {
+        let daemon = Daemon::start(listen_ip)?;
+        Ok(Self { events: daemon.0.browse(SERVICE_TYPE)?, _daemon: daemon, site_property: site_id.to_string() })
+    }
+
+    /// Returns the addresses of the next server that is resolved, or `None` if the thread has stopped.
+    pub async fn resolve_server(&self) -> Option<Vec<SocketAddr>> {
+        loop {
+            if let ServiceEvent::ServiceResolved(service) = self.events.recv_async().await.ok()?
+                && service.get_property_val_str(SITE_PROPERTY) == Some(&self.site_property)
+            {
+                return Some(service.addresses.iter().map(|ip| (ip.to_ip_addr(), service.port).into()).collect());
+            }
+        }
+    }
+}

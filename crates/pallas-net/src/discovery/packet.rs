@@ -1,0 +1,70 @@
+//! The probe and beacon datagrams.
+//!
+//! Every protocol version must be able to read these fields, to tell the operator which side to upgrade. Later versions
+//! may only append to them. Both kinds have the same size, so a reply amplifies nothing.
+
+use std::ops::RangeInclusive;
+
+use bytes::{Buf, BufMut};
+use pallas_protocol::identity::SiteId;
+
+use crate::PROTOCOL_VERSIONS;
+
+/// The first byte has QUIC's fixed bit clear, so quinn discards these datagrams.
+const MAGIC: &[u8] = b"\0PLS";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PacketKind {
+    Probe = 1,
+    Beacon = 2,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Packet {
+    pub kind: PacketKind,
+    pub site_id: SiteId,
+    pub versions: RangeInclusive<u16>,
+    /// Random at each start of the sender, so that a device notices a restart at an unchanged address.
+    pub instance_id: u32,
+}
+
+impl Packet {
+    pub fn new(kind: PacketKind, site_id: SiteId) -> Self {
+        Self { kind, site_id, versions: PROTOCOL_VERSIONS, instance_id: rand::random() }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut datagram = MAGIC.to_vec();
+        datagram.put_u8(self.kind as u8);
+        datagram.put_slice(&self.site_id.0);
+        datagram.put_u16(*self.versions.start());
+        datagram.put_u16(*self.versions.end());
+        datagram.put_u32(self.instance_id);
+        datagram
+    }
+
+    pub fn decode(datagram: &[u8]) -> Option<Self> {
+        let mut fields = datagram.strip_prefix(MAGIC)?;
+        let kind_number = fields.try_get_u8().ok()?;
+        Some(Self {
+            kind: [PacketKind::Probe, PacketKind::Beacon].into_iter().find(|&kind| kind as u8 == kind_number)?,
+            site_id: SiteId(fields.try_get_u128().ok()?.to_be_bytes()),
+            versions: fields.try_get_u16().ok()?..=fields.try_get_u16().ok()?,
+            instance_id: fields.try_get_u32().ok()?,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decoder_rejects_truncation_and_ignores_appended_fields() {
+        let packet = Packet { versions: 2..=5, ..Packet::new(PacketKind::Beacon, SiteId(*b"0123456789abcdef")) };
+        let mut datagram = packet.encode();
+        assert!((0..datagram.len()).all(|length| Packet::decode(&datagram[..length]).is_none()));
+        datagram.push(7);
+        assert_eq!(Packet::decode(&datagram), Some(packet));
+    }
+}

@@ -1,0 +1,79 @@
+//! Durable, owner-only files and directories.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use tempfile::NamedTempFile;
+
+/// Starts the name of a file that an interrupted [`replace_file`] or [`create_new_file`] leaves behind.
+const TEMPORARY_PREFIX: &str = ".tmp";
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot {operation} {}: {cause}", path.display())]
+pub struct FileError {
+    pub operation: &'static str,
+    pub path: PathBuf,
+    pub cause: io::Error,
+}
+
+impl FileError {
+    /// Returns a function for `map_err` that adds `operation` and `path` to an I/O error.
+    pub fn wrap(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self { operation, path: path.to_owned(), cause }
+    }
+}
+
+/// Creates `path` and its missing ancestors with mode 0700, and makes them durable.
+pub fn create_private_directory(path: &Path) -> Result<(), FileError> {
+    let is_missing = |ancestor: &&Path| !ancestor.as_os_str().is_empty() && !ancestor.exists();
+    let missing_directories: Vec<_> = path.ancestors().take_while(is_missing).collect();
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    result
+        .and_then(|()| missing_directories.into_iter().try_for_each(sync_parent))
+        .map_err(FileError::wrap("create directory", path))
+}
+
+/// Atomically and durably replaces the contents of `path`. The file has mode 0600.
+pub fn replace_file(path: &Path, contents: &[u8]) -> Result<(), FileError> {
+    let write_file = || {
+        write_temporary_file(path, contents)?.persist(path)?;
+        sync_parent(path)
+    };
+    write_file().map_err(FileError::wrap("write", path))
+}
+
+/// Like [`replace_file`], but fails with [`io::ErrorKind::AlreadyExists`] if `path` exists.
+pub fn create_new_file(path: &Path, contents: &[u8]) -> Result<(), FileError> {
+    let write_file = || {
+        write_temporary_file(path, contents)?.persist_noclobber(path)?;
+        sync_parent(path)
+    };
+    write_file().map_err(FileError::wrap("create", path))
+}
+
+/// Returns the sorted paths of the entries of `directory`, except temporary files.
+pub fn list_directory(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
+    let entries: Vec<_> =
+        fs::read_dir(directory).and_then(Iterator::collect).map_err(FileError::wrap("list", directory))?;
+    let is_permanent = |entry: &&fs::DirEntry| !entry.file_name().to_string_lossy().starts_with(TEMPORARY_PREFIX);
+    let mut paths: Vec<_> = entries.iter().filter(is_permanent).map(fs::DirEntry::path).collect();
+    paths.sort();
+    Ok(paths)
+}
+
+fn write_temporary_file(path: &Path, contents: &[u8]) -> io::Result<NamedTempFile> {
+    let mut file = NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, get_parent(path))?;
+    file.write_all(contents)?;
+    file.as_file().sync_all()?;
+    Ok(file)
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(get_parent(path))?.sync_all()
+}

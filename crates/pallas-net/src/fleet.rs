@@ -1,0 +1,172 @@
+//! The fleet directory at headquarters: the fleet key, each site's data key, and a record of issued credentials.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use pallas_codec::cipher::DataKey;
+use pallas_codec::signing::SigningKey;
+use pallas_codec::versioned::Format;
+use pallas_protocol::identity::{Access, Role, Site, SiteId, Subject};
+use serde::{Deserialize, Serialize};
+
+use crate::credential::Issuer;
+use crate::document::{Document, DocumentError};
+use crate::files::{self, FileError};
+use crate::{Credential, CredentialError, validate_name};
+
+const FLEET_KEY_FILE: &str = "fleet-key";
+const SITES_DIRECTORY: &str = "sites";
+const SITE_KEY_FILE: &str = "site-key";
+const FIRST_SERVER_FILE: &str = "first-server";
+const ISSUED_DIRECTORY: &str = "issued";
+
+#[derive(Debug, thiserror::Error)]
+pub enum FleetError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Document(#[from] DocumentError),
+    #[error(transparent)]
+    Credential(#[from] CredentialError),
+    #[error("{} already holds a fleet key; add a site to it with `pallas site create`", .0.display())]
+    FleetExists(PathBuf),
+    #[error("{} holds no fleet key; check --fleet-dir, or create a fleet with `pallas fleet init`", .0.display())]
+    FleetNotFound(PathBuf),
+    #[error("site {0:?} already exists; issue its credentials with `pallas credential issue`")]
+    SiteExists(String),
+    #[error("the fleet has no site {0:?}; check --site, or create the site with `pallas site create`")]
+    SiteNotFound(String),
+    #[error("site name {0:?} must not start with a period or contain a slash or backslash")]
+    InvalidSiteName(String),
+}
+
+#[derive(Serialize, Deserialize)]
+struct FleetKeyFile {
+    signing_seed: DataKey,
+}
+
+impl Document for FleetKeyFile {
+    const FORMAT: Format = Format::new("fleet key", 1);
+}
+
+#[derive(Serialize, Deserialize)]
+struct SiteKeyFile {
+    site: Site,
+    data_key: DataKey,
+}
+
+impl Document for SiteKeyFile {
+    const FORMAT: Format = Format::new("site key", 1);
+}
+
+impl Document for Subject {
+    const FORMAT: Format = Format::new("issued subject", 1);
+}
+
+#[derive(Debug)]
+pub struct FleetDirectory {
+    path: PathBuf,
+    signing_key: SigningKey,
+}
+
+impl FleetDirectory {
+    /// Generates a fleet key in `path`. An existing key is never replaced.
+    pub fn create(path: &Path) -> Result<Self, FleetError> {
+        files::create_private_directory(&path.join(SITES_DIRECTORY))?;
+        let key_file = FleetKeyFile { signing_seed: DataKey::generate(&mut rand::rng()) };
+        if !is_created(key_file.write_new(&path.join(FLEET_KEY_FILE)))? {
+            return Err(FleetError::FleetExists(path.to_owned()));
+        }
+        Self::open(path)
+    }
+
+    pub fn open(path: &Path) -> Result<Self, FleetError> {
+        let key_file: FleetKeyFile =
+            read_if_present(&path.join(FLEET_KEY_FILE))?.ok_or_else(|| FleetError::FleetNotFound(path.to_owned()))?;
+        Ok(Self { path: path.to_owned(), signing_key: SigningKey::from_seed(&key_file.signing_seed.0) })
+    }
+
+    pub fn signing_key(&self) -> &SigningKey {
+        &self.signing_key
+    }
+
+    /// Generates the id and data key of a new site.
+    pub fn create_site(&self, name: &str) -> Result<Site, FleetError> {
+        let directory = self.get_site_directory(name)?;
+        files::create_private_directory(&directory.join(ISSUED_DIRECTORY))?;
+        let site = Site { fleet_key: self.signing_key.public_key(), id: SiteId(rand::random()), name: name.to_owned() };
+        let key_file = SiteKeyFile { site, data_key: DataKey::generate(&mut rand::rng()) };
+        if !is_created(key_file.write_new(&directory.join(SITE_KEY_FILE)))? {
+            return Err(FleetError::SiteExists(name.to_owned()));
+        }
+        Ok(key_file.site)
+    }
+
+    pub fn get_site(&self, name: &str) -> Result<Site, FleetError> {
+        Ok(self.read_site_key(name)?.site)
+    }
+
+    pub fn list_sites(&self) -> Result<Vec<Site>, FleetError> {
+        let mut sites = Vec::new();
+        for directory in files::list_directory(&self.path.join(SITES_DIRECTORY))?.iter().filter(|path| path.is_dir()) {
+            sites.extend(read_if_present::<SiteKeyFile>(&directory.join(SITE_KEY_FILE))?.map(|file| file.site));
+        }
+        Ok(sites)
+    }
+
+    /// Generates and records a credential. Only a site's first server credential can start its history (rule I3).
+    pub fn issue_credential(
+        &self,
+        site_name: &str,
+        role: Role,
+        name: &str,
+        access: Access,
+    ) -> Result<Credential, FleetError> {
+        let SiteKeyFile { site, data_key } = self.read_site_key(site_name)?;
+        let directory = self.get_site_directory(site_name)?;
+        let issuer = Issuer { site: &site, chain: &[], signing_key: &self.signing_key };
+        let mut credential = issuer.issue_credential(role, name, access)?;
+        let subject = &credential.chain()[0].subject;
+        subject.write_new(&directory.join(ISSUED_DIRECTORY).join(subject.key.to_string()))?;
+        if role == Role::Server {
+            let is_first_server = is_created(subject.write_new(&directory.join(FIRST_SERVER_FILE)))?;
+            credential.add_server_secrets(data_key, is_first_server);
+        }
+        Ok(credential)
+    }
+
+    /// Returns the subjects of all credentials that this directory issued for a site.
+    pub fn list_issued(&self, site_name: &str) -> Result<Vec<Subject>, FleetError> {
+        self.get_site(site_name)?;
+        let paths = files::list_directory(&self.get_site_directory(site_name)?.join(ISSUED_DIRECTORY))?;
+        Ok(paths.iter().map(|path| Subject::read_from(path)).collect::<Result<_, _>>()?)
+    }
+
+    fn read_site_key(&self, name: &str) -> Result<SiteKeyFile, FleetError> {
+        read_if_present(&self.get_site_directory(name)?.join(SITE_KEY_FILE))?
+            .ok_or_else(|| FleetError::SiteNotFound(name.to_owned()))
+    }
+
+    fn get_site_directory(&self, name: &str) -> Result<PathBuf, FleetError> {
+        validate_name(name)?;
+        if name.starts_with('.') || name.contains(['/', '\\']) {
+            return Err(FleetError::InvalidSiteName(name.to_owned()));
+        }
+        Ok(self.path.join(SITES_DIRECTORY).join(name))
+    }
+}
+
+/// Maps the result of creating a file to `false` if the file already existed.
+fn is_created(result: Result<(), FileError>) -> Result<bool, FileError> {
+    match result {
+        Err(error) if error.cause.kind() == ErrorKind::AlreadyExists => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+fn read_if_present<T: Document>(path: &Path) -> Result<Option<T>, DocumentError> {
+    match T::read_from(path) {
+        Err(DocumentError::File(error)) if error.cause.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

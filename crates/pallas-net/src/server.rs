@@ -1,0 +1,118 @@
+//! The server's endpoint: it announces itself and accepts the devices of its site.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pallas_protocol::identity::Role;
+use parking_lot::Mutex;
+use quinn::Incoming;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use crate::discovery::packet::{Packet, PacketKind};
+use crate::discovery::socket::{BoundEndpoint, bind_endpoint};
+use crate::discovery::{announcer, dns_sd};
+use crate::rate_limit::RateLimiter;
+use crate::transport::{ConnectionTable, quic};
+use crate::{Credential, Endpoint, Event, NetworkError, PROTOCOL_VERSIONS};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The unsuccessful handshakes that one IP address may start at once. A whole site may be behind one NAT address.
+const HANDSHAKE_BURST: u32 = 1024;
+const HANDSHAKE_REFILL_INTERVAL: Duration = Duration::from_millis(50);
+/// Half of these are reserved for sources that have proved their address.
+const MAX_PENDING_HANDSHAKES: usize = 4096;
+
+#[derive(Clone, Debug)]
+pub struct ServerNetworkOptions {
+    pub listen: SocketAddr,
+    /// Whether to announce the server by DNS-SD and broadcast.
+    pub multicast: bool,
+    /// Addresses that receive each beacon by unicast.
+    pub beacon_targets: Vec<SocketAddr>,
+}
+
+/// Starts a server endpoint on the current tokio runtime.
+pub fn start_server(
+    credential: &Credential,
+    options: ServerNetworkOptions,
+) -> Result<(Endpoint, mpsc::Receiver<Event>), NetworkError> {
+    credential.require_role(Role::Server)?;
+    let config = quic::build_server_config(credential, PROTOCOL_VERSIONS, options.listen.is_ipv4());
+    let BoundEndpoint { quic, socket, packets } = bind_endpoint(options.listen, credential, Some(config))?;
+    let address = quic.local_addr().map_err(|cause| NetworkError::Bind { address: options.listen, cause })?;
+    let (table, events) = ConnectionTable::new(credential.site().clone());
+    let beacon = Packet::new(PacketKind::Beacon, credential.site().id);
+    let listener = Arc::new(Listener {
+        quic: quic.clone(),
+        table: table.clone(),
+        limiter: Mutex::new(RateLimiter::new(HANDSHAKE_BURST, HANDSHAKE_REFILL_INTERVAL)),
+        pending_handshakes: Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES)),
+    });
+    let task = tokio::spawn(async move {
+        let _registration = options.multicast.then(|| {
+            dns_sd::register_server(&beacon, address)
+                .inspect_err(|error| tracing::warn!(%error, "DNS-SD is unavailable; beacons and probes still work"))
+        });
+        tokio::join!(
+            listener.accept_connections(),
+            announcer::send_beacons(&socket, &beacon, &options),
+            announcer::answer_probes(&socket, &beacon, packets, &listener.table),
+        );
+    });
+    Ok((Endpoint::new(quic, table, task.abort_handle()), events))
+}
+
+/// Validated sources have their own buckets, so packets with a forged source cannot lock a device out.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Source {
+    ip: IpAddr,
+    is_validated: bool,
+}
+
+struct Listener {
+    quic: quinn::Endpoint,
+    table: Arc<ConnectionTable>,
+    limiter: Mutex<RateLimiter<Source>>,
+    pending_handshakes: Arc<Semaphore>,
+}
+
+impl Listener {
+    async fn accept_connections(self: &Arc<Self>) {
+        while let Some(incoming) = self.quic.accept().await {
+            let source =
+                Source { ip: incoming.remote_address().ip(), is_validated: incoming.remote_address_validated() };
+            if let Some(permit) = self.admit_handshake(source) {
+                tokio::spawn(self.clone().run_connection(incoming, source, permit));
+                continue;
+            }
+            self.table.record_rate_limit();
+            // A stateless retry asks the source to prove its address. It fails if the source has already done so.
+            if let Err(error) = incoming.retry() {
+                error.into_incoming().ignore();
+            }
+        }
+    }
+
+    fn admit_handshake(&self, source: Source) -> Option<OwnedSemaphorePermit> {
+        if !source.is_validated && self.pending_handshakes.available_permits() <= MAX_PENDING_HANDSHAKES / 2 {
+            return None;
+        }
+        let permit = self.pending_handshakes.clone().try_acquire_owned().ok()?;
+        self.limiter.lock().try_acquire(Instant::now(), source).then_some(permit)
+    }
+
+    async fn run_connection(self: Arc<Self>, incoming: Incoming, source: Source, permit: OwnedSemaphorePermit) {
+        let address = incoming.remote_address();
+        let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, incoming).await;
+        drop(permit);
+        match result {
+            Ok(Ok(connection)) => {
+                self.limiter.lock().refund_token(&source);
+                self.table.run_connection(connection).await;
+            }
+            Ok(Err(error)) => self.table.record_handshake_error(address, &error),
+            Err(_) => tracing::debug!(%address, "the handshake timed out"),
+        }
+    }
+}

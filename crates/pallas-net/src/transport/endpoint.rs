@@ -1,0 +1,238 @@
+//! The event-style interface between a runtime and its connections.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use pallas_protocol::identity::{Peer, Role, Site};
+use pallas_protocol::ids::ConnectionId;
+use pallas_protocol::transport::Priority;
+use parking_lot::Mutex;
+use quinn::{Connection, VarInt};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::task::AbortHandle;
+
+use super::Refusal;
+use super::connection::{self, ConnectionFailure, MAX_QUEUED_BYTES, SendQueue};
+use super::liveness::{self, Liveness, PacketCounts, Verdict};
+
+/// While the channel is full, connections stop reading and QUIC's flow control stops the senders.
+const EVENT_CHANNEL_CAPACITY: usize = 1024;
+/// How long closing waits for the delivery of queued messages, such as the reason for a refusal.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
+const CLOSE_CODE: VarInt = VarInt::from_u32(0);
+
+/// Shared by all endpoints, because a device replaces its endpoint on resume and must not see an id twice.
+static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(1);
+
+/// Each connection yields one `Connected`, then its messages, then one `Disconnected`.
+#[derive(Debug)]
+pub enum Event {
+    Connected { id: ConnectionId, peer: Box<Peer>, address: SocketAddr },
+    Message { id: ConnectionId, bytes: Bytes },
+    Disconnected { id: ConnectionId },
+}
+
+/// Totals since the start of an endpoint.
+#[derive(Clone, Debug, Default)]
+pub struct NetworkStatistics {
+    pub established_connections: u64,
+    pub refused_handshakes: u64,
+    pub rate_limited_handshakes: u64,
+    pub sent_message_bytes: u64,
+    pub received_message_bytes: u64,
+    /// The newest refusal since the last established connection.
+    pub last_refusal: Option<Refusal>,
+}
+
+struct OpenConnection {
+    connection: Connection,
+    queue: SendQueue,
+    /// Dropping it tells the connection's task to close.
+    _close_guard: oneshot::Sender<()>,
+}
+
+/// The open connections of one endpoint.
+pub struct ConnectionTable {
+    site: Site,
+    events: mpsc::Sender<Event>,
+    connections: Mutex<HashMap<ConnectionId, OpenConnection>>,
+    statistics: Mutex<NetworkStatistics>,
+}
+
+impl ConnectionTable {
+    pub fn new(site: Site) -> (Arc<Self>, mpsc::Receiver<Event>) {
+        let (events, receiver) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
+        (Arc::new(Self { site, events, connections: Mutex::default(), statistics: Mutex::default() }), receiver)
+    }
+
+    /// Carries the messages of an established `connection` until it ends.
+    pub async fn run_connection(&self, connection: Connection) {
+        let Some(peer) = super::tls::get_peer(&connection, &self.site) else { return };
+        let id = ConnectionId(NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed));
+        let (address, sends_keep_alives) = (connection.remote_address(), peer.role == Role::Server);
+        let (queue, transmitter) = connection::create_send_queue();
+        let (_close_guard, close_request) = oneshot::channel();
+        self.connections.lock().insert(id, OpenConnection { connection: connection.clone(), queue, _close_guard });
+        self.record_connection();
+        tracing::debug!(connection = id.0, %address, peer = %peer.name, "connected");
+        self.emit_event(Event::Connected { id, peer: Box::new(peer), address }).await;
+
+        let result = tokio::select! {
+            result = transmitter.transmit_messages(&connection) => result,
+            result = self.deliver_messages(id, &connection, close_request) => result,
+            failure = self.monitor_liveness(&connection, sends_keep_alives) => Err(failure),
+        };
+        tracing::debug!(connection = id.0, ?result, "disconnected");
+        // A device completes its handshake before the server has checked the device's certificate.
+        if let Some(error) = connection.close_reason() {
+            self.record_handshake_error(address, &error);
+        }
+        self.connections.lock().remove(&id);
+        connection.close(CLOSE_CODE, b"");
+        self.emit_event(Event::Disconnected { id }).await;
+    }
+
+    async fn emit_event(&self, event: Event) {
+        // The receiver is gone only while the runtime shuts down.
+        let _ = self.events.send(event).await;
+    }
+
+    async fn deliver_messages(
+        &self,
+        id: ConnectionId,
+        connection: &Connection,
+        close_request: oneshot::Receiver<()>,
+    ) -> Result<(), ConnectionFailure> {
+        let budget = Semaphore::new(MAX_QUEUED_BYTES);
+        let delivery = connection::receive_messages(connection, &budget).try_for_each(|bytes| async move {
+            self.statistics.lock().received_message_bytes += bytes.len() as u64;
+            self.emit_event(Event::Message { id, bytes }).await;
+            Ok(())
+        });
+        tokio::select! {
+            result = delivery => return result,
+            _ = close_request => tokio::time::sleep(CLOSE_TIMEOUT).await,
+        }
+        Ok(())
+    }
+
+    async fn monitor_liveness(&self, connection: &Connection, sends_keep_alives: bool) -> ConnectionFailure {
+        let mut liveness = Liveness::default();
+        loop {
+            let discard_keep_alives = async { while connection.read_datagram().await.is_ok() {} };
+            if tokio::time::timeout(liveness::CHECK_INTERVAL, discard_keep_alives).await.is_ok() {
+                return connection.closed().await.into();
+            }
+            let statistics = connection.stats();
+            let counts = PacketCounts { sent: statistics.udp_tx.datagrams, received: statistics.udp_rx.datagrams };
+            let connection_count = self.connections.lock().len();
+            match liveness.check(counts, connection_count) {
+                Verdict::Unresponsive => return ConnectionFailure::Unresponsive,
+                Verdict::KeepAliveDue if sends_keep_alives => send_keep_alive(connection),
+                Verdict::KeepAliveDue | Verdict::Alive => {}
+            }
+        }
+    }
+
+    /// Sends a keep-alive to each address that `is_selected`. A restarted server answers with a stateless reset.
+    pub fn send_keep_alives(&self, is_selected: impl Fn(SocketAddr) -> bool) {
+        for open in self.connections.lock().values().filter(|open| is_selected(open.connection.remote_address())) {
+            send_keep_alive(&open.connection);
+        }
+    }
+
+    fn record_connection(&self) {
+        let mut statistics = self.statistics.lock();
+        statistics.established_connections += 1;
+        statistics.last_refusal = None;
+    }
+
+    pub fn record_handshake_error(&self, address: SocketAddr, error: &quinn::ConnectionError) {
+        if let Some(refusal) = Refusal::from_connection_error(error) {
+            self.statistics.lock().refused_handshakes += 1;
+            self.record_refusal(address, refusal);
+        }
+    }
+
+    /// Logs `refusal` unless it repeats the previous one, so that a retrying peer cannot fill the log.
+    pub fn record_refusal(&self, address: SocketAddr, refusal: Refusal) {
+        let previous = self.statistics.lock().last_refusal.replace(refusal.clone());
+        if previous.as_ref() != Some(&refusal) {
+            tracing::warn!(%address, %refusal, "cannot connect");
+        }
+    }
+
+    pub fn record_rate_limit(&self) {
+        self.statistics.lock().rate_limited_handshakes += 1;
+    }
+}
+
+/// An empty datagram is the smallest packet that the peer must acknowledge.
+fn send_keep_alive(connection: &Connection) {
+    // Sending fails only if the connection has ended, which its task reports.
+    let _ = connection.send_datagram(Bytes::new());
+}
+
+/// A handle for sending. No method blocks, so any thread may call them. Dropping the last clone stops the endpoint.
+#[derive(Clone)]
+pub struct Endpoint(Arc<EndpointState>);
+
+struct EndpointState {
+    quic: quinn::Endpoint,
+    table: Arc<ConnectionTable>,
+    /// The task that accepts or dials connections.
+    task: AbortHandle,
+}
+
+impl EndpointState {
+    fn stop(&self) {
+        self.task.abort();
+        self.quic.close(CLOSE_CODE, b"");
+    }
+}
+
+impl Drop for EndpointState {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+impl Endpoint {
+    pub(crate) fn new(quic: quinn::Endpoint, table: Arc<ConnectionTable>, task: AbortHandle) -> Self {
+        Self(Arc::new(EndpointState { quic, table, task }))
+    }
+
+    /// Queues a message. If it cannot be queued, the connection is closed, so a message is never lost on its own.
+    pub fn send(&self, id: ConnectionId, priority: Priority, bytes: Bytes) {
+        self.0.table.statistics.lock().sent_message_bytes += bytes.len() as u64;
+        let result = self.0.table.connections.lock().get(&id).map(|open| open.queue.push(priority, bytes));
+        if let Some(Err(failure)) = result {
+            tracing::warn!(connection = id.0, %failure, "closing the connection");
+            self.close(id);
+        }
+    }
+
+    /// Closes a connection after a short wait for its queued messages. [`Event::Disconnected`] follows.
+    pub fn close(&self, id: ConnectionId) {
+        self.0.table.connections.lock().remove(&id);
+    }
+
+    /// Closes every connection and waits briefly until the peers have been told.
+    pub async fn shutdown(&self) {
+        self.0.stop();
+        let _ = tokio::time::timeout(CLOSE_TIMEOUT, self.0.quic.wait_idle()).await;
+    }
+
+    pub fn local_address(&self) -> SocketAddr {
+        self.0.quic.local_addr().expect("a bound socket has an address")
+    }
+
+    pub fn get_statistics(&self) -> NetworkStatistics {
+        self.0.table.statistics.lock().clone()
+    }
+}

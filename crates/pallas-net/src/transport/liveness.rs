@@ -1,0 +1,95 @@
+//! Keep-alives, and the detection of a peer that stopped answering.
+//!
+//! QUIC's idle timeout must exceed the keep-alive interval, which is long to spare batteries and airtime. A peer that
+//! leaves packets unanswered is therefore detected separately, and much sooner.
+
+use std::time::Duration;
+
+/// How often [`Liveness::check`] is called. Time is counted in calls, so a paused process does not blame its peers.
+pub const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Exceeds the longest keep-alive interval, which is that of a device with [`MAX_KEEP_ALIVE_FACTOR`] connections.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(70);
+
+const KEEP_ALIVE_CHECKS: usize = 21;
+/// A device multiplies the keep-alive interval by its connection count, up to this factor, so that a standby server
+/// adds no traffic.
+const MAX_KEEP_ALIVE_FACTOR: usize = 3;
+const UNRESPONSIVE_CHECKS: usize = 4;
+/// A lone acknowledgement needs no answer. This many unanswered packets imply retransmissions.
+const RETRANSMISSION_PACKETS: u64 = 3;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Alive,
+    KeepAliveDue,
+    Unresponsive,
+}
+
+/// The packet counts of a connection since its start.
+#[derive(Clone, Copy, Default)]
+pub struct PacketCounts {
+    pub sent: u64,
+    pub received: u64,
+}
+
+#[derive(Default)]
+pub struct Liveness {
+    /// The counts at the last check that found a newly received packet.
+    last_contact: PacketCounts,
+    silent_checks: usize,
+    unanswered_checks: usize,
+}
+
+impl Liveness {
+    pub fn check(&mut self, counts: PacketCounts, connection_count: usize) -> Verdict {
+        if counts.received != self.last_contact.received {
+            *self = Self { last_contact: counts, ..Self::default() };
+            return Verdict::Alive;
+        }
+        let unanswered_packets = counts.sent - self.last_contact.sent;
+        self.silent_checks += 1;
+        self.unanswered_checks += usize::from(unanswered_packets > 1);
+        if self.unanswered_checks >= UNRESPONSIVE_CHECKS && unanswered_packets >= RETRANSMISSION_PACKETS {
+            Verdict::Unresponsive
+        } else if self.silent_checks >= KEEP_ALIVE_CHECKS * connection_count.clamp(1, MAX_KEEP_ALIVE_FACTOR) {
+            self.silent_checks = 0;
+            Verdict::KeepAliveDue
+        } else {
+            Verdict::Alive
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the first verdict other than `Alive`, and the number of seconds after the last contact.
+    fn find_verdict(connection_count: usize, count_sent_packets: impl Fn(u64) -> u64) -> (Verdict, u64) {
+        let mut liveness = Liveness::default();
+        let check_at = |second| {
+            let counts = PacketCounts { sent: count_sent_packets(second), received: 1 };
+            (liveness.check(counts, connection_count), second)
+        };
+        (0..).map(check_at).find(|(verdict, _)| *verdict != Verdict::Alive).unwrap()
+    }
+
+    #[test]
+    fn idle_device_sends_at_most_one_packet_in_20_seconds_and_stays_connected() {
+        for connection_count in 1..=MAX_KEEP_ALIVE_FACTOR {
+            let (verdict, seconds) = find_verdict(connection_count, |_| 0);
+            assert_eq!(verdict, Verdict::KeepAliveDue);
+            assert!((20 * connection_count as u64..IDLE_TIMEOUT.as_secs()).contains(&seconds), "{seconds}");
+        }
+    }
+
+    #[test]
+    fn unanswered_retransmissions_end_the_connection() {
+        assert_eq!(find_verdict(1, |second| 2 * second), (Verdict::Unresponsive, 4));
+    }
+
+    #[test]
+    fn delayed_acknowledgement_needs_no_answer() {
+        assert_eq!(find_verdict(1, |second| second.min(1)).0, Verdict::KeepAliveDue);
+    }
+}

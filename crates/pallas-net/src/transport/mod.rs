@@ -1,0 +1,29 @@
+//! Authenticated QUIC connections that carry byte messages.
+
+mod congestion;
+mod connection;
+mod endpoint;
+mod liveness;
+pub mod quic;
+mod refusal;
+mod tls;
+
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+pub use endpoint::{ConnectionTable, Endpoint, Event, NetworkStatistics};
+pub use refusal::Refusal;
+
+use crate::CredentialError;
+
+/// The protocol versions that this build speaks. A handshake selects the highest one that both peers support.
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 1..=1;
+
+/// Why an endpoint could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum NetworkError {
+    #[error(transparent)]
+    Credential(#[from] CredentialError),
+    #[error("cannot listen on UDP address {address}: {cause}; choose another address or stop the process that uses it")]
+    Bind { address: SocketAddr, cause: std::io::Error },
+}

@@ -1,0 +1,138 @@
+use bytes::Bytes;
+use pallas_net::{Discovery, Refusal};
+use pallas_protocol::identity::{Access, Role};
+use pallas_protocol::ids::ConnectionId;
+use pallas_protocol::transport::{DiscoveryMode, MAX_MESSAGE_BYTES, Priority};
+
+use crate::harness::{ANY_LOOPBACK_PORT, Node, TestFleet, start_relay, wait_for_value};
+
+const BEACON_PREFIX: &[u8] = b"\0PLS\x02";
+const SITE_ID_BYTES: std::ops::Range<usize> = 5..21;
+const MIN_VERSION_LOW_BYTE: usize = 22;
+
+struct ConnectedPair {
+    fleet: TestFleet,
+    server: Node,
+    device: Node,
+    discovery: Discovery,
+    /// The connection's id on the device.
+    id: ConnectionId,
+}
+
+async fn start_north_server(fleet: &TestFleet, beacon_targets: &[std::net::SocketAddr]) -> Node {
+    Node::start_server(&fleet.issue_credential("north", Role::Server), ANY_LOOPBACK_PORT, beacon_targets).await
+}
+
+async fn connect_through_relay(filter: impl FnMut(&mut [u8]) -> bool + Send + 'static) -> ConnectedPair {
+    let fleet = TestFleet::new();
+    let mut server = start_north_server(&fleet, &[]).await;
+    let invitation =
+        fleet.issue_credential("north", Role::Administrator).create_invitation("tablet", Access::default());
+    let credential = invitation.unwrap().accept_invitation().unwrap();
+    let (mut device, discovery) = Node::start_device(&credential, &[start_relay(server.address(), filter).await]);
+    let (id, server_peer) = device.expect_connected().await;
+    assert_eq!(server_peer.role, Role::Server);
+    assert_eq!(&server.expect_connected().await.1, credential.peer());
+    ConnectedPair { fleet, server, device, discovery, id }
+}
+
+fn create_payload(length: usize) -> Bytes {
+    (0..length).map(|index| (index % 251) as u8).collect()
+}
+
+#[tokio::test]
+async fn control_message_overtakes_queued_bulk_messages() {
+    let ConnectedPair { mut server, device, id, .. } = connect_through_relay(|_| true).await;
+    let payload = create_payload(4000);
+    (0..1000).for_each(|_| device.endpoint.send(id, Priority::Bulk, payload.clone()));
+    device.endpoint.send(id, Priority::Control, "vote".into());
+    let mut messages = Vec::new();
+    for _ in 0..=1000 {
+        messages.push(server.expect_message().await);
+    }
+    assert_eq!(messages.iter().filter(|message| **message == payload).count(), 1000);
+    assert!(messages[..500].contains(&"vote".into()));
+}
+
+#[tokio::test]
+async fn large_message_crosses_a_path_with_a_small_mtu() {
+    let ConnectedPair { mut server, device, id, .. } = connect_through_relay(|datagram| datagram.len() <= 1252).await;
+    device.endpoint.send(id, Priority::Write, create_payload(300_000));
+    assert!(server.expect_message().await == create_payload(300_000));
+}
+
+#[tokio::test]
+async fn oversized_message_closes_the_connection_and_the_device_reconnects() {
+    let ConnectedPair { server: _server, mut device, id, .. } = connect_through_relay(|_| true).await;
+    device.endpoint.send(id, Priority::Bulk, vec![0; MAX_MESSAGE_BYTES + 1].into());
+    device.expect_disconnected().await;
+    assert_ne!(device.expect_connected().await.0, id);
+}
+
+#[tokio::test]
+async fn settled_device_connects_to_a_second_server_that_announces_itself() {
+    let mut pair = connect_through_relay(|_| true).await;
+    pair.discovery.set_mode(DiscoveryMode::Settled);
+    let mut spare = start_north_server(&pair.fleet, &[pair.device.address()]).await;
+    spare.expect_connected().await;
+    pair.device.expect_connected().await;
+    pair.device.endpoint.send(pair.id, Priority::Control, "still connected".into());
+    assert_eq!(pair.server.expect_message().await, "still connected");
+}
+
+#[tokio::test]
+async fn device_reconnects_to_a_restarted_server() {
+    let fleet = TestFleet::new();
+    let credential = fleet.issue_credential("north", Role::Server);
+    let mut server = Node::start_server(&credential, ANY_LOOPBACK_PORT, &[]).await;
+    let address = server.address();
+    let (mut device, _) = Node::start_device(&fleet.issue_credential("north", Role::Device), &[address]);
+    device.expect_connected().await;
+    server.expect_connected().await;
+    drop(server);
+    device.expect_disconnected().await;
+    Node::start_server(&credential, address, &[]).await.expect_connected().await;
+}
+
+#[tokio::test]
+async fn unanswered_message_ends_the_connection_before_the_idle_timeout() {
+    let mut is_link_up = true;
+    let drop_from_first_full_packet = move |datagram: &mut [u8]| {
+        is_link_up &= datagram.len() < 1472;
+        is_link_up
+    };
+    let mut pair = connect_through_relay(drop_from_first_full_packet).await;
+    pair.device.endpoint.send(pair.id, Priority::Write, create_payload(5000));
+    pair.device.expect_disconnected().await;
+}
+
+/// Starts a device of `site_name` whose beacons from a server of "north" pass through `edit_beacon`. Returns the
+/// device's refusal, after checking that neither runtime saw an event.
+async fn get_refusal(site_name: &str, edit_beacon: fn(&mut [u8], [u8; 16])) -> Refusal {
+    let fleet = TestFleet::new();
+    let server = start_north_server(&fleet, &[]).await;
+    let credential = fleet.issue_credential(site_name, Role::Device);
+    let site_id = credential.site().id;
+    let relay = start_relay(server.address(), move |datagram| {
+        if datagram.starts_with(BEACON_PREFIX) {
+            edit_beacon(datagram, site_id.0);
+        }
+        true
+    });
+    let (device, _) = Node::start_device(&credential, &[relay.await]);
+    let refusal = wait_for_value(|| device.endpoint.get_statistics().last_refusal).await;
+    assert!(server.events.is_empty() && device.events.is_empty());
+    refusal
+}
+
+#[tokio::test]
+async fn device_of_another_site_is_refused() {
+    assert_eq!(get_refusal("south", |_, _| {}).await, Refusal::OtherSite);
+    let refusal = get_refusal("south", |beacon, site_id| beacon[SITE_ID_BYTES].copy_from_slice(&site_id)).await;
+    assert_eq!(refusal, Refusal::Authentication);
+}
+
+#[tokio::test]
+async fn device_reports_a_server_that_needs_a_newer_version() {
+    assert_eq!(get_refusal("north", |beacon, _| beacon[MIN_VERSION_LOW_BYTE] = 99).await, Refusal::PeerTooNew(99));
+}

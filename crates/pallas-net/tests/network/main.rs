@@ -1,0 +1,5 @@
+//! Endpoints on loopback sockets.
+
+mod connections;
+mod credentials;
+mod harness;
