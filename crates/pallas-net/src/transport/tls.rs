@@ -11,7 +11,7 @@ use pallas_protocol::identity::{Certificate, Peer, Role, Site};
 use ring::signature::{ED25519, UnparsedPublicKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::ring::{default_provider, kx_group, sign};
+use rustls::crypto::ring::{kx_group, sign};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -58,8 +58,9 @@ pub fn get_peer(connection: &quinn::Connection, site: &Site) -> Option<Peer> {
     site.verify_chain(&decode_chain(certificates.first()?).ok()?).ok()
 }
 
+#[expect(deprecated, reason = "ring lacks post-quantum key exchange, which would add 2 kB to each handshake")]
 fn build_provider() -> Arc<CryptoProvider> {
-    Arc::new(CryptoProvider { kx_groups: vec![kx_group::X25519], ..default_provider() })
+    Arc::new(CryptoProvider { kx_groups: vec![kx_group::X25519], ..rustls::crypto::ring::default_provider() })
 }
 
 fn build_resolver(credential: &Credential) -> Arc<SingleCertAndKey> {

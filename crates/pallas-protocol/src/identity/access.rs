@@ -28,6 +28,23 @@ impl Collections {
     }
 }
 
+/// The name `*` stands for every collection.
+impl FromIterator<String> for Collections {
+    fn from_iter<Names: IntoIterator<Item = String>>(names: Names) -> Self {
+        let names = BTreeSet::from_iter(names);
+        if names.contains("*") { Self::All } else { Self::Only(names) }
+    }
+}
+
+impl std::fmt::Display for Collections {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::All => formatter.write_str("*"),
+            Self::Only(names) => formatter.write_str(&Vec::from_iter(names.iter().cloned()).join(",")),
+        }
+    }
+}
+
 /// The permissions in a certificate. The default is unrestricted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
