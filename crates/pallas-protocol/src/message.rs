@@ -1,9 +1,116 @@
-//! The messages between servers and devices.
+//! The envelopes of all messages between servers and devices, and their wire format.
+//!
+//! Messages may be reordered or duplicated, but are lost only together with their connection. A driver that cannot
+//! deliver or decode a message closes the connection.
 
-/// The order in which a connection sends its queued messages, most urgent first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
-    Control,
-    Write,
-    Bulk,
+use pallas_codec::compression::{compress, decompress};
+use pallas_codec::versioned::{DecodeError, Format};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::acceptor::message::{AcceptorRequest, AcceptorResponse, DeviceReport, Probe, Refusal};
+use crate::archive::message::{HolderRequest, HolderResponse};
+use crate::client_message::{ClientReply, ClientRequest};
+use crate::ids::Epoch;
+use crate::transport::MAX_MESSAGE_BYTES;
+pub use crate::transport::Priority;
+
+const FORMAT: Format = Format::new("a protocol message", 1);
+
+/// Compressing a shorter message saves less than the compressor's header.
+const MIN_COMPRESSED_BYTES: usize = 400;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ServerMessage {
+    /// Carries no epoch and raises none (rule R4).
+    Probe(Probe),
+    /// A device that has promised or seen a higher epoch refuses `body` (rule R4).
+    Fenced { epoch: Epoch, body: ServerBody },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ServerBody {
+    Acceptor(AcceptorRequest),
+    Holder(HolderRequest),
+    Client(ClientReply),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DeviceMessage {
+    Report(DeviceReport),
+    Refusal(Refusal),
+    /// A server ignores `body` unless it is claiming or holding `epoch`.
+    Fenced { epoch: Epoch, body: DeviceBody },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DeviceBody {
+    Acceptor(AcceptorResponse),
+    Holder(HolderResponse),
+    Client(ClientRequest),
+}
+
+impl ServerMessage {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Probe(_) => Priority::Control,
+            Self::Fenced { body: ServerBody::Acceptor(request), .. } => request.priority(),
+            Self::Fenced { body: ServerBody::Holder(request), .. } => request.priority(),
+            Self::Fenced { body: ServerBody::Client(reply), .. } => reply.priority(),
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        encode_frame(self, matches!(self, Self::Fenced { body: ServerBody::Client(_), .. }))
+    }
+
+    pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
+        decode_frame(encoded)
+    }
+}
+
+impl DeviceMessage {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Report(_) | Self::Refusal(_) => Priority::Control,
+            Self::Fenced { body: DeviceBody::Acceptor(response), .. } => response.priority(),
+            Self::Fenced { body: DeviceBody::Holder(response), .. } => response.priority(),
+            Self::Fenced { body: DeviceBody::Client(request), .. } => request.priority(),
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        encode_frame(self, matches!(self, Self::Fenced { body: DeviceBody::Client(_), .. }))
+    }
+
+    pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
+        decode_frame(encoded)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum Frame<M> {
+    Plain(M),
+    /// The zstd compression of an encoded plain frame of `size` bytes.
+    Compressed { size: usize, data: bytes::Bytes },
+}
+
+/// Only client messages are compressible: fragments are ciphertext.
+fn encode_frame<M: Serialize>(message: &M, is_compressible: bool) -> Vec<u8> {
+    let plain = FORMAT.encode(&Frame::Plain(message));
+    if !is_compressible || plain.len() < MIN_COMPRESSED_BYTES {
+        return plain;
+    }
+    FORMAT.encode(&Frame::<M>::Compressed { size: plain.len(), data: compress(&plain).into() })
+}
+
+fn decode_frame<M: DeserializeOwned>(encoded: &[u8]) -> Result<M, DecodeError> {
+    let plain = match FORMAT.decode(encoded)? {
+        Frame::Plain(message) => return Ok(message),
+        Frame::Compressed { size, data } => decompress(&data, size.min(MAX_MESSAGE_BYTES)),
+    };
+    match FORMAT.decode(&plain.map_err(|error| FORMAT.report_corruption(error))?)? {
+        Frame::Plain(message) => Ok(message),
+        Frame::Compressed { .. } => Err(FORMAT.report_corruption("it is compressed twice")),
+    }
 }

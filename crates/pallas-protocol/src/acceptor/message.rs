@@ -1,0 +1,151 @@
+//! The messages of discovery, succession, the register and the tail.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pallas_codec::hash::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::certificate::{Certificate, CertificateError, Promise};
+use crate::ids::{BatchPosition, CandidateId, Epoch, StoreId};
+use crate::message::Priority;
+use crate::position_set::PositionSet;
+use crate::register::{ExtentId, Membership, RegisterValue, Version};
+
+/// Introduces a candidate on a new connection, and asks for a pre-vote (rules S1 and S2).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    pub candidate: CandidateId,
+    /// Numbers the candidate's pre-vote rounds.
+    pub round: u64,
+    /// The genesis hash and version of the newest membership that the candidate knows.
+    pub known_membership: Option<(Hash, Version)>,
+}
+
+/// The highest epochs that a device knows of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownEpochs {
+    /// The highest epoch that the device has promised or seen certified.
+    pub highest: Epoch,
+    /// The epoch of the newest certificate that the device has verified.
+    pub certified: Epoch,
+}
+
+/// The answer to a [`Probe`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceReport {
+    pub round: u64,
+    pub is_pre_vote_granted: bool,
+    pub store_id: StoreId,
+    /// The genesis hash that the device has pinned (rule I3).
+    pub genesis: Option<Hash>,
+    pub epochs: KnownEpochs,
+    /// The version of the device's newest value; the default version if it has none.
+    pub value_version: Version,
+    /// The device's newest membership, unless the candidate knows it or a newer one.
+    pub membership: Option<Arc<Membership>>,
+    pub has_tail_fragments: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the device has moved on to epoch {}", u64::from(.0.highest))]
+    StaleEpoch(KnownEpochs),
+    #[error("the device has promised epoch {} to another candidate", u64::from(*.0))]
+    AlreadyPromised(Epoch),
+    #[error("the device belongs to the history with genesis hash {0}")]
+    OtherGenesis(Hash),
+    #[error(transparent)]
+    InvalidCertificate(#[from] CertificateError),
+    #[error("the server's credential is revoked")]
+    RevokedServer,
+}
+
+/// One member's fragment of one batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailFragment {
+    pub position: BatchPosition,
+    pub batch_hash: Hash,
+    pub data: Bytes,
+}
+
+/// Names the tail fragments that a committed value no longer needs (rule D2).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailTrim {
+    pub sealed: BatchPosition,
+    /// The lowest extent id that the value lists.
+    pub extent_floor: ExtentId,
+    /// Extents to keep whole, because a forced recovery gave them up.
+    pub quarantined: Vec<ExtentId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AcceptorRequest {
+    /// Asks for a promise of the message's epoch to this connection's candidate (rule S3).
+    Claim { genesis: Hash },
+    /// Opens the connection for all the requests below (rule S4). A device gets each certificate only once.
+    Certify(Option<Arc<Certificate>>),
+    /// Tests that the device is online, and tells it whether to refuse other candidates' pre-votes (rule S2).
+    Heartbeat { has_quorum: bool },
+    /// Proposes a register value (rule R1).
+    Accept(Arc<RegisterValue>),
+    /// Announces a committed change of the voters or the revocation list. It has no response.
+    UpdateMembership(Arc<Membership>),
+    /// Stores fragments (rule T2) and confirms the epoch for reads (rule T4).
+    Append { extent: ExtentId, round: u64, fragments: Vec<TailFragment> },
+    /// Asks which batches of an extent are present, absent or unknown (rule S5).
+    ListTail(ExtentId),
+    FetchTail { extent: ExtentId, request_id: u64, positions: Vec<BatchPosition> },
+    /// It has no response.
+    TrimTail(TailTrim),
+}
+
+/// A member's answer for every position of one extent (rule S5).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailInventory {
+    /// The positions whose fragments are readable.
+    pub present: PositionSet,
+    /// The positions above `deleted_through` that the member has ever acknowledged.
+    pub acknowledged: PositionSet,
+    /// The member has deleted its records up to this position.
+    pub deleted_through: BatchPosition,
+}
+
+impl TailInventory {
+    /// Returns whether the member states that it never acknowledged `position`.
+    pub fn is_absent(&self, position: BatchPosition) -> bool {
+        position > self.deleted_through && !self.acknowledged.contains(position)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AcceptorResponse {
+    Promised { promise: Promise, value: Option<Arc<RegisterValue>> },
+    Certified,
+    Heartbeat,
+    Accepted(Version),
+    Appended { extent: ExtentId, round: u64, positions: Vec<BatchPosition> },
+    TailInventory { extent: ExtentId, inventory: TailInventory },
+    /// A requested position that is in neither list did not fit into the message.
+    TailFragments { extent: ExtentId, request_id: u64, fragments: Vec<TailFragment>, unreadable: Vec<BatchPosition> },
+    /// An `Accept` or `Append` exceeded the device's storage.
+    StorageFull,
+}
+
+impl AcceptorRequest {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Append { fragments, .. } if !fragments.is_empty() => Priority::Write,
+            _ => Priority::Control,
+        }
+    }
+}
+
+impl AcceptorResponse {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::TailFragments { .. } => Priority::Write,
+            _ => Priority::Control,
+        }
+    }
+}

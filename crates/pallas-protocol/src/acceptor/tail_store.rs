@@ -1,0 +1,134 @@
+//! A device's fragments of batches.
+
+use std::collections::BTreeMap;
+
+use pallas_codec::versioned::Format;
+use serde::{Deserialize, Serialize};
+
+use super::message::{AcceptorResponse, TailFragment, TailInventory, TailTrim};
+use super::records::Record;
+use crate::ids::BatchPosition;
+use crate::position_set::PositionSet;
+use crate::register::ExtentId;
+use crate::simulation::Mutation;
+use crate::storage::{Storage, StorageError, Table};
+
+const FRAGMENT_FORMAT: Format = Format::new("a tail fragment", 1);
+
+/// A response ends with the fragment that reaches this size, so that the server sees steady progress.
+const MAX_RESPONSE_BYTES: usize = 128 << 10;
+
+/// The index of all acknowledged fragments.
+///
+/// It is stored apart from the fragments, so that a fragment which vanishes is *unknown*, never *absent* (rule S5).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct TailStore {
+    acknowledged: BTreeMap<ExtentId, PositionSet>,
+    /// The highest sealed position of each generation. A forced recovery may reuse the positions of an older one.
+    deleted_through: BTreeMap<u16, BatchPosition>,
+    extent_floor: ExtentId,
+}
+
+impl Record for TailStore {
+    const KEY: &'static [u8] = b"tail index";
+}
+
+impl TailStore {
+    pub fn is_empty(&self) -> bool {
+        self.acknowledged.is_empty()
+    }
+
+    /// Stores `fragments` and returns whether they all fit. Without fragments it writes nothing.
+    pub fn append_fragments(
+        &mut self,
+        storage: &mut dyn Storage,
+        extent: ExtentId,
+        fragments: &[TailFragment],
+    ) -> Result<bool, StorageError> {
+        let mut stored_count = 0;
+        for fragment in fragments {
+            match storage.put(Table::Tail, &encode_key(extent, fragment.position), &FRAGMENT_FORMAT.encode(fragment)) {
+                Err(StorageError::Full) => break,
+                result => result?,
+            }
+            self.acknowledged.entry(extent).or_default().insert(fragment.position);
+            stored_count += 1;
+        }
+        if stored_count > 0 {
+            self.store(storage)?;
+        }
+        Ok(stored_count == fragments.len())
+    }
+
+    /// Reads every fragment of `extent`, because the server counts the present ones as redundancy (rule S6).
+    pub fn create_inventory(&self, storage: &dyn Storage, extent: ExtentId) -> TailInventory {
+        let mut acknowledged = self.acknowledged.get(&extent).cloned().unwrap_or_default();
+        let mut present = PositionSet::default();
+        acknowledged
+            .iter_from(BatchPosition::default())
+            .filter(|&position| read_fragment(storage, extent, position).is_some())
+            .for_each(|position| present.insert(position));
+        if Mutation::DamagedFragmentIsAbsent.is_enabled() {
+            acknowledged = present.clone();
+        }
+        let deleted_through = if extent < self.extent_floor {
+            BatchPosition(u64::MAX)
+        } else {
+            self.deleted_through.get(&extent.epoch.generation).copied().unwrap_or_default()
+        };
+        TailInventory { present, acknowledged, deleted_through }
+    }
+
+    /// Deletes the fragments that `trim`, from a server of `generation`, names (rule D2).
+    pub fn trim_fragments(
+        &mut self,
+        storage: &mut dyn Storage,
+        generation: u16,
+        trim: &TailTrim,
+    ) -> Result<(), StorageError> {
+        for (&extent, positions) in self.acknowledged.iter_mut().filter(|(id, _)| !trim.quarantined.contains(id)) {
+            let last = if extent < trim.extent_floor { BatchPosition(u64::MAX) } else { trim.sealed };
+            for position in positions.iter_from(BatchPosition::default()).take_while(|&position| position <= last) {
+                storage.delete(Table::Tail, &encode_key(extent, position))?;
+            }
+            positions.remove_through(last);
+        }
+        self.acknowledged.retain(|_, positions| !positions.is_empty());
+        for affected_generation in trim.extent_floor.epoch.generation..=generation {
+            let deleted_through = self.deleted_through.entry(affected_generation).or_default();
+            *deleted_through = trim.sealed.max(*deleted_through);
+        }
+        self.extent_floor = self.extent_floor.max(trim.extent_floor);
+        self.store(storage)
+    }
+}
+
+pub(super) fn fetch_fragments(
+    storage: &dyn Storage,
+    extent: ExtentId,
+    request_id: u64,
+    positions: &[BatchPosition],
+) -> AcceptorResponse {
+    let (mut fragments, mut unreadable, mut byte_count) = (Vec::new(), Vec::new(), 0);
+    for &position in positions {
+        let Some(fragment) = read_fragment(storage, extent, position) else {
+            unreadable.push(position);
+            continue;
+        };
+        byte_count += fragment.data.len();
+        fragments.push(fragment);
+        if byte_count >= MAX_RESPONSE_BYTES {
+            break;
+        }
+    }
+    AcceptorResponse::TailFragments { extent, request_id, fragments, unreadable }
+}
+
+fn read_fragment(storage: &dyn Storage, extent: ExtentId, position: BatchPosition) -> Option<TailFragment> {
+    FRAGMENT_FORMAT.decode(&storage.get(Table::Tail, &encode_key(extent, position)).ok()??).ok()
+}
+
+/// Big-endian, so that consecutive fragments share pages of the store.
+fn encode_key(extent: ExtentId, position: BatchPosition) -> Vec<u8> {
+    [extent.epoch.into(), extent.counter, position.0].map(u64::to_be_bytes).concat()
+}

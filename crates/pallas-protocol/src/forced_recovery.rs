@@ -1,0 +1,65 @@
+//! The order that lets a spare go on without devices that are gone for good, and the report of what that cost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use pallas_codec::entry::WritePosition;
+use pallas_codec::hash::Hash;
+use pallas_codec::signing::{PublicKey, Signature, SigningKey};
+use pallas_codec::versioned::Format;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{CandidateId, Epoch, Member};
+use crate::register::{Extent, Version};
+
+const FORMAT: Format = Format::new("the recovery request", 1);
+const SIGNATURE_DOMAIN: &str = "pallas recovery order";
+
+/// What a blocked spare asks headquarters to allow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryRequest {
+    pub genesis: Hash,
+    /// The newest register value that the spare has found.
+    pub base: Version,
+    /// Limits the order to one start of one server.
+    pub candidate: CandidateId,
+    /// The generation of the epoch that the spare claims.
+    pub generation: u16,
+    /// The members that are given up, with their device names.
+    pub excluded: BTreeMap<Member, Arc<str>>,
+}
+
+impl RecoveryRequest {
+    pub fn sign(self, fleet_key: &SigningKey) -> RecoveryOrder {
+        RecoveryOrder { signature: fleet_key.sign(SIGNATURE_DOMAIN, &FORMAT.encode(&self)), request: self }
+    }
+
+    pub fn get_excluded_members(&self) -> BTreeSet<Member> {
+        self.excluded.keys().copied().collect()
+    }
+}
+
+/// A request that the fleet key has signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryOrder {
+    pub request: RecoveryRequest,
+    signature: Signature,
+}
+
+impl RecoveryOrder {
+    pub fn is_signed_by(&self, fleet_key: &PublicKey) -> bool {
+        fleet_key.verify(SIGNATURE_DOMAIN, &FORMAT.encode(&self.request), &self.signature)
+    }
+}
+
+/// What a forced recovery may have lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossReport {
+    /// The epoch that the order began.
+    pub epoch: Epoch,
+    pub excluded_devices: Vec<Arc<str>>,
+    /// Writes that were saved after this position are lost, unless their author or a later salvage supplies them.
+    pub restore_point: WritePosition,
+    /// The unrecovered parts of the tail. Their holders keep them for salvage.
+    pub quarantined_extents: Vec<Extent>,
+}
