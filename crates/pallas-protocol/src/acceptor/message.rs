@@ -70,13 +70,28 @@ pub struct TailFragment {
 }
 
 /// Names the tail fragments that a committed value no longer needs (rule D2).
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// The trim of a later value compares greater or equal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TailTrim {
+    /// The generation of the last forced recovery. Fragments of older ones are quarantined for salvage.
+    pub min_generation: u16,
     pub sealed: BatchPosition,
     /// The lowest extent id that the value lists.
     pub extent_floor: ExtentId,
-    /// Extents to keep whole, because a forced recovery gave them up.
-    pub quarantined: Vec<ExtentId>,
+}
+
+impl TailTrim {
+    /// Returns the last position of `extent` whose fragments are to be deleted.
+    pub fn get_last_deleted(&self, extent: ExtentId) -> BatchPosition {
+        if extent.epoch.generation < self.min_generation {
+            BatchPosition::default()
+        } else if extent < self.extent_floor {
+            BatchPosition(u64::MAX)
+        } else {
+            self.sealed
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -240,7 +240,7 @@ impl Acceptor {
                 Some(tail_store::fetch_fragments(storage, extent, request_id, &positions))
             }
             AcceptorRequest::TrimTail(trim) => {
-                self.tail.trim_fragments(storage, claim.epoch.generation, &trim)?;
+                self.tail.trim_fragments(storage, trim)?;
                 None
             }
         })

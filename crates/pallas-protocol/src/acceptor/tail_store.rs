@@ -24,9 +24,7 @@ const MAX_RESPONSE_BYTES: usize = 128 << 10;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct TailStore {
     acknowledged: BTreeMap<ExtentId, PositionSet>,
-    /// The highest sealed position of each generation. A forced recovery may reuse the positions of an older one.
-    deleted_through: BTreeMap<u16, BatchPosition>,
-    extent_floor: ExtentId,
+    last_trim: TailTrim,
 }
 
 impl Record for TailStore {
@@ -71,34 +69,20 @@ impl TailStore {
         if Mutation::DamagedFragmentIsAbsent.is_enabled() {
             acknowledged = present.clone();
         }
-        let deleted_through = if extent < self.extent_floor {
-            BatchPosition(u64::MAX)
-        } else {
-            self.deleted_through.get(&extent.epoch.generation).copied().unwrap_or_default()
-        };
-        TailInventory { present, acknowledged, deleted_through }
+        TailInventory { present, acknowledged, deleted_through: self.last_trim.get_last_deleted(extent) }
     }
 
-    /// Deletes the fragments that `trim`, from a server of `generation`, names (rule D2).
-    pub fn trim_fragments(
-        &mut self,
-        storage: &mut dyn Storage,
-        generation: u16,
-        trim: &TailTrim,
-    ) -> Result<(), StorageError> {
-        for (&extent, positions) in self.acknowledged.iter_mut().filter(|(id, _)| !trim.quarantined.contains(id)) {
-            let last = if extent < trim.extent_floor { BatchPosition(u64::MAX) } else { trim.sealed };
+    /// Deletes the fragments that `trim` names (rule D2).
+    pub fn trim_fragments(&mut self, storage: &mut dyn Storage, trim: TailTrim) -> Result<(), StorageError> {
+        self.last_trim = self.last_trim.max(trim);
+        for (&extent, positions) in &mut self.acknowledged {
+            let last = self.last_trim.get_last_deleted(extent);
             for position in positions.iter_from(BatchPosition::default()).take_while(|&position| position <= last) {
                 storage.delete(Table::Tail, &encode_key(extent, position))?;
             }
             positions.remove_through(last);
         }
         self.acknowledged.retain(|_, positions| !positions.is_empty());
-        for affected_generation in trim.extent_floor.epoch.generation..=generation {
-            let deleted_through = self.deleted_through.entry(affected_generation).or_default();
-            *deleted_through = trim.sealed.max(*deleted_through);
-        }
-        self.extent_floor = self.extent_floor.max(trim.extent_floor);
         self.store(storage)
     }
 }
