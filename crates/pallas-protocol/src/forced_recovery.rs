@@ -19,7 +19,7 @@ const SIGNATURE_DOMAIN: &str = "pallas recovery order";
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryRequest {
     pub genesis: Hash,
-    /// The newest register value that the spare has found.
+    /// The newest register value that the spare has found. It may adopt a newer one that turns up.
     pub base: Version,
     /// Limits the order to one start of one server.
     pub candidate: CandidateId,

@@ -40,7 +40,10 @@ pub enum DeviceMessage {
     Report(DeviceReport),
     Refusal(Refusal),
     /// A server ignores `body` unless it is claiming or holding `epoch`.
-    Fenced { epoch: Epoch, body: DeviceBody },
+    Fenced {
+        epoch: Epoch,
+        body: DeviceBody,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,7 +95,10 @@ impl DeviceMessage {
 enum Frame<M> {
     Plain(M),
     /// The zstd compression of an encoded plain frame of `size` bytes.
-    Compressed { size: usize, data: bytes::Bytes },
+    Compressed {
+        size: usize,
+        data: bytes::Bytes,
+    },
 }
 
 /// Only client messages are compressible: fragments are ciphertext.

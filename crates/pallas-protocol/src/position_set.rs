@@ -15,6 +15,10 @@ impl PositionSet {
         self.0.is_empty()
     }
 
+    pub fn last(&self) -> Option<BatchPosition> {
+        self.0.last().map(|run| BatchPosition(*run.end()))
+    }
+
     pub fn contains(&self, BatchPosition(position): BatchPosition) -> bool {
         self.0.get(self.find_run(position)).is_some_and(|run| run.contains(&position))
     }

@@ -39,6 +39,7 @@ impl Ensemble {
 
     /// Returns n - w + f + 1, the number of *absent* answers which prove that a batch is not saved (rule S5).
     pub fn get_fence_quorum(&self) -> usize {
-        self.members.len().saturating_sub(self.write_quorum) + FAULT_BOUND + 1 - usize::from(Mutation::SmallerFenceQuorum.is_enabled())
+        self.members.len().saturating_sub(self.write_quorum) + FAULT_BOUND + 1
+            - usize::from(Mutation::SmallerFenceQuorum.is_enabled())
     }
 }

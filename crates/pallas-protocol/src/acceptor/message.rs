@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::certificate::{Certificate, CertificateError, Promise};
+use crate::epoch_certificate::{EpochCertificate, EpochCertificateError, Promise};
 use crate::ids::{BatchPosition, CandidateId, Epoch, StoreId};
 use crate::message::Priority;
 use crate::position_set::PositionSet;
@@ -20,6 +20,7 @@ pub struct Probe {
     pub round: u64,
     /// The genesis hash and version of the newest membership that the candidate knows.
     pub known_membership: Option<(Hash, Version)>,
+    pub is_value_requested: bool,
 }
 
 /// The highest epochs that a device knows of.
@@ -44,7 +45,10 @@ pub struct DeviceReport {
     pub value_version: Version,
     /// The device's newest membership, unless the candidate knows it or a newer one.
     pub membership: Option<Arc<Membership>>,
-    pub has_tail_fragments: bool,
+    /// The device's newest value, if the probe requested it.
+    pub value: Option<Arc<RegisterValue>>,
+    /// The newest tail fragment that the device has acknowledged and not deleted.
+    pub last_tail_fragment: Option<(ExtentId, BatchPosition)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -56,7 +60,7 @@ pub enum Refusal {
     #[error("the device belongs to the history with genesis hash {0}")]
     OtherGenesis(Hash),
     #[error(transparent)]
-    InvalidCertificate(#[from] CertificateError),
+    InvalidCertificate(#[from] EpochCertificateError),
     #[error("the server's credential is revoked")]
     RevokedServer,
 }
@@ -97,20 +101,32 @@ impl TailTrim {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AcceptorRequest {
     /// Asks for a promise of the message's epoch to this connection's candidate (rule S3).
-    Claim { genesis: Hash },
+    Claim {
+        genesis: Hash,
+    },
     /// Opens the connection for all the requests below (rule S4). A device gets each certificate only once.
-    Certify(Option<Arc<Certificate>>),
+    Certify(Option<Arc<EpochCertificate>>),
     /// Tests that the device is online, and tells it whether to refuse other candidates' pre-votes (rule S2).
-    Heartbeat { has_quorum: bool },
+    Heartbeat {
+        has_quorum: bool,
+    },
     /// Proposes a register value (rule R1).
     Accept(Arc<RegisterValue>),
     /// Announces a committed change of the voters or the revocation list. It has no response.
     UpdateMembership(Arc<Membership>),
     /// Stores fragments (rule T2) and confirms the epoch for reads (rule T4).
-    Append { extent: ExtentId, round: u64, fragments: Vec<TailFragment> },
+    Append {
+        extent: ExtentId,
+        round: u64,
+        fragments: Vec<TailFragment>,
+    },
     /// Asks which batches of an extent are present, absent or unknown (rule S5).
     ListTail(ExtentId),
-    FetchTail { extent: ExtentId, request_id: u64, positions: Vec<BatchPosition> },
+    FetchTail {
+        extent: ExtentId,
+        request_id: u64,
+        positions: Vec<BatchPosition>,
+    },
     /// It has no response.
     TrimTail(TailTrim),
 }
@@ -135,14 +151,27 @@ impl TailInventory {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AcceptorResponse {
-    Promised { promise: Promise, value: Option<Arc<RegisterValue>> },
+    /// The promise names its value by version. A candidate that lacks this value requests it with a [`Probe`].
+    Promised(Promise),
     Certified,
     Heartbeat,
     Accepted(Version),
-    Appended { extent: ExtentId, round: u64, positions: Vec<BatchPosition> },
-    TailInventory { extent: ExtentId, inventory: TailInventory },
+    Appended {
+        extent: ExtentId,
+        round: u64,
+        positions: Vec<BatchPosition>,
+    },
+    TailInventory {
+        extent: ExtentId,
+        inventory: TailInventory,
+    },
     /// A requested position that is in neither list did not fit into the message.
-    TailFragments { extent: ExtentId, request_id: u64, fragments: Vec<TailFragment>, unreadable: Vec<BatchPosition> },
+    TailFragments {
+        extent: ExtentId,
+        request_id: u64,
+        fragments: Vec<TailFragment>,
+        unreadable: Vec<BatchPosition>,
+    },
     /// An `Accept` or `Append` exceeded the device's storage.
     StorageFull,
 }

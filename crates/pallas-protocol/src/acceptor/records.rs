@@ -7,7 +7,7 @@ use pallas_codec::versioned::{DecodeError, Format};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::certificate::Claim;
+use crate::epoch_certificate::Claim;
 use crate::ids::StoreId;
 use crate::register::{Membership, RegisterValue};
 use crate::storage::{Storage, StorageError, Table};

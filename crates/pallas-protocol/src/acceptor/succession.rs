@@ -8,7 +8,7 @@ use pallas_codec::signing::PublicKey;
 use super::message::{AcceptorResponse, DeviceReport, Probe, Refusal};
 use super::records::Record;
 use super::{Acceptor, CertifiedServer};
-use crate::certificate::{Certificate, CertificateError, Claim, Promise};
+use crate::epoch_certificate::{Claim, EpochCertificate, EpochCertificateError, Promise};
 use crate::ids::{CandidateId, ConnectionId, Epoch};
 use crate::message::DeviceMessage;
 use crate::quorum::QUORUM_CONTACT_TIMEOUT;
@@ -37,9 +37,9 @@ impl QuorumContact {
 impl Acceptor {
     pub(super) fn create_report(&self, now: Instant, server_key: PublicKey, probe: &Probe) -> DeviceReport {
         let membership = self.membership.clone().filter(|membership| {
-            probe.known_membership.is_none_or(|(genesis, version)| {
-                genesis != membership.genesis || version < membership.version
-            })
+            probe
+                .known_membership
+                .is_none_or(|(genesis, version)| genesis != membership.genesis || version < membership.version)
         });
         DeviceReport {
             round: probe.round,
@@ -51,7 +51,8 @@ impl Acceptor {
             epochs: self.known_epochs(),
             value_version: self.get_value_version(),
             membership,
-            has_tail_fragments: !self.tail.is_empty(),
+            value: self.value.clone().filter(|_| probe.is_value_requested),
+            last_tail_fragment: self.tail.get_last_fragment(),
         }
     }
 
@@ -71,7 +72,7 @@ impl Acceptor {
             self.store_promise(storage, claim)?;
         }
         let promise = Promise::sign(&self.config.signing_key, self.record.store_id, claim, self.get_value_version());
-        Ok(Some(AcceptorResponse::Promised { promise, value: self.value.clone() }))
+        Ok(Some(AcceptorResponse::Promised(promise)))
     }
 
     /// Makes `connection` the certified server. A certificate overrides a promise to a loser of its epoch (rule S4).
@@ -80,7 +81,7 @@ impl Acceptor {
         storage: &mut dyn Storage,
         connection: ConnectionId,
         claim: Claim,
-        certificate: Option<&Certificate>,
+        certificate: Option<&EpochCertificate>,
     ) -> Result<Option<AcceptorResponse>, StorageError> {
         if claim != self.record.certified {
             let certificate = match self.check_certificate(claim, certificate) {
@@ -116,9 +117,9 @@ impl Acceptor {
     fn check_certificate<'a>(
         &self,
         claim: Claim,
-        certificate: Option<&'a Certificate>,
-    ) -> Result<&'a Certificate, Refusal> {
-        let certificate = certificate.ok_or(CertificateError::OtherClaim)?;
+        certificate: Option<&'a EpochCertificate>,
+    ) -> Result<&'a EpochCertificate, Refusal> {
+        let certificate = certificate.ok_or(EpochCertificateError::OtherClaim)?;
         self.check_genesis(certificate.membership.genesis)?;
         certificate.verify(claim, &self.config.site.fleet_key)?;
         Ok(certificate)

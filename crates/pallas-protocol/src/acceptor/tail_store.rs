@@ -32,8 +32,9 @@ impl Record for TailStore {
 }
 
 impl TailStore {
-    pub fn is_empty(&self) -> bool {
-        self.acknowledged.is_empty()
+    pub fn get_last_fragment(&self) -> Option<(ExtentId, BatchPosition)> {
+        let (extent, positions) = self.acknowledged.last_key_value()?;
+        Some((*extent, positions.last()?))
     }
 
     /// Stores `fragments` and returns whether they all fit. Without fragments it writes nothing.

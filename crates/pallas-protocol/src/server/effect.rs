@@ -7,7 +7,7 @@ use pallas_codec::hash::Hash;
 use crate::archive::{ArchiveEffect, ArchiveEvent};
 use crate::client_message::{ReadAnswer, ReadRefusal, ReadRequest};
 use crate::genesis::Genesis;
-use crate::identity::Peer;
+use crate::identity::{Access, Peer};
 use crate::ids::{BatchPosition, ConnectionId, Epoch};
 use crate::message::{DeviceMessage, ServerMessage};
 use crate::write::{AdmittedWrite, Receipt};
@@ -61,8 +61,8 @@ pub enum StoreEffect {
     /// Apply saved writes, which follow the store's last position.
     Apply { first_position: WritePosition, writes: Vec<AdmittedWrite> },
     FindReceipts(ReceiptLookup),
-    /// Run the query of `request`. `is_confirmed` goes into the answer.
-    Answer { connection: ConnectionId, request: ReadRequest, is_confirmed: bool },
+    /// Run the query of `request` on the collections that `access` may read. `is_confirmed` goes into the answer.
+    Answer { connection: ConnectionId, request: ReadRequest, access: Access, is_confirmed: bool },
 }
 
 #[derive(Clone, Debug)]
@@ -88,7 +88,7 @@ pub(super) enum LookupPurpose {
     /// A device asks which of its writes are saved.
     Inquiry(ConnectionId),
     /// A device has offered writes whose sequences the log has passed.
-    Duplicates(ConnectionId),
+    Duplicates { source: super::offer_queue::Source, writes: Vec<AdmittedWrite> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

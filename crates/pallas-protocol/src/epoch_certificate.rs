@@ -41,7 +41,7 @@ impl Promise {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum CertificateError {
+pub enum EpochCertificateError {
     #[error("the epoch certificate is missing, or names another epoch or candidate than its connection")]
     OtherClaim,
     #[error("the epoch certificate lacks valid promises from a quorum of a voter set")]
@@ -54,7 +54,7 @@ pub enum CertificateError {
 ///
 /// Every device receives it, so it holds only the adopted value's membership, and names each signer by its index.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Certificate {
+pub struct EpochCertificate {
     pub claim: Claim,
     pub membership: Membership,
     /// Keyed by the signer's first index in [`Membership::iter_voters`].
@@ -63,7 +63,7 @@ pub struct Certificate {
     pub order: Option<RecoveryOrder>,
 }
 
-impl Certificate {
+impl EpochCertificate {
     /// Returns the certificate for adopting the value with `membership`, if `promises` suffice (rule S3).
     pub fn assemble(
         claim: Claim,
@@ -77,22 +77,23 @@ impl Certificate {
         certificate.has_quorum(|_, _| true).then_some(certificate)
     }
 
-    pub fn verify(&self, claim: Claim, fleet_key: &PublicKey) -> Result<(), CertificateError> {
+    pub fn verify(&self, claim: Claim, fleet_key: &PublicKey) -> Result<(), EpochCertificateError> {
         if self.claim != claim {
-            return Err(CertificateError::OtherClaim);
+            return Err(EpochCertificateError::OtherClaim);
         }
         if self.order.as_ref().is_some_and(|order| !self.is_allowed_by(order, fleet_key)) {
-            return Err(CertificateError::InvalidOrder);
+            return Err(EpochCertificateError::InvalidOrder);
         }
         if !self.has_quorum(|member, promise| promise.is_valid(member, claim)) {
-            return Err(CertificateError::NoQuorum);
+            return Err(EpochCertificateError::NoQuorum);
         }
         Ok(())
     }
 
     fn is_allowed_by(&self, order: &RecoveryOrder, fleet_key: &PublicKey) -> bool {
         let request = &order.request;
-        (request.genesis, request.base) == (self.membership.genesis, self.membership.version)
+        request.genesis == self.membership.genesis
+            && request.base <= self.membership.version
             && (request.candidate, request.generation) == (self.claim.candidate, self.claim.epoch.generation)
             && order.is_signed_by(fleet_key)
     }
