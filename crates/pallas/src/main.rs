@@ -1,7 +1,9 @@
 //! The `pallas` command-line program.
 
 mod commands;
+mod enrolment;
 mod logging;
+mod spreadsheet;
 
 use std::process::ExitCode;
 

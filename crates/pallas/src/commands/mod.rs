@@ -1,11 +1,15 @@
 //! The subcommands, one module each.
 
+mod authority;
 mod credential;
 mod fleet;
+mod invite;
 mod network_options;
 mod site;
 
-use clap::Subcommand;
+use std::io::Write;
+
+use clap::{CommandFactory, Subcommand};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -18,6 +22,16 @@ pub enum Command {
     /// Issue and inspect credentials
     #[command(subcommand)]
     Credential(credential::CredentialCommand),
+    /// Turn a CSV file of device names into a printable sheet of one-time QR invitations
+    Invite(invite::InviteArguments),
+    /// Turn an invitation into a device credential with a new key
+    #[command(alias = "enroll")]
+    Enrol(invite::EnrolArguments),
+    /// Print the completion script for a shell
+    Completions {
+        /// Shell that will load the script
+        shell: clap_complete::Shell,
+    },
 }
 
 impl Command {
@@ -26,6 +40,15 @@ impl Command {
             Self::Fleet(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Credential(command) => command.run(),
+            Self::Invite(arguments) => arguments.run(),
+            Self::Enrol(arguments) => arguments.run(),
+            Self::Completions { shell } => print_completions(shell),
         }
     }
+}
+
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut crate::Arguments::command(), "pallas", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
 }
