@@ -17,6 +17,7 @@ pub mod query;
 pub mod quorum;
 pub mod record;
 pub mod register;
+pub mod server;
 pub mod simulation;
 pub mod storage;
 pub mod time;

@@ -46,9 +46,23 @@ impl PositionSet {
         self.0.iter().flat_map(move |run| (*run.start()).max(first.0)..=*run.end()).map(BatchPosition)
     }
 
+    /// Returns the lowest position that is not below `first` and not in the set.
+    pub fn find_gap(&self, first: BatchPosition) -> BatchPosition {
+        let run = self.0.get(self.find_run(first.0)).filter(|run| run.contains(&first.0));
+        run.map_or(first, |run| BatchPosition(run.end().saturating_add(1)))
+    }
+
     /// Returns the index of the first run that does not end below `position`.
     fn find_run(&self, position: u64) -> usize {
         self.0.partition_point(|run| *run.end() < position)
+    }
+}
+
+impl FromIterator<BatchPosition> for PositionSet {
+    fn from_iter<I: IntoIterator<Item = BatchPosition>>(positions: I) -> Self {
+        let mut set = Self::default();
+        positions.into_iter().for_each(|position| set.insert(position));
+        set
     }
 }
 

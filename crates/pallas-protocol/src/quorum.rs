@@ -31,7 +31,18 @@ pub struct Ensemble {
     pub write_quorum: usize,
 }
 
+impl AsRef<[Member]> for Ensemble {
+    fn as_ref(&self) -> &[Member] {
+        &self.members
+    }
+}
+
 impl Ensemble {
+    /// Returns the fragment index of `member`.
+    pub fn find_member(&self, member: Member) -> Option<usize> {
+        self.members.iter().position(|&listed| listed == member)
+    }
+
     /// Returns k + 2f, the number of holders that a batch needs to survive f failures and f lost stores (rule T2).
     pub fn get_min_holder_count(&self) -> usize {
         self.data_count + 2 * FAULT_BOUND

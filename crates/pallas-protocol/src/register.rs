@@ -73,6 +73,10 @@ pub struct Extent {
 }
 
 impl Extent {
+    pub fn iter_named_members(&self) -> impl Iterator<Item = (&Member, &Arc<str>)> {
+        self.ensemble.members.iter().zip(&self.member_names)
+    }
+
     pub fn contains(&self, position: BatchPosition) -> bool {
         position >= self.start && self.end.is_none_or(|end| position <= end.batch)
     }

@@ -43,6 +43,7 @@ pub struct DeviceReport {
     pub epochs: KnownEpochs,
     /// The version of the device's newest value; the default version if it has none.
     pub value_version: Version,
+    pub membership_version: Version,
     /// The device's newest membership, unless the candidate knows it or a newer one.
     pub membership: Option<Arc<Membership>>,
     /// The device's newest value, if the probe requested it.

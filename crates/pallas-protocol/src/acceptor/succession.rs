@@ -50,6 +50,7 @@ impl Acceptor {
             genesis: self.record.genesis,
             epochs: self.known_epochs(),
             value_version: self.get_value_version(),
+            membership_version: self.membership.as_ref().map(|membership| membership.version).unwrap_or_default(),
             membership,
             value: self.value.clone().filter(|_| probe.is_value_requested),
             last_tail_fragment: self.tail.get_last_fragment(),

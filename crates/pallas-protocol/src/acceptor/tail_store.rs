@@ -62,11 +62,10 @@ impl TailStore {
     /// Reads every fragment of `extent`, because the server counts the present ones as redundancy (rule S6).
     pub fn create_inventory(&self, storage: &dyn Storage, extent: ExtentId) -> TailInventory {
         let mut acknowledged = self.acknowledged.get(&extent).cloned().unwrap_or_default();
-        let mut present = PositionSet::default();
-        acknowledged
+        let present: PositionSet = acknowledged
             .iter_from(BatchPosition::default())
             .filter(|&position| read_fragment(storage, extent, position).is_some())
-            .for_each(|position| present.insert(position));
+            .collect();
         if Mutation::DamagedFragmentIsAbsent.is_enabled() {
             acknowledged = present.clone();
         }

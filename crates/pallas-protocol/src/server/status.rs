@@ -1,12 +1,18 @@
 //! What a [`Server`](super::Server) reports to its operators.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
 use serde::{Deserialize, Serialize};
 
+use super::Server;
 use crate::archive::ArchiveStatus;
-use crate::register::EpochStart;
+use crate::forced_recovery::LossReport;
+use crate::ids::Member;
+use crate::quorum::get_voter_quorum;
+use crate::register::{EpochStart, Membership, VoterSet};
+use crate::time::Instant;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -34,10 +40,11 @@ pub struct ServerStatus {
     pub ensemble: Vec<MemberStatus>,
     /// The devices that the register or the tail is waiting for.
     pub needed_devices: Option<NeededDevices>,
-    /// Why this server is unfit to serve.
-    pub fault: Option<String>,
+    pub fault: Option<ServerFault>,
     /// Connected devices that have pinned another genesis hash (rule I3).
     pub foreign_devices: Vec<Arc<str>>,
+    /// The keys in the committed revocation list (rule I4), in hexadecimal.
+    pub revoked_keys: Vec<String>,
     pub epoch_history: Vec<EpochStart>,
     pub forced_recoveries: Vec<ForcedRecoveryStatus>,
     pub archive: ArchiveStatus,
@@ -47,6 +54,26 @@ pub struct ServerStatus {
 pub struct MemberStatus {
     pub name: Arc<str>,
     pub is_online: bool,
+}
+
+pub(super) fn list_member_statuses<'a>(
+    members: impl IntoIterator<Item = (&'a Member, &'a Arc<str>)>,
+    is_online: impl Fn(&Member) -> bool,
+) -> Vec<MemberStatus> {
+    members
+        .into_iter()
+        .map(|(member, name)| MemberStatus { name: name.clone(), is_online: is_online(member) })
+        .collect()
+}
+
+/// Why a server is unfit to serve.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum ServerFault {
+    #[error("the server cannot use its disk: {0}")]
+    Disk(String),
+    #[error("the server's credential is revoked")]
+    Revoked,
 }
 
 /// The server needs at least `count` of the devices in `names`.
@@ -74,4 +101,73 @@ pub struct ForcedRecoveryStatus {
     pub restore_point: WritePosition,
     /// The devices whose return may let the server salvage such writes.
     pub salvage_devices: Vec<Arc<str>>,
+}
+
+impl From<&LossReport> for ForcedRecoveryStatus {
+    fn from(report: &LossReport) -> Self {
+        let holders: BTreeSet<_> = report.quarantined_extents.iter().flat_map(|extent| &extent.member_names).collect();
+        Self {
+            epoch: report.epoch.into(),
+            excluded_devices: report.excluded_devices.clone(),
+            restore_point: report.restore_point,
+            salvage_devices: holders.into_iter().cloned().collect(),
+        }
+    }
+}
+
+impl Server {
+    pub fn get_state(&self) -> ServerState {
+        match &self.term {
+            Some(term) => term.get_state(),
+            None if self.bootstrap.is_some() => ServerState::Bootstrapping,
+            None if self.election.is_standby() => ServerState::Standby,
+            None => ServerState::Electing,
+        }
+    }
+
+    pub fn get_status(&self, now: Instant) -> ServerStatus {
+        let connected = self.list_connected_members();
+        let is_online = |member: &Member| match &self.term {
+            Some(term) => term.is_online(member),
+            None => connected.contains(member),
+        };
+        let foreign_sessions = self.context.sessions.values().filter(|session| self.discovery.is_foreign(session));
+        let mut status = ServerStatus {
+            state: self.get_state(),
+            epoch: self.discovery.epochs.certified.into(),
+            connected_device_count: connected.len(),
+            fault: self.fault.clone(),
+            foreign_devices: foreign_sessions.map(|session| session.peer.name.clone()).collect(),
+            archive: self.context.archive.get_status(now),
+            ..ServerStatus::default()
+        };
+        let term_membership = self.term.as_ref().map(|term| &term.value().membership);
+        if let Some(membership) = term_membership.or(self.discovery.membership.as_deref()) {
+            let voters: VoterSet = membership.voter_sets.iter().flat_map(VoterSet::clone).collect();
+            status.voters = list_member_statuses(&voters, is_online);
+            status.revoked_keys = membership.revocations.keys().map(|key| key.to_string()).collect();
+            status.needed_devices = find_needed_voters(membership, is_online);
+        }
+        if let Some(value) = self.get_newest_value() {
+            let open_extent = value.extents.last().into_iter();
+            status.ensemble =
+                list_member_statuses(open_extent.flat_map(|extent| extent.iter_named_members()), is_online);
+            status.epoch_history.clone_from(&value.epoch_history);
+            status.forced_recoveries = value.loss_reports.iter().map(Into::into).collect();
+        }
+        if let Some(term) = &self.term {
+            (status.saved_position, status.sealed_position) = term.get_positions();
+            status.needed_devices = status.needed_devices.or_else(|| term.find_needed_devices());
+        }
+        status
+    }
+}
+
+pub(super) fn find_needed_voters(
+    membership: &Membership,
+    is_online: impl Fn(&Member) -> bool,
+) -> Option<NeededDevices> {
+    membership.voter_sets.iter().find_map(|voters| {
+        NeededDevices::find_shortfall(list_member_statuses(voters, &is_online), get_voter_quorum(voters.len()))
+    })
 }

@@ -1,0 +1,254 @@
+//! The state machine of a server.
+//!
+//! Every start takes the same path, whether the disk is full, old or empty:
+//!
+//! 1. `discovery` learns the newest register value and epoch from the devices' reports (rule S1).
+//! 2. `election` wins an epoch (rules S2 to S4).
+//! 3. `term` holds that epoch. It recovers the `tail`, restores the archive, and runs the `service` for clients.
+//! 4. A higher epoch or a failed disk ends the term (rule S8).
+
+mod administration;
+mod bootstrap;
+mod config;
+mod context;
+mod discovery;
+mod effect;
+mod election;
+mod service;
+mod status;
+mod tail;
+mod term;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use self::administration::AdministrationError;
+use self::bootstrap::Bootstrap;
+pub use self::config::{GenesisState, ServerConfig};
+use self::context::{Context, Session};
+use self::discovery::Discovery;
+pub use self::effect::{Effect, Event, ReceiptLookup, StopReason, StoreEffect, StoreEvent};
+use self::election::Election;
+pub use self::status::{ForcedRecoveryStatus, MemberStatus, NeededDevices, ServerFault, ServerState, ServerStatus};
+use self::term::Term;
+use crate::acceptor::message::{AcceptorResponse, DeviceReport, Refusal};
+use crate::epoch_certificate::Promise;
+use crate::forced_recovery::RecoveryOrder;
+use crate::genesis::Genesis;
+use crate::ids::{ConnectionId, Epoch};
+use crate::message::{DeviceBody, DeviceMessage};
+use crate::simulation::RareState;
+use crate::time::Instant;
+
+/// The period of heartbeat, timeout and membership checks.
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Long enough for a healthy standby to take over before an unfit server tries again.
+const FAULT_BACKOFF: Duration = Duration::from_secs(20);
+
+pub struct Server {
+    context: Context,
+    /// Present until the genesis value is on disk, on a site's first server only.
+    bootstrap: Option<Bootstrap>,
+    discovery: Discovery,
+    election: Election,
+    term: Option<Term>,
+    /// An order whose forced recovery has not been committed yet.
+    recovery_order: Option<RecoveryOrder>,
+    fault: Option<ServerFault>,
+    next_tick: Instant,
+}
+
+impl Server {
+    pub fn new(now: Instant, config: ServerConfig) -> Self {
+        let genesis = config.genesis.clone();
+        let mut discovery = Discovery::default();
+        let mut server = Self {
+            context: Context::new(now, config),
+            bootstrap: (genesis == GenesisState::Pending).then_some(Bootstrap::WaitingForDevices),
+            election: Election::start_pre_vote(&mut discovery, false),
+            discovery,
+            term: None,
+            recovery_order: None,
+            fault: None,
+            next_tick: now + TICK_INTERVAL,
+        };
+        if let GenesisState::Stored(genesis) = genesis {
+            server.adopt_genesis(&genesis);
+        }
+        server
+    }
+
+    /// Handles one event. The driver then drains [`Self::poll_effect`].
+    pub fn handle(&mut self, now: Instant, event: Event) {
+        self.context.now = now;
+        self.dispatch_event(event);
+        if now >= self.next_tick {
+            self.next_tick = now + TICK_INTERVAL;
+            self.update_term(Term::on_tick);
+        }
+        if self.context.archive.next_deadline().is_some_and(|deadline| deadline <= now) {
+            self.context.archive.on_timer(now);
+        }
+        self.check_succession();
+        self.advance_election();
+        self.update_term(Term::advance);
+        self.forward_archive_effects();
+    }
+
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.context.effects.pop_front()
+    }
+
+    /// The time at which the driver must pass [`Event::Timer`], unless another event comes first.
+    pub fn next_deadline(&self) -> Instant {
+        let deadlines = [self.term.as_ref().and_then(Term::next_deadline), self.context.archive.next_deadline()];
+        deadlines.into_iter().flatten().fold(self.next_tick, Instant::min)
+    }
+
+    fn dispatch_event(&mut self, event: Event) {
+        match event {
+            Event::Connected { connection, peer } => {
+                self.context.sessions.insert(connection, Session::new(peer));
+                self.discovery.send_probe(&mut self.context, connection);
+            }
+            Event::Message { connection, message } => self.handle_message(connection, message),
+            Event::Disconnected { connection } => {
+                self.context.sessions.remove(&connection);
+                self.update_term(|term, context| term.on_disconnected(context, connection));
+            }
+            Event::Timer => {}
+            Event::GenesisStored => {
+                if let Some(Bootstrap::StoringGenesis(genesis)) = &self.bootstrap {
+                    self.adopt_genesis(&genesis.clone());
+                }
+            }
+            Event::BatchDurable(hash) => self.update_term(|term, _| term.on_batch_durable(hash)),
+            Event::BatchesLoaded(batches) => self.update_term(|term, context| term.on_batches_loaded(context, batches)),
+            Event::Store { epoch, event } => {
+                if let Some(term) = self.term.as_mut().filter(|term| term.epoch() == epoch) {
+                    term.on_store_event(&mut self.context, event);
+                }
+            }
+            Event::Archive(event) => self.context.archive.on_event(self.context.now, event),
+            Event::DiskFailed(error) => self.record_fault(ServerFault::Disk(error)),
+        }
+    }
+
+    fn handle_message(&mut self, connection: ConnectionId, message: DeviceMessage) {
+        match message {
+            DeviceMessage::Report(report) => self.handle_report(connection, report),
+            DeviceMessage::Refusal(refusal) => self.handle_refusal(connection, refusal),
+            DeviceMessage::Fenced { epoch, body: DeviceBody::Acceptor(AcceptorResponse::Promised(promise)) } => {
+                self.handle_promise(connection, epoch, promise);
+            }
+            DeviceMessage::Fenced { epoch, body } => {
+                if let Some(term) = self.term.as_mut().filter(|term| term.epoch() == epoch) {
+                    term.handle_message(&mut self.context, connection, body);
+                }
+            }
+        }
+    }
+
+    fn handle_report(&mut self, connection: ConnectionId, report: DeviceReport) {
+        let (round, is_granted) = (report.round, report.is_pre_vote_granted);
+        self.discovery.record_report(&mut self.context, connection, report);
+        if let Some(bootstrap) = &mut self.bootstrap {
+            bootstrap.check_devices(&mut self.context);
+        }
+        let session = self.context.sessions.get(&connection);
+        let Some(member) = session.and_then(|session| self.discovery.get_member(session)) else { return };
+        if round == self.discovery.round {
+            self.election.record_pre_vote(&mut self.context, member, is_granted);
+        }
+        self.update_term(|term, context| term.send_certificate(context, connection));
+    }
+
+    fn handle_promise(&mut self, connection: ConnectionId, epoch: Epoch, promise: Promise) {
+        let Some(session) = self.context.sessions.get_mut(&connection) else { return };
+        if let (Some(member), Some(report)) = (session.member(), &mut session.report) {
+            report.value_version = report.value_version.max(promise.value_version);
+            self.election.record_promise(epoch, member, promise);
+        }
+    }
+
+    fn handle_refusal(&mut self, connection: ConnectionId, refusal: Refusal) {
+        let Some(session) = self.context.sessions.get(&connection) else { return };
+        match refusal {
+            Refusal::StaleEpoch(epochs) => self.discovery.record_epochs(epochs),
+            Refusal::AlreadyPromised(epoch) if self.election.claimed_epoch() == Some(epoch) => {
+                self.election.abandon_claim(&mut self.context);
+            }
+            Refusal::AlreadyPromised(_) => {}
+            Refusal::RevokedServer => self.record_fault(ServerFault::Revoked),
+            Refusal::OtherGenesis(_) | Refusal::InvalidCertificate(_) => {
+                tracing::warn!(device = %session.peer.name, %refusal, "a device refused this server");
+            }
+        }
+    }
+
+    fn adopt_genesis(&mut self, genesis: &Genesis) {
+        self.bootstrap = None;
+        self.discovery.record_membership(Arc::new(genesis.to_membership()));
+        self.discovery.is_genesis_pinned = true;
+    }
+
+    /// Reacts to a higher epoch than the term's (rule S8).
+    fn check_succession(&mut self) {
+        let Some(term) = &self.term else { return };
+        if self.discovery.epochs.certified > term.epoch() {
+            RareState::SteppedDown.record();
+            self.end_term();
+            self.election = Election::start_backoff(&mut self.context, Duration::ZERO);
+        } else if self.discovery.epochs.highest > term.epoch() && matches!(self.election, Election::Idle) {
+            RareState::ReelectedWhileServing.record();
+            self.discovery.record_value(term.value().clone());
+            self.election = Election::start_backoff(&mut self.context, Duration::ZERO);
+        }
+    }
+
+    fn advance_election(&mut self) {
+        if self.bootstrap.is_some() {
+            return;
+        }
+        self.discard_spent_order();
+        let victory = self.election.advance(&mut self.context, &mut self.discovery, self.recovery_order.as_ref());
+        if self.election.claimed_epoch().is_some() {
+            self.end_term();
+        }
+        let Some(victory) = victory else { return };
+        self.election = Election::Idle;
+        self.fault = None;
+        self.discovery.is_genesis_pinned = true;
+        self.discovery.epochs.certified = victory.certificate.claim.epoch;
+        self.term = Some(Term::start(&mut self.context, victory));
+    }
+
+    fn record_fault(&mut self, fault: ServerFault) {
+        if self.fault.as_ref() != Some(&fault) {
+            tracing::error!(%fault, "this server is unfit to serve");
+        }
+        self.fault = Some(fault);
+        self.end_term();
+        self.election = Election::start_backoff(&mut self.context, FAULT_BACKOFF);
+    }
+
+    fn end_term(&mut self) {
+        if let Some(term) = self.term.take() {
+            self.discovery.record_value(term.value().clone());
+            term.end(&mut self.context);
+        }
+    }
+
+    fn update_term(&mut self, update: impl FnOnce(&mut Term, &mut Context)) {
+        if let Some(term) = &mut self.term {
+            update(term, &mut self.context);
+        }
+    }
+
+    fn forward_archive_effects(&mut self) {
+        while let Some(effect) = self.context.archive.poll_effect() {
+            self.context.emit_effect(Effect::Archive(effect));
+        }
+    }
+}

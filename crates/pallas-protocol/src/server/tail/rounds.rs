@@ -1,0 +1,61 @@
+//! The numbering and pacing of rounds to the ensemble. A round carries one batch, confirms reads, or does both.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::time::Instant;
+
+/// A round costs at least two packets for each member, whatever it carries. Starting one every half round trip bounds
+/// that airtime on Wi-Fi, adds a quarter of a round trip to the mean latency, and adapts itself to a faster link.
+const INTERVAL_PER_ROUND_TRIP: f64 = 0.5;
+const MIN_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_INTERVAL: Duration = Duration::from_millis(25);
+
+const MAX_UNCONFIRMED_ROUNDS: usize = 64;
+
+#[derive(Debug, Default)]
+pub struct Rounds {
+    last_started: u64,
+    last_start_time: Instant,
+    /// The start times of the unconfirmed rounds, oldest first.
+    unconfirmed: VecDeque<Instant>,
+    smoothed_round_trip: Duration,
+}
+
+impl Rounds {
+    pub fn last_started(&self) -> u64 {
+        self.last_started
+    }
+
+    /// The last round that w members have answered (rule T4).
+    pub fn last_confirmed(&self) -> u64 {
+        self.last_started - self.unconfirmed.len() as u64
+    }
+
+    /// Returns when the next round may start, or `None` while too many are unconfirmed.
+    pub fn get_next_start_time(&self) -> Option<Instant> {
+        let interval = self.smoothed_round_trip.mul_f64(INTERVAL_PER_ROUND_TRIP).clamp(MIN_INTERVAL, MAX_INTERVAL);
+        (self.unconfirmed.len() < MAX_UNCONFIRMED_ROUNDS).then(|| self.last_start_time + interval)
+    }
+
+    /// Returns for how long the oldest unconfirmed round has been waiting.
+    pub fn get_stall_duration(&self, now: Instant) -> Duration {
+        self.unconfirmed.front().map_or(Duration::ZERO, |&start_time| now - start_time)
+    }
+
+    pub fn start_round(&mut self, now: Instant) {
+        self.last_started += 1;
+        self.last_start_time = now;
+        self.unconfirmed.push_back(now);
+    }
+
+    pub fn confirm_through(&mut self, now: Instant, round: u64) {
+        while self.last_confirmed() < round
+            && let Some(start_time) = self.unconfirmed.pop_front()
+        {
+            // The cap keeps one stall from slowing the rounds after it.
+            let round_trip = (now - start_time).min(MAX_INTERVAL.div_f64(INTERVAL_PER_ROUND_TRIP));
+            self.smoothed_round_trip = (self.smoothed_round_trip * 7 + round_trip) / 8;
+        }
+    }
+}
