@@ -13,6 +13,7 @@ pub mod index;
 pub mod merge_policy;
 pub mod message;
 pub mod position_set;
+pub mod presence;
 pub mod query;
 pub mod quorum;
 pub mod record;

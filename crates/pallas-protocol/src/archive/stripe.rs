@@ -31,6 +31,8 @@ pub struct Stamp {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FragmentId {
     pub stripe: Hash,
+    /// Part of the id, so that placing equal content with another k never overwrites a listed fragment.
+    pub data_count: u8,
     pub index: u8,
 }
 
@@ -53,7 +55,7 @@ pub struct FragmentLocation {
 pub struct Stripe {
     pub content: StripeContent,
     /// k: the number of fragments that decode the stripe.
-    pub data_count: usize,
+    pub data_count: u8,
     pub locations: Vec<FragmentLocation>,
 }
 
@@ -64,11 +66,11 @@ impl Stripe {
 
     /// The size of each fragment, tag included.
     pub fn fragment_size(&self) -> u64 {
-        (get_fragment_size(self.content.size as usize, self.data_count.max(1)) + FRAGMENT_TAG_SIZE) as u64
+        (get_fragment_size(self.content.size as usize, self.data_count.max(1).into()) + FRAGMENT_TAG_SIZE) as u64
     }
 
     pub fn get_fragment_id(&self, index: u8) -> FragmentId {
-        FragmentId { stripe: self.hash(), index }
+        FragmentId { stripe: self.hash(), data_count: self.data_count, index }
     }
 
     /// Returns each holder that `is_included` accepts with its number of fragments, the largest number first.
@@ -85,7 +87,7 @@ impl Stripe {
     /// still decode the stripe. A negative result is the number of fragments that they lack.
     pub fn compute_margin(&self, is_included: impl Fn(HolderId) -> bool) -> i32 {
         let counts = self.count_fragments_by_holder(is_included);
-        let mut surplus = counts.iter().map(|&(_, count)| count as i32).sum::<i32>() - self.data_count as i32;
+        let mut surplus = counts.iter().map(|&(_, count)| count as i32).sum::<i32>() - i32::from(self.data_count);
         if surplus < 0 {
             return surplus;
         }
@@ -96,9 +98,13 @@ impl Stripe {
         survivable_losses.count() as i32
     }
 
-    /// Returns whether at least k + 2f distinct devices hold fragments (rule T5).
+    /// k + 2f: the number of distinct devices that must hold fragments (rule T5).
+    pub fn min_holder_count(&self) -> usize {
+        usize::from(self.data_count) + 2 * FAULT_BOUND
+    }
+
     pub fn is_placed(&self) -> bool {
-        self.count_fragments_by_holder(|_| true).len() >= self.data_count + 2 * FAULT_BOUND
+        self.count_fragments_by_holder(|_| true).len() >= self.min_holder_count()
     }
 }
 
@@ -106,7 +112,7 @@ impl Stripe {
 mod tests {
     use super::*;
 
-    fn create_stripe(data_count: usize, holders: &[u8]) -> Stripe {
+    fn create_stripe(data_count: u8, holders: &[u8]) -> Stripe {
         let locations = (0..).zip(holders).map(|(index, &id)| FragmentLocation { holder: HolderId([id; 8]), index });
         Stripe { content: StripeContent { hash: Hash::default(), size: 1 }, data_count, locations: locations.collect() }
     }

@@ -154,12 +154,12 @@ fn read_intact(storage: &dyn Storage, table: Table, key: &[u8]) -> Result<Option
 }
 
 fn encode_record_key(id: FragmentId) -> Vec<u8> {
-    [&id.stripe.0[..], &[id.index]].concat()
+    [&id.stripe.0[..], &[id.data_count, id.index]].concat()
 }
 
 fn decode_record_key(key: &[u8]) -> Option<FragmentId> {
-    let (&index, hash) = key.split_last()?;
-    Some(FragmentId { stripe: Hash(hash.try_into().ok()?), index })
+    let (hash, &[data_count, index]) = key.split_last_chunk()?;
+    Some(FragmentId { stripe: Hash(hash.try_into().ok()?), data_count, index })
 }
 
 fn encode_chunk_key(id: FragmentId, chunk_index: usize) -> Vec<u8> {

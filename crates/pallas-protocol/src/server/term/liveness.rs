@@ -32,7 +32,7 @@ impl Term {
             context.archive.on_member_failed(context.now, member);
         }
         if self.is_revoked(context, connection) {
-            context.archive.on_member_failed(context.now, member);
+            context.archive.on_member_revoked(context.now, member);
         }
         let membership = &self.value().membership;
         let known_version = report.membership_version.max(self.certificate.membership.version);

@@ -168,6 +168,7 @@ impl Term {
 
     pub(super) fn on_committed(&mut self, context: &mut Context, change: Change) {
         tracing::debug!(?change, counter = self.value().version().counter, "committed a register value");
+        context.archive.set_register_value(self.value());
         match change {
             Change::RestorePoint => self.on_restore_point_committed(context),
             Change::Archive => {
@@ -230,7 +231,7 @@ impl Term {
         self.reconfiguration.has_new_revocations |= self.reconfiguration.revocations.insert(revocation);
         for (connection, member) in self.roster.iter_connections() {
             if self.is_revoked(context, connection) {
-                context.archive.on_member_failed(context.now, member);
+                context.archive.on_member_revoked(context.now, member);
                 if let Phase::Serving(service) = &mut self.phase {
                     service.remove_connection(connection);
                 }

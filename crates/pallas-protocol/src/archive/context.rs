@@ -1,0 +1,99 @@
+//! What every part of the archive shares: the time, the devices and the queues of outputs.
+
+use std::collections::VecDeque;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::config::ArchiveConfig;
+use super::effect::{AdminError, AdminReply, ArchiveEffect, JobId, RequestId, Work, Workspace};
+use super::maintenance::UnsealedTail;
+use super::message::HolderRequest;
+use super::readiness::QuorumNeed;
+use super::stripe::HolderId;
+use crate::ids::Member;
+use crate::presence::Presence;
+use crate::time::Instant;
+
+pub(super) struct Context {
+    pub config: ArchiveConfig,
+    pub now: Instant,
+    pub presence: Presence,
+    pub rng: ChaCha8Rng,
+    pub messages: VecDeque<(Member, HolderRequest)>,
+    pub effects: VecDeque<ArchiveEffect>,
+    /// The earliest future time passed to [`Self::is_due`] while handling the last input.
+    pub deadline: Option<Instant>,
+    pub last_error: Option<String>,
+    pub tail: UnsealedTail,
+    pub quorum_needs: Vec<QuorumNeed>,
+    next_job: JobId,
+    next_request_id: u64,
+}
+
+impl Context {
+    pub fn new(config: ArchiveConfig, seed: u64) -> Self {
+        Self {
+            presence: Presence::new(config.presence_slot),
+            config,
+            now: Instant::default(),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            messages: VecDeque::new(),
+            effects: VecDeque::new(),
+            deadline: None,
+            last_error: None,
+            tail: UnsealedTail::default(),
+            quorum_needs: Vec::new(),
+            next_job: JobId::default(),
+            next_request_id: 0,
+        }
+    }
+
+    /// Returns whether `time` has come. If not, it schedules a timer for it.
+    pub fn is_due(&mut self, time: Instant) -> bool {
+        if time > self.now {
+            self.schedule_timer(time);
+        }
+        time <= self.now
+    }
+
+    pub fn schedule_timer(&mut self, time: Instant) {
+        self.deadline = Some(self.deadline.map_or(time, |deadline| deadline.min(time)));
+    }
+
+    pub fn next_job(&self) -> JobId {
+        self.next_job
+    }
+
+    pub fn allocate_job(&mut self) -> JobId {
+        let job = self.next_job;
+        self.next_job.0 += 1;
+        job
+    }
+
+    pub fn allocate_request_id(&mut self) -> u64 {
+        self.next_request_id += 1;
+        self.next_request_id
+    }
+
+    /// Drops the request if `holder` is offline.
+    pub fn send_request(&mut self, holder: HolderId, request: HolderRequest) {
+        if let Some(device) = self.presence.get_device(holder).filter(|device| device.is_online()) {
+            self.messages.push_back((device.member, request));
+        }
+    }
+
+    pub fn start_work(&mut self, job: JobId, workspace: Workspace, work: Work) {
+        self.effects.push_back(ArchiveEffect::Run { job, workspace, work });
+    }
+
+    pub fn send_reply(&mut self, request: RequestId, result: Result<AdminReply, AdminError>) {
+        self.effects.push_back(ArchiveEffect::Reply { request, result });
+    }
+
+    /// Logs a failure and keeps it for the status.
+    pub fn record_error(&mut self, activity: &str, error: impl std::fmt::Display) {
+        tracing::warn!(%error, "{activity} failed");
+        self.last_error = Some(format!("{activity} failed: {error}"));
+    }
+}

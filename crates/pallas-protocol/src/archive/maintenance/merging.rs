@@ -1,0 +1,116 @@
+//! Starts the merges that the merge policy asks for, and swaps in their results.
+//!
+//! A merge never lowers the number of device losses that its data survives. Its inputs may have been widened over
+//! several shifts, while its result can go only to the devices that are online. The result is therefore *staged*
+//! beside its inputs, and replaces them once repair has widened it as far.
+
+use std::sync::Arc;
+
+use super::Maintenance;
+use super::edit::{Edit, PlacedSegment};
+use super::jobs::Purpose;
+use crate::archive::context::Context;
+use crate::archive::effect::Work;
+use crate::archive::manifest::Segment;
+use crate::archive::placement::{Planner, Redundancy};
+use crate::archive::status::JobKind;
+use crate::archive::stripe::Stripe;
+use crate::quorum::FAULT_BOUND;
+
+/// A merge starts only if its fragments take at most this share of the free space, so that seals still fit.
+const MAX_FREE_SPACE_SHARE: f64 = 0.75;
+/// A staged segment that repair could not widen within this many presence slots is dropped.
+const STAGING_LIMIT_SLOTS: u32 = 168;
+
+impl Maintenance {
+    pub(super) fn start_merge_if_due(&mut self, context: &mut Context) {
+        if !self.is_merge_check_due || self.import.is_some() || !self.may_start_job(context, JobKind::Merge) {
+            return;
+        }
+        self.is_merge_check_due = false;
+        let planner = Planner::new(context, &self.manifest, Redundancy::measure(&context.presence, &self.manifest));
+        let is_staged = |input: &Segment| self.manifest.staged_segments.iter().any(|staged| staged.contains(input));
+        let first_index = self.manifest.segments.iter().rposition(is_staged).map_or(0, |index| index + 1);
+        let mut segments = &self.manifest.segments[first_index..];
+        let list_raw_sizes =
+            |segments: &[Segment]| segments.iter().map(|segment| segment.raw_bytes).collect::<Vec<_>>();
+        // If a large merge has to wait for devices or space, the segments after its first are merged among themselves.
+        while let Some(range) = context.config.merge_policy.select_merge(&list_raw_sizes(segments)) {
+            let inputs = &segments[range.clone()];
+            if let Some(min_data_count) = self.choose_merge_data_count(context, &planner, inputs) {
+                let positions = *inputs[0].positions.start()..=*inputs[inputs.len() - 1].positions.end();
+                let purpose = Purpose::Merge { positions: positions.clone(), min_data_count };
+                return self.start_build(context, purpose, Work::BuildSegment(positions));
+            }
+            segments = &segments[range.start + 1..];
+        }
+    }
+
+    /// Returns the lowest k with which the result can be as durable as `inputs`, or `None` if it cannot be placed now.
+    fn choose_merge_data_count(&self, context: &Context, planner: &Planner, inputs: &[Segment]) -> Option<u8> {
+        let input_stripes = inputs.iter().flat_map(|input| self.manifest.iter_segment_stripes(input));
+        let data_count =
+            input_stripes.map(|stripe| stripe.data_count).max()?.min(get_site_data_count(context, planner));
+        let holder_count = planner.redundancy.get_target_count(data_count).min(planner.device_count());
+        let min_online_count = (holder_count / 2).max(usize::from(data_count) + 2 * FAULT_BOUND);
+        let fragment_bytes = self.manifest.sum_stored_bytes(inputs) as f64 * planner.redundancy.expansion();
+        let has_space = fragment_bytes <= MAX_FREE_SPACE_SHARE * planner.sum_writable_bytes() as f64;
+        (has_space && planner.count_writable_devices() >= min_online_count).then_some(data_count)
+    }
+
+    pub(super) fn finish_merge(&mut self, context: &Context, placed: PlacedSegment) -> Vec<Edit> {
+        let planner = Planner::new(context, &self.manifest, Redundancy::measure(&context.presence, &self.manifest));
+        let positions = placed.segment.positions.clone();
+        if self.is_as_durable_as_inputs(context, &planner, &placed.segment, placed.new_stripes.iter()) {
+            return vec![Edit::Stage(placed), Edit::Promote(positions)];
+        }
+        self.staged_at.insert(*positions.start(), context.now);
+        vec![Edit::Stage(placed)]
+    }
+
+    /// Returns the edits that promote or drop staged segments.
+    pub(super) fn resolve_staged_segments(&mut self, context: &Context, planner: &Planner) -> Vec<Edit> {
+        let staging_limit = context.config.presence_slot * STAGING_LIMIT_SLOTS;
+        let mut edits = Vec::new();
+        for staged in &self.manifest.staged_segments {
+            let positions = staged.positions.clone();
+            if self.is_as_durable_as_inputs(context, planner, staged, self.manifest.iter_segment_stripes(staged)) {
+                edits.push(Edit::Promote(positions));
+            } else if self.staged_at.get(positions.start()).is_none_or(|&time| context.now - time >= staging_limit) {
+                edits.push(Edit::Unstage(positions));
+            } else {
+                continue;
+            }
+            self.staged_at.remove(staged.positions.start());
+        }
+        edits
+    }
+
+    /// Margin above the target of a stripe does not count: narrowing may remove it at any time.
+    fn is_as_durable_as_inputs<'a>(
+        &self,
+        context: &Context,
+        planner: &Planner,
+        merged: &Segment,
+        merged_stripes: impl Iterator<Item = &'a Arc<Stripe>>,
+    ) -> bool {
+        let site_margin = planner.device_count() as i32 - i32::from(get_site_data_count(context, planner));
+        let compute_margin = |stripe: &Arc<Stripe>| {
+            let target_margin =
+                planner.redundancy.get_target_count(stripe.data_count) as i32 - i32::from(stripe.data_count);
+            planner.compute_durable_margin(stripe).min(target_margin).min(site_margin)
+        };
+        let inputs = || self.manifest.segments.iter().filter(|input| merged.contains(input));
+        let input_margins =
+            inputs().filter_map(|input| self.manifest.iter_segment_stripes(input).map(compute_margin).min());
+        let required_margin = input_margins.max().unwrap_or(0);
+        let mut new_stripes =
+            merged_stripes.filter(|stripe| inputs().all(|input| !input.stripes.contains(&stripe.hash())));
+        new_stripes.all(|stripe| planner.compute_durable_margin(stripe) >= required_margin)
+    }
+}
+
+/// Returns the k of a large stripe when every device is online.
+fn get_site_data_count(context: &Context, planner: &Planner) -> u8 {
+    planner.redundancy.choose_data_count(&context.config, u64::MAX, planner.device_count())
+}

@@ -1,0 +1,178 @@
+//! What the archive reports to operators.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    /// The size of the sealed history before erasure coding.
+    pub stored_bytes: u64,
+    pub segment_count: usize,
+    pub stripe_count: usize,
+    /// Present while the server restores.
+    pub restore: Option<RestoreStatus>,
+    /// The result of the last periodic evaluation, while the server serves.
+    pub readiness: Option<ReadinessReport>,
+    /// The background jobs that are running.
+    pub jobs: Vec<JobStatus>,
+    /// The bytes of fragments that each kind of job has sent in this epoch.
+    pub traffic: BTreeMap<JobKind, u64>,
+    pub last_drill: Option<DrillReport>,
+    pub last_error: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreStatus {
+    /// Grows until the whole manifest has been read.
+    pub total_bytes: u64,
+    pub verified_bytes: u64,
+    /// The bytes of fragments received from devices.
+    pub received_bytes: u64,
+    /// `None` while the restore is blocked.
+    pub remaining_seconds: Option<u64>,
+    /// The number of stripes of which the online devices hold too few fragments.
+    pub blocked_stripe_count: usize,
+    /// The hashes of the first few of them.
+    pub blocked_stripes: Vec<String>,
+    /// The devices whose return would unblock the restore, the most useful first.
+    pub needed_devices: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobKind {
+    Manifest,
+    Seal,
+    Import,
+    Repair,
+    Merge,
+    Drill,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobStatus {
+    pub kind: JobKind,
+    /// `None` while the stripes are being built.
+    pub remaining_stripe_count: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// A rebuild could start now and at the emptiest hour, even after two more devices fail.
+    Ready,
+    /// A rebuild could start now, but the report has advice.
+    AtRisk,
+    /// A rebuild would wait for absent devices.
+    Blocked,
+}
+
+/// Whether a rebuild could start with one set of devices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage {
+    pub device_count: usize,
+    /// How many of these devices could fail, whichever they are. It is negative if a rebuild would wait.
+    pub margin: i32,
+    pub blocked_stripe_count: usize,
+    /// The absent devices that a rebuild would wait for, the most useful first.
+    pub needed_devices: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EmptiestHour {
+    pub seconds_ago: u64,
+    pub coverage: Coverage,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReadinessReport {
+    pub verdict: Verdict,
+    pub now: Coverage,
+    /// The hour of the past week with the fewest devices. `None` in the first two hours of a site.
+    pub emptiest_hour: Option<EmptiestHour>,
+    pub expected_rebuild_seconds: u64,
+    pub stable_device_count: usize,
+    pub stored_bytes: u64,
+    /// The space for fragments, used and free, on all devices that are not lost.
+    pub capacity_bytes: u64,
+    /// The ratio of fragment bytes to stored bytes that this capacity allows.
+    pub expansion: f64,
+    pub advice: Vec<Advice>,
+}
+
+/// An action that would make the site safer. `Display` gives it in plain words.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Advice {
+    BringDevices {
+        names: Vec<String>,
+    },
+    ConnectDevices {
+        count: usize,
+    },
+    AddStableDevices {
+        count: usize,
+    },
+    /// There are enough stable devices, but they do not hold every stripe yet.
+    AwaitRepair,
+    AddStorage {
+        bytes: u64,
+    },
+}
+
+impl std::fmt::Display for Advice {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::BringDevices { names } => write!(formatter, "Bring back or switch on: {}.", names.join(", ")),
+            Self::ConnectDevices { count: 1 } => write!(formatter, "Connect 1 more device."),
+            Self::ConnectDevices { count } => write!(formatter, "Connect {count} more devices."),
+            Self::AddStableDevices { count: 1 } => write!(formatter, "Keep 1 more tablet on a charger, day and night."),
+            Self::AddStableDevices { count } => {
+                write!(formatter, "Keep {count} more tablets on chargers, day and night.")
+            }
+            Self::AwaitRepair => {
+                write!(
+                    formatter,
+                    "Leave the charging tablets on and give them free space: they lack part of the history."
+                )
+            }
+            Self::AddStorage { bytes } => {
+                write!(formatter, "Add devices or raise their storage caps by {} MB in all.", bytes.div_ceil(1_000_000))
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DrillOutcome {
+    Passed,
+    Blocked { stripe_count: usize, needed_devices: Vec<String> },
+    Failed { reason: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrillReport {
+    pub outcome: DrillOutcome,
+    /// The position of the last write that the drill covers.
+    pub sealed_position: u64,
+    pub verified_bytes: u64,
+    pub duration_ms: u64,
+    /// The devices that lacked a listed fragment or sent a corrupt one. Each is audited next.
+    pub faulty_devices: Vec<String>,
+}
+
+/// One row of the list of devices.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HolderStatus {
+    pub name: String,
+    pub is_online: bool,
+    pub is_stable: bool,
+    pub is_lost: bool,
+    /// The share of the past week in which the device was online.
+    pub availability: f64,
+    pub absent_seconds: u64,
+    pub fragment_bytes: u64,
+    pub free_bytes: u64,
+}

@@ -1,0 +1,195 @@
+//! Chooses the voter set and the ensemble, and decides when to change them.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::{DeviceRecord, Presence};
+use crate::ids::Member;
+use crate::quorum::{Ensemble, FAULT_BOUND, GENESIS_VOTER_COUNT, get_voter_quorum};
+use crate::time::Instant;
+
+/// With this many stable devices online, a set consists of stable devices, padded to [`PADDED_SIZE`].
+const MIN_STABLE_COUNT: usize = 5;
+const PADDED_SIZE: usize = GENESIS_VOTER_COUNT;
+const MIN_ENSEMBLE_SIZE: usize = 1 + 2 * FAULT_BOUND;
+/// A member that has been absent for this long is replaced even if its set has enough margin.
+const ABSENCE_LIMIT: Duration = Duration::from_secs(60);
+/// At the start of an epoch, members need this long to connect. Until then their absence says nothing.
+const CONNECTION_GRACE: Duration = Duration::from_secs(2);
+/// Availabilities that differ by less are equal, so that chance spreads the burden of membership.
+const AVAILABILITY_STEP: f64 = 0.01;
+
+/// The sizes and quorum of one kind of set.
+struct SetRules {
+    /// With fewer devices online, no set is selected.
+    min_online_count: usize,
+    /// Absent members are kept if the set would otherwise be smaller.
+    min_size: usize,
+    max_size: usize,
+    get_quorum: fn(usize) -> usize,
+}
+
+/// One decision about a set.
+pub struct SetSelector<'a> {
+    pub presence: &'a Presence,
+    pub now: Instant,
+    /// False while a rebuilding server lacks the site's statistics. It then only replaces absent members.
+    pub has_statistics: bool,
+}
+
+struct Candidate<'a> {
+    device: &'a DeviceRecord,
+    /// Compared before `availability`.
+    class: CandidateClass,
+    availability: f64,
+    /// How many of the members selected so far leave together with this device.
+    companion_count: u32,
+}
+
+/// The fields are in the order of their importance.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct CandidateClass {
+    is_healthy: bool,
+    is_awake: bool,
+    is_stable: bool,
+    is_member: bool,
+    is_charging: bool,
+}
+
+impl Candidate<'_> {
+    fn get_rank(&self) -> (CandidateClass, u32) {
+        (self.class, (self.availability / f64::from(1 + self.companion_count) / AVAILABILITY_STEP).round() as u32)
+    }
+
+    fn is_preferred(&self) -> bool {
+        self.class.is_healthy && self.class.is_awake
+    }
+}
+
+/// Returns an ensemble of `members`, with the k and w for its size.
+pub fn create_ensemble(members: Vec<Member>) -> Ensemble {
+    Ensemble { data_count: get_data_count(members.len()), write_quorum: get_write_quorum(members.len()), members }
+}
+
+fn get_data_count(ensemble_size: usize) -> usize {
+    (ensemble_size / 4).clamp(1, 3)
+}
+
+fn get_write_quorum(ensemble_size: usize) -> usize {
+    (get_data_count(ensemble_size) + 2 * FAULT_BOUND).max((2 * ensemble_size + 1) / 3)
+}
+
+impl SetSelector<'_> {
+    /// Returns the voters that should replace `current`, or `None` to keep them.
+    pub fn select_voters(&self, current: &[Member], max_size: usize, rng: &mut impl Rng) -> Option<Vec<Member>> {
+        let min_online_count = get_voter_quorum(PADDED_SIZE);
+        let rules = SetRules { min_online_count, min_size: PADDED_SIZE, max_size, get_quorum: get_voter_quorum };
+        self.select_set(&rules, current, rng)
+    }
+
+    /// Returns the ensemble that should replace `current`, or `None` to keep it or if too few devices are online.
+    pub fn select_ensemble(&self, current: &[Member], max_size: usize, rng: &mut impl Rng) -> Option<Ensemble> {
+        let min_size = MIN_ENSEMBLE_SIZE;
+        let rules = SetRules { min_online_count: min_size, min_size, max_size, get_quorum: get_write_quorum };
+        self.select_set(&rules, current, rng).map(create_ensemble)
+    }
+
+    fn select_set(&self, rules: &SetRules, current: &[Member], rng: &mut impl Rng) -> Option<Vec<Member>> {
+        let mut candidates = self.list_candidates(current);
+        let size = self.choose_size(rules, current, &candidates);
+        let is_change_due = current.is_empty()
+            || self.has_members_to_replace(rules, current)
+            || self.has_statistics && is_improvable(rules, current, size, &candidates);
+        if candidates.len() < rules.min_online_count || !is_change_due {
+            return None;
+        }
+        candidates.shuffle(rng);
+        let mut selected = select_diverse_members(candidates, size);
+        self.pad_with_absent_members(&mut selected, current, rules.min_size);
+        selected.sort_unstable();
+        let is_unchanged = selected.len() == current.len() && current.iter().all(|member| selected.contains(member));
+        (!is_unchanged).then_some(selected)
+    }
+
+    fn list_candidates(&self, current: &[Member]) -> Vec<Candidate<'_>> {
+        let eligible = self.presence.devices.values().filter(|device| device.is_eligible());
+        let candidates = eligible.map(|device| {
+            let class = CandidateClass {
+                is_healthy: !device.has_failed(self.now),
+                is_awake: !device.is_transient(self.now),
+                is_stable: self.presence.is_stable(device),
+                is_member: current.contains(&device.member),
+                is_charging: device.session.is_charging,
+            };
+            Candidate { device, class, availability: self.presence.get_availability(device), companion_count: 0 }
+        });
+        candidates.collect()
+    }
+
+    fn choose_size(&self, rules: &SetRules, current: &[Member], candidates: &[Candidate]) -> usize {
+        let preferred = candidates.iter().filter(|candidate| candidate.is_preferred());
+        let stable_count = preferred.clone().filter(|candidate| candidate.class.is_stable).count();
+        let ideal_size = if stable_count >= MIN_STABLE_COUNT { stable_count } else { preferred.count() };
+        let max_size = if self.has_statistics || current.is_empty() { rules.max_size } else { current.len() };
+        ideal_size.max(PADDED_SIZE).min(max_size).min(candidates.len())
+    }
+
+    /// Returns whether a member has failed or been absent for long, or half of the set's margin is gone.
+    fn has_members_to_replace(&self, rules: &SetRules, current: &[Member]) -> bool {
+        let observed = self.now - self.presence.observing_since;
+        let mut absent_count = 0;
+        for &member in current {
+            let absence = match self.presence.get_device(member.into()) {
+                Some(device) if device.is_excluded() || device.has_failed(self.now) => return true,
+                Some(device) if device.is_online() => continue,
+                Some(device) => self.now - device.session.changed_at,
+                None => observed,
+            };
+            if absence >= ABSENCE_LIMIT {
+                return true;
+            }
+            absent_count += 1;
+        }
+        let margin = current.len().saturating_sub((rules.get_quorum)(current.len()));
+        absent_count > 0 && 2 * absent_count >= margin && observed >= CONNECTION_GRACE
+    }
+
+    fn pad_with_absent_members(&self, selected: &mut Vec<Member>, current: &[Member], min_size: usize) {
+        let get_availability = |member: &Member| {
+            self.presence.get_device((*member).into()).map_or(0.0, |device| self.presence.get_availability(device))
+        };
+        let mut absent = current.to_vec();
+        absent.retain(|member| selected.iter().all(|other| other.device_key != member.device_key));
+        absent.sort_by(|left, right| get_availability(right).total_cmp(&get_availability(left)));
+        absent.truncate(min_size.saturating_sub(selected.len()));
+        selected.append(&mut absent);
+    }
+}
+
+/// Returns whether the set could grow by enough to be worth a change, or shed a member that is not stable.
+fn is_improvable(rules: &SetRules, current: &[Member], size: usize, candidates: &[Candidate]) -> bool {
+    let can_grow = size > current.len() + current.len() / 8 || (size > current.len() && size == rules.max_size);
+    let count =
+        |is_counted: fn(&Candidate) -> bool| candidates.iter().filter(|candidate| is_counted(candidate)).count();
+    let stable_count = count(|candidate| candidate.class.is_stable && candidate.is_preferred());
+    let unstable_member_count = count(|candidate| candidate.class.is_member && !candidate.class.is_stable);
+    can_grow || unstable_member_count > size.saturating_sub(stable_count)
+}
+
+/// Selects greedily, discounting each candidate for the selected members that it leaves together with.
+fn select_diverse_members(mut candidates: Vec<Candidate>, size: usize) -> Vec<Member> {
+    let mut selected = Vec::with_capacity(size);
+    while selected.len() < size
+        && let Some(best_index) = (0..candidates.len()).max_by_key(|&index| candidates[index].get_rank())
+    {
+        let best = candidates.swap_remove(best_index).device;
+        for candidate in &mut candidates {
+            let is_companion = candidate.device.session.departures.is_similar_to(best.session.departures);
+            candidate.companion_count += u32::from(is_companion);
+        }
+        selected.push(best.member);
+    }
+    selected
+}
