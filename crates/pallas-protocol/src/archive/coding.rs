@@ -1,4 +1,4 @@
-//! The computation behind [`Work`](super::Work), shared by the real driver and the simulated ones.
+//! Encryption of the manifest and erasure coding of stripes. Every output is decoded again before it is used.
 
 use bytes::Bytes;
 use pallas_codec::cipher::DataKey;

@@ -8,7 +8,7 @@ use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 
 use super::status::{DrillReport, ReadinessReport};
-use super::stripe::StripeContent;
+use super::stripe::{FragmentId, StripeContent};
 
 /// Identifies a job within one process, across epochs. It is also the placement number of the job's fragments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,6 +103,12 @@ pub struct LocalInventory {
     pub stripes: BTreeSet<Hash>,
     /// The indexes of the kept fragments of each incomplete stripe, by its hash and k.
     pub fragments: BTreeMap<(Hash, u8), Vec<u8>>,
+}
+
+impl LocalInventory {
+    pub fn add_fragment(&mut self, id: FragmentId) {
+        self.fragments.entry((id.stripe, id.data_count)).or_default().push(id.index);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

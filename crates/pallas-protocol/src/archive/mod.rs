@@ -3,13 +3,15 @@
 //! [`Archive`] is a part of the server's state machine. It sends [`HolderRequest`]s to devices, hands heavy [`Work`] to
 //! the driver, and proposes each new [`ArchiveRoot`] for the register. docs/placement.md describes its policies.
 
-pub mod coding;
+mod coding;
 mod config;
 mod context;
 mod coverage;
 mod effect;
 mod maintenance;
 mod manifest;
+#[cfg(any(test, feature = "simulation"))]
+pub mod memory_workspace;
 pub mod message;
 mod placement;
 mod pull;
@@ -20,6 +22,7 @@ mod stripe;
 #[cfg(test)]
 mod tests;
 mod window;
+pub mod worker;
 
 use std::sync::Arc;
 
@@ -297,11 +300,18 @@ impl Archive {
         ArchiveStatus { last_error: self.context.last_error.clone(), ..status }
     }
 
+    /// Returns, for each stripe in log order, how many online devices it can lose. A negative number is a lack of fragments.
+    pub fn list_stripe_margins(&self) -> Vec<i32> {
+        let stripes = self.manifest().into_iter().flat_map(Manifest::iter_required_stripes);
+        stripes.map(|stripe| stripe.compute_margin(|holder| self.context.presence.is_online(holder))).collect()
+    }
+
     /// Returns one row for each known device.
     pub fn list_holders(&self) -> Vec<HolderStatus> {
         let presence = &self.context.presence;
         let rows = presence.iter().filter(|(_, device)| !device.is_replaced()).map(|(holder, device)| HolderStatus {
             name: device.name.to_string(),
+            key: device.member.device_key.to_string(),
             is_online: device.is_online(),
             is_stable: presence.is_stable(device),
             is_lost: presence.is_lost(device),

@@ -167,6 +167,8 @@ pub struct DrillReport {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HolderStatus {
     pub name: String,
+    /// The device key in hexadecimal.
+    pub key: String,
     pub is_online: bool,
     pub is_stable: bool,
     pub is_lost: bool,
