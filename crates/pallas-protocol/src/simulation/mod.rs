@@ -3,8 +3,14 @@
 //! Both are thread-local and do nothing without the `simulation` feature. A mutation also needs debug assertions, so
 //! feature unification cannot bring one into a release build.
 
+#[cfg(any(test, feature = "simulation"))]
+mod memory_storage;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+
+#[cfg(any(test, feature = "simulation"))]
+pub use self::memory_storage::MemoryStorage;
 
 /// Whether this build can enable a [`Mutation`].
 pub const SUPPORTS_MUTATIONS: bool = cfg!(all(feature = "simulation", debug_assertions));

@@ -1,0 +1,51 @@
+//! A device store in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+
+use crate::storage::{Storage, StorageError, Table};
+
+/// Every write takes effect at once. Clone the store to take a snapshot or to emulate a transaction.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryStorage {
+    pub entries: BTreeMap<(Table, Vec<u8>), Bytes>,
+    /// The entries that fail their checksum until they are written again.
+    pub corrupt_keys: BTreeSet<(Table, Vec<u8>)>,
+    /// The limit on the total size of values. [`Table::Register`] is preallocated, and so exempt.
+    pub capacity_bytes: Option<u64>,
+}
+
+impl Storage for MemoryStorage {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        let key = (table, key.to_vec());
+        if self.corrupt_keys.contains(&key) { Err(StorageError::Corrupt) } else { Ok(self.entries.get(&key).cloned()) }
+    }
+
+    fn list_keys(&self, table: Table, start_key: &[u8], limit: usize) -> Result<Vec<Vec<u8>>, StorageError> {
+        let keys = self.entries.range((table, start_key.to_vec())..).map(|(key, _)| key);
+        Ok(keys.take_while(|key| key.0 == table).take(limit).map(|key| key.1.clone()).collect())
+    }
+
+    fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
+        if value.len() as u64 > self.available_bytes(table) {
+            return Err(StorageError::Full);
+        }
+        let key = (table, key.to_vec());
+        self.corrupt_keys.remove(&key);
+        self.entries.insert(key, Bytes::copy_from_slice(value));
+        Ok(())
+    }
+
+    fn delete(&mut self, table: Table, key: &[u8]) -> Result<(), StorageError> {
+        let key = (table, key.to_vec());
+        self.corrupt_keys.remove(&key);
+        self.entries.remove(&key);
+        Ok(())
+    }
+
+    fn available_bytes(&self, table: Table) -> u64 {
+        let Some(capacity_bytes) = self.capacity_bytes.filter(|_| table != Table::Register) else { return u64::MAX };
+        capacity_bytes.saturating_sub(self.entries.values().map(|value| value.len() as u64).sum())
+    }
+}
