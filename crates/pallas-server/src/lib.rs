@@ -1,1 +1,2 @@
 //! Server runtime, record store and status.
+pub mod store;

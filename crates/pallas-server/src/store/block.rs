@@ -1,0 +1,264 @@
+//! The local form of one stripe: its entries in small pages, and the tables that find them.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fastbloom::BloomFilter;
+use itertools::Itertools;
+use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_protocol::merge_policy::measure_raw_bytes;
+use pallas_protocol::record::CHUNK_COLLECTION;
+use pallas_protocol::write::Receipt;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::PositionRange;
+use super::checkpoints::LONG_REPLAY_LENGTH;
+use super::error::{Result, StoreError};
+use super::files::{FileKind, FileName, FileSet};
+use super::page::PageLocation;
+use super::page_file::{Caching, PageFile, PageFileWriter};
+use super::rows::{Rows, take_rows_while};
+use super::table::{MAX_PAGE_ROWS, Row, Table};
+
+/// A point read decodes one page of this raw size.
+const ENTRY_PAGE_BYTES: u64 = 32 << 10;
+
+const FILTER_FALSE_POSITIVE_RATE: f64 = 0.002;
+
+/// An attachment chunk of this size gains nothing from its neighbours in a block. Large JSON values do, from their other
+/// versions.
+const STANDALONE_CHUNK_BYTES: usize = 128 << 10;
+
+/// The order of entries in a segment.
+pub(super) type EntryKey = (RecordKey, WritePosition);
+
+pub(super) fn is_entry_before(left: &LogEntry, right: &LogEntry) -> bool {
+    (&left.key, left.position) < (&right.key, right.position)
+}
+
+/// Returns whether `entry` gets a stripe of its own, which merges take over unchanged.
+pub(super) fn is_standalone_entry(entry: &LogEntry) -> bool {
+    entry.value.len() >= STANDALONE_CHUNK_BYTES && entry.key.collection == CHUNK_COLLECTION
+}
+
+/// Returns whether the record's state after `entry` is independent of all earlier entries.
+pub(super) fn replaces_record(entry: &LogEntry) -> bool {
+    entry.outcome.is_effective() && matches!(entry.operation, Operation::Put | Operation::Delete)
+}
+
+impl Row for LogEntry {
+    type Key = EntryKey;
+
+    fn get_key(&self) -> EntryKey {
+        (self.key.clone(), self.position)
+    }
+
+    fn compare_key(&self, (key, position): &EntryKey) -> Ordering {
+        (&self.key, &self.position).cmp(&(key, position))
+    }
+}
+
+/// One row per entry, so an atomic batch has several.
+impl Row for Receipt {
+    type Key = (WriteId, WritePosition);
+
+    fn get_key(&self) -> Self::Key {
+        (self.write_id, self.position)
+    }
+}
+
+/// Locates the entry at `position` within a block.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct EntryPointer {
+    pub position: WritePosition,
+    page_index: u32,
+}
+
+impl Row for EntryPointer {
+    type Key = WritePosition;
+
+    fn get_key(&self) -> WritePosition {
+        self.position
+    }
+}
+
+/// Which entries a scan in commit order yields.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Feed {
+    All,
+    Conflicts,
+}
+
+impl Feed {
+    pub fn includes_entry(self, entry: &LogEntry) -> bool {
+        self == Self::All || entry.outcome != Outcome::Applied
+    }
+}
+
+/// The root page of a block file. It is all that stays in memory.
+#[derive(Serialize, Deserialize)]
+pub(super) struct BlockSummary {
+    pub first_key: EntryKey,
+    pub last_key: EntryKey,
+    pub positions: PositionRange,
+    pub entry_count: u64,
+    pub raw_bytes: u64,
+    /// 0 for a staged block, which has no stripe.
+    pub stripe_size: u64,
+    pub is_standalone: bool,
+    entries: Table<LogEntry>,
+    all_pointers: Table<EntryPointer>,
+    conflict_pointers: Table<EntryPointer>,
+    receipts: Table<Receipt>,
+    key_filter: PageLocation,
+    last_sequences: PageLocation,
+    long_replay_keys: PageLocation,
+}
+
+pub(super) struct Block {
+    pub file: Arc<PageFile>,
+    pub summary: BlockSummary,
+}
+
+impl Block {
+    pub fn open(files: &FileSet, name: FileName) -> Result<Self> {
+        let file = files.get_handle(name);
+        Ok(Self { summary: file.read_root()?, file })
+    }
+
+    /// Writes the file of `entries`, which must be sorted by key and position.
+    pub fn create(files: &FileSet, name: FileName, entries: &[LogEntry], stripe_size: usize) -> Result<Self> {
+        let position_bounds = entries.iter().map(|entry| entry.position).minmax().into_option();
+        let (min_position, max_position) =
+            position_bounds.filter(|_| entries.is_sorted_by(is_entry_before)).ok_or(StoreError::InvalidBlock)?;
+        let pages = split_pages(entries);
+        let records = entries.chunk_by(|left, right| left.key == right.key).collect_vec();
+        let receipts = list_receipts(entries);
+        let last_sequences: BTreeMap<ProducerId, u64> = receipts
+            .chunk_by(|left, right| left.write_id.producer == right.write_id.producer)
+            .filter_map(|receipts| receipts.last().map(|last| (last.write_id.producer, last.write_id.sequence)))
+            .collect();
+
+        let mut writer = PageFileWriter::new(files, name);
+        let summary = BlockSummary {
+            first_key: entries[0].get_key(),
+            last_key: entries[entries.len() - 1].get_key(),
+            positions: min_position..=max_position,
+            entry_count: entries.len() as u64,
+            raw_bytes: entries.iter().map(|entry| measure_raw_bytes(&entry.key, &entry.value)).sum(),
+            stripe_size: stripe_size as u64,
+            is_standalone: name.kind == FileKind::Block && matches!(entries, [entry] if is_standalone_entry(entry)),
+            entries: Table::write_pages(&mut writer, pages.iter().copied()),
+            all_pointers: Table::write_rows(&mut writer, &list_pointers(&pages, Feed::All)),
+            conflict_pointers: Table::write_rows(&mut writer, &list_pointers(&pages, Feed::Conflicts)),
+            receipts: Table::write_rows(&mut writer, &receipts),
+            key_filter: writer.append_page(&build_key_filter(&records)),
+            last_sequences: writer.append_page(&last_sequences),
+            long_replay_keys: writer.append_page(&list_long_replay_keys(&records)),
+        };
+        Ok(Self { file: writer.finish(&summary)?, summary })
+    }
+
+    pub fn may_contain_key(&self, key: &RecordKey) -> Result<bool> {
+        let filter = self.file.load_page::<BloomFilter>(self.summary.key_filter, Caching::Metadata)?;
+        Ok(filter.contains_hash(hash_key(key)))
+    }
+
+    pub fn scan_forward(&self, start: EntryKey) -> Rows<'_, LogEntry> {
+        self.summary.entries.scan_forward(&self.file, start)
+    }
+
+    pub fn scan_backward(&self, end: EntryKey) -> Rows<'_, LogEntry> {
+        self.summary.entries.scan_backward(&self.file, end)
+    }
+
+    pub fn scan_all(&self) -> Rows<'_, LogEntry> {
+        self.summary.entries.scan_all(&self.file)
+    }
+
+    /// Yields the pointers of `feed` from position `start` on, in commit order.
+    pub fn scan_pointers(&self, feed: Feed, start: WritePosition) -> Rows<'_, EntryPointer> {
+        match feed {
+            Feed::All => self.summary.all_pointers.scan_forward(&self.file, start),
+            Feed::Conflicts => self.summary.conflict_pointers.scan_forward(&self.file, start),
+        }
+    }
+
+    pub fn read_entry(&self, pointer: EntryPointer) -> Result<LogEntry> {
+        let page = self.summary.entries.load_page(&self.file, pointer.page_index as usize)?;
+        page.iter().find(|entry| entry.position == pointer.position).cloned().ok_or_else(|| self.file.report_damage())
+    }
+
+    /// Yields the position and outcome of each entry of the write `write_id`.
+    pub fn scan_receipts(&self, write_id: WriteId) -> Rows<'_, Receipt> {
+        let receipts = self.summary.receipts.scan_forward(&self.file, (write_id, WritePosition(0)));
+        take_rows_while(receipts, move |receipt| receipt.write_id == write_id)
+    }
+
+    pub fn read_last_sequences(&self) -> Result<BTreeMap<ProducerId, u64>> {
+        self.file.read_page(self.summary.last_sequences)
+    }
+
+    /// Returns the keys whose state takes a long replay of this block's entries.
+    pub fn read_long_replay_keys(&self) -> Result<Vec<RecordKey>> {
+        self.file.read_page(self.summary.long_replay_keys)
+    }
+}
+
+/// An entry that exceeds the page size gets a page of its own, so that reads of its neighbours never decode it.
+fn split_pages(entries: &[LogEntry]) -> Vec<&[LogEntry]> {
+    let mut pages = Vec::new();
+    let (mut page_start, mut page_bytes) = (0, 0);
+    for (index, entry) in entries.iter().enumerate() {
+        let entry_bytes = measure_raw_bytes(&entry.key, &entry.value);
+        if index > page_start && (page_bytes + entry_bytes > ENTRY_PAGE_BYTES || index - page_start == MAX_PAGE_ROWS) {
+            pages.push(&entries[page_start..index]);
+            (page_start, page_bytes) = (index, 0);
+        }
+        page_bytes += entry_bytes;
+    }
+    pages.push(&entries[page_start..]);
+    pages
+}
+
+fn list_pointers(pages: &[&[LogEntry]], feed: Feed) -> Vec<EntryPointer> {
+    let mut pointers = Vec::new();
+    for (page, page_index) in pages.iter().zip(0..) {
+        let included = page.iter().filter(|entry| feed.includes_entry(entry));
+        pointers.extend(included.map(|entry| EntryPointer { position: entry.position, page_index }));
+    }
+    pointers.sort_unstable_by_key(Row::get_key);
+    pointers
+}
+
+fn list_receipts(entries: &[LogEntry]) -> Vec<Receipt> {
+    let mut receipts = entries.iter().map(create_entry_receipt).collect_vec();
+    receipts.sort_unstable_by_key(Row::get_key);
+    receipts
+}
+
+pub(super) fn create_entry_receipt(entry: &LogEntry) -> Receipt {
+    Receipt { write_id: entry.write_id, position: entry.position, outcome: entry.outcome }
+}
+
+fn build_key_filter(records: &[&[LogEntry]]) -> BloomFilter {
+    let mut filter = BloomFilter::with_false_pos(FILTER_FALSE_POSITIVE_RATE).seed(&0).expected_items(records.len());
+    for versions in records {
+        filter.insert_hash(hash_key(&versions[0].key));
+    }
+    filter
+}
+
+/// `std::hash::Hash` may change between compiler versions, so a stored filter cannot use it.
+fn hash_key(key: &RecordKey) -> u64 {
+    xxh3_64_with_seed(key.id.as_bytes(), xxh3_64(key.collection.as_bytes()))
+}
+
+fn list_long_replay_keys<'a>(records: &[&'a [LogEntry]]) -> Vec<&'a RecordKey> {
+    let has_long_replay = |versions: &[LogEntry]| {
+        versions.last_chunk::<LONG_REPLAY_LENGTH>().is_some_and(|newest| !newest.iter().any(replaces_record))
+    };
+    records.iter().filter(|versions| has_long_replay(versions)).map(|versions| &versions[0].key).collect()
+}

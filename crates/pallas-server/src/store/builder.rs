@@ -1,0 +1,116 @@
+//! Builds a segment from any range of a view. A seal, a merge and a bulk load differ only in the layers they read.
+
+use std::collections::HashSet;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use pallas_codec::block::{TARGET_BLOCK_RAW_SIZE, get_raw_size};
+use pallas_codec::entry::LogEntry;
+use pallas_codec::hash::Hash;
+
+use super::PositionRange;
+use super::block::{Block, is_entry_before, is_standalone_entry};
+use super::error::Result;
+use super::files::{FileKind, FileName, FileSet};
+use super::index_run::SegmentIndexer;
+use super::layer::Layer;
+use super::rows::{Rows, merge_rows};
+use super::segment::Segment;
+use super::stripe::encode_stripe;
+use super::view::View;
+use super::workers::{Priority, map_in_parallel};
+
+/// Receives each new stripe with its hash, in any order and from any thread.
+pub type StripeSink<'a> = &'a (dyn Fn(Hash, Bytes) -> std::io::Result<()> + Sync);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BuiltSegment {
+    /// The size that the merge policy counts.
+    pub raw_bytes: u64,
+    pub stripes: Vec<BuiltStripe>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BuiltStripe {
+    pub hash: Hash,
+    pub size: u64,
+    /// Whether a merged segment already had this stripe. The sink did not receive it.
+    pub is_reused: bool,
+}
+
+pub(super) fn build_segment(
+    files: &FileSet,
+    view: &View,
+    positions: &PositionRange,
+    sink: StripeSink<'_>,
+) -> Result<(Segment, BuiltSegment)> {
+    let inputs = view.segments.iter().filter(|segment| segment.overlaps_positions(positions));
+    let input_blocks = || inputs.clone().flat_map(|segment| segment.list_blocks());
+    let input_stripes: HashSet<Hash> = input_blocks().map(|block| block.file.name.id).collect();
+    let is_seal = view.tail.overlaps_positions(positions);
+    let priority = if is_seal { Priority::Normal } else { Priority::Background };
+
+    let sources = inputs.clone().map(|segment| scan_shared_blocks(segment));
+    let entries = merge_rows(sources.chain(is_seal.then(|| view.tail.scan_in_key_order())), is_entry_before);
+    let entries = entries.filter_ok(|entry| positions.contains(&entry.position));
+    let mut blocks = map_in_parallel(BlockSplitter::new(Box::new(entries)), priority, |entries| {
+        let (hash, stripe) = encode_stripe(&files.data_key, &entries)?;
+        let block = Block::create(files, FileName { kind: FileKind::Block, id: hash }, &entries, stripe.len())?;
+        if !input_stripes.contains(&hash) {
+            sink(hash, stripe)?;
+        }
+        Ok(block)
+    })?;
+    for block in input_blocks().filter(|block| block.summary.is_standalone) {
+        if positions.contains(block.summary.positions.start()) {
+            blocks.push(Block::open(files, block.file.name)?);
+        }
+    }
+
+    let segment = Segment::assemble(positions.clone(), blocks)?;
+    SegmentIndexer { files, view, segment: &segment, priority }.prepare_indexes()?;
+    let describe_stripe = |block: &Block| {
+        let hash = block.file.name.id;
+        BuiltStripe { hash, size: block.summary.stripe_size, is_reused: input_stripes.contains(&hash) }
+    };
+    let stripes = segment.list_blocks().map(describe_stripe).collect();
+    let description = BuiltSegment { raw_bytes: segment.sum_raw_bytes(), stripes };
+    Ok((segment, description))
+}
+
+fn scan_shared_blocks(segment: &Segment) -> Rows<'_, LogEntry> {
+    Box::new(segment.list_blocks().filter(|block| !block.summary.is_standalone).flat_map(Block::scan_all))
+}
+
+/// Groups sorted entries into blocks.
+struct BlockSplitter<'a> {
+    entries: std::iter::Fuse<Rows<'a, LogEntry>>,
+    open_block: Vec<LogEntry>,
+    open_block_size: usize,
+}
+
+impl<'a> BlockSplitter<'a> {
+    fn new(entries: Rows<'a, LogEntry>) -> Self {
+        Self { entries: entries.fuse(), open_block: Vec::new(), open_block_size: 0 }
+    }
+}
+
+impl Iterator for BlockSplitter<'_> {
+    type Item = Result<Vec<LogEntry>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        while self.open_block_size < TARGET_BLOCK_RAW_SIZE {
+            match self.entries.next() {
+                None => break,
+                Some(Err(error)) => return Some(Err(error)),
+                Some(Ok(entry)) if is_standalone_entry(&entry) => return Some(Ok(vec![entry])),
+                Some(Ok(entry)) => {
+                    self.open_block_size += get_raw_size(&entry);
+                    self.open_block.push(entry);
+                }
+            }
+        }
+        self.open_block_size = 0;
+        (!self.open_block.is_empty()).then(|| Ok(std::mem::take(&mut self.open_block)))
+    }
+}

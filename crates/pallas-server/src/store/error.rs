@@ -1,0 +1,37 @@
+//! The failures of the record store.
+
+use pallas_codec::cipher::DecryptionError;
+use pallas_codec::entry::WritePosition;
+use pallas_codec::versioned::DecodeError;
+use pallas_protocol::record::OperationConflict;
+
+use super::files::FileName;
+
+pub(super) type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("record store I/O failed: {0}")]
+    Io(#[from] std::io::Error),
+    /// The store has deleted the file. For a block file, the caller must ingest its stripe again.
+    #[error("record store file {file} is missing or damaged")]
+    Damaged { file: FileName },
+    #[error("a stripe cannot be read: {0}")]
+    Decryption(#[from] DecryptionError),
+    #[error("a stripe cannot be read: {0}")]
+    Decode(#[from] DecodeError),
+    #[error("a block is empty, or its entries are not sorted by key and position")]
+    InvalidBlock,
+    #[error("a new stripe does not decode to the entries that it was built from")]
+    VerificationFailed,
+    #[error("the store does not hold exactly the entries at positions {} to {}", .first.0, .last.0)]
+    IncompleteRange { first: WritePosition, last: WritePosition },
+    #[error("expected the write at position {}, but got the one at {}", .expected.0, .actual.0)]
+    UnexpectedPosition { expected: WritePosition, actual: WritePosition },
+    #[error("the entry at position {} is logged as effective, but {source}", .position.0)]
+    InconsistentLog { position: WritePosition, source: OperationConflict },
+    #[error("live writes and a bulk load cannot be unsealed at the same time")]
+    BulkLoadOverlap,
+    #[error("a write of a bulk load has {0} changes instead of 1")]
+    BulkChangeCount(usize),
+}

@@ -1,0 +1,124 @@
+//! The store's directory. Each file is written once, under a name that determines its content.
+
+use std::collections::HashMap;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use pallas_codec::cipher::DataKey;
+use pallas_codec::hash::Hash;
+use parking_lot::Mutex;
+
+use super::page::PageCodec;
+use super::page_file::{PageCaches, PageFile};
+
+const TEMPORARY_DIRECTORY: &str = "temporary";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum FileKind {
+    /// The entries of one stripe. The file's id is the stripe's hash.
+    Block,
+    /// One sorted run of a secondary index.
+    Index,
+    /// Entries of a bulk load that no segment holds yet.
+    Staged,
+}
+
+impl FileKind {
+    fn get_directory_name(self) -> &'static str {
+        match self {
+            Self::Block => "blocks",
+            Self::Index => "indexes",
+            Self::Staged => TEMPORARY_DIRECTORY,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct FileName {
+    pub kind: FileKind,
+    pub id: Hash,
+}
+
+/// The path within the store's directory.
+impl std::fmt::Display for FileName {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}/{}", self.kind.get_directory_name(), self.id)
+    }
+}
+
+pub(super) struct FileSet {
+    directory: PathBuf,
+    pub data_key: DataKey,
+    pub caches: Arc<PageCaches>,
+    /// The files that a view or a build still refers to.
+    handles: Mutex<HashMap<PathBuf, Weak<PageFile>>>,
+}
+
+impl FileSet {
+    /// Creates the directories, and deletes what an earlier process left unfinished.
+    pub fn open(directory: &Path, data_key: &DataKey) -> io::Result<Self> {
+        for kind in [FileKind::Block, FileKind::Index, FileKind::Staged] {
+            std::fs::create_dir_all(directory.join(kind.get_directory_name()))?;
+        }
+        let (directory, data_key) = (directory.to_owned(), data_key.clone());
+        let files = Self { directory, data_key, caches: Arc::default(), handles: Mutex::default() };
+        files.remove_unused_files(FileKind::Staged)?;
+        Ok(files)
+    }
+
+    /// Returns the handle of a file, which need not exist yet. The file counts as used while the handle lives.
+    pub fn get_handle(&self, name: FileName) -> Arc<PageFile> {
+        let path = self.get_path(name);
+        let mut handles = self.handles.lock();
+        handles.get(&path).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let codec = PageCodec::new(&self.data_key, name.id);
+            let handle = Arc::new(PageFile::new(name, path.clone(), codec, self.caches.clone()));
+            handles.insert(path, Arc::downgrade(&handle));
+            handle
+        })
+    }
+
+    /// Writes a file so that it is complete or absent after a power loss. An absent file is recomputed, so the rename
+    /// itself need not be durable.
+    pub fn write_file(&self, name: FileName, content: &[u8]) -> io::Result<()> {
+        let temporary = self.get_handle(FileName { kind: FileKind::Staged, id: Hash(rand::random()) });
+        let temporary_path = self.get_path(temporary.name);
+        let write_and_rename = || {
+            let mut file = std::fs::File::create(&temporary_path)?;
+            file.write_all(content)?;
+            if name.kind != FileKind::Staged {
+                file.sync_data()?;
+            }
+            std::fs::rename(&temporary_path, self.get_path(name))
+        };
+        // On a full disk, the partial file must not keep the space that is left.
+        write_and_rename().or_else(|error| remove_if_present(&temporary_path).and(Err(error)))
+    }
+
+    pub fn remove_file(&self, name: FileName) -> io::Result<()> {
+        remove_if_present(&self.get_path(name))
+    }
+
+    /// Deletes the files of `kind` that have no handle.
+    pub fn remove_unused_files(&self, kind: FileKind) -> io::Result<()> {
+        self.handles.lock().retain(|_, handle| handle.strong_count() > 0);
+        for directory_entry in std::fs::read_dir(self.directory.join(kind.get_directory_name()))? {
+            let path = directory_entry?.path();
+            let handles = self.handles.lock();
+            if !handles.contains_key(&path) {
+                remove_if_present(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn get_path(&self, name: FileName) -> PathBuf {
+        self.directory.join(name.to_string())
+    }
+}
+
+fn remove_if_present(path: &Path) -> io::Result<()> {
+    std::fs::remove_file(path)
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

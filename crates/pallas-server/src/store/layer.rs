@@ -1,0 +1,51 @@
+//! The reads that a segment and the tail both support.
+
+use itertools::Either;
+use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_protocol::query::ChangeFilter;
+use pallas_protocol::write::Receipt;
+
+use super::PositionRange;
+use super::block::Feed;
+use super::rows::Rows;
+
+#[derive(Clone, Copy)]
+pub(super) enum Order {
+    OldestFirst,
+    NewestFirst,
+}
+
+impl Order {
+    pub fn arrange<I: DoubleEndedIterator>(self, oldest_first: I) -> impl Iterator<Item = I::Item> {
+        match self {
+            Self::OldestFirst => Either::Left(oldest_first),
+            Self::NewestFirst => Either::Right(oldest_first.rev()),
+        }
+    }
+}
+
+/// The entries of a contiguous range of positions.
+pub(super) trait Layer: Sync {
+    fn get_positions(&self) -> PositionRange;
+
+    /// Yields the entries of `key` within `positions`, which is not empty.
+    fn scan_versions<'a>(&'a self, key: &'a RecordKey, positions: PositionRange, order: Order) -> Rows<'a, LogEntry>;
+
+    /// Yields each key from `start` on that has an entry, in ascending order.
+    fn scan_keys(&self, start: RecordKey) -> Rows<'_, RecordKey>;
+
+    /// Yields the entries of `feed` from position `start` on. It may omit those that `filter` does not match.
+    fn scan_changes(&self, feed: Feed, filter: &ChangeFilter, start: WritePosition) -> Rows<'_, LogEntry>;
+
+    /// Yields the position and outcome of each entry of the write `write_id`, in any order.
+    fn scan_receipts(&self, write_id: WriteId) -> Rows<'_, Receipt>;
+
+    fn get_last_sequence(&self, producer: ProducerId) -> Option<u64>;
+
+    fn list_producers(&self) -> Vec<ProducerId>;
+
+    fn overlaps_positions(&self, positions: &PositionRange) -> bool {
+        let own_positions = self.get_positions();
+        own_positions.start().max(positions.start()) <= own_positions.end().min(positions.end())
+    }
+}

@@ -1,0 +1,173 @@
+//! The server's record store: the saved log, readable by key, by position and by indexed field.
+//!
+//! Its files are only a cache of verified stripes. docs/storage.md describes the design.
+
+mod block;
+mod builder;
+mod bulk_load;
+mod cache;
+mod checkpoints;
+mod error;
+mod files;
+mod index;
+mod index_run;
+mod layer;
+mod maintenance;
+mod page;
+mod page_file;
+mod pagination;
+mod query;
+mod rows;
+mod sealing;
+mod segment;
+mod shared;
+mod staging;
+mod stripe;
+mod table;
+mod tail;
+mod view;
+mod workers;
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pallas_codec::cipher::DataKey;
+use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
+use pallas_protocol::query::{Query, QueryAnswer};
+use pallas_protocol::write::{AdmittedWrite, Receipt};
+use parking_lot::Mutex;
+
+pub use builder::{BuiltSegment, BuiltStripe, StripeSink};
+use error::Result;
+pub use error::StoreError;
+use files::FileSet;
+pub use files::{FileKind, FileName};
+use maintenance::Maintenance;
+use query::{QueryFailure, execute_query};
+pub use sealing::SegmentListing;
+use segment::Segment;
+use shared::SharedState;
+use staging::Staging;
+pub use stripe::decode_stripe;
+use view::View;
+
+pub type PositionRange = RangeInclusive<WritePosition>;
+
+/// How long a query waits for its index. It covers the first query after a definition on all but large collections.
+const INDEX_BUILD_TIMEOUT: Duration = Duration::from_secs(1);
+
+fn get_next_position(position: WritePosition) -> WritePosition {
+    WritePosition(position.0.saturating_add(1))
+}
+
+/// All methods block, and any thread may call them. Reads take no lock, and only `apply` waits for `apply`.
+pub struct RecordStore {
+    shared: Arc<SharedState>,
+    /// Held from reading the current view to publishing its successor.
+    writer_lock: Mutex<()>,
+    /// Held while the list of segments changes. It is taken before `writer_lock`.
+    install_lock: Mutex<()>,
+    /// The newest segments that are built but not installed. This keeps their files and indexes.
+    built_segments: Mutex<VecDeque<Arc<Segment>>>,
+    staging: Mutex<Option<Staging>>,
+    maintenance: Maintenance,
+}
+
+impl RecordStore {
+    /// Opens an empty store. The files in `directory` count once [`Self::install_segments`] lists them (rule S7).
+    pub fn open(directory: impl AsRef<Path>, data_key: &DataKey) -> Result<Self> {
+        let shared = Arc::new(SharedState::new(FileSet::open(directory.as_ref(), data_key)?));
+        Ok(Self {
+            maintenance: Maintenance::start(shared.clone())?,
+            shared,
+            writer_lock: Mutex::default(),
+            install_lock: Mutex::default(),
+            built_segments: Mutex::default(),
+            staging: Mutex::default(),
+        })
+    }
+
+    /// Returns the position of the last entry.
+    pub fn get_position(&self) -> WritePosition {
+        self.shared.get_view().get_position()
+    }
+
+    pub fn get_sealed_position(&self) -> WritePosition {
+        self.shared.get_view().tail.sealed_position
+    }
+
+    /// Returns the last write of every producer (rule W2).
+    pub fn list_last_writes(&self) -> Vec<WriteId> {
+        self.shared.get_view().list_last_writes()
+    }
+
+    /// Appends saved `writes` and decides their outcomes. Readers see all of them or none.
+    pub fn apply(&self, first_position: WritePosition, writes: &[AdmittedWrite]) -> Result<Vec<Receipt>> {
+        if !writes.is_empty() && self.staging.lock().is_some() {
+            return Err(StoreError::BulkLoadOverlap);
+        }
+        let _writer = self.writer_lock.lock();
+        let current = self.shared.get_view();
+        let expected = get_next_position(current.get_position());
+        if first_position != expected {
+            return Err(StoreError::UnexpectedPosition { expected, actual: first_position });
+        }
+        self.shared.run_with_repair(|| {
+            let mut view = View::clone(&current);
+            let receipts = view.apply_writes(writes)?;
+            let has_new_definitions = !view.list_definitions().eq(current.list_definitions());
+            self.shared.publish_view(view);
+            if has_new_definitions {
+                self.maintenance.request_pass();
+            }
+            Ok(receipts)
+        })
+    }
+
+    /// Forgets every entry after the sealed position, staged writes included. A new epoch starts with this.
+    pub fn discard_tail(&self) -> Result<()> {
+        self.discard_staged()?;
+        let _locks = (self.install_lock.lock(), self.writer_lock.lock());
+        let segments = &self.shared.get_view().segments;
+        self.shared.publish_view(self.shared.run_with_repair(|| View::new(segments.clone(), Arc::default()))?);
+        self.maintenance.request_pass();
+        Ok(())
+    }
+
+    /// Returns the receipts of those of `write_ids` that are in the log.
+    pub fn find_receipts(&self, write_ids: &[WriteId]) -> Result<Vec<Receipt>> {
+        let view = self.shared.get_view();
+        self.shared.run_with_repair(|| write_ids.iter().filter_map(|id| view.find_receipt(*id).transpose()).collect())
+    }
+
+    /// Answers `query` for a reader whose own writes come from `producers` (rule W4).
+    pub fn run_query(&self, query: &Query, producers: &[ProducerId]) -> Result<QueryAnswer> {
+        self.shared.run_with_repair(|| {
+            let view = self.select_view(query);
+            let result = match execute_query(&view, query) {
+                Ok(result) => Ok(result),
+                Err(QueryFailure::Refused(error)) => Err(error),
+                Err(QueryFailure::Store(error)) => return Err(error),
+            };
+            let included_writes = producers.iter().filter_map(|producer| view.find_last_write(*producer)).collect();
+            Ok(QueryAnswer { position: view.get_position(), included_writes, result })
+        })
+    }
+
+    fn select_view(&self, query: &Query) -> Arc<View> {
+        let view = self.shared.get_view();
+        match query {
+            Query::Index { name, .. } if view.is_index_building(name) => {
+                self.maintenance.request_pass();
+                self.shared.wait_for_view(|view| !view.is_index_building(name), INDEX_BUILD_TIMEOUT)
+            }
+            _ => view,
+        }
+    }
+}

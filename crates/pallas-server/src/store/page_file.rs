@@ -1,0 +1,148 @@
+//! An immutable file of pages, with a header that locates its root page.
+
+use std::any::Any;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use pallas_codec::hash::Hash;
+use pallas_codec::versioned::Format;
+use rustix::io::Errno;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::cache::SizedCache;
+use super::error::{Result, StoreError};
+use super::files::{FileName, FileSet};
+use super::page::{PageCodec, PageLocation};
+
+const FORMAT: Format = Format::new("page file", 1);
+
+/// Holds the version byte and the root's location, padded with zeros.
+const HEADER_SIZE: usize = 24;
+
+const METADATA_CACHE_BYTES: u64 = 320 << 20;
+const ROW_CACHE_BYTES: u64 = 192 << 20;
+
+/// An upper estimate of the memory of a decoded page per serialized byte. Pages of short rows come close to it.
+const MEMORY_PER_RAW_BYTE: u64 = 4;
+
+type PageCache = SizedCache<(Hash, PageLocation), Arc<dyn Any + Send + Sync>>;
+
+/// Where a page is kept after it is read.
+#[derive(Clone, Copy)]
+pub(super) enum Caching {
+    /// Directories and filters, which every read needs. They have a cache of their own, so rows never evict them.
+    Metadata,
+    Rows,
+}
+
+pub(super) struct PageCaches {
+    metadata: PageCache,
+    rows: PageCache,
+}
+
+impl Default for PageCaches {
+    fn default() -> Self {
+        Self { metadata: SizedCache::new(METADATA_CACHE_BYTES), rows: SizedCache::new(ROW_CACHE_BYTES) }
+    }
+}
+
+impl PageCaches {
+    pub fn clear(&self) {
+        self.metadata.clear();
+        self.rows.clear();
+    }
+}
+
+/// Opens its file for each read, so that the count of file descriptors does not grow with the history.
+pub(super) struct PageFile {
+    pub name: FileName,
+    path: PathBuf,
+    codec: PageCodec,
+    caches: Arc<PageCaches>,
+}
+
+impl PageFile {
+    pub fn new(name: FileName, path: PathBuf, codec: PageCodec, caches: Arc<PageCaches>) -> Self {
+        Self { name, path, codec, caches }
+    }
+
+    /// Reads the root page. A file of another format version counts as damaged, because it is only a cache.
+    pub fn read_root<T: DeserializeOwned>(&self) -> Result<T> {
+        let header = self.read_bytes(0, HEADER_SIZE)?;
+        let location = FORMAT.strip_version(&header).ok().and_then(|body| postcard::from_bytes(body).ok());
+        self.read_page(location.ok_or_else(|| self.report_damage())?)
+    }
+
+    pub fn read_page<T: DeserializeOwned>(&self, location: PageLocation) -> Result<T> {
+        let mut stored = self.read_bytes(location.offset, location.stored_size as usize)?;
+        self.codec.decode_page(location, &mut stored).ok_or_else(|| self.report_damage())
+    }
+
+    pub fn load_page<T: DeserializeOwned + Any + Send + Sync>(
+        &self,
+        location: PageLocation,
+        caching: Caching,
+    ) -> Result<Arc<T>> {
+        let cache = match caching {
+            Caching::Metadata => &self.caches.metadata,
+            Caching::Rows => &self.caches.rows,
+        };
+        let cache_key = (self.name.id, location);
+        if let Some(page) = cache.get(&cache_key).and_then(|page| page.downcast().ok()) {
+            return Ok(page);
+        }
+        let page = Arc::new(self.read_page::<T>(location)?);
+        cache.insert(cache_key, page.clone(), u64::from(location.raw_size) * MEMORY_PER_RAW_BYTE);
+        Ok(page)
+    }
+
+    pub fn report_damage(&self) -> StoreError {
+        StoreError::Damaged { file: self.name }
+    }
+
+    fn read_bytes(&self, offset: u64, size: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; size];
+        match std::fs::File::open(&self.path).and_then(|file| file.read_exact_at(&mut bytes, offset)) {
+            Ok(()) => Ok(bytes),
+            Err(error) if is_damage(&error) => Err(self.report_damage()),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+/// Returns whether rewriting the file can cure `error`.
+fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidInput)
+        || Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+/// Assembles a page file in memory.
+pub(super) struct PageFileWriter<'a> {
+    files: &'a FileSet,
+    file: Arc<PageFile>,
+    content: Vec<u8>,
+    /// Reused for the serialized form of each page.
+    raw_page: Vec<u8>,
+}
+
+impl<'a> PageFileWriter<'a> {
+    pub fn new(files: &'a FileSet, name: FileName) -> Self {
+        Self { files, file: files.get_handle(name), content: vec![0; HEADER_SIZE], raw_page: Vec::new() }
+    }
+
+    pub fn append_page<T: Serialize + ?Sized>(&mut self, value: &T) -> PageLocation {
+        self.raw_page.clear();
+        postcard::to_io(value, &mut self.raw_page).expect("postcard supports every page type");
+        self.file.codec.append_page(&self.raw_page, &mut self.content)
+    }
+
+    pub fn finish<T: Serialize>(mut self, root: &T) -> Result<Arc<PageFile>> {
+        let header = FORMAT.encode(&self.append_page(root));
+        self.content[..header.len()].copy_from_slice(&header);
+        self.files.write_file(self.file.name, &self.content)?;
+        Ok(self.file)
+    }
+}

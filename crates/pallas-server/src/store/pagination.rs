@@ -1,0 +1,70 @@
+//! Cuts a scan into a page of bounded size and cost.
+
+use pallas_codec::entry::LogEntry;
+use pallas_protocol::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page, Record, RecordUpdate};
+
+use super::error::Result;
+use super::rows::Rows;
+
+/// How many rows one query may examine without adding them to its page.
+const MAX_SKIPPED_ROWS: usize = 10_000;
+
+pub(super) trait PageItem {
+    fn get_size(&self) -> usize;
+}
+
+impl PageItem for Record {
+    fn get_size(&self) -> usize {
+        self.id.len() + self.value.len()
+    }
+}
+
+impl PageItem for LogEntry {
+    fn get_size(&self) -> usize {
+        pallas_codec::block::get_raw_size(self)
+    }
+}
+
+impl PageItem for RecordUpdate {
+    fn get_size(&self) -> usize {
+        match self {
+            Self::Selected(record) => record.get_size(),
+            Self::Removed { id } => id.len(),
+        }
+    }
+}
+
+impl PageItem for String {
+    fn get_size(&self) -> usize {
+        self.len()
+    }
+}
+
+/// `resolve_row` returns a row's cursor, and its item if the row belongs in the result.
+///
+/// A full page is followed by a look-ahead for one more item, so that the last page has no `next`.
+pub(super) fn collect_page<Row, Item: PageItem, Cursor>(
+    rows: Rows<'_, Row>,
+    limit: u32,
+    mut resolve_row: impl FnMut(Row) -> Result<(Cursor, Option<Item>)>,
+) -> Result<Page<Item, Cursor>> {
+    let limit = limit.clamp(1, MAX_PAGE_ITEMS) as usize;
+    let mut page = Page { items: Vec::new(), next: None };
+    let (mut page_bytes, mut skipped_count) = (0, 0);
+    for row in rows {
+        if skipped_count == MAX_SKIPPED_ROWS {
+            return Ok(page);
+        }
+        let (cursor, item) = resolve_row(row?)?;
+        match item {
+            Some(_) if page.items.len() == limit || page_bytes >= MAX_PAGE_BYTES => return Ok(page),
+            Some(item) => {
+                page_bytes += item.get_size();
+                page.items.push(item);
+            }
+            None => skipped_count += 1,
+        }
+        page.next = Some(cursor);
+    }
+    Ok(Page { next: None, ..page })
+}

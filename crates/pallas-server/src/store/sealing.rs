@@ -1,0 +1,106 @@
+//! The store's side of sealing, merging and restoring: stripes go out and come in, and segments are installed.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pallas_codec::entry::WritePosition;
+use pallas_codec::hash::Hash;
+
+use super::block::Block;
+use super::builder::{BuiltSegment, StripeSink, build_segment};
+use super::error::Result;
+use super::files::{FileKind, FileName};
+use super::segment::{Segment, compute_segment_id};
+use super::view::View;
+use super::{PositionRange, RecordStore, get_next_position};
+
+/// A seal and a few merges can await their commit at once. Older builds were abandoned.
+const MAX_BUILT_SEGMENTS: usize = 4;
+
+/// One segment of a committed manifest. It starts after the segment before it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SegmentListing {
+    pub last_position: WritePosition,
+    /// In any order.
+    pub stripes: Vec<Hash>,
+}
+
+impl RecordStore {
+    /// Encodes the entries at `positions` as the stripes of one segment, whether they are sealed, saved or staged.
+    /// Reads use the segment only after [`Self::install_segments`] lists it.
+    pub fn build_segment(&self, positions: PositionRange, sink: StripeSink<'_>) -> Result<BuiltSegment> {
+        let mut view = self.shared.get_view();
+        if *positions.end() > view.get_position()
+            && let Some(staging) = &*self.staging.lock()
+        {
+            view = Arc::new(staging.view.clone());
+        }
+        let (segment, description) =
+            self.shared.run_with_repair(|| build_segment(&self.shared.files, &view, &positions, sink))?;
+        let mut built_segments = self.built_segments.lock();
+        built_segments.push_front(Arc::new(segment));
+        built_segments.truncate(MAX_BUILT_SEGMENTS);
+        Ok(description)
+    }
+
+    /// Returns whether the stripe with `hash` was ingested or built here, by this process or an earlier one.
+    pub fn has_stripe(&self, hash: Hash) -> bool {
+        self.open_block(hash).is_ok()
+    }
+
+    /// Decodes a segment's stripe into its local form. Stripes may arrive in any order, on any number of threads.
+    pub fn ingest_stripe(&self, stripe: &[u8]) -> Result<()> {
+        self.shared.ingest_stripe(stripe)
+    }
+
+    /// Sets where the store finds a stripe again when its local form is damaged.
+    pub fn set_stripe_source(&self, load_stripe: impl Fn(Hash) -> Option<Bytes> + Send + Sync + 'static) {
+        *self.shared.stripe_source.write() = Some(Box::new(load_stripe));
+    }
+
+    /// Makes `listings`, oldest first, the sealed log, and drops the entries of the tail that they cover.
+    pub fn install_segments(&self, listings: &[SegmentListing]) -> Result<()> {
+        let _install = self.install_lock.lock();
+        self.shared.run_with_repair(|| {
+            let current = self.shared.get_view();
+            let mut view = View::new(self.resolve_segments(listings, &current)?, current.checkpoints.clone())?;
+            // Most of the remaining tail is copied while `apply` continues; only the rest is copied under its lock.
+            view.catch_up_with(&current.tail)?;
+            let _writer = self.writer_lock.lock();
+            view.catch_up_with(&self.shared.get_view().tail)?;
+            self.built_segments.lock().retain(|built| view.segments.iter().all(|segment| segment.id != built.id));
+            Ok(self.shared.publish_view(view))
+        })?;
+        self.maintenance.request_pass();
+        self.release_sealed_staging()
+    }
+
+    /// Deletes the local form of each stripe that is not in `retained`, installed, newly built or being read.
+    pub fn retain_stripes(&self, retained: &HashSet<Hash>) -> Result<()> {
+        let files = &self.shared.files;
+        let _handles: Vec<_> =
+            retained.iter().map(|&id| files.get_handle(FileName { kind: FileKind::Block, id })).collect();
+        Ok(files.remove_unused_files(FileKind::Block)?)
+    }
+
+    fn resolve_segments(&self, listings: &[SegmentListing], current: &View) -> Result<Arc<[Arc<Segment>]>> {
+        let known: Vec<_> = current.segments.iter().chain(&*self.built_segments.lock()).cloned().collect();
+        let mut previous_end = WritePosition(0);
+        let resolve_segment = |listing: &SegmentListing| {
+            let positions = get_next_position(previous_end)..=listing.last_position;
+            previous_end = listing.last_position;
+            let id = compute_segment_id(listing.stripes.iter().copied());
+            if let Some(segment) = known.iter().find(|segment| segment.id == id && segment.positions == positions) {
+                return Ok(segment.clone());
+            }
+            let blocks = listing.stripes.iter().map(|&hash| self.open_block(hash)).collect::<Result<_>>()?;
+            Segment::assemble(positions, blocks).map(Arc::new)
+        };
+        listings.iter().map(resolve_segment).collect()
+    }
+
+    fn open_block(&self, hash: Hash) -> Result<Block> {
+        Block::open(&self.shared.files, FileName { kind: FileKind::Block, id: hash })
+    }
+}

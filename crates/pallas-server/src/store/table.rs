@@ -1,0 +1,90 @@
+//! Sorted rows in pages, with a directory of each page's first key.
+
+use std::cmp::Ordering;
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::error::Result;
+use super::page::PageLocation;
+use super::page_file::{Caching, PageFile, PageFileWriter};
+use super::rows::{Rows, flatten_rows};
+
+/// Bounds the allocations of decoding one page.
+pub(super) const MAX_PAGE_ROWS: usize = 256;
+
+pub(super) trait Row: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+    type Key: Ord + Serialize + DeserializeOwned + Send + Sync + 'static;
+
+    fn get_key(&self) -> Self::Key;
+
+    fn compare_key(&self, key: &Self::Key) -> Ordering {
+        self.get_key().cmp(key)
+    }
+}
+
+type Directory<R> = Vec<(<R as Row>::Key, PageLocation)>;
+
+/// A table within a page file. Its rows have distinct keys.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Table<R> {
+    directory: PageLocation,
+    row_type: PhantomData<R>,
+}
+
+impl<R: Row> Table<R> {
+    pub fn write_rows(writer: &mut PageFileWriter<'_>, sorted_rows: &[R]) -> Self {
+        Self::write_pages(writer, sorted_rows.chunks(MAX_PAGE_ROWS))
+    }
+
+    /// Writes sorted rows that the caller has split into non-empty `pages`.
+    pub fn write_pages<'a>(writer: &mut PageFileWriter<'_>, pages: impl IntoIterator<Item = &'a [R]>) -> Self {
+        let directory: Directory<R> =
+            pages.into_iter().map(|rows| (rows[0].get_key(), writer.append_page(rows))).collect();
+        Self { directory: writer.append_page(&directory), row_type: PhantomData }
+    }
+
+    pub fn load_page(&self, file: &PageFile, page_index: usize) -> Result<Arc<Vec<R>>> {
+        file.load_page(self.load_directory(file)?[page_index].1, Caching::Rows)
+    }
+
+    /// Yields the rows whose key is at least `start`, in ascending order.
+    pub fn scan_forward<'a>(&self, file: &'a PageFile, start: R::Key) -> Rows<'a, R> {
+        flatten_rows(self.load_directory(file).map(|directory| {
+            let first_page = directory.partition_point(|(key, _)| *key <= start).saturating_sub(1);
+            (first_page..directory.len()).flat_map(move |page_index| {
+                flatten_rows(file.load_page::<Vec<R>>(directory[page_index].1, Caching::Rows).map(|rows| {
+                    let first_row = rows.partition_point(|row| row.compare_key(&start).is_lt());
+                    (first_row..rows.len()).map(move |index| Ok(rows[index].clone()))
+                }))
+            })
+        }))
+    }
+
+    /// Yields the rows whose key is at most `end`, in descending order.
+    pub fn scan_backward<'a>(&self, file: &'a PageFile, end: R::Key) -> Rows<'a, R> {
+        flatten_rows(self.load_directory(file).map(|directory| {
+            (0..directory.partition_point(|(key, _)| *key <= end)).rev().flat_map(move |page_index| {
+                flatten_rows(file.load_page::<Vec<R>>(directory[page_index].1, Caching::Rows).map(|rows| {
+                    let row_count = rows.partition_point(|row| row.compare_key(&end).is_le());
+                    (0..row_count).rev().map(move |index| Ok(rows[index].clone()))
+                }))
+            })
+        }))
+    }
+
+    /// Yields all rows. It bypasses the caches, so that a merge does not evict the pages of live reads.
+    pub fn scan_all<'a>(&self, file: &'a PageFile) -> Rows<'a, R> {
+        flatten_rows(file.read_page::<Directory<R>>(self.directory).map(|directory| {
+            directory.into_iter().flat_map(|(_, location)| {
+                flatten_rows(file.read_page::<Vec<R>>(location).map(|rows| rows.into_iter().map(Ok)))
+            })
+        }))
+    }
+
+    fn load_directory(&self, file: &PageFile) -> Result<Arc<Directory<R>>> {
+        file.load_page(self.directory, Caching::Metadata)
+    }
+}

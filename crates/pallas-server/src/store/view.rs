@@ -1,0 +1,182 @@
+//! An immutable snapshot of the whole log. Readers hold one without any lock; a writer edits a clone and publishes it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use pallas_codec::entry::{LogEntry, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_protocol::query::ChangeFilter;
+use pallas_protocol::record::{RecordReplay, RecordState, evaluate_write};
+use pallas_protocol::write::{AdmittedWrite, Receipt};
+
+use super::block::{Feed, replaces_record};
+use super::checkpoints::{Checkpoint, Checkpoints};
+use super::error::{Result, StoreError};
+use super::index::Index;
+use super::layer::{Layer, Order};
+use super::rows::{Rows, merge_distinct_rows, take_rows_while};
+use super::segment::Segment;
+use super::tail::Tail;
+use super::{PositionRange, get_next_position};
+
+/// A replay of more entries reads them a second time instead of keeping them in memory.
+const MAX_BUFFERED_REPLAY_LENGTH: usize = 16;
+
+#[derive(Clone, Default)]
+pub(super) struct View {
+    /// Contiguous from position 1, oldest first.
+    pub segments: Arc<[Arc<Segment>]>,
+    pub tail: Tail,
+    /// The secondary indexes by name.
+    pub indexes: BTreeMap<String, Index>,
+    pub checkpoints: Arc<Checkpoints>,
+}
+
+impl View {
+    /// Returns the view of `segments` with an empty tail.
+    pub fn new(segments: Arc<[Arc<Segment>]>, checkpoints: Arc<Checkpoints>) -> Result<Self> {
+        let tail = Tail::new(segments.last().map(|segment| *segment.positions.end()).unwrap_or_default());
+        let mut view = Self { segments, tail, indexes: BTreeMap::new(), checkpoints };
+        view.reload_indexes()?;
+        Ok(view)
+    }
+
+    pub fn get_position(&self) -> WritePosition {
+        self.tail.get_last_position()
+    }
+
+    pub fn apply_writes(&mut self, writes: &[AdmittedWrite]) -> Result<Vec<Receipt>> {
+        let start = get_next_position(self.get_position());
+        let mut receipts = Vec::with_capacity(writes.len());
+        for write in writes {
+            let evaluated = evaluate_write(write, get_next_position(self.get_position()), |key| self.read_state(key))?;
+            evaluated.entries.into_iter().for_each(|entry| self.tail.push_entry(Arc::new(entry)));
+            for (key, state) in evaluated.states {
+                self.tail.set_state(key, Some(Checkpoint { position: evaluated.receipt.position, state }));
+            }
+            receipts.push(evaluated.receipt);
+        }
+        self.update_indexes(start)?;
+        Ok(receipts)
+    }
+
+    /// Appends the entries of `source` that continue this view.
+    pub fn catch_up_with(&mut self, source: &Tail) -> Result<()> {
+        if self.get_position() < source.sealed_position {
+            return Ok(());
+        }
+        let start = get_next_position(self.get_position());
+        for entry in source.list_entries_from(start) {
+            self.tail.push_entry(entry.clone());
+            self.tail.set_state(entry.key.clone(), source.get_state(&entry.key).cloned());
+        }
+        self.update_indexes(start)
+    }
+
+    pub fn read_state(&self, key: &RecordKey) -> Result<Option<RecordState>> {
+        self.read_state_at(key, self.get_position())
+    }
+
+    /// Returns the record as it was after the entry at `as_of`, which must not exceed the view's position.
+    pub fn read_state_at(&self, key: &RecordKey, as_of: WritePosition) -> Result<Option<RecordState>> {
+        if let Some(current) = self.tail.get_state(key).filter(|current| current.position <= as_of) {
+            return Ok(current.state.clone());
+        }
+        let Checkpoint { position, state } = self.checkpoints.find_newest(key, as_of);
+        let mut replay = RecordReplay::new(state);
+        let mut replay_length = 0;
+        for entry in self.scan_replay(key, get_next_position(position)..=as_of)? {
+            let entry = entry?;
+            let report_conflict = |source| StoreError::InconsistentLog { position: entry.position, source };
+            replay = replay.apply_entry(&entry).map_err(report_conflict)?;
+            replay_length += 1;
+        }
+        let checkpoint = Checkpoint { position: as_of, state: replay.into_state() };
+        self.checkpoints.record_replay(key, &checkpoint, replay_length);
+        Ok(checkpoint.state)
+    }
+
+    /// Yields the entries of `key` within `positions`, from the last one that replaces the record.
+    fn scan_replay<'a>(&'a self, key: &'a RecordKey, positions: PositionRange) -> Result<Rows<'a, LogEntry>> {
+        let (mut start, end) = positions.clone().into_inner();
+        let mut newest_entries = Vec::new();
+        for entry in self.scan_versions(key, positions, Order::NewestFirst) {
+            let entry = entry?;
+            let is_first = replaces_record(&entry);
+            start = entry.position;
+            if newest_entries.len() <= MAX_BUFFERED_REPLAY_LENGTH {
+                newest_entries.push(entry);
+            }
+            if is_first {
+                break;
+            }
+        }
+        if newest_entries.len() > MAX_BUFFERED_REPLAY_LENGTH {
+            return Ok(self.scan_versions(key, start..=end, Order::OldestFirst));
+        }
+        Ok(Box::new(newest_entries.into_iter().rev().map(Ok)))
+    }
+
+    pub fn scan_versions<'a>(
+        &'a self,
+        key: &'a RecordKey,
+        positions: PositionRange,
+        order: Order,
+    ) -> Rows<'a, LogEntry> {
+        let layers = order.arrange(self.select_layers(positions.clone()));
+        Box::new(layers.flat_map(move |layer| layer.scan_versions(key, positions.clone(), order)))
+    }
+
+    /// Yields each key from `start` on that has an entry, deleted records included.
+    pub fn scan_keys(&self, start: &RecordKey) -> Rows<'_, RecordKey> {
+        merge_distinct_rows(self.list_layers().map(|layer| layer.scan_keys(start.clone())))
+    }
+
+    /// As [`Self::scan_keys`], within the collection of `start`.
+    pub fn scan_collection_keys(&self, start: RecordKey) -> Rows<'_, RecordKey> {
+        take_rows_while(self.scan_keys(&start), move |key| key.collection == start.collection)
+    }
+
+    /// Yields the entries of `feed` after `after`, in commit order. It may omit those that `filter` does not match.
+    pub fn scan_changes<'a>(
+        &'a self,
+        feed: Feed,
+        filter: &'a ChangeFilter,
+        after: WritePosition,
+    ) -> Rows<'a, LogEntry> {
+        let start = get_next_position(after);
+        let layers = self.select_layers(start..=self.get_position());
+        Box::new(layers.flat_map(move |layer| layer.scan_changes(feed, filter, start)))
+    }
+
+    pub fn find_receipt(&self, write_id: WriteId) -> Result<Option<Receipt>> {
+        let may_hold_write = |layer: &&dyn Layer| layer.get_last_sequence(write_id.producer) >= Some(write_id.sequence);
+        // Segments end between batches, so all entries of a write are in one layer.
+        for layer in self.list_layers().filter(may_hold_write) {
+            let entry_receipts: Vec<Receipt> = layer.scan_receipts(write_id).try_collect()?;
+            if let Some(&last) = entry_receipts.iter().max_by_key(|receipt| receipt.position) {
+                let has_overwritten = entry_receipts.iter().any(|receipt| receipt.outcome == Outcome::Overwrote);
+                return Ok(Some(if has_overwritten { Receipt { outcome: Outcome::Overwrote, ..last } } else { last }));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn find_last_write(&self, producer: ProducerId) -> Option<WriteId> {
+        let sequence = self.list_layers().filter_map(|layer| layer.get_last_sequence(producer)).max()?;
+        Some(WriteId { producer, sequence })
+    }
+
+    pub fn list_last_writes(&self) -> Vec<WriteId> {
+        let producers: BTreeSet<ProducerId> = self.list_layers().flat_map(Layer::list_producers).collect();
+        producers.into_iter().filter_map(|producer| self.find_last_write(producer)).collect()
+    }
+
+    fn list_layers(&self) -> impl DoubleEndedIterator<Item = &dyn Layer> {
+        self.segments.iter().map(|segment| &**segment as &dyn Layer).chain([&self.tail as &dyn Layer])
+    }
+
+    fn select_layers(&self, positions: PositionRange) -> impl DoubleEndedIterator<Item = &dyn Layer> {
+        self.list_layers().filter(move |layer| layer.overlaps_positions(&positions))
+    }
+}
