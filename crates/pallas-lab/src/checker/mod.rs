@@ -3,18 +3,35 @@
 //! It is written from the requirements and the user documentation, and uses no other crate of the workspace.
 
 mod event;
+mod history;
 mod json;
+mod judge;
 mod model;
 mod preload;
+mod promise;
 mod recorder;
 mod response;
 mod sample;
+#[cfg(test)]
+mod tests;
+mod verdict;
+
+use std::path::Path;
 
 pub use event::{Consistency, Event, Fault, RequestId, WriteRequest};
 pub use json::ValueDigest;
 pub use preload::PreloadModel;
+pub use promise::{Check, Promise};
 pub use recorder::{Recorder, Shard, get_record_directory};
 pub use response::{
     DeviceState, DeviceStatus, LogItem, LogPage, Outcome, ReadAnswer, ReadReply, ServerState, ServerStatus, Source,
     WriteReply,
 };
+pub use verdict::{CheckReport, PromiseReport, PromiseResult, Verdict, Violation};
+
+/// Judges the record in `run_directory`. An error means that the record is unreadable, not that a promise is violated.
+pub fn check_run(run_directory: &Path) -> anyhow::Result<Verdict> {
+    let (history, preload) =
+        rayon::join(|| history::History::load(run_directory), || PreloadModel::load(run_directory));
+    Ok(judge::judge_history(&history?, &preload?))
+}

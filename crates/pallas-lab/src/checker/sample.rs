@@ -16,6 +16,7 @@ const MAX_HISTORY_LENGTH: usize = 1000;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PreloadedWrite {
     pub position: u64,
+    pub device: u32,
     pub time_ms: i64,
     pub op: Operation,
     pub value: Option<ValueDigest>,
@@ -54,7 +55,14 @@ impl Sample {
         record.write_count += 1;
         if record.oldest_writes.len() < MAX_HISTORY_LENGTH {
             let value = line.get_value_text().map(ValueDigest::compute);
-            let write = PreloadedWrite { position, time_ms: line.time_ms, op: line.op, value, is_effective };
+            let write = PreloadedWrite {
+                position,
+                device: line.device,
+                time_ms: line.time_ms,
+                op: line.op,
+                value,
+                is_effective,
+            };
             record.oldest_writes.push(write);
         }
         if self.records.len() > SAMPLE_SIZE {

@@ -1,0 +1,240 @@
+//! Follows each device's store through the lab's actions, and checks order, retention and epochs against it.
+//!
+//! A snapshot or a clone copies the tracked state, a rollback restores it, and a wipe or corruption resets it. Each
+//! action thus waives exactly the obligations of the data that it removed.
+
+use std::collections::{HashMap, HashSet};
+
+use super::log::Log;
+use super::reads::{OwnWrite, Read};
+use super::servers::Servers;
+use super::writes::{Write, WriteIndex, Writes};
+use crate::checker::history::{History, Timestamp};
+use crate::checker::verdict::{Judgement, Observations};
+use crate::checker::{Check, Consistency, DeviceState, DeviceStatus, Event, Fault, Outcome, ReadReply};
+
+/// What a write must follow: its store's state when it was requested.
+#[derive(Clone, Copy, Default)]
+struct Predecessors {
+    last_logged: Option<WriteIndex>,
+    first_unlogged: Option<WriteIndex>,
+    /// The highest epoch that the device reported, and when it first did.
+    epoch: Option<(u64, Timestamp)>,
+    is_offline: bool,
+}
+
+#[derive(Clone, Default)]
+struct Store {
+    /// The writes that this store has certainly accepted.
+    accepted: HashSet<WriteIndex>,
+    /// Those of `accepted` that are not in the log, in the order of their acceptance.
+    unlogged: Vec<WriteIndex>,
+    /// How many of `unlogged` a status sample has judged.
+    sampled_unlogged_count: usize,
+    predecessors: Predecessors,
+    replaced: Option<Timestamp>,
+}
+
+impl Store {
+    /// Whether this store, and not the one that it replaced, answered a request that was sent at `sent`.
+    fn is_current_at(&self, sent: Timestamp) -> bool {
+        self.replaced.is_none_or(|replaced| replaced.precedes(sent))
+    }
+}
+
+#[derive(Clone, Default)]
+struct Node<'a> {
+    /// The credential's name, known from the first write.
+    device: &'a str,
+    store: Store,
+    snapshot: Store,
+}
+
+struct DeviceJudge<'a, 'b> {
+    writes: &'b Writes<'a>,
+    log: &'b Log<'a>,
+    observations: &'b mut Observations,
+    nodes: HashMap<&'a str, Node<'a>>,
+    /// Indexed by write. Reset for a write whose store is not certain.
+    predecessors: Vec<Predecessors>,
+    last_corruptions: HashMap<&'a str, Timestamp>,
+}
+
+/// Returns the history's reads, each with the own writes that its store held.
+pub fn check_devices<'a>(
+    history: &'a History,
+    writes: &Writes<'a>,
+    log: &Log<'a>,
+    servers: &Servers,
+    observations: &mut Observations,
+) -> Vec<Read<'a>> {
+    let (nodes, predecessors, last_corruptions) = Default::default();
+    let mut judge = DeviceJudge { writes, log, observations, nodes, predecessors, last_corruptions };
+    let mut reads = Vec::new();
+    for &(time, ref event) in &history.events {
+        match event {
+            Event::WriteSent(request) => {
+                let node = judge.nodes.entry(&request.node).or_default();
+                node.device = &request.device;
+                judge.predecessors.push(node.store.predecessors);
+            }
+            Event::WriteReply { request, .. } => {
+                writes.find_request(time, *request).into_iter().for_each(|index| judge.handle_reply(index, time));
+            }
+            Event::DeviceStatus { node, sent_us, status } => {
+                judge.check_status(node, time.with_us(*sent_us), time, status)
+            }
+            Event::Fault { node, fault } => judge.apply_fault(node, fault, time),
+            Event::Read { node, sent_us, key, consistency, reply } => {
+                let (sent, consistency) = (time.with_us(*sent_us), *consistency);
+                let read =
+                    Read { node, device: "", key, consistency, sent, received: time, reply, own_writes: Vec::new() };
+                reads.push(judge.add_own_writes(read));
+            }
+            _ => {}
+        }
+    }
+    judge.count_unsampled_writes();
+    judge.check_losses();
+    judge.check_write_epochs(servers);
+    reads
+}
+
+impl<'a> DeviceJudge<'a, '_> {
+    fn apply_fault(&mut self, name: &'a str, fault: &'a Fault, time: Timestamp) {
+        let node = self.nodes.entry(name).or_default();
+        if *fault == Fault::Corrupt {
+            self.last_corruptions.insert(node.device, time);
+        }
+        match fault {
+            Fault::Destroy | Fault::Wipe | Fault::Corrupt => {
+                node.store = Store { replaced: Some(time), ..Store::default() }
+            }
+            Fault::Snapshot => node.snapshot = node.store.clone(),
+            Fault::Rollback => node.store = Store { replaced: Some(time), ..node.snapshot.clone() },
+            Fault::Clone { clone } => {
+                let copy = node.clone();
+                self.nodes.insert(clone, copy);
+            }
+            Fault::Start | Fault::Kill | Fault::PowerLoss | Fault::Other { .. } => {}
+        }
+    }
+
+    fn handle_reply(&mut self, index: WriteIndex, time: Timestamp) {
+        let write = &self.writes.all[index];
+        if write.accepted.is_none_or(|accepted| accepted.us != time.us) {
+            return;
+        }
+        let store = &mut self.nodes.entry(&write.request.node).or_default().store;
+        if !store.is_current_at(write.sent) {
+            self.predecessors[index] = Predecessors::default();
+        } else if store.accepted.insert(index) {
+            let last_position = store.predecessors.last_logged.and_then(|last| self.writes.all[last].get_position());
+            if write.logged.is_none() {
+                store.unlogged.push(index);
+                store.predecessors.first_unlogged.get_or_insert(index);
+            } else if write.get_position() > last_position {
+                store.predecessors.last_logged = Some(index);
+            }
+            self.check_predecessors(write, self.predecessors[index]);
+        }
+    }
+
+    fn check_predecessors(&mut self, write: &Write<'_>, predecessors: Predecessors) {
+        let Some(position) = write.get_position() else { return };
+        if let Some(earlier) = predecessors.last_logged.map(|index| &self.writes.all[index]) {
+            self.observations.add(Check::IssueOrder, earlier.get_position() < Some(position), || {
+                format!("{write} is logged at position {position}, before the earlier {earlier}")
+            });
+        }
+        let check = if predecessors.is_offline { Check::OfflineWriteLogged } else { Check::NoGap };
+        match predecessors.first_unlogged.map(|index| &self.writes.all[index]) {
+            Some(earlier) => {
+                self.observations.add(check, false, || format!("{write} is logged, but not the earlier {earlier}"))
+            }
+            None => self.observations.add(check, true, String::new),
+        }
+    }
+
+    fn check_status(&mut self, node: &'a str, sent: Timestamp, received: Timestamp, status: &DeviceStatus) {
+        let store = &mut self.nodes.entry(node).or_default().store;
+        if !store.is_current_at(sent) {
+            return;
+        }
+        let sample = || format!("{node} reported {status:?} at time_us {}", received.us);
+        if let Some((epoch, _)) = store.predecessors.epoch.filter(|(_, reported)| reported.precedes(sent)) {
+            self.observations.add(Check::MonotonicDeviceEpoch, status.epoch >= epoch, || {
+                format!("{}, after epoch {epoch}", sample())
+            });
+        }
+        if store.predecessors.epoch.is_none_or(|(epoch, _)| status.epoch > epoch) {
+            store.predecessors.epoch = Some((status.epoch, received));
+        }
+        store.predecessors.is_offline = status.state != DeviceState::Online;
+
+        let is_earlier = |&index: &WriteIndex| self.writes.all[index].accepted.is_some_and(|time| time.precedes(sent));
+        let unlogged_count = store.unlogged.partition_point(is_earlier);
+        store.sampled_unlogged_count = unlogged_count;
+        let judgement = self.log.limit_judgement(status.pending_writes >= unlogged_count as u64, received);
+        self.observations.add(Check::UnloggedWritePending, judgement, || {
+            let first = &self.writes.all[store.unlogged[0]];
+            format!("{}, but {unlogged_count} of its writes are not in the log, first {first}", sample())
+        });
+    }
+
+    fn add_own_writes(&self, mut read: Read<'a>) -> Read<'a> {
+        let Some(Node { device, store, .. }) = self.nodes.get(read.node) else { return read };
+        read.device = device;
+        if read.consistency == Consistency::Confirmed || !matches!(read.reply, ReadReply::Answer(_)) {
+            return read;
+        }
+        for index in self.writes.list_own(device, read.key) {
+            let write = &self.writes.all[index];
+            if !read.received.precedes(write.sent) {
+                let is_certain = store.is_current_at(read.sent)
+                    && write.accepted.is_some_and(|accepted| accepted.precedes(read.sent))
+                    && store.accepted.contains(&index);
+                read.own_writes.push(OwnWrite { index, is_certain });
+            }
+        }
+        read
+    }
+
+    /// An unlogged write on a device that was stopped or paused until the end may still be in its outbox.
+    fn count_unsampled_writes(&mut self) {
+        for Node { store, .. } in self.nodes.values() {
+            for _ in &store.unlogged[store.sampled_unlogged_count..] {
+                self.observations.add(Check::UnloggedWritePending, Judgement::Undecided, String::new);
+            }
+        }
+    }
+
+    fn may_be_corrupted(&self, write: &Write<'_>) -> bool {
+        self.last_corruptions.get(write.request.device.as_str()).is_some_and(|time| !time.precedes(write.sent))
+    }
+
+    fn check_losses(&mut self) {
+        for item in self.log.items.iter().filter(|item| item.outcome == Outcome::Lost) {
+            let is_explained = match self.writes.find_logged(item.position) {
+                Some(write) => self.may_be_corrupted(write),
+                None => !self.last_corruptions.is_empty(),
+            };
+            self.observations.add(Check::LossExplained, is_explained, || format!("no corruption explains {item:?}"));
+        }
+    }
+
+    /// Corruption may erase a store's epoch and keep its outbox (I2), so it waives this check.
+    fn check_write_epochs(&mut self, servers: &Servers) {
+        for (write, predecessors) in self.writes.all.iter().zip(&self.predecessors) {
+            if let (Some(_), Some(position), Some((epoch, _))) =
+                (write.accepted, write.get_position(), predecessors.epoch)
+                && let Some(old_position) = servers.find_saved_position_before(epoch)
+                && !self.may_be_corrupted(write)
+            {
+                self.observations.add(Check::NoWriteInOldEpoch, position > old_position, || {
+                    format!("{write} was issued in epoch {epoch}, but an older epoch saved its position {position}")
+                });
+            }
+        }
+    }
+}

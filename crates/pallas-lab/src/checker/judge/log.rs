@@ -1,0 +1,77 @@
+//! The site's log after the preload, assembled from pages of the change feed.
+
+use std::collections::{BTreeMap, HashMap};
+
+use crate::checker::history::{History, Timestamp};
+use crate::checker::verdict::{Judgement, Observations};
+use crate::checker::{Check, Event, LogItem};
+use crate::workload::Key;
+
+pub struct Log<'a> {
+    pub preload_position: u64,
+    /// The entries at consecutive positions after `preload_position`.
+    pub items: Vec<&'a LogItem>,
+    items_by_key: HashMap<&'a Key, Vec<&'a LogItem>>,
+    /// When the last page was requested. `items` holds every write that was saved earlier.
+    collected: Option<Timestamp>,
+}
+
+impl<'a> Log<'a> {
+    pub fn assemble(history: &'a History, preload_position: u64, observations: &mut Observations) -> Self {
+        let mut log = Self { preload_position, items: Vec::new(), items_by_key: HashMap::new(), collected: None };
+        let mut copies_by_position = BTreeMap::<u64, Vec<&LogItem>>::new();
+        for (time, event) in &history.events {
+            let Event::Changes { sent_us, page } = event else { continue };
+            for item in page.items.iter().filter(|item| item.position > preload_position) {
+                copies_by_position.entry(item.position).or_default().push(item);
+            }
+            if page.next.is_none() {
+                log.collected = Some(time.with_us(*sent_us));
+            }
+        }
+        observations.add(Check::FinalLogCollected, log.collected.is_some(), || {
+            "the record has no last page of /v1/changes, so writes and reads cannot be judged".to_owned()
+        });
+        for (position, copies) in copies_by_position {
+            let expected_position = log.get_last_position() + 1;
+            if position != expected_position {
+                observations.add(Check::StableLog, false, || format!("the log lacks position {expected_position}"));
+                log.collected = None;
+                break;
+            }
+            observations.add(Check::StableLog, copies.iter().all(|copy| *copy == copies[0]), || {
+                format!("position {position} has different entries: {copies:?}")
+            });
+            log.push_item(copies[0]);
+        }
+        log
+    }
+
+    fn push_item(&mut self, item: &'a LogItem) {
+        self.items.push(item);
+        if let (Some(key), Some(_)) = (&item.key, item.op) {
+            self.items_by_key.entry(key).or_default().push(item);
+        }
+    }
+
+    pub fn get_last_position(&self) -> u64 {
+        self.preload_position + self.items.len() as u64
+    }
+
+    pub fn get_item(&self, position: u64) -> Option<&'a LogItem> {
+        self.items.get(position.checked_sub(self.preload_position + 1)? as usize).copied()
+    }
+
+    /// The entries of `key`, without `lost` placeholders.
+    pub fn get_items_of(&self, key: &Key) -> &[&'a LogItem] {
+        self.items_by_key.get(key).map_or(&[], Vec::as_slice)
+    }
+
+    /// A response that arrived after the log was collected may reflect later writes, so it cannot contradict the log.
+    pub fn limit_judgement(&self, judgement: impl Into<Judgement>, received: Timestamp) -> Judgement {
+        match judgement.into() {
+            Judgement::Violated if !self.collected.is_some_and(|time| received.precedes(time)) => Judgement::Undecided,
+            other => other,
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! Scripted records: each check must catch a planted violation, and must accept the nearest legal history.
+
+mod devices;
+mod epochs;
+mod exactly_once;
+mod preload;
+mod reads;
+mod record;
+mod script;
+
+use self::script::*;
+use crate::checker::*;
+use crate::workload::Operation::{Delete, Increment, Patch, Put};
