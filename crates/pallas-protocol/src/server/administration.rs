@@ -72,7 +72,7 @@ impl Server {
         }
         self.recovery_order = Some(order);
         self.end_term();
-        self.election = Election::start_pre_vote(&mut self.discovery, false);
+        self.election = Election::start_pre_vote(self.context.now, &mut self.discovery, false);
         Ok(())
     }
 

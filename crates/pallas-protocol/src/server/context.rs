@@ -61,6 +61,10 @@ impl Context {
         }
     }
 
+    pub fn list_connections(&self) -> Vec<ConnectionId> {
+        self.sessions.keys().copied().collect()
+    }
+
     pub fn emit_effect(&mut self, effect: Effect) {
         self.effects.push_back(effect);
     }

@@ -58,6 +58,10 @@ impl Discovery {
         context.emit_effect(Effect::Send { connection, message: ServerMessage::Probe(probe) });
     }
 
+    pub fn probe_all_devices(&self, context: &mut Context) {
+        context.list_connections().into_iter().for_each(|connection| self.send_probe(context, connection));
+    }
+
     pub fn record_report(&mut self, context: &mut Context, connection: ConnectionId, mut report: DeviceReport) {
         let (membership, value) = (report.membership.take(), report.value.take());
         let (genesis, epochs) = (report.genesis, report.epochs);

@@ -21,6 +21,10 @@ use crate::time::Instant;
 /// The delay before a refused candidate tries again. It is random, so that rivals do not collide again.
 const BACKOFF: Range<Duration> = Duration::from_millis(500)..Duration::from_millis(2_000);
 
+/// An undecided pre-vote probes every device again, because the site may have moved on since they reported.
+const FIRST_REFRESH_DELAY: Duration = Duration::from_secs(3);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+
 /// The result of a won election.
 pub(super) struct Victory {
     pub certificate: EpochCertificate,
@@ -38,6 +42,7 @@ pub(super) enum Election {
     PreVote {
         grants: BTreeSet<Member>,
         is_retry: bool,
+        next_refresh: Instant,
     },
     Claiming {
         claim: Claim,
@@ -46,9 +51,9 @@ pub(super) enum Election {
 }
 
 impl Election {
-    pub fn start_pre_vote(discovery: &mut Discovery, is_retry: bool) -> Self {
+    pub fn start_pre_vote(now: Instant, discovery: &mut Discovery, is_retry: bool) -> Self {
         discovery.round += 1;
-        Self::PreVote { grants: BTreeSet::new(), is_retry }
+        Self::PreVote { grants: BTreeSet::new(), is_retry, next_refresh: now + FIRST_REFRESH_DELAY }
     }
 
     pub fn start_backoff(context: &mut Context, extra_delay: Duration) -> Self {
@@ -59,7 +64,7 @@ impl Election {
     pub fn is_standby(&self) -> bool {
         match self {
             Self::Backoff { .. } => true,
-            Self::PreVote { grants, is_retry } => *is_retry && grants.is_empty(),
+            Self::PreVote { grants, is_retry, .. } => *is_retry && grants.is_empty(),
             Self::Idle | Self::Claiming { .. } => false,
         }
     }
@@ -105,12 +110,18 @@ impl Election {
         order: Option<&RecoveryOrder>,
     ) -> Option<Victory> {
         match self {
-            Self::Backoff { until } if context.now >= *until => *self = Self::start_pre_vote(discovery, true),
+            Self::Backoff { until } if context.now >= *until => {
+                *self = Self::start_pre_vote(context.now, discovery, true)
+            }
             Self::Idle | Self::Backoff { .. } => return None,
             Self::PreVote { .. } | Self::Claiming { .. } => {}
         }
         discovery.fetch_newest_value(context);
-        if let Self::PreVote { grants, .. } = self {
+        if let Self::PreVote { grants, next_refresh, .. } = self {
+            if context.now >= *next_refresh {
+                *next_refresh = context.now + REFRESH_INTERVAL;
+                discovery.probe_all_devices(context);
+            }
             for connection in list_voters(context, discovery, |session| session.probed_round < discovery.round) {
                 discovery.send_probe(context, connection);
             }

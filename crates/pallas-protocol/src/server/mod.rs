@@ -18,6 +18,8 @@ mod service;
 mod status;
 mod tail;
 mod term;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,7 +68,7 @@ impl Server {
         let mut server = Self {
             context: Context::new(now, config),
             bootstrap: (genesis == GenesisState::Pending).then_some(Bootstrap::WaitingForDevices),
-            election: Election::start_pre_vote(&mut discovery, false),
+            election: Election::start_pre_vote(now, &mut discovery, false),
             discovery,
             term: None,
             recovery_order: None,

@@ -90,7 +90,7 @@ impl Term {
             started_at: context.now,
             ensemble_available_at: context.now,
         };
-        for connection in context.sessions.keys().copied().collect::<Vec<_>>() {
+        for connection in context.list_connections() {
             term.send_certificate(context, connection);
         }
         term

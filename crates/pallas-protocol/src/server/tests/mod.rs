@@ -1,0 +1,10 @@
+//! Scripted races on an in-memory site. The simulator explores random schedules; these pin down the known hard ones.
+
+mod cluster;
+mod device_node;
+mod forced_recovery;
+mod identity;
+mod server_node;
+mod succession;
+mod tail_recovery;
+mod write_path;
