@@ -1,4 +1,24 @@
-//! Test lab: real processes, link emulator, workloads and history checker.
+//! Test lab: real processes, link emulator, workloads and history checker. See docs/lab.md.
+//!
+//! The lab uses the product only through its command line and its HTTP APIs. `run` takes one `site` through a
+//! `scenario` under `load`. The site's processes run on a `host` per `shard`, and their packets cross one `link`.
 
 pub mod checker;
+pub mod cli;
+pub mod demo;
+mod files;
+mod host;
+mod http;
+mod link;
+mod load;
+mod polling;
+pub mod ports;
+mod progress;
+mod report;
+mod run;
+mod runtime;
+mod scenario;
+mod shard;
+mod site;
+mod statistics;
 pub mod workload;

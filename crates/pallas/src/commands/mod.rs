@@ -13,6 +13,8 @@ use clap::{CommandFactory, Subcommand};
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Run a small site: load it, kill its server, rebuild it on a spare and verify every write
+    Demo,
     /// Create a fleet, and see the state of its sites
     #[command(subcommand)]
     Fleet(fleet::FleetCommand),
@@ -32,11 +34,16 @@ pub enum Command {
         /// Shell that will load the script
         shell: clap_complete::Shell,
     },
+    /// Test sites of real processes on an emulated link
+    #[command(subcommand)]
+    Lab(pallas_lab::cli::LabCommand),
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Demo => pallas_lab::demo::run_demo(),
+            Self::Lab(command) => command.run(),
             Self::Fleet(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Credential(command) => command.run(),

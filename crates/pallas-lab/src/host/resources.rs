@@ -1,0 +1,61 @@
+//! Reads the resource use of the machine and of its processes from `/proc`. Without `/proc`, there are no samples.
+
+use std::fs;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HostLoad {
+    /// The busy share of all cores since the previous sample.
+    pub cpu_utilization: f64,
+    pub core_count: usize,
+    pub used_memory_bytes: u64,
+    pub total_memory_bytes: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct LoadSampler {
+    idle_ticks: u64,
+    total_ticks: u64,
+}
+
+impl LoadSampler {
+    pub fn sample_load(&mut self) -> Option<HostLoad> {
+        let statistics = fs::read_to_string("/proc/stat").ok()?;
+        // The fields are user, nice, system, idle, iowait, irq, softirq and steal.
+        let ticks: Vec<u64> = statistics.split_whitespace().skip(1).take(8).flat_map(str::parse).collect();
+        let current = Self { idle_ticks: ticks.get(3..5)?.iter().sum(), total_ticks: ticks.iter().sum() };
+        let previous = std::mem::replace(self, current);
+        let idle_share = self.idle_ticks.saturating_sub(previous.idle_ticks) as f64
+            / self.total_ticks.saturating_sub(previous.total_ticks).max(1) as f64;
+
+        let memory = fs::read_to_string("/proc/meminfo").ok()?;
+        let total_memory_bytes = find_size_field(&memory, "MemTotal:")?;
+        Some(HostLoad {
+            cpu_utilization: 1.0 - idle_share,
+            core_count: std::thread::available_parallelism().ok()?.get(),
+            used_memory_bytes: total_memory_bytes - find_size_field(&memory, "MemAvailable:")?,
+            total_memory_bytes,
+        })
+    }
+}
+
+pub struct ProcessMemory {
+    pub peak_resident_bytes: u64,
+    /// Resident memory that no file backs, which the kernel could not reclaim under a limit.
+    pub anonymous_bytes: u64,
+}
+
+pub fn read_process_memory(process_id: u32) -> Option<ProcessMemory> {
+    let status = fs::read_to_string(format!("/proc/{process_id}/status")).ok()?;
+    Some(ProcessMemory {
+        peak_resident_bytes: find_size_field(&status, "VmHWM:")?,
+        anonymous_bytes: find_size_field(&status, "RssAnon:")?,
+    })
+}
+
+/// Returns the bytes of a line such as `MemTotal: 1024 kB`.
+fn find_size_field(text: &str, label: &str) -> Option<u64> {
+    let value = text.lines().find_map(|line| line.strip_prefix(label))?;
+    Some(value.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+}

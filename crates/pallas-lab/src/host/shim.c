@@ -1,0 +1,223 @@
+/* Fault injection through LD_PRELOAD. shim.rs sets the variables and reads the undo logs.
+ *
+ * PALLAS_SHIM_DIRECTORY       Holds one undo log per written file, named by its inode number. While it contains a file
+ *                             named "disk-full", no file can grow.
+ * PALLAS_SHIM_CLOCK_OFFSET_S  Seconds that are added to the wall clock.
+ *
+ * An undo log is a `struct undo_header` followed by records. A record is a `struct undo_record` followed by the bytes
+ * that the file held before a change. The header is written last, so a log is valid whenever the process is killed.
+ */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <pthread.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/time.h>
+#include <sys/uio.h>
+#include <time.h>
+#include <unistd.h>
+
+#define LOCK_COUNT 64
+#define MAX_RECORD_BYTES 16384
+#define CURRENT_OFFSET (-1)
+
+/* The C library's definition of `name`. */
+#define REAL(name)                                                   \
+    ({                                                               \
+        static void *_Atomic symbol;                                 \
+        if (!symbol) symbol = dlsym(RTLD_NEXT, #name);               \
+        (__typeof__(&name))symbol;                                   \
+    })
+
+struct undo_header {
+    uint64_t synced_size; /* The file's size at its last fsync. */
+    uint64_t log_size;    /* The valid length of the log; 0 if the file has no unsynced change. */
+};
+
+struct undo_record {
+    uint64_t offset;
+    uint64_t length;
+};
+
+/* A regular file, locked so that a change and its undo record are atomic with respect to other threads. */
+struct locked_file {
+    int descriptor;
+    struct stat64 status;
+    pthread_mutex_t *lock; /* NULL if the descriptor is not tracked. */
+};
+
+static const char *shim_directory;
+static char disk_full_path[PATH_MAX];
+static time_t clock_offset_s;
+static pthread_mutex_t locks[LOCK_COUNT] = {[0 ... LOCK_COUNT - 1] = PTHREAD_MUTEX_INITIALIZER};
+
+__attribute__((constructor)) static void read_environment(void) {
+    const char *offset = getenv("PALLAS_SHIM_CLOCK_OFFSET_S");
+    clock_offset_s = offset ? atoll(offset) : 0;
+    shim_directory = getenv("PALLAS_SHIM_DIRECTORY");
+    if (shim_directory) snprintf(disk_full_path, sizeof disk_full_path, "%s/disk-full", shim_directory);
+}
+
+/* Aborts on a failure of the shim itself, because an incomplete undo log could discard synced data. */
+static void require_success(bool has_succeeded) {
+    if (has_succeeded) return;
+    perror("the lab's fault shim cannot update its undo log");
+    abort();
+}
+
+static struct locked_file lock_file(int descriptor) {
+    struct locked_file file = {.descriptor = descriptor};
+    if (!shim_directory || descriptor <= STDERR_FILENO) return file;
+    if (fstat64(descriptor, &file.status) != 0 || !S_ISREG(file.status.st_mode)) return file;
+    file.lock = &locks[file.status.st_ino % LOCK_COUNT];
+    pthread_mutex_lock(file.lock);
+    fstat64(descriptor, &file.status); /* Another thread may have changed the size. */
+    return file;
+}
+
+static void unlock_file(const struct locked_file *file) {
+    if (file->lock) pthread_mutex_unlock(file->lock);
+}
+
+/* Declares `file`, which stays locked until the enclosing function returns. */
+#define LOCK_FILE(descriptor) __attribute__((cleanup(unlock_file))) struct locked_file file = lock_file(descriptor)
+
+static int open_undo_log(const struct locked_file *file, int flags) {
+    char path[PATH_MAX];
+    snprintf(path, sizeof path, "%s/%ju", shim_directory, (uintmax_t)file->status.st_ino);
+    int log = open64(path, flags | O_RDWR | O_CLOEXEC, 0600);
+    require_success(log >= 0 || (errno == ENOENT && !(flags & O_CREAT)));
+    return log;
+}
+
+static void write_log(int log, const void *data, size_t length, uint64_t offset) {
+    require_success(REAL(pwrite64)(log, data, length, offset) == (ssize_t)length);
+}
+
+/* Appends the file's bytes in start..end to the log. */
+static void append_records(const struct locked_file *file, int log, struct undo_header *header, uint64_t start,
+                           uint64_t end) {
+    char path[64], data[MAX_RECORD_BYTES];
+    /* Closing a second descriptor releases the process's POSIX locks, so only a write-only file is reopened. */
+    bool is_write_only = (fcntl(file->descriptor, F_GETFL) & O_ACCMODE) == O_WRONLY;
+    snprintf(path, sizeof path, "/proc/self/fd/%d", file->descriptor);
+    int source = is_write_only ? open64(path, O_RDONLY | O_CLOEXEC) : file->descriptor;
+    while (start < end) {
+        struct undo_record record = {start, end - start < sizeof data ? end - start : sizeof data};
+        require_success(pread64(source, data, record.length, start) == (ssize_t)record.length);
+        write_log(log, &record, sizeof record, header->log_size);
+        write_log(log, data, record.length, header->log_size + sizeof record);
+        header->log_size += sizeof record + record.length;
+        start += record.length;
+    }
+    if (is_write_only) close(source);
+}
+
+/* Logs how to undo a change of the bytes in start..end. Returns false, with errno set, if the change must fail. */
+static bool prepare_change(const struct locked_file *file, uint64_t start, uint64_t end) {
+    if (!file->lock) return true;
+    uint64_t size = file->status.st_size;
+    if (end > size && access(disk_full_path, F_OK) == 0) {
+        errno = ENOSPC;
+        return false;
+    }
+    if (file->status.st_nlink == 0) return true;
+
+    int log = open_undo_log(file, O_CREAT);
+    struct undo_header header;
+    if (pread64(log, &header, sizeof header, 0) != sizeof header || header.log_size == 0) {
+        header = (struct undo_header){size, sizeof header};
+    }
+    if (end > size) end = size;
+    if (end > header.synced_size) end = header.synced_size;
+    if (start < end) append_records(file, log, &header, start, end);
+    write_log(log, &header, sizeof header, 0);
+    close(log);
+    return true;
+}
+
+static void clear_undo_log(const struct locked_file *file) {
+    int log = file->lock ? open_undo_log(file, 0) : -1;
+    if (log < 0) return;
+    write_log(log, &(struct undo_header){0}, sizeof(struct undo_header), 0);
+    close(log);
+}
+
+static bool prepare_write(const struct locked_file *file, off64_t offset, size_t length) {
+    if (!file->lock) return true;
+    int flags = fcntl(file->descriptor, F_GETFL);
+    if (flags & O_APPEND) offset = file->status.st_size;
+    if (offset == CURRENT_OFFSET) offset = lseek64(file->descriptor, 0, SEEK_CUR);
+    if (!prepare_change(file, offset, offset + length)) return false;
+    if (flags & O_DSYNC) clear_undo_log(file);
+    return true;
+}
+
+static int finish_sync(int descriptor, int result) {
+    if (result != 0) return result;
+    LOCK_FILE(descriptor);
+    clear_undo_log(&file);
+    return 0;
+}
+
+ssize_t write(int descriptor, const void *data, size_t length) {
+    LOCK_FILE(descriptor);
+    return prepare_write(&file, CURRENT_OFFSET, length) ? REAL(write)(descriptor, data, length) : -1;
+}
+
+ssize_t writev(int descriptor, const struct iovec *buffers, int count) {
+    size_t length = 0;
+    for (int index = 0; index < count; index++) length += buffers[index].iov_len;
+    LOCK_FILE(descriptor);
+    return prepare_write(&file, CURRENT_OFFSET, length) ? REAL(writev)(descriptor, buffers, count) : -1;
+}
+
+ssize_t pwrite64(int descriptor, const void *data, size_t length, off64_t offset) {
+    LOCK_FILE(descriptor);
+    return prepare_write(&file, offset, length) ? REAL(pwrite64)(descriptor, data, length, offset) : -1;
+}
+
+ssize_t pwrite(int descriptor, const void *data, size_t length, off_t offset) {
+    return pwrite64(descriptor, data, length, offset);
+}
+
+int ftruncate64(int descriptor, off64_t size) {
+    LOCK_FILE(descriptor);
+    off64_t end = size > file.status.st_size ? size : file.status.st_size;
+    return prepare_change(&file, size, end) ? REAL(ftruncate64)(descriptor, size) : -1;
+}
+
+int ftruncate(int descriptor, off_t size) { return ftruncate64(descriptor, size); }
+
+int fsync(int descriptor) { return finish_sync(descriptor, REAL(fsync)(descriptor)); }
+
+int fdatasync(int descriptor) { return finish_sync(descriptor, REAL(fdatasync)(descriptor)); }
+
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    int result = REAL(clock_gettime)(clock, now);
+    if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
+        /* Linux cannot set its wall clock to a time before 1970. */
+        now->tv_sec = now->tv_sec + clock_offset_s < 0 ? 0 : now->tv_sec + clock_offset_s;
+    }
+    return result;
+}
+
+int gettimeofday(struct timeval *restrict result, __attribute__((unused)) void *restrict zone) {
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    TIMESPEC_TO_TIMEVAL(result, &now);
+    return 0;
+}
+
+time_t time(time_t *result) {
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    if (result) *result = now.tv_sec;
+    return now.tv_sec;
+}

@@ -1,0 +1,153 @@
+//! Routes the packets that arrive at the relay's sockets through the medium.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::medium::{Direction, Medium};
+use super::sockets::{PacketBatch, SocketRole, SocketTable};
+use super::topology::Topology;
+use crate::host::{NodeAddresses, NodeId};
+use crate::statistics::Histogram;
+
+struct Delivery {
+    socket: SocketRole,
+    destination: SocketAddr,
+    payload: Vec<u8>,
+}
+
+pub struct Relay {
+    pub medium: Medium,
+    pub topology: Topology,
+    pub sockets: SocketTable,
+    /// Whether whole batches are forwarded at once, without the medium. The preload needs this throughput.
+    pub is_bypassed: bool,
+    /// How long after its arrival time each packet was really sent.
+    pub lateness: Histogram,
+    /// Both maps cover the running nodes.
+    node_addresses: HashMap<NodeId, NodeAddresses>,
+    nodes_by_address: HashMap<SocketAddr, NodeId>,
+    /// Keyed by arrival time and a sequence number. The medium's queue and delay bound its size.
+    in_flight: BTreeMap<(Duration, u64), Delivery>,
+    next_sequence: u64,
+}
+
+impl Relay {
+    pub fn new(medium: Medium, sockets: SocketTable) -> Self {
+        Self {
+            medium,
+            topology: Topology::default(),
+            sockets,
+            is_bypassed: true,
+            lateness: Histogram::default(),
+            node_addresses: HashMap::new(),
+            nodes_by_address: HashMap::new(),
+            in_flight: BTreeMap::new(),
+            next_sequence: 0,
+        }
+    }
+
+    pub fn attach_node(&mut self, node: NodeId, addresses: NodeAddresses) {
+        self.node_addresses.insert(node, addresses);
+        self.nodes_by_address.insert(addresses.listen, node);
+    }
+
+    pub fn detach_node(&mut self, node: NodeId) {
+        if let Some(addresses) = self.node_addresses.remove(&node) {
+            self.nodes_by_address.remove(&addresses.listen);
+        }
+    }
+
+    /// Handles packets that the socket of `role` received from `source`.
+    pub fn route_batch(
+        &mut self,
+        now: Duration,
+        role: SocketRole,
+        source: SocketAddr,
+        batch: PacketBatch,
+    ) -> io::Result<()> {
+        match (role, self.nodes_by_address.get(&source).copied()) {
+            (SocketRole::Proxy(NodeId::Server(server)), Some(NodeId::Device(device))) => {
+                self.forward_batch(now, server, device, Direction::ToServer, batch)?;
+            }
+            (SocketRole::Proxy(NodeId::Device(device)), Some(NodeId::Server(server))) => {
+                self.forward_batch(now, server, device, Direction::ToDevice, batch)?;
+            }
+            (SocketRole::Beacon, Some(NodeId::Server(server))) => {
+                batch.contents.chunks(batch.packet_bytes).for_each(|beacon| self.broadcast_beacon(now, server, beacon));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn forward_batch(
+        &mut self,
+        now: Duration,
+        server: usize,
+        device: usize,
+        direction: Direction,
+        batch: PacketBatch,
+    ) -> io::Result<()> {
+        if direction == Direction::ToServer && self.topology.disconnected.contains(&NodeId::Device(device)) {
+            return Ok(());
+        }
+        // A packet without a route still takes airtime, because its sender cannot know that.
+        let route = self.find_route(server, device, direction);
+        let packets = batch.contents.chunks(batch.packet_bytes);
+        if self.is_bypassed {
+            self.medium.count_packets(device, direction, packets.len(), batch.contents.len());
+            return route.map_or(Ok(()), |(socket, destination)| self.sockets.send_batch(socket, destination, batch));
+        }
+        for payload in packets {
+            for arrival in self.medium.transmit_packet(now, device, direction, payload.len()) {
+                if let Some((socket, destination)) = route {
+                    self.schedule_delivery(arrival, Delivery { socket, destination, payload: payload.to_vec() });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the socket to send from and the address to send to.
+    fn find_route(&self, server: usize, device: usize, direction: Direction) -> Option<(SocketRole, SocketAddr)> {
+        let (source, destination) = match direction {
+            Direction::ToServer => (NodeId::Device(device), NodeId::Server(server)),
+            Direction::ToDevice => (NodeId::Server(server), NodeId::Device(device)),
+        };
+        let address = self.node_addresses.get(&destination)?.listen;
+        self.topology.is_reachable(source, destination).then_some((SocketRole::Proxy(source), address))
+    }
+
+    fn broadcast_beacon(&mut self, now: Duration, server: usize, beacon: &[u8]) {
+        for (device, arrival) in self.medium.transmit_broadcast(now, beacon.len()) {
+            if self.topology.is_reachable(NodeId::Server(server), NodeId::Device(device))
+                && let Some(destination) = self.node_addresses.get(&NodeId::Device(device)).and_then(|node| node.beacon)
+            {
+                let socket = SocketRole::Proxy(NodeId::Server(server));
+                self.schedule_delivery(arrival, Delivery { socket, destination, payload: beacon.to_vec() });
+            }
+        }
+    }
+
+    fn schedule_delivery(&mut self, arrival: Duration, delivery: Delivery) {
+        self.next_sequence += 1;
+        self.in_flight.insert((arrival, self.next_sequence), delivery);
+    }
+
+    /// Sends the packets that are due at `now`, and returns the arrival time of the next one.
+    pub fn deliver_packets(&mut self, now: Duration) -> io::Result<Option<Duration>> {
+        while let Some(entry) = self.in_flight.first_entry() {
+            let (arrival, _) = *entry.key();
+            if arrival > now {
+                return Ok(Some(arrival));
+            }
+            let Delivery { socket, destination, payload } = entry.remove();
+            self.lateness.record_duration(now - arrival);
+            let batch = PacketBatch { contents: &payload, packet_bytes: payload.len() };
+            self.sockets.send_batch(socket, destination, batch)?;
+        }
+        Ok(None)
+    }
+}

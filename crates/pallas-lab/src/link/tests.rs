@@ -1,0 +1,40 @@
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+
+use super::*;
+
+fn attach_socket(link: &Link, node: NodeId) -> UdpSocket {
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    let listen = socket.local_addr().unwrap();
+    link.attach_node(node, NodeAddresses { listen, beacon: Some(listen) });
+    socket
+}
+
+/// Asserts that the next packet is `expected`, and returns its source.
+fn receive_packet(socket: &UdpSocket, expected: &[u8]) -> SocketAddr {
+    let mut buffer = [0; 100];
+    let (length, source) = socket.recv_from(&mut buffer).unwrap();
+    assert_eq!(&buffer[..length], expected);
+    source
+}
+
+#[test]
+fn device_reaches_server_through_the_source_of_its_beacon() {
+    let link = Link::start(Ipv4Addr::LOCALHOST.into(), 1).unwrap();
+    link.add_device();
+    link.set_config(LinkConfig::from_keys(&toml::toml! { round_trip = "30ms" }).unwrap());
+    let (server, device) = (attach_socket(&link, NodeId::Server(0)), attach_socket(&link, NodeId::Device(0)));
+
+    server.send_to(b"beacon", (Ipv4Addr::LOCALHOST, link.beacon_port)).unwrap();
+    let server_proxy = receive_packet(&device, b"beacon");
+    assert_ne!(server_proxy, server.local_addr().unwrap());
+
+    let start = Instant::now();
+    device.send_to(&[0; 1473], server_proxy).unwrap(); // Exceeds the MTU.
+    device.send_to(b"ping", server_proxy).unwrap();
+    let device_proxy = receive_packet(&server, b"ping");
+    server.send_to(b"pong", device_proxy).unwrap();
+    assert_eq!(receive_packet(&device, b"pong"), server_proxy);
+    assert!(start.elapsed() >= Duration::from_millis(30));
+    assert_eq!(link.get_counters().sum_bytes(), 6 + 4 + 4 + 3 * 28);
+}

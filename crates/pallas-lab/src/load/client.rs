@@ -1,0 +1,150 @@
+//! The app on one device. It sends writes one at a time, which defines their order, and awaits their saving.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::Load;
+use super::api::{create_wait_request, create_write_request};
+use super::latency::Measurement;
+use crate::checker::{Consistency, Event, RequestId, WriteReply};
+use crate::site::{Device, RequestError};
+use crate::workload::{Key, TraceLine};
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The author reads back one write in this many at once, which tests that it sees its own writes.
+const READ_BACK_INTERVAL: u64 = 20;
+
+pub struct Client {
+    pub device: Arc<Device>,
+    state: Mutex<ClientState>,
+    write_queued: Notify,
+    write_accepted: Notify,
+}
+
+#[derive(Default)]
+struct ClientState {
+    /// [`Load`] bounds the total length of all clients' queues.
+    queued: VecDeque<(ScheduledWrite, TraceLine<'static>)>,
+    /// The device's outbox bounds this queue.
+    accepted: VecDeque<(ScheduledWrite, RequestId, String)>,
+    /// The indexes of the writes that are neither saved nor given up.
+    unsettled: BTreeSet<u64>,
+    scheduled_count: u64,
+    last_saved: Option<(Instant, Key)>,
+}
+
+struct ScheduledWrite {
+    index: u64,
+    key: Key,
+    measurement: Option<Measurement>,
+}
+
+impl Client {
+    pub(super) fn new(device: Arc<Device>) -> Self {
+        Self { device, state: Mutex::default(), write_queued: Notify::new(), write_accepted: Notify::new() }
+    }
+
+    pub(super) fn queue_write(&self, line: TraceLine<'static>, measurement: Option<Measurement>) {
+        let mut state = self.state.lock();
+        let index = state.scheduled_count;
+        state.scheduled_count += 1;
+        state.unsettled.insert(index);
+        state.queued.push_back((ScheduledWrite { index, key: line.to_key(), measurement }, line));
+        self.write_queued.notify_one();
+    }
+
+    pub fn get_scheduled_count(&self) -> u64 {
+        self.state.lock().scheduled_count
+    }
+
+    /// Returns whether each of the first `count` writes is saved or given up.
+    pub fn has_settled_writes(&self, count: u64) -> bool {
+        self.state.lock().unsettled.first().is_none_or(|index| *index >= count)
+    }
+
+    pub fn count_unsettled_writes(&self) -> usize {
+        self.state.lock().unsettled.len()
+    }
+
+    /// Returns when the latest write was seen to be saved, and its key.
+    pub fn get_last_saved(&self) -> Option<(Instant, Key)> {
+        self.state.lock().last_saved.clone()
+    }
+
+    async fn wait_for_item<T>(&self, notify: &Notify, get_queue: fn(&mut ClientState) -> &mut VecDeque<T>) -> T {
+        loop {
+            if let Some(item) = get_queue(&mut self.state.lock()).pop_front() {
+                return item;
+            }
+            notify.notified().await;
+        }
+    }
+
+    pub(super) async fn send_writes(self: Arc<Self>, load: Arc<Load>) {
+        let (site, node) = (&load.site, &self.device.node);
+        loop {
+            let (write, line) = self.wait_for_item(&self.write_queued, |state| &mut state.queued).await;
+            load.counters.lock().sent_writes += 1;
+            let (request, http_request) =
+                (site.recorder.record_write(&node.name, &node.credential_name, &line), create_write_request(&line));
+            let response = loop {
+                match site.send_request(node, &http_request).await {
+                    Err(RequestError::NotSent) => tokio::time::sleep(RETRY_DELAY).await,
+                    result => break result.ok(),
+                }
+            };
+            let reply = response.and_then(|response| site.parse_response(node, &response, WriteReply::parse));
+            let Some(WriteReply::Pending { write_id }) = reply else {
+                self.settle_write(&load, write, request, reply);
+                continue;
+            };
+            site.recorder
+                .record(Event::WriteReply { request, reply: WriteReply::Pending { write_id: write_id.clone() } });
+            if write.index % READ_BACK_INTERVAL == READ_BACK_INTERVAL - 1 {
+                load.spawn_read(self.device.clone(), write.key.clone(), Consistency::Available, None);
+            }
+            self.state.lock().accepted.push_back((write, request, write_id));
+            self.write_accepted.notify_one();
+        }
+    }
+
+    /// Polls only the oldest accepted write, because a device's writes are saved in order.
+    pub(super) async fn await_saves(self: Arc<Self>, load: Arc<Load>) {
+        let (site, node) = (&load.site, &self.device.node);
+        loop {
+            let (write, request, write_id) =
+                self.wait_for_item(&self.write_accepted, |state| &mut state.accepted).await;
+            let http_request = create_wait_request(&write_id);
+            let reply = loop {
+                let response = site.send_request(node, &http_request).await.ok();
+                match response.and_then(|response| site.parse_response(node, &response, WriteReply::parse)) {
+                    Some(WriteReply::Pending { .. }) => {}
+                    None | Some(WriteReply::Error { status: 500.., .. }) => tokio::time::sleep(RETRY_DELAY).await,
+                    reply => break reply,
+                }
+            };
+            self.settle_write(&load, write, request, reply);
+        }
+    }
+
+    /// Ends the tracking of a write. Without a `reply` its result is unknown, and it is not sent again.
+    fn settle_write(&self, load: &Load, write: ScheduledWrite, request: RequestId, reply: Option<WriteReply>) {
+        let is_saved = matches!(reply, Some(WriteReply::Saved { .. }));
+        if let Some(reply) = reply {
+            load.site.recorder.record(Event::WriteReply { request, reply });
+        }
+        let mut state = self.state.lock();
+        state.unsettled.remove(&write.index);
+        if is_saved {
+            state.last_saved = Some((Instant::now(), write.key));
+            load.counters.lock().saved_writes += 1;
+            load.finish_measurement(write.measurement);
+        } else {
+            load.counters.lock().failed_writes += 1;
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! The end of a run: undoes every fault, lets all devices drain, and reads back the state for the checker.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
+
+use super::live::LiveRun;
+use super::rebuild::{choose_connected_device, read_confirmed_keys};
+use crate::checker::{DeviceState, Event, LogPage};
+use crate::load::api;
+use crate::polling::POLL_PERIOD;
+use crate::scenario::{DeviceAction, Interval, ServerAction};
+use crate::site::{Server, Site};
+
+/// How long a healthy site may show no progress in restoring or draining.
+const STALL_TIMEOUT: Duration = Duration::from_secs(90);
+const READ_BACK_TIMEOUT: Duration = Duration::from_secs(600);
+const DRAIN_POLL_PERIOD: Duration = Duration::from_millis(500);
+const CONCURRENT_HISTORY_READS: usize = 16;
+const CHANGES_PER_PAGE: usize = 1000;
+const HISTORY_ITEMS_PER_PAGE: usize = 100;
+const MAX_NAMED_DEVICES: usize = 5;
+
+impl LiveRun {
+    /// Fails if the site does not recover although every fault has been undone.
+    pub async fn audit_site(&self) -> Result<()> {
+        self.site.print_message("undoing all faults, draining all devices and reading back the log");
+        let undo = tokio::time::timeout(STALL_TIMEOUT, undo_faults(&self.site));
+        undo.await.context("a shard of the site is down; restart every shard before the run ends")??;
+        let server = self.wait_for_recovery().await?;
+        let read_back = tokio::time::timeout(READ_BACK_TIMEOUT, self.read_back_state(&server));
+        read_back.await.context("the site did not answer the final reads")
+    }
+
+    /// Waits until a server serves and every running device is online without a pending write.
+    async fn wait_for_recovery(&self) -> Result<Arc<Server>> {
+        let (mut last_progress, mut last_progress_time) = (None, Instant::now());
+        loop {
+            let mut busy_devices = self.list_busy_devices().await;
+            let leader = self.site.find_leading_server();
+            if let Some(server) = leader.filter(|server| server.is_serving() && busy_devices.is_empty()) {
+                return Ok(server.clone());
+            }
+            let verified_bytes = self.site.find_restore_progress().map(|restore| restore.verified_bytes);
+            let progress = Some((self.load.counters.lock().saved_writes, verified_bytes));
+            if progress > last_progress {
+                (last_progress, last_progress_time) = (progress, Instant::now());
+            }
+            let busy_count = busy_devices.len();
+            busy_devices.truncate(MAX_NAMED_DEVICES);
+            ensure!(
+                last_progress_time.elapsed() < STALL_TIMEOUT,
+                "the site made no progress for {STALL_TIMEOUT:?} after all faults were undone: the leading server is \
+                 {:?}, and {busy_count} devices are offline or have pending writes, such as {busy_devices:?}",
+                leader.map(|server| (&server.node.name, server.get_state())),
+            );
+            tokio::time::sleep(DRAIN_POLL_PERIOD).await;
+        }
+    }
+
+    async fn list_busy_devices(&self) -> Vec<String> {
+        let clients = self.load.filter_clients(|device| device.node.get_process().is_running);
+        let checks = clients.iter().map(async |client| {
+            let is_idle = client.count_unsettled_writes() == 0;
+            let status = self.site.record_device_status(&client.device).await;
+            let is_drained =
+                status.is_some_and(|status| status.state == DeviceState::Online && status.pending_writes == 0);
+            (!is_idle || !is_drained).then(|| format!("{} {status:?}", client.device.node.name))
+        });
+        futures_util::future::join_all(checks).await.into_iter().flatten().collect()
+    }
+
+    async fn read_back_state(&self, server: &Server) {
+        let (site, sampled_keys) = (&self.site, &self.preload.sampled_keys);
+        self.load.wait_for_reads().await;
+        let mut keys = BTreeSet::from_iter(self.load.list_recent_keys());
+        keys.extend(sampled_keys.iter().cloned().chain(self.preload.history_sample.list_keys_if_complete()));
+        read_confirmed_keys(site, server, keys.into_iter().collect()).await;
+
+        let histories = stream::iter(sampled_keys.clone()).for_each_concurrent(CONCURRENT_HISTORY_READS, async |key| {
+            let path = format!("{}/history?limit={HISTORY_ITEMS_PER_PAGE}", api::format_record_path(&key));
+            site.recorder.record(Event::History { page: fetch_page(site, server, &path).await, key });
+        });
+        histories.await;
+
+        let mut next_position = Some(self.preload.write_count);
+        while let Some(after) = next_position {
+            let sent_us = site.recorder.get_time_us();
+            let page = fetch_page(site, server, &format!("/v1/changes?after={after}&limit={CHANGES_PER_PAGE}")).await;
+            next_position = page.next;
+            site.recorder.record(Event::Changes { sent_us, page });
+        }
+    }
+}
+
+async fn undo_faults(site: &Arc<Site>) -> Result<()> {
+    site.link.bypass_medium();
+    site.link.lock_topology().heal_partition();
+    let end_cycle = DeviceAction::Configure { rate: None, online: None, offline: Some(Interval::default()) };
+    for action in [end_cycle, DeviceAction::Connect, DeviceAction::Start] {
+        site.apply_to_devices(&site.list_devices(), action).await?;
+    }
+    for server in site.servers.iter().filter(|server| server.node.get_process().is_paused) {
+        site.apply_server_action(server, &ServerAction::Resume).await?;
+    }
+    if site.find_leading_server().is_none() {
+        let start = ServerAction::Start { segment: None, clock_offset: None, site: None };
+        site.apply_server_action(&site.servers[0], &start).await?;
+    }
+    Ok(())
+}
+
+async fn fetch_page(site: &Site, server: &Server, path: &str) -> LogPage {
+    loop {
+        let device = choose_connected_device(site, server).await;
+        if let Some(page) = api::fetch_log_page(site, &device, path.to_owned()).await {
+            return page;
+        }
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
+}

@@ -1,0 +1,128 @@
+//! Pipes the history into `pallas import`, one interval between preload events at a time.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::process::{Child, ChildStdin, Stdio};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::checker::PreloadModel;
+use crate::load::HistorySample;
+use crate::scenario::{PRIMARY_NAME, TimeOffset};
+use crate::site::Site;
+use crate::workload::{TraceChunk, TraceLine, TraceReader};
+
+/// Negative times are exact within this many bytes of the history's end, and extrapolated before.
+const LOOKAHEAD_BYTES: u64 = 800_000_000;
+const LOG_NAME: &str = "_import";
+
+pub struct Importer {
+    site: Arc<Site>,
+    pub reader: TraceReader,
+    pub model: PreloadModel,
+    pub sample: HistorySample,
+    rng: SmallRng,
+    /// The chunk in which the previous interval ended, and the index of its first line that is still to be sent.
+    remainder: Option<(TraceChunk, usize)>,
+    imported_bytes: u64,
+}
+
+impl Importer {
+    pub fn new(site: Arc<Site>) -> Result<Self> {
+        let seed = site.spec.get_workload_seed();
+        Ok(Self {
+            reader: site.spec.open_trace()?.with_lookahead(LOOKAHEAD_BYTES),
+            model: PreloadModel::new(seed),
+            sample: HistorySample::default(),
+            rng: SmallRng::seed_from_u64(seed),
+            remainder: None,
+            imported_bytes: 0,
+            site,
+        })
+    }
+
+    /// Returns the trace time from the first write of the history to its last. Call this before the first import.
+    pub fn estimate_history_span_ms(&mut self) -> Result<i64> {
+        let Some(chunk) = self.reader.read_history_chunk()? else { return Ok(0) };
+        let start_ms = chunk.parse_lines()?.first().map(|line| line.time_ms);
+        self.remainder = Some((chunk, 0));
+        Ok(self.reader.estimate_history_end_ms()?.zip(start_ms).map_or(0, |(end, start)| end.saturating_sub(start)))
+    }
+
+    /// Imports the writes up to the trace time `until`, which counts from the history's end, or else all that remain.
+    /// Returns once the server has committed them.
+    pub fn import_interval(&mut self, until: Option<TimeOffset>) -> Result<()> {
+        let mut process = None;
+        let result = self.send_interval(until, &mut process);
+        // A broken pipe is only the symptom of a failed import, so the exit status takes precedence.
+        process.map_or(Ok(()), |process| self.finish_process(process))?;
+        result
+    }
+
+    fn send_interval(&mut self, until: Option<TimeOffset>, process: &mut Option<Child>) -> Result<()> {
+        while let Some((chunk, start)) = self.take_chunk()? {
+            let history_end_ms = self.reader.estimate_history_end_ms()?.unwrap_or_default();
+            let limit_ms = until.map_or(i64::MAX, |offset| history_end_ms.saturating_add(offset.0));
+            let lines = chunk.parse_lines()?;
+            let end = start + lines[start..].iter().take_while(|line| line.time_ms <= limit_ms).count();
+            if start < end {
+                let child = match process {
+                    Some(child) => child,
+                    None => process.insert(self.start_process()?),
+                };
+                self.send_lines(&lines[start..end], child.stdin.as_mut().expect("stdin is piped"))?;
+            }
+            if end < lines.len() {
+                drop(lines);
+                self.remainder = Some((chunk, end));
+                break;
+            }
+            self.imported_bytes += chunk.as_bytes().len() as u64;
+            self.site.observer.on_preload_progress(&self.site, self.imported_bytes, self.site.spec.get_history_bytes());
+        }
+        Ok(())
+    }
+
+    fn take_chunk(&mut self) -> Result<Option<(TraceChunk, usize)>> {
+        match self.remainder.take() {
+            Some(remainder) => Ok(Some(remainder)),
+            None => Ok(self.reader.read_history_chunk()?.map(|chunk| (chunk, 0))),
+        }
+    }
+
+    fn send_lines(&mut self, lines: &[TraceLine], stdin: &mut ChildStdin) -> Result<()> {
+        self.model.apply_lines(lines);
+        let mut writer = BufWriter::with_capacity(1 << 16, stdin);
+        for line in lines {
+            self.sample.add_write(line, &mut self.rng);
+            serde_json::to_writer(&mut writer, line)?;
+            writer.write_all(b"\n")?;
+        }
+        Ok(writer.flush()?)
+    }
+
+    fn start_process(&self) -> Result<Child> {
+        let directories = &self.site.directories;
+        let expected_bytes = self.site.spec.get_history_bytes().saturating_sub(self.imported_bytes).to_string();
+        let mut command =
+            self.site.create_command(&["import", "--format", "trace", "--expected-bytes", &expected_bytes]);
+        command.arg("--data-dir").arg(directories.get_data_directory(PRIMARY_NAME)).arg("-");
+        let log = File::create(directories.get_log_path(LOG_NAME))?;
+        command
+            .stdin(Stdio::piped())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .context("cannot start `pallas import`")
+    }
+
+    fn finish_process(&self, mut process: Child) -> Result<()> {
+        let status = process.wait()?;
+        let output = std::fs::read_to_string(self.site.directories.get_log_path(LOG_NAME))?;
+        ensure!(status.success(), "`pallas import` ended with {status}: {}", output.trim());
+        Ok(())
+    }
+}

@@ -1,0 +1,192 @@
+//! The live phase: applies the scenario's events under load.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tokio_util::task::TaskTracker;
+
+use super::preload::PreloadSummary;
+use super::rebuild::{Rebuild, wait_until_drained};
+use crate::checker::ServerState;
+use crate::load::Load;
+use crate::polling::wait_until;
+use crate::report::LinkSample;
+use crate::scenario::{Action, DeviceAction, LinkConfig, ServerAction};
+use crate::site::{Device, Server, Site};
+
+/// An action that takes longer, as on a machine that is down, no longer holds up the events after it.
+const ACTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a server that is neither elected nor a standby keeps the run from ending.
+const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(15);
+const LINK_SAMPLE_PERIOD: Duration = Duration::from_secs(1);
+
+pub struct LiveRun {
+    pub site: Arc<Site>,
+    pub load: Arc<Load>,
+    pub preload: PreloadSummary,
+    pub rebuilds: Mutex<Vec<Arc<Rebuild>>>,
+    pub link_samples: Mutex<Vec<LinkSample>>,
+    link_keys: Mutex<toml::Table>,
+    /// The actions that are still in progress.
+    actions: TaskTracker,
+}
+
+impl LiveRun {
+    pub fn new(load: Arc<Load>, preload: PreloadSummary) -> Arc<Self> {
+        let site = load.site.clone();
+        let link_keys = Mutex::new(site.spec.scenario.link.clone());
+        let (rebuilds, link_samples, actions) = Default::default();
+        Arc::new(Self { site, load, preload, rebuilds, link_samples, link_keys, actions })
+    }
+
+    /// Returns once all events are done and the site has settled, or at the scenario's duration.
+    pub async fn run_scenario(self: &Arc<Self>) {
+        let scenario = &self.site.spec.scenario;
+        let has_events = scenario.list_live_events().next().is_some();
+        let run_events = async {
+            self.apply_events().await;
+            self.wait_until_settled().await;
+        };
+        tokio::select! {
+            biased;
+            () = run_events, if has_events => {}
+            () = self.sample_link() => {}
+            () = tokio::time::sleep(scenario.duration.0) => if has_events {
+                self.site.add_warning("the run reached its duration before the site had settled".to_owned());
+            }
+        }
+        self.load.stop_arrivals();
+    }
+
+    async fn sample_link(&self) {
+        let mut previous = self.site.link.get_counters();
+        for time in (1..).map(|index| index * LINK_SAMPLE_PERIOD) {
+            self.sleep_until(time).await;
+            let counters = self.site.link.get_counters();
+            let sample = LinkSample { time_s: time.as_secs(), counters: counters - previous };
+            previous = counters;
+            self.site.observer.on_second(&self.load, &sample);
+            self.link_samples.lock().push(sample);
+        }
+    }
+
+    async fn sleep_until(&self, live_time: Duration) {
+        tokio::time::sleep(live_time.saturating_sub(self.site.get_live_time())).await;
+    }
+
+    async fn apply_events(self: &Arc<Self>) {
+        for (time, event) in self.site.spec.scenario.list_live_events() {
+            self.sleep_until(time).await;
+            self.site.observer.on_event(&self.site, event);
+            if event.at == time.into() {
+                self.load.latencies.lock().begin_phase(time, &event.description);
+            }
+            let action = self.actions.track_future(self.clone().apply_action(event.action.clone()));
+            let _ = tokio::time::timeout(ACTION_TIMEOUT, self.site.spawn_fallible_task(action)).await;
+        }
+        self.actions.close();
+        self.actions.wait().await;
+    }
+
+    async fn apply_action(self: Arc<Self>, action: Action) -> Result<()> {
+        let site = &self.site;
+        match action {
+            Action::Server { name, action } => match site.select_server(&name) {
+                Some(server) => self.apply_server_action(server, &action).await?,
+                None => site.add_warning(format!("no server was running for {action:?} of {name:?}")),
+            },
+            Action::Devices { selection, spread, action } => {
+                let mut devices = site.select_devices(&selection, Some(action));
+                if spread.is_zero() {
+                    let actions = devices.iter().map(|device| self.apply_device_action(device, action));
+                    futures_util::future::try_join_all(actions).await?;
+                } else {
+                    let step = spread / devices.len().max(1) as u32;
+                    devices
+                        .drain(..)
+                        .zip(0..)
+                        .for_each(|(device, index)| self.defer_action(device, action, step * index));
+                }
+            }
+            Action::Partition { segments, one_way } => site.apply_partition(&segments, one_way),
+            Action::Heal => site.link.lock_topology().heal_partition(),
+            Action::SetLink(keys) => {
+                let mut link_keys = self.link_keys.lock();
+                link_keys.extend(keys);
+                site.link.set_config(LinkConfig::from_keys(&link_keys)?);
+            }
+            Action::SetLoad { writes_per_second, reads_per_second, selection } => {
+                let mut devices: Vec<_> = match selection {
+                    Some(selection) => {
+                        site.select_devices(&selection, None).iter().map(|device| device.number).collect()
+                    }
+                    None => (0..site.spec.scenario.count_devices()).collect(),
+                };
+                devices.sort_unstable();
+                self.load.settings.send_modify(|settings| {
+                    settings.writes_per_second = writes_per_second.unwrap_or(settings.writes_per_second);
+                    settings.reads_per_second = reads_per_second.unwrap_or(settings.reads_per_second);
+                    settings.devices = devices.into();
+                });
+            }
+        }
+        Ok(())
+    }
+
+    async fn apply_server_action(self: &Arc<Self>, server: &Arc<Server>, action: &ServerAction) -> Result<()> {
+        if !matches!(action, ServerAction::Start { .. }) {
+            return self.site.apply_server_action(server, action).await;
+        }
+        let rebuild = Arc::new(Rebuild::new(&self.site, server.clone()));
+        self.rebuilds.lock().push(rebuild.clone());
+        self.site.apply_server_action(server, action).await?;
+        self.site.spawn_task(rebuild.follow_process(self.clone()));
+        Ok(())
+    }
+
+    async fn apply_device_action(&self, device: &Device, action: DeviceAction) -> Result<()> {
+        match action {
+            DeviceAction::Enqueue(backlog) => self.load.enqueue_backlog(device, backlog).await,
+            action => self.site.apply_device_action(device, action).await,
+        }
+    }
+
+    fn defer_action(self: &Arc<Self>, device: Arc<Device>, action: DeviceAction, delay: Duration) {
+        let run = self.clone();
+        self.site.spawn_fallible_task(self.actions.track_future(async move {
+            tokio::time::sleep(delay).await;
+            let has_ended = run.site.get_live_time() >= run.site.spec.scenario.duration.0;
+            if has_ended { Ok(()) } else { run.apply_device_action(&device, action).await }
+        }));
+    }
+
+    /// Waits until no rebuild is in progress and the connected devices have drained, or until no server is active.
+    async fn wait_until_settled(&self) {
+        loop {
+            wait_until(|| self.has_settled_servers()).await;
+            let Some(server) = self.site.find_leading_server() else { return };
+            tokio::select! {
+                () = wait_until_drained(&self.load, server) => return,
+                () = wait_until(|| !server.is_serving()) => {}
+            }
+        }
+    }
+
+    fn has_settled_servers(&self) -> bool {
+        let rebuilds = self.rebuilds.lock();
+        let has_settled = |server: &Arc<Server>| {
+            let Some(rebuild) = rebuilds.iter().rfind(|rebuild| Arc::ptr_eq(&rebuild.server, server)) else {
+                return true;
+            };
+            match server.get_state() {
+                Some(ServerState::Serving | ServerState::Restoring) => rebuild.is_complete(),
+                Some(ServerState::Standby) => true,
+                _ => rebuild.start.elapsed() >= CANDIDATE_TIMEOUT,
+            }
+        };
+        self.site.find_leading_server().is_none_or(|server| server.is_serving())
+            && self.site.servers.iter().filter(|server| server.is_active()).all(has_settled)
+    }
+}

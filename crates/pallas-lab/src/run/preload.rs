@@ -1,0 +1,156 @@
+//! Gives a site its history through the product's own import, with the link unlimited.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use super::import::Importer;
+use crate::load::HistorySample;
+use crate::polling::require_within;
+use crate::scenario::{Action, DeviceAction, TimeOffset};
+use crate::site::{Device, DeviceSettings, Member, Site};
+use crate::workload::{Key, TraceReader};
+
+/// How long the site may take to adapt to devices that came or went. It replaces an absent member after a minute.
+const ADAPTATION_TIMEOUT: Duration = Duration::from_secs(180);
+/// Any two voter quorums share this many members (rule R2).
+const QUORUM_OVERLAP: usize = 3;
+
+/// What the live phase needs to know about a preloaded site, beside its files.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PreloadSummary {
+    pub write_count: u64,
+    /// Uniformly sampled, for the reads that decide whether a server is ready.
+    pub sampled_keys: Vec<Key>,
+    pub history_sample: HistorySample,
+    pub devices: Vec<DeviceSettings>,
+}
+
+/// Creates and preloads `site`, and leaves all its nodes stopped. Returns the reader at the first live write too.
+pub async fn preload_site(
+    site: &Arc<Site>,
+    output_directory: &std::path::Path,
+) -> Result<(PreloadSummary, TraceReader)> {
+    let scenario = &site.spec.scenario;
+    let (mut importer, span_ms) =
+        run_blocking(Importer::new(site.clone())?, Importer::estimate_history_span_ms).await?;
+    for (group_index, (group, numbers)) in scenario.list_groups().enumerate() {
+        numbers.for_each(|number| drop(site.add_device(DeviceSettings::new(number, group_index, group))));
+    }
+    site.print_message(&format!("creating a site of one server and {} devices", scenario.count_devices()));
+    site.initialize_fleet()?;
+    site.start_nodes().await?;
+    wait_until_presence_is_current(site).await?;
+
+    *site.rng.lock() = ChaCha8Rng::seed_from_u64(site.spec.get_workload_seed());
+    let actions = scenario.list_preload_actions(span_ms, &mut *site.rng.lock());
+    for (time, action) in actions {
+        importer = import_interval(importer, Some(time)).await?;
+        if let Action::Devices { selection, action, .. } = action {
+            let devices = site.select_devices(&selection, Some(action));
+            site.print_message(&format!("preload: {action:?} of {} devices", devices.len()));
+            apply_action(site, devices, action).await.context("the site did not adapt to a preload event")?;
+        }
+    }
+    importer = import_interval(importer, None).await?;
+    wait_until_members_are_connected(site).await?;
+    site.kill_nodes().await?;
+
+    let Importer { reader, model, sample, .. } = importer;
+    model.save(output_directory)?;
+    let summary = PreloadSummary {
+        write_count: model.get_last_position(),
+        sampled_keys: model.list_sampled_keys(),
+        history_sample: sample,
+        devices: site.list_devices().iter().map(|device| device.get_settings()).collect(),
+    };
+    Ok((summary, reader))
+}
+
+async fn import_interval(importer: Importer, until: Option<TimeOffset>) -> Result<Importer> {
+    Ok(run_blocking(importer, move |importer| importer.import_interval(until)).await?.0)
+}
+
+/// Runs `operation` on a blocking thread, so that a signal can end the run meanwhile.
+async fn run_blocking<T: Send + 'static>(
+    mut importer: Importer,
+    operation: impl FnOnce(&mut Importer) -> Result<T> + Send + 'static,
+) -> Result<(Importer, T)> {
+    tokio::task::spawn_blocking(move || operation(&mut importer).map(|value| (importer, value))).await?
+}
+
+async fn apply_action(site: &Arc<Site>, devices: Vec<Arc<Device>>, action: DeviceAction) -> Result<()> {
+    use DeviceAction::{Connect, Destroy, Disconnect, Kill, PowerLoss, Replace, Wipe};
+    let mut leaving = devices.clone();
+    leaving.retain(|device| {
+        device.is_connected() && matches!(action, Disconnect | Kill | PowerLoss | Destroy | Wipe | Replace)
+    });
+    disconnect_gradually(site, leaving.clone()).await?;
+
+    site.apply_to_devices(&devices, action).await?;
+    if action != Disconnect {
+        site.apply_to_devices(&leaving, Connect).await?;
+    }
+    wait_until_presence_is_current(site).await
+}
+
+/// Disconnects `devices` no faster than the server replaces voters. In the trace's time they leave over hours; all at
+/// once, they could take the voter quorum with them.
+async fn disconnect_gradually(site: &Arc<Site>, mut devices: Vec<Arc<Device>>) -> Result<()> {
+    while !devices.is_empty() {
+        let mut next_devices = Vec::new();
+        let select_next_devices = || {
+            let Some(observation) = site.servers[0].get_observation() else { return false };
+            let is_voter =
+                |device: &Device| observation.voters.iter().any(|voter| voter.name == device.node.credential_name);
+            let connected_count = count_connected_members(site, &observation.voters);
+            let margin = connected_count.saturating_sub((observation.voters.len() + QUORUM_OVERLAP).div_ceil(2));
+            devices.sort_by_key(|device| is_voter(device));
+            let count = devices.len().min(devices.partition_point(|device| !is_voter(device)) + margin);
+            next_devices = devices.drain(..count).collect();
+            count > 0
+        };
+        require_within(ADAPTATION_TIMEOUT, "the server replaces absent voters", select_next_devices).await?;
+        site.apply_to_devices(&next_devices, DeviceAction::Disconnect).await?;
+        wait_until_presence_is_current(site).await?;
+    }
+    Ok(())
+}
+
+/// Waits until the primary serves, and sees exactly the devices that are connected.
+pub async fn wait_until_presence_is_current(site: &Site) -> Result<()> {
+    let is_current = || {
+        let devices = site.filter_devices(|device| {
+            let settings = device.get_settings();
+            !settings.is_absent && !settings.is_stopped && settings.original == device.number
+        });
+        let expected_counts = devices.len()..=devices.len() + site.count_devices() - site.spec.scenario.count_devices();
+        let primary = &site.servers[0];
+        primary.is_serving()
+            && primary
+                .get_observation()
+                .is_some_and(|observation| expected_counts.contains(&observation.connected_device_count))
+    };
+    require_within(ADAPTATION_TIMEOUT, "the primary serves exactly the connected devices", is_current).await
+}
+
+/// Counts the members that are online in the view of both the server and the lab.
+fn count_connected_members(site: &Site, members: &[Member]) -> usize {
+    let connected = site.filter_devices(Device::is_connected);
+    let is_connected = |member: &Member| connected.iter().any(|device| device.node.credential_name == member.name);
+    members.iter().filter(|member| member.is_online && is_connected(member)).count()
+}
+
+async fn wait_until_members_are_connected(site: &Site) -> Result<()> {
+    let are_connected = |members: &[Member]| count_connected_members(site, members) == members.len();
+    let has_no_absent_member = || {
+        site.servers[0]
+            .get_observation()
+            .is_some_and(|last| are_connected(&last.voters) && are_connected(&last.ensemble))
+    };
+    require_within(ADAPTATION_TIMEOUT, "no voter or ensemble member is absent", has_no_absent_member).await
+}

@@ -1,0 +1,190 @@
+//! Measures each start of a server, up to the moment at which the site is ready and drained.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
+
+use super::live::LiveRun;
+use crate::checker::Consistency;
+use crate::load::{Load, api};
+use crate::polling::{POLL_PERIOD, wait_until};
+use crate::site::{Device, Server, Site};
+use crate::workload::Key;
+
+/// The share of the connected devices that must have had a write saved.
+const READY_DEVICE_PERCENT: usize = 95;
+const CONCURRENT_READS: usize = 250;
+/// After this long, a read is sent again through another device, because its device may have left.
+const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_RETRY_PERIOD: Duration = Duration::from_secs(1);
+
+/// Times count from the start of the server's process, and are `None` if they were never reached.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RebuildReport {
+    pub site: String,
+    pub server: String,
+    /// When the server started, since the start of live load.
+    pub start_s: f64,
+    /// When the server first reported `restoring` or `serving`: the end of discovery and election.
+    pub time_to_elected_s: Option<f64>,
+    pub time_to_serving_s: Option<f64>,
+    pub time_to_devices_saved_s: Option<f64>,
+    pub time_to_keys_read_s: Option<f64>,
+    pub time_to_ready_s: Option<f64>,
+    /// Counts from serving.
+    pub time_to_drain_s: Option<f64>,
+    pub stored_bytes: Option<u64>,
+    pub link_bytes: Option<u64>,
+    pub server_peak_rss_bytes: Option<u64>,
+}
+
+pub struct Rebuild {
+    pub server: Arc<Server>,
+    pub start: Instant,
+    pub report: Mutex<RebuildReport>,
+    link_bytes_at_start: u64,
+}
+
+impl Rebuild {
+    /// Call this immediately before the server starts.
+    pub fn new(site: &Site, server: Arc<Server>) -> Self {
+        let report = Mutex::new(RebuildReport {
+            site: site.spec.name.clone(),
+            server: server.node.name.clone(),
+            start_s: site.get_live_time().as_secs_f64(),
+            stored_bytes: site.get_last_serving_observation().map(|observation| observation.archive.stored_bytes),
+            ..RebuildReport::default()
+        });
+        Self { server, start: Instant::now(), report, link_bytes_at_start: site.link.get_counters().sum_bytes() }
+    }
+
+    /// Fills in the report for as long as the process that has just started runs.
+    pub async fn follow_process(self: Arc<Self>, run: Arc<LiveRun>) {
+        let node = &self.server.node;
+        let stop_count = node.get_process().stop_count;
+        let track_memory_until_stop = wait_until(|| {
+            let peak_bytes = Some(self.server.peak_rss_bytes.load(Ordering::Relaxed)).filter(|bytes| *bytes > 0);
+            let mut report = self.report.lock();
+            report.server_peak_rss_bytes = report.server_peak_rss_bytes.max(peak_bytes);
+            node.get_process().stop_count != stop_count
+        });
+        tokio::select! {
+            () = track_memory_until_stop => {}
+            _ = async { tokio::join!(self.measure_times(&run), std::future::pending::<()>()) } => {}
+        }
+    }
+
+    fn get_elapsed_seconds(&self) -> Option<f64> {
+        Some(self.start.elapsed().as_secs_f64())
+    }
+
+    async fn measure_times(&self, run: &LiveRun) {
+        wait_until(|| self.server.is_elected()).await;
+        self.report.lock().time_to_elected_s = self.get_elapsed_seconds();
+        wait_until(|| self.server.is_serving()).await;
+        let serving_since = Instant::now();
+        self.report.lock().time_to_serving_s = self.get_elapsed_seconds();
+        self.report.lock().stored_bytes =
+            self.server.get_observation().map(|observation| observation.archive.stored_bytes);
+
+        let measure_drain = async {
+            wait_until_drained(&run.load, &self.server).await;
+            self.report.lock().time_to_drain_s = Some(serving_since.elapsed().as_secs_f64());
+        };
+        tokio::join!(measure_drain, self.measure_readiness(run, serving_since));
+        read_own_writes(&run.load);
+    }
+
+    async fn measure_readiness(&self, run: &LiveRun, serving_since: Instant) {
+        let measure_saves = async {
+            self.wait_until_devices_have_saved(&run.load, serving_since).await;
+            self.report.lock().time_to_devices_saved_s = self.get_elapsed_seconds();
+        };
+        let measure_reads = async {
+            read_confirmed_keys(&run.site, &self.server, run.preload.sampled_keys.clone()).await;
+            self.report.lock().time_to_keys_read_s = self.get_elapsed_seconds();
+        };
+        tokio::join!(measure_saves, measure_reads);
+        let mut report = self.report.lock();
+        report.time_to_ready_s = self.get_elapsed_seconds();
+        report.link_bytes = Some(run.site.link.get_counters().sum_bytes() - self.link_bytes_at_start);
+        run.site.print_message(&format!("{} is ready {:.1?} after its start", report.server, self.start.elapsed()));
+    }
+
+    /// The load is skewed, so a device without a write on its way is given one.
+    async fn wait_until_devices_have_saved(&self, load: &Arc<Load>, serving_since: Instant) {
+        let mut next_probe_time = serving_since;
+        wait_until(|| {
+            let mut clients = load.list_connected_clients(&self.server.node);
+            let connected_count = clients.len();
+            clients.retain(|client| client.get_last_saved().is_none_or(|(time, _)| time < serving_since));
+            if Instant::now() >= next_probe_time {
+                next_probe_time += PROBE_RETRY_PERIOD;
+                let idle_clients = clients.iter().filter(|client| client.count_unsettled_writes() == 0);
+                idle_clients.for_each(|client| load.submit_probe(&client.device));
+            }
+            connected_count > 0 && 100 * (connected_count - clients.len()) >= READY_DEVICE_PERCENT * connected_count
+        })
+        .await;
+    }
+
+    pub fn is_complete(&self) -> bool {
+        let report = self.report.lock();
+        report.time_to_ready_s.is_some() && report.time_to_drain_s.is_some()
+    }
+}
+
+/// Waits until the writes that are now queued on the devices connected to `server` are saved, or their devices leave.
+pub async fn wait_until_drained(load: &Arc<Load>, server: &Server) {
+    let clients = load.list_connected_clients(&server.node).into_iter();
+    let mut backlogs: Vec<_> = clients.map(|client| (client.get_scheduled_count(), client)).collect();
+    wait_until(|| {
+        backlogs.retain(|(count, client)| {
+            !client.has_settled_writes(*count) && load.site.is_connected_to(&client.device, &server.node)
+        });
+        backlogs.is_empty()
+    })
+    .await;
+}
+
+/// Returns once each of `keys` has had a confirmed read answered. The checker judges the values.
+pub async fn read_confirmed_keys(site: &Site, server: &Server, keys: Vec<Key>) {
+    let read_key = |key: Key| async move {
+        loop {
+            let device = choose_connected_device(site, server).await;
+            let read = api::read_record(site, &device, key.clone(), Consistency::Confirmed);
+            if tokio::time::timeout(READ_RETRY_TIMEOUT, read).await == Ok(true) {
+                return;
+            }
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+    };
+    stream::iter(keys).for_each_concurrent(CONCURRENT_READS, read_key).await;
+}
+
+/// Returns a random device that is connected to `server`, as soon as there is one.
+pub async fn choose_connected_device(site: &Site, server: &Server) -> Arc<Device> {
+    loop {
+        let devices = site.list_devices();
+        let mut shuffled = devices.choose_multiple(&mut rand::rng(), devices.len());
+        if let Some(device) = shuffled.find(|device| site.is_connected_to(device, &server.node)) {
+            return device.clone();
+        }
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
+}
+
+/// Has each device read the record of its latest saved write, which tests promise 4 across the rebuild.
+fn read_own_writes(load: &Arc<Load>) {
+    for client in load.filter_clients(|device| device.node.is_listening()) {
+        let Some((_, key)) = client.get_last_saved() else { continue };
+        for consistency in [Consistency::Confirmed, Consistency::Available] {
+            load.spawn_read(client.device.clone(), key.clone(), consistency, None);
+        }
+    }
+}

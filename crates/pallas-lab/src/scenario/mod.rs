@@ -1,0 +1,126 @@
+//! Scenario files: parsing, validation and expansion into a timeline. docs/lab-scenarios.md describes the format.
+
+mod event;
+mod fleet;
+mod link;
+mod random;
+#[cfg(test)]
+mod tests;
+mod timeline;
+mod units;
+mod validation;
+
+use std::ops::Range;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use serde::Deserialize;
+
+pub use event::{Action, Backlog, DeviceAction, Event, Selection, SelectorKeyword, SelectorTerm, ServerAction};
+pub use fleet::{Fleet, SiteSpec};
+pub use link::{LinkConfig, LossScope};
+pub use units::{BitRate, Interval, TimeOffset};
+
+/// The name of the server that a site starts with.
+pub const PRIMARY_NAME: &str = "primary";
+/// The value of `server` that selects the server that is serving when the event is due.
+pub const SERVING_ALIAS: &str = "serving";
+
+/// The scenario of one site.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// The upper bound on the live phase.
+    pub duration: Interval,
+    #[serde(default)]
+    pub workload: Workload,
+    #[serde(default)]
+    pub server: ServerOptions,
+    /// Kept as a table so that `set_link` can override single keys; see [`LinkConfig::from_keys`].
+    #[serde(default)]
+    pub link: toml::Table,
+    pub devices: Vec<DeviceGroup>,
+    #[serde(default)]
+    pub events: Vec<Event>,
+    random: Option<random::RandomFaults>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Workload {
+    pub records: u64,
+    pub history_bytes: ByteSize,
+    pub writes_per_second: f64,
+    pub reads_per_second: f64,
+    /// The generator's profile, as in `pallas lab generate --profile`.
+    pub profile: crate::workload::Profile,
+    /// Replaces the run's seed for the trace and the preload, so that runs with different seeds can share a preload.
+    pub seed: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ServerOptions {
+    pub cores: Option<std::num::NonZeroUsize>,
+    pub memory: Option<ByteSize>,
+    /// Further arguments of `pallas serve`.
+    pub arguments: Vec<String>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeviceGroup {
+    pub group: String,
+    pub count: usize,
+    pub storage_cap: Option<ByteSize>,
+    pub rate: Option<BitRate>,
+    pub online: Option<Interval>,
+    pub offline: Option<Interval>,
+    pub absent_since: Option<TimeOffset>,
+    #[serde(default)]
+    pub replaced: f64,
+}
+
+impl Scenario {
+    /// Parses and validates `text`. `seed` determines the events of a `[random]` table.
+    pub fn parse(text: &str, seed: u64) -> Result<Self> {
+        let mut scenario: Self = toml::from_str(text)?;
+        if let Some(faults) = scenario.random.take() {
+            scenario.validate()?;
+            let events = faults.generate_events(&scenario, seed)?;
+            scenario.events.extend(events);
+        }
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    pub fn count_devices(&self) -> usize {
+        self.devices.iter().map(|group| group.count).sum()
+    }
+
+    /// Returns each group with its device numbers.
+    pub fn list_groups(&self) -> impl Iterator<Item = (&DeviceGroup, Range<usize>)> {
+        self.devices.iter().scan(0, |end, group| {
+            *end += group.count;
+            Some((group, *end - group.count..*end))
+        })
+    }
+
+    pub fn find_group_devices(&self, name: &str) -> Option<Range<usize>> {
+        self.list_groups().find(|(group, _)| group.group == name).map(|(_, numbers)| numbers)
+    }
+
+    /// Returns the name of every server that the scenario starts, the primary first.
+    pub fn list_server_names(&self) -> Vec<String> {
+        let mut names = vec![PRIMARY_NAME.to_owned()];
+        for event in &self.events {
+            if let Action::Server { name, action: ServerAction::Start { .. } } = &event.action
+                && name != SERVING_ALIAS
+                && !names.contains(name)
+            {
+                names.push(name.clone());
+            }
+        }
+        names
+    }
+}
