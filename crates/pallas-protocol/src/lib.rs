@@ -3,6 +3,7 @@
 pub mod acceptor;
 pub mod archive;
 pub mod client_message;
+pub mod device;
 pub mod epoch_certificate;
 pub mod forced_recovery;
 pub mod genesis;

@@ -5,6 +5,7 @@
 //! machine from storage.
 
 use bytes::Bytes;
+use pallas_codec::versioned::DecodeError;
 
 /// A key space of the device store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,7 +19,35 @@ pub enum Table {
     /// The stamp and size of each fragment in `Fragments` (rule D1).
     FragmentStamps,
     Outbox,
+    /// The bounds of the outbox, and the subscriptions.
+    ClientState,
+    IdempotencyKeys,
+    Receipts,
+    /// Records that may be evicted.
     Cache,
+    /// The records of subscriptions, and how far each subscription has got.
+    Subscribed,
+}
+
+impl Table {
+    pub const ALL: [Self; 10] = [
+        Self::Register,
+        Self::Tail,
+        Self::Fragments,
+        Self::FragmentStamps,
+        Self::Outbox,
+        Self::ClientState,
+        Self::IdempotencyKeys,
+        Self::Receipts,
+        Self::Cache,
+        Self::Subscribed,
+    ];
+
+    /// Returns whether the server can supply this table's data again. A transaction that changes only such tables
+    /// needs no fsync, as long as the next fsync covers it.
+    pub fn is_recomputable(self) -> bool {
+        matches!(self, Self::Receipts | Self::Cache | Self::Subscribed)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +58,16 @@ pub enum StorageError {
     Full,
     #[error("storage I/O failed: {0}")]
     Io(String),
+}
+
+/// Data of a newer format is intact, so it must not be repaired or deleted like corrupt data.
+impl From<DecodeError> for StorageError {
+    fn from(error: DecodeError) -> Self {
+        match error {
+            DecodeError::TooNew { .. } => Self::Io(error.to_string()),
+            DecodeError::Corrupt { .. } => Self::Corrupt,
+        }
+    }
 }
 
 /// An open transaction on an ordered, checksummed key-value store. Reads see the transaction's own writes.

@@ -48,6 +48,10 @@ define_listed_enum! {
         SkipJointVoters,
         /// R4: a device obeys a lower epoch.
         AcceptStaleEpoch,
+        /// W3: a device releases a write as soon as it is saved.
+        ReleaseUnsealedWrite,
+        /// W4: a device overlays writes that the answer already includes.
+        OverlayIncludedWrites,
         /// W2: a write that is in the log is applied again.
         NoDeduplication,
         /// W2: a write is applied before its predecessor.
@@ -99,6 +103,8 @@ define_listed_enum! {
         ForcedRecovery,
         PredecessorWaived,
         BatchSalvaged,
+        UnreadableOutboxEntry,
+        ReadOvertakenByRelease,
     }
 }
 

@@ -1,0 +1,39 @@
+//! Finds the outbox entries that may change a record or a collection.
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use pallas_codec::entry::RecordKey;
+
+/// Holds (collection hash, id hash, outbox index): 16 bytes per change, however long its key is. A collision costs only
+/// the reading of an unrelated entry.
+#[derive(Debug, Default)]
+pub struct KeyIndex(BTreeSet<(u32, u32, u64)>);
+
+impl KeyIndex {
+    pub fn insert(&mut self, key: &RecordKey, index: u64) {
+        self.0.insert(create_row(key, index));
+    }
+
+    pub fn remove(&mut self, key: &RecordKey, index: u64) {
+        self.0.remove(&create_row(key, index));
+    }
+
+    /// Returns the candidates for `key` from `start_index`, in ascending order.
+    pub fn find_by_key(&self, key: &RecordKey, start_index: u64) -> impl DoubleEndedIterator<Item = u64> {
+        self.0.range(create_row(key, start_index)..=create_row(key, u64::MAX)).map(|&(_, _, index)| index)
+    }
+
+    pub fn find_by_collection(&self, collection: &str) -> BTreeSet<u64> {
+        let hash = hash_text(collection);
+        self.0.range((hash, 0, 0)..=(hash, u32::MAX, u64::MAX)).map(|&(_, _, index)| index).collect()
+    }
+}
+
+fn create_row(key: &RecordKey, index: u64) -> (u32, u32, u64) {
+    (hash_text(&key.collection), hash_text(&key.id), index)
+}
+
+fn hash_text(text: &str) -> u32 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(text) as u32
+}
