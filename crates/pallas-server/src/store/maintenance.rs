@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread::JoinHandle;
 
 use super::error::Result;
 use super::files::FileKind;
@@ -10,13 +11,26 @@ use super::shared::SharedState;
 use super::view::View;
 use super::workers::Priority;
 
-/// The thread ends after this handle is dropped.
-pub(super) struct Maintenance(SyncSender<()>);
+/// Dropping this handle waits for the thread, so that a closed store no longer touches its directory.
+pub(super) struct Maintenance {
+    /// Declared first, so that dropping it ends the thread's loop before the join.
+    requests: SyncSender<()>,
+    _thread: JoinOnDrop,
+}
+
+struct JoinOnDrop(Option<JoinHandle<()>>);
+
+impl Drop for JoinOnDrop {
+    fn drop(&mut self) {
+        // The panic hook has already reported a panic of the thread.
+        _ = self.0.take().map(JoinHandle::join);
+    }
+}
 
 impl Maintenance {
     pub fn start(shared: Arc<SharedState>) -> std::io::Result<Self> {
         let (sender, requests) = sync_channel(1);
-        std::thread::Builder::new().name("store-maintenance".to_owned()).spawn(move || {
+        let thread = std::thread::Builder::new().name("store-maintenance".to_owned()).spawn(move || {
             Priority::Background.apply_to_current_thread();
             for () in requests {
                 if let Err(error) = shared.run_with_repair(|| run_pass(&shared)) {
@@ -24,12 +38,12 @@ impl Maintenance {
                 }
             }
         })?;
-        Ok(Self(sender))
+        Ok(Self { requests: sender, _thread: JoinOnDrop(Some(thread)) })
     }
 
     pub fn request_pass(&self) {
         // A full channel means that a pass is already due.
-        _ = self.0.try_send(());
+        _ = self.requests.try_send(());
     }
 }
 

@@ -1,0 +1,181 @@
+//! A store, the stripes and manifest that a site would keep for it, and the model of its log.
+
+use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pallas_codec::cipher::DataKey;
+use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_codec::hash::Hash;
+use pallas_protocol::query::{Query, QueryError, QueryResult};
+use pallas_protocol::record::{RecordState, evaluate_write};
+use pallas_protocol::write::{AdmittedWrite, Change, Receipt, Write};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::TempDir;
+
+use super::writes::generate_change;
+use crate::store::{BuiltSegment, PositionRange, RecordStore, SegmentListing, get_next_position};
+
+pub const DATA_KEY: DataKey = DataKey([7; 32]);
+
+pub struct Fixture {
+    pub store: Arc<RecordStore>,
+    pub directory: TempDir,
+    pub stripes: Arc<Mutex<HashMap<Hash, Bytes>>>,
+    pub listings: Vec<SegmentListing>,
+    pub rng: ChaCha8Rng,
+    pub log: Vec<LogEntry>,
+    pub receipts: Vec<Receipt>,
+    pub states: BTreeMap<RecordKey, Option<RecordState>>,
+    pub last_sequences: BTreeMap<ProducerId, u64>,
+}
+
+impl Fixture {
+    pub fn new(seed: u64) -> Self {
+        let directory = TempDir::new().unwrap();
+        Self {
+            store: RecordStore::open(&directory, &DATA_KEY).unwrap().into(),
+            directory,
+            stripes: Arc::default(),
+            listings: Vec::new(),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            log: Vec::new(),
+            receipts: Vec::new(),
+            states: BTreeMap::new(),
+            last_sequences: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_position(&self) -> WritePosition {
+        WritePosition(self.log.len() as u64)
+    }
+
+    /// Makes a write of a random device, and appends it to the model only.
+    pub fn admit_write(&mut self, changes: Vec<Change>) -> AdmittedWrite {
+        let device_number = self.rng.random_range(0..4);
+        let producer = ProducerId([device_number; 12]);
+        let sequence = *self.last_sequences.entry(producer).and_modify(|sequence| *sequence += 1).or_insert(1);
+        let write = Write { id: WriteId { producer, sequence }, previous_producer_write: None, time_ms: 5, changes };
+        let admitted = AdmittedWrite { write, device: format!("device-{device_number}").into(), is_refused: false };
+        let read_state = |key: &RecordKey| Ok::<_, Infallible>(self.states.get(key).cloned().flatten());
+        let Ok(evaluated) = evaluate_write(&admitted, get_next_position(self.get_position()), read_state);
+        self.log.extend(evaluated.entries);
+        self.states.extend(evaluated.states);
+        self.receipts.push(evaluated.receipt);
+        admitted
+    }
+
+    pub fn apply_write(&mut self, changes: impl Into<Vec<Change>>) -> Receipt {
+        let first_position = get_next_position(self.get_position());
+        let write = self.admit_write(changes.into());
+        let receipts = self.store.apply(first_position, &[write]).unwrap();
+        assert_eq!(receipts.last(), self.receipts.last());
+        receipts[0]
+    }
+
+    /// Applies single changes, atomic batches and placeholders.
+    pub fn apply_random_writes(&mut self, write_count: usize) {
+        for _ in 0..write_count {
+            let change_count = if self.rng.random_bool(0.9) { 1 } else { self.rng.random_range(0..4) };
+            let changes: Vec<_> = (0..change_count).map(|_| generate_change(&mut self.rng)).collect();
+            self.apply_write(changes);
+        }
+    }
+
+    /// Applies writes, then seals, merges or rebuilds at random.
+    pub fn run_random_step(&mut self) {
+        self.apply_random_writes(100);
+        let seal_end = self.get_position();
+        self.apply_random_writes(20);
+        match self.rng.random_range(0..6) {
+            0 if self.listings.len() > 1 => {
+                let first_index = self.rng.random_range(0..self.listings.len() - 1);
+                let end_index = self.rng.random_range(first_index + 2..=self.listings.len());
+                self.merge_segments(first_index..end_index);
+            }
+            1 => self.rebuild_store(),
+            _ => _ = self.commit_segment(get_next_position(self.store.get_sealed_position())..=seal_end),
+        }
+    }
+
+    pub fn seal_tail(&mut self) -> BuiltSegment {
+        self.commit_segment(get_next_position(self.store.get_sealed_position())..=self.get_position())
+    }
+
+    pub fn merge_segments(&mut self, indexes: Range<usize>) -> BuiltSegment {
+        let get_end = |count: usize| self.listings[..count].last().map(|last| last.last_position).unwrap_or_default();
+        self.commit_segment(get_next_position(get_end(indexes.start))..=get_end(indexes.end))
+    }
+
+    pub fn commit_segment(&mut self, positions: PositionRange) -> BuiltSegment {
+        let sink = |hash, stripe| {
+            self.stripes.lock().insert(hash, stripe);
+            Ok(())
+        };
+        let built = self.store.build_segment(positions.clone(), &sink).unwrap();
+        let stripes = built.stripes.iter().map(|stripe| stripe.hash).collect();
+        self.listings.retain(|listing| !positions.contains(&listing.last_position));
+        self.listings.push(SegmentListing { last_position: *positions.end(), stripes });
+        self.listings.sort_by_key(|listing| listing.last_position);
+        self.store.install_segments(&self.listings).unwrap();
+        self.store.retain_stripes(&Default::default()).unwrap();
+        built
+    }
+
+    /// Seals the tail, then restores an empty directory from the stripes.
+    pub fn rebuild_store(&mut self) {
+        if self.store.get_sealed_position() < self.get_position() {
+            self.seal_tail();
+        }
+        let Self { store, directory, .. } = Self::new(0);
+        (self.store, self.directory) = (store, directory);
+        for hash in self.listings.iter().flat_map(|listing| &listing.stripes).rev() {
+            assert!(!self.store.has_stripe(*hash));
+            self.store.ingest_stripe(&self.stripes.lock()[hash]).unwrap();
+        }
+        self.store.install_segments(&self.listings).unwrap();
+    }
+
+    /// Opens the same directory again, without installing any segment.
+    pub fn reopen_store(&mut self) {
+        self.store = RecordStore::open(&self.directory, &DATA_KEY).unwrap().into();
+    }
+
+    pub fn run_query(&self, query: Query) -> Result<QueryResult, QueryError> {
+        loop {
+            match self.store.run_query(&query, &[]).unwrap().result {
+                Err(QueryError::IndexBuilding(_)) => {}
+                result => return result,
+            }
+        }
+    }
+
+    pub fn list_files(&self, subdirectory: &str) -> Vec<PathBuf> {
+        let entries = std::fs::read_dir(self.directory.path().join(subdirectory)).unwrap();
+        entries.map(|entry| entry.unwrap().path()).collect()
+    }
+}
+
+/// Returns the items of all pages of `$query`, an expression of the cursor `$after`.
+macro_rules! read_all_pages {
+    ($fixture:expr, $variant:ident, |$after:ident| $query:expr) => {{
+        let (mut items, mut $after) = (Vec::new(), None);
+        loop {
+            let page = match $fixture.run_query($query) {
+                Ok(pallas_protocol::query::QueryResult::$variant(page)) => page,
+                other => panic!("unexpected result {other:?}"),
+            };
+            items.extend(page.items);
+            $after = page.next;
+            if $after.is_none() {
+                break items;
+            }
+        }
+    }};
+}
+pub(super) use read_all_pages;

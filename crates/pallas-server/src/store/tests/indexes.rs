@@ -1,0 +1,146 @@
+//! Secondary indexes and subscriptions.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use pallas_codec::entry::{Operation, WritePosition};
+use pallas_protocol::index::{IndexCondition, IndexDefinition};
+use pallas_protocol::query::{Query, QueryError, QueryResult, Record, RecordUpdate, Selection};
+use pallas_protocol::record::INDEX_COLLECTION;
+
+use super::fixture::{Fixture, read_all_pages};
+use super::writes::{create_change, create_key};
+
+fn define_index(fixture: &mut Fixture, name: &str, field: &str) {
+    let definition = format!(r#"{{"collection":"patients","field":"{field}","text":"words"}}"#);
+    fixture.apply_write([create_change(INDEX_COLLECTION, name, Operation::Put, definition)]);
+}
+
+fn list_conditions() -> [(&'static str, IndexCondition); 5] {
+    [
+        ("name", IndexCondition::Equal(r#""ana perez""#.into())),
+        ("name", IndexCondition::Prefix("AN".into())),
+        ("name", IndexCondition::Range { min: None, max: None }),
+        ("count", IndexCondition::Equal("2".into())),
+        ("count", IndexCondition::Range { min: Some("-1".into()), max: None }),
+    ]
+}
+
+fn compute_matches(fixture: &Fixture, name: &str, condition: &IndexCondition) -> Vec<Record> {
+    let state = fixture.states[&create_key(INDEX_COLLECTION, name)].as_ref().unwrap();
+    let definition = IndexDefinition::parse(&state.value).unwrap();
+    let terms = definition.resolve_condition(condition).unwrap();
+    let mut records = fixture.compute_records("patients", fixture.get_position());
+    records.retain(|record| definition.find_matching_term(&record.value, &terms).is_some());
+    records.sort_by_cached_key(|record| definition.find_matching_term(&record.value, &terms));
+    records
+}
+
+fn assert_indexes_match_model(fixture: &Fixture) {
+    for (name, condition) in list_conditions() {
+        let actual = read_all_pages!(fixture, Matches, |after| {
+            Query::Index { name: name.into(), condition: condition.clone(), after, limit: 5 }
+        });
+        assert_eq!(actual, compute_matches(fixture, name, &condition), "{name} {condition:?}");
+    }
+}
+
+fn create_indexed_fixture(seed: u64) -> Fixture {
+    let mut fixture = Fixture::new(seed);
+    (0..3).for_each(|_| fixture.run_random_step());
+    define_index(&mut fixture, "name", "name");
+    define_index(&mut fixture, "count", "count");
+    fixture
+}
+
+#[test]
+fn matches_the_model_through_seals_merges_and_rebuilds() {
+    for seed in 0..4 {
+        let mut fixture = create_indexed_fixture(seed);
+        for _ in 0..15 {
+            assert_indexes_match_model(&fixture);
+            fixture.run_random_step();
+        }
+        assert!(compute_matches(&fixture, "name", &IndexCondition::Prefix("an".into())).len() > 5);
+    }
+}
+
+#[test]
+fn follows_a_changed_or_deleted_definition() {
+    let mut fixture = create_indexed_fixture(0);
+    assert_indexes_match_model(&fixture);
+    define_index(&mut fixture, "name", "note");
+    assert_indexes_match_model(&fixture);
+    fixture.apply_write([create_change(INDEX_COLLECTION, "name", Operation::Delete, "")]);
+    let query = Query::Index { name: "name".into(), condition: IndexCondition::Prefix("".into()), after: None, limit: 1 };
+    assert_eq!(fixture.run_query(query), Err(QueryError::UnknownIndex("name".into())));
+}
+
+#[test]
+fn rebuilds_damaged_index_files() {
+    let mut fixture = Fixture::new(0);
+    define_index(&mut fixture, "name", "name");
+    define_index(&mut fixture, "count", "count");
+    fixture.apply_random_writes(300);
+    fixture.seal_tail();
+    let paths = fixture.list_files("indexes");
+    assert_eq!(paths.len(), 2);
+    paths.iter().for_each(|path| std::fs::write(path, "damaged").unwrap());
+    assert_indexes_match_model(&fixture);
+}
+
+/// The records that a device holds for one subscription.
+struct Subscriber {
+    selection: Selection,
+    records: BTreeMap<String, Record>,
+    position: WritePosition,
+}
+
+impl Subscriber {
+    /// Returns whether more pages follow.
+    fn fetch_page(&mut self, fixture: &Fixture) -> bool {
+        let query = Query::Updates { selection: self.selection.clone(), after: self.position, limit: 2 };
+        let Ok(QueryResult::Updates(page)) = fixture.run_query(query) else { panic!("expected updates") };
+        for update in page.items {
+            match update {
+                RecordUpdate::Selected(record) => self.records.insert(record.id.clone(), record),
+                RecordUpdate::Removed { id } => self.records.remove(&id),
+            };
+        }
+        self.position = page.next.unwrap_or(fixture.get_position());
+        page.next.is_some()
+    }
+
+    fn compute_expected_records(&self, fixture: &Fixture) -> Vec<Record> {
+        let mut records = match &self.selection {
+            Selection::Index { name, condition } => compute_matches(fixture, name, condition),
+            Selection::Prefix { collection, prefix } => {
+                let records = fixture.compute_records(collection, fixture.get_position());
+                records.into_iter().filter(|record| record.id.starts_with(prefix)).collect()
+            }
+        };
+        records.sort_by(|left, right| left.id.cmp(&right.id));
+        records
+    }
+}
+
+#[test]
+fn subscribers_converge_although_writes_arrive_between_their_pages() {
+    let mut fixture = create_indexed_fixture(0);
+    let mut subscribers = list_conditions()
+        .into_iter()
+        .map(|(name, condition)| Selection::Index { name: name.into(), condition })
+        .chain([Selection::Prefix { collection: "stock".into(), prefix: "p-1".into() }])
+        .map(|selection| Subscriber { selection, records: BTreeMap::new(), position: WritePosition(0) })
+        .collect_vec();
+    for _ in 0..20 {
+        fixture.run_random_step();
+        subscribers.iter_mut().for_each(|subscriber| _ = subscriber.fetch_page(&fixture));
+        fixture.apply_random_writes(30);
+        for subscriber in &mut subscribers {
+            while subscriber.fetch_page(&fixture) {}
+            let actual = subscriber.records.values().cloned().collect_vec();
+            assert_eq!(actual, subscriber.compute_expected_records(&fixture), "{:?}", subscriber.selection);
+        }
+    }
+}
