@@ -14,7 +14,7 @@ use super::{OutputFormat, require_no_violations};
 use crate::checker::{Verdict, check_run, get_record_directory};
 use crate::files;
 use crate::host::SiteDirectories;
-use crate::report::{FleetReport, REPORT_FILE};
+use crate::report::{FleetReport, PLOT_FILE, REPORT_FILE};
 
 #[derive(Args)]
 pub struct CheckArguments {
@@ -90,7 +90,12 @@ impl MergeArguments {
 
 /// Copies one shard's results of one site. It appends, because the primary has a log on two shards.
 fn append_results(source: &Path, destination: &Path) -> Result<()> {
-    let roots = [SiteDirectories::new(source).logs, get_record_directory(source), source.join(REPORT_FILE)];
+    let roots = [
+        SiteDirectories::new(source).logs,
+        get_record_directory(source),
+        source.join(REPORT_FILE),
+        source.join(PLOT_FILE),
+    ];
     for (path, _) in roots.iter().flat_map(|root| files::list_files(root)) {
         let target = destination.join(path.strip_prefix(source)?);
         files::create_directory(target.parent().unwrap_or(destination))?;

@@ -2,11 +2,14 @@
 
 mod bottleneck;
 mod fleet;
+mod plot;
 mod summary;
 
+use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use anyhow::Result;
 use serde::Serialize;
 
 use crate::checker::Verdict;
@@ -18,6 +21,7 @@ use crate::statistics::Percentiles;
 use bottleneck::HostReport;
 pub use bottleneck::HostUsage;
 pub use fleet::FleetReport;
+pub use plot::PLOT_FILE;
 
 pub const REPORT_FILE: &str = "report.json";
 const FORMAT_VERSION: u32 = 1;
@@ -96,6 +100,12 @@ impl SiteReport {
             warnings,
             measurements,
         }
+    }
+
+    /// Writes [`REPORT_FILE`] and [`PLOT_FILE`].
+    pub fn write_files(&self, output_directory: &Path) -> Result<()> {
+        crate::files::write_json(&output_directory.join(REPORT_FILE), self)?;
+        plot::write_plot(&output_directory.join(PLOT_FILE), &self.measurements.link_use, &self.measurements.rebuilds)
     }
 }
 

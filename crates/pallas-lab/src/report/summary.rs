@@ -52,7 +52,7 @@ fn write_row(
     server: &str,
     cells: impl IntoIterator<Item: Display>,
 ) -> fmt::Result {
-    write!(formatter, "{site:12} {server:12}")?;
+    write!(formatter, "{site:16} {server:12}")?;
     cells.into_iter().try_for_each(|cell| write!(formatter, " {cell:>9}"))?;
     writeln!(formatter)
 }

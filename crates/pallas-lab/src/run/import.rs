@@ -17,6 +17,7 @@ use crate::workload::{TraceChunk, TraceLine, TraceReader};
 
 /// Negative times are exact within this many bytes of the history's end, and extrapolated before.
 const LOOKAHEAD_BYTES: u64 = 800_000_000;
+const PIPE_BYTES: usize = 1 << 20;
 const LOG_NAME: &str = "_import";
 
 pub struct Importer {
@@ -28,6 +29,8 @@ pub struct Importer {
     /// The chunk in which the previous interval ended, and the index of its first line that is still to be sent.
     remainder: Option<(TraceChunk, usize)>,
     imported_bytes: u64,
+    /// The latest estimate of the trace time of the history's last write.
+    history_end_ms: i64,
 }
 
 impl Importer {
@@ -40,6 +43,7 @@ impl Importer {
             rng: SmallRng::seed_from_u64(seed),
             remainder: None,
             imported_bytes: 0,
+            history_end_ms: 0,
             site,
         })
     }
@@ -49,7 +53,8 @@ impl Importer {
         let Some(chunk) = self.reader.read_history_chunk()? else { return Ok(0) };
         let start_ms = chunk.parse_lines()?.first().map(|line| line.time_ms);
         self.remainder = Some((chunk, 0));
-        Ok(self.reader.estimate_history_end_ms()?.zip(start_ms).map_or(0, |(end, start)| end.saturating_sub(start)))
+        self.history_end_ms = self.reader.estimate_history_end_ms()?.unwrap_or_default();
+        Ok(start_ms.map_or(0, |start_ms| self.history_end_ms.saturating_sub(start_ms)))
     }
 
     /// Imports the writes up to the trace time `until`, which counts from the history's end, or else all that remain.
@@ -64,8 +69,7 @@ impl Importer {
 
     fn send_interval(&mut self, until: Option<TimeOffset>, process: &mut Option<Child>) -> Result<()> {
         while let Some((chunk, start)) = self.take_chunk()? {
-            let history_end_ms = self.reader.estimate_history_end_ms()?.unwrap_or_default();
-            let limit_ms = until.map_or(i64::MAX, |offset| history_end_ms.saturating_add(offset.0));
+            let limit_ms = until.map_or(i64::MAX, |offset| self.history_end_ms.saturating_add(offset.0));
             let lines = chunk.parse_lines()?;
             let end = start + lines[start..].iter().take_while(|line| line.time_ms <= limit_ms).count();
             if start < end {
@@ -93,15 +97,18 @@ impl Importer {
         }
     }
 
+    /// Writes `lines` to the pipe while the model applies them and the reader refills its lookahead.
     fn send_lines(&mut self, lines: &[TraceLine], stdin: &mut ChildStdin) -> Result<()> {
-        self.model.apply_lines(lines);
-        let mut writer = BufWriter::with_capacity(1 << 16, stdin);
-        for line in lines {
-            self.sample.add_write(line, &mut self.rng);
-            serde_json::to_writer(&mut writer, line)?;
-            writer.write_all(b"\n")?;
-        }
-        Ok(writer.flush()?)
+        let Self { reader, model, sample, rng, history_end_ms, .. } = self;
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| write_lines(lines, stdin));
+            scope.spawn(|| {
+                model.apply_lines(lines);
+                lines.iter().for_each(|line| sample.add_write(line, rng));
+            });
+            *history_end_ms = reader.estimate_history_end_ms()?.unwrap_or_default();
+            writer.join().expect("writing to a pipe does not panic")
+        })
     }
 
     fn start_process(&self) -> Result<Child> {
@@ -111,12 +118,12 @@ impl Importer {
             self.site.create_command(&["import", "--format", "trace", "--expected-bytes", &expected_bytes]);
         command.arg("--data-dir").arg(directories.get_data_directory(PRIMARY_NAME)).arg("-");
         let log = File::create(directories.get_log_path(LOG_NAME))?;
-        command
-            .stdin(Stdio::piped())
-            .stdout(log.try_clone()?)
-            .stderr(log)
-            .spawn()
-            .context("cannot start `pallas import`")
+        command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
+        let process = command.spawn().context("cannot start `pallas import`")?;
+        // If the kernel refuses this size, the default one only costs context switches.
+        #[cfg(target_os = "linux")]
+        let _ = process.stdin.as_ref().map(|stdin| rustix::pipe::fcntl_setpipe_size(stdin, PIPE_BYTES));
+        Ok(process)
     }
 
     fn finish_process(&self, mut process: Child) -> Result<()> {
@@ -125,4 +132,13 @@ impl Importer {
         ensure!(status.success(), "`pallas import` ended with {status}: {}", output.trim());
         Ok(())
     }
+}
+
+fn write_lines(lines: &[TraceLine], stdin: &mut ChildStdin) -> Result<()> {
+    let mut writer = BufWriter::with_capacity(PIPE_BYTES / 4, stdin);
+    for line in lines {
+        serde_json::to_writer(&mut writer, line)?;
+        writer.write_all(b"\n")?;
+    }
+    Ok(writer.flush()?)
 }

@@ -20,7 +20,7 @@ use tokio::task::block_in_place;
 use crate::load::{LiveTrace, Load};
 use crate::polling::require_within;
 use crate::progress::Observer;
-use crate::report::{Measurements, REPORT_FILE, SiteReport};
+use crate::report::{Measurements, SiteReport};
 use crate::runtime::Signals;
 use crate::scenario::{LinkConfig, SiteSpec};
 use crate::site::{Coordination, Site};
@@ -62,7 +62,7 @@ pub async fn run_site(spec: SiteSpec, options: &RunOptions, observer: Arc<dyn Ob
     let measurements = result?;
     site.recorder.sync()?;
     let report = SiteReport::new(&site, checker::check_run(&options.output_directory)?, measurements);
-    files::write_json(&options.output_directory.join(REPORT_FILE), &report)?;
+    report.write_files(&options.output_directory)?;
     Ok(report)
 }
 

@@ -36,12 +36,19 @@ pub enum Action {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ServerAction {
-    Start { segment: Option<String>, clock_offset: Option<TimeOffset>, site: Option<String> },
+    Start {
+        segment: Option<String>,
+        clock_offset: Option<TimeOffset>,
+        site: Option<String>,
+    },
     Kill,
     PowerLoss,
     Destroy,
     Pause,
     Resume,
+    Snapshot,
+    /// Kills the server and puts its last snapshot in place of its disk. A later `start` runs it.
+    Rollback,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -193,6 +200,8 @@ impl EventKeys {
             "destroy" => ServerAction::Destroy,
             "pause" => ServerAction::Pause,
             "resume" => ServerAction::Resume,
+            "snapshot" => ServerAction::Snapshot,
+            "rollback" => ServerAction::Rollback,
             _ => bail!("unknown server action {name:?}"),
         })
     }

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use super::Scenario;
 use super::validation::validate_name;
+use super::{Event, Scenario};
 
 /// The name of the site of a scenario without `[[sites]]`.
 const SINGLE_SITE_NAME: &str = "site";
@@ -49,6 +49,9 @@ struct SiteEntry {
     scenario: PathBuf,
     count: Option<usize>,
     trace: Option<PathBuf>,
+    /// Added to the events of `scenario`.
+    #[serde(default)]
+    events: Vec<Event>,
 }
 
 impl Fleet {
@@ -103,7 +106,7 @@ fn expand_sites(
             ensure!(names.insert(name.clone()), "site {name:?} is listed twice");
             let seed = fleet_seed.wrapping_mul(MAX_SITE_COUNT as u64).wrapping_add(sites.len() as u64);
             let scenario = parse_file(&directory.join(&entry.scenario), |text| {
-                Scenario::parse(&apply_overrides(text, overrides)?, seed)
+                Scenario::parse(&apply_overrides(text, overrides)?, seed)?.with_events(entry.events.clone())
             })?;
             sites.push(SiteSpec { name, scenario, seed, trace: entry.trace.as_ref().map(|path| directory.join(path)) });
         }

@@ -85,13 +85,16 @@ impl Scenario {
     /// Parses and validates `text`. `seed` determines the events of a `[random]` table.
     pub fn parse(text: &str, seed: u64) -> Result<Self> {
         let mut scenario: Self = toml::from_str(text)?;
-        if let Some(faults) = scenario.random.take() {
-            scenario.validate()?;
-            let events = faults.generate_events(&scenario, seed)?;
-            scenario.events.extend(events);
-        }
         scenario.validate()?;
-        Ok(scenario)
+        let Some(faults) = scenario.random.take() else { return Ok(scenario) };
+        let events = faults.generate_events(&scenario, seed)?;
+        scenario.with_events(events)
+    }
+
+    fn with_events(mut self, events: Vec<Event>) -> Result<Self> {
+        self.events.extend(events);
+        self.validate()?;
+        Ok(self)
     }
 
     pub fn count_devices(&self) -> usize {

@@ -177,6 +177,11 @@ impl Site {
             ServerAction::Kill => self.stop_node(node, Fault::Kill, None).await,
             ServerAction::PowerLoss => self.stop_node(node, Fault::PowerLoss, Some(NodeAction::DiscardUnsynced)).await,
             ServerAction::Destroy => self.stop_node(node, Fault::Destroy, Some(NodeAction::Erase)).await,
+            ServerAction::Snapshot => {
+                self.record_fault(node, Fault::Snapshot);
+                self.execute_step(node, NodeAction::Snapshot).await
+            }
+            ServerAction::Rollback => self.stop_node(node, Fault::Rollback, Some(NodeAction::Rollback)).await,
             ServerAction::Pause => self.set_paused(node, true).await,
             ServerAction::Resume => self.set_paused(node, false).await,
         }

@@ -72,7 +72,8 @@ fn follows_a_changed_or_deleted_definition() {
     define_index(&mut fixture, "name", "note");
     assert_indexes_match_model(&fixture);
     fixture.apply_write([create_change(INDEX_COLLECTION, "name", Operation::Delete, "")]);
-    let query = Query::Index { name: "name".into(), condition: IndexCondition::Prefix("".into()), after: None, limit: 1 };
+    let query =
+        Query::Index { name: "name".into(), condition: IndexCondition::Prefix("".into()), after: None, limit: 1 };
     assert_eq!(fixture.run_query(query), Err(QueryError::UnknownIndex("name".into())));
 }
 

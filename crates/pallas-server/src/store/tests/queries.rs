@@ -49,7 +49,8 @@ impl Fixture {
 
     fn assert_records_match(&self) {
         for (key, state) in &self.states {
-            let expected = state.clone().map(|state| Record { id: key.id.clone(), value: state.value, version: state.version });
+            let expected =
+                state.clone().map(|state| Record { id: key.id.clone(), value: state.value, version: state.version });
             assert_eq!(self.run_query(Query::Get { key: key.clone() }), Ok(QueryResult::Record(expected)));
             let history = read_all_pages!(self, Entries, |after| {
                 Query::History { key: key.clone(), after: after.unwrap_or_default(), limit: LIMIT }
@@ -60,7 +61,9 @@ impl Fixture {
 
     fn assert_lists_match(&self) {
         let earlier_position = WritePosition(self.get_position().0 / 2);
-        for (collection, prefix, as_of) in itertools::iproduct!(COLLECTIONS, ["", "p-1"], [None, Some(earlier_position)]) {
+        for (collection, prefix, as_of) in
+            itertools::iproduct!(COLLECTIONS, ["", "p-1"], [None, Some(earlier_position)])
+        {
             let mut expected = self.compute_records(collection, as_of.unwrap_or(self.get_position()));
             expected.retain(|record| record.id.starts_with(prefix));
             let actual = read_all_pages!(self, Records, |after| {
@@ -114,7 +117,8 @@ fn reports_the_last_included_write_of_each_known_producer() {
 #[test]
 fn omits_resolved_conflicts() {
     let mut fixture = Fixture::new(0);
-    let [resolved, open] = ["a", "b"].map(|id| fixture.apply_write([create_change("stock", id, Operation::Patch, "{}")]));
+    let [resolved, open] =
+        ["a", "b"].map(|id| fixture.apply_write([create_change("stock", id, Operation::Patch, "{}")]));
     let resolved_id = resolved.position.0.to_string();
     fixture.apply_write([create_change(RESOLVED_CONFLICT_COLLECTION, &resolved_id, Operation::Put, "{}")]);
     let conflicts = fixture.list_conflicts(&ChangeFilter::default());
@@ -128,7 +132,8 @@ fn bounds_a_page_by_bytes_and_ends_the_last_page_without_a_cursor() {
         fixture.apply_write([create_change(CHUNK_COLLECTION, "a", Operation::Put, vec![0; MAX_PAGE_BYTES / 2])]);
     }
     for (after, expected_next) in [(0, Some(WritePosition(2))), (2, None)] {
-        let query = Query::History { key: create_key(CHUNK_COLLECTION, "a"), after: WritePosition(after), limit: LIMIT };
+        let query =
+            Query::History { key: create_key(CHUNK_COLLECTION, "a"), after: WritePosition(after), limit: LIMIT };
         let Ok(QueryResult::Entries(page)) = fixture.run_query(query) else { panic!("expected entries") };
         assert_eq!((page.items.len(), page.next), (2, expected_next));
     }
