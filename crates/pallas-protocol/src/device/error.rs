@@ -41,6 +41,36 @@ impl From<InvalidChange> for ClientError {
 }
 
 impl ClientError {
+    /// Returns the error's stable name, which the HTTP API and the bindings report.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::InvalidRequest(_) | Self::Query(QueryError::Invalid(_)) => "invalid_request",
+            Self::NotFound(_) | Self::Query(QueryError::UnknownIndex(_)) => "not_found",
+            Self::TooLarge { .. } => "too_large",
+            Self::StorageFull | Self::Storage(StorageError::Full) => "storage_full",
+            Self::Storage(_) => "storage_failed",
+            Self::Offline | Self::Timeout | Self::IncompleteSubscription(_) => "offline",
+            Self::Refused(ReadRefusal::Restoring) => "restoring",
+            Self::Refused(ReadRefusal::NoQuorum) => "no_quorum",
+            Self::Refused(ReadRefusal::Overloaded) => "overloaded",
+            Self::Refused(ReadRefusal::Forbidden) => "forbidden",
+            Self::Query(QueryError::IndexBuilding(_)) => "index_building",
+            Self::Closed => "closed",
+        }
+    }
+
+    /// Returns whether the same request can succeed later without any action by the app.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::Refused(refusal) => *refusal != ReadRefusal::Forbidden,
+            Self::Query(error) => matches!(error, QueryError::IndexBuilding(_)),
+            Self::Offline | Self::Timeout | Self::IncompleteSubscription(_) | Self::Storage(_) | Self::StorageFull => {
+                true
+            }
+            Self::InvalidRequest(_) | Self::NotFound(_) | Self::TooLarge { .. } | Self::Closed => false,
+        }
+    }
+
     /// Fails with [`Self::TooLarge`] if `actual` exceeds `limit`.
     pub fn check_limit(unit: &'static str, actual: usize, limit: usize) -> Result<(), Self> {
         if actual > limit { Err(Self::TooLarge { unit, actual, limit }) } else { Ok(()) }

@@ -1,0 +1,55 @@
+//! Secondary indexes and subscriptions.
+
+use pallas_codec::entry::{Operation, WriteId};
+use pallas_protocol::device::{ClientError, SubscriptionStatus};
+use pallas_protocol::index::{IndexCondition, IndexDefinition};
+use pallas_protocol::query::{Query, Selection};
+use pallas_protocol::record::INDEX_COLLECTION;
+use pallas_protocol::write::Change;
+
+use super::{Answer, Device, ListOptions, RecordPage, create_key};
+
+impl Device {
+    /// Declares or replaces an index for the whole site. The definition is a write like any other.
+    pub async fn define_index(&self, name: &str, definition: &IndexDefinition) -> Result<WriteId, ClientError> {
+        let value = serde_json::to_vec(definition).expect("an index definition has only strings");
+        self.submit_write(vec![Change::new(create_key(INDEX_COLLECTION, name), Operation::Put, value)], None).await
+    }
+
+    pub async fn drop_index(&self, name: &str) -> Result<WriteId, ClientError> {
+        self.submit_write(vec![Change::new(create_key(INDEX_COLLECTION, name), Operation::Delete, "")], None).await
+    }
+
+    /// Lists the indexes as records: the id is the name, and the value is the JSON form of [`IndexDefinition`].
+    pub async fn list_indexes(&self, options: ListOptions) -> Result<Answer<RecordPage>, ClientError> {
+        self.list(INDEX_COLLECTION, "", options).await
+    }
+
+    /// Lists the records whose indexed field satisfies `condition`, ordered by that field and then by id.
+    pub async fn query_index(
+        &self,
+        name: &str,
+        condition: IndexCondition,
+        options: ListOptions,
+    ) -> Result<Answer<RecordPage>, ClientError> {
+        let after = options.after.as_deref().map(str::parse).transpose()?;
+        self.read_records(Query::Index { name: name.into(), condition, after, limit: options.limit }, options).await
+    }
+
+    /// Keeps the records of `selection` on the device, across restarts and rebuilds. Repeating a call changes nothing.
+    pub async fn subscribe(&self, name: &str, selection: Selection) -> Result<(), ClientError> {
+        self.set_subscription(name.to_owned(), Some(selection)).await
+    }
+
+    pub async fn unsubscribe(&self, name: &str) -> Result<(), ClientError> {
+        self.set_subscription(name.to_owned(), None).await
+    }
+
+    pub async fn list_subscriptions(&self) -> Result<Vec<SubscriptionStatus>, ClientError> {
+        self.call_engine(|engine| Ok(engine.machine.list_subscriptions())).await
+    }
+
+    async fn set_subscription(&self, name: String, selection: Option<Selection>) -> Result<(), ClientError> {
+        self.call_engine(move |engine| engine.machine.set_subscription(&mut engine.store, &name, selection)).await
+    }
+}

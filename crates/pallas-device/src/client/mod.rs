@@ -1,0 +1,108 @@
+//! The API that apps call.
+
+mod feeds;
+mod indexes;
+mod reads;
+mod writes;
+
+use std::time::Duration;
+
+use pallas_codec::entry::RecordKey;
+use pallas_protocol::device::ClientError;
+use pallas_protocol::storage::StorageError;
+use tokio::sync::{mpsc, oneshot, watch};
+
+pub use self::feeds::ChangeFeed;
+pub use self::reads::{Answer, EntryPage, ListOptions, RecordPage};
+use crate::runtime::{Command, Engine, HostEvent, Responder, start_driver};
+use crate::{DeviceOptions, OpenError, Status};
+
+/// A call that waits this long for the storage thread fails, although it may still take effect.
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A handle to an open device. Clones share it, and dropping the last one closes it.
+#[derive(Clone)]
+pub struct Device {
+    commands: mpsc::Sender<Command>,
+    status: watch::Receiver<Status>,
+}
+
+pub fn create_key(collection: &str, id: &str) -> RecordKey {
+    RecordKey { collection: collection.to_owned(), id: id.to_owned() }
+}
+
+impl Device {
+    /// Opens or creates the store, and starts to look for the site's server. It works at once, offline too.
+    ///
+    /// Connections run on the caller's tokio runtime, which may be single-threaded; storage has a thread of its own.
+    pub async fn open(options: DeviceOptions) -> Result<Self, OpenError> {
+        let (commands, status) = start_driver(options).await?;
+        Ok(Self { commands, status })
+    }
+
+    /// Closes the device for all clones, and waits until its data directory can be opened again.
+    pub async fn close(&self) {
+        let _ = self.send_host_event(HostEvent::Close).await;
+        let _ = self.status.clone().wait_for(|_| false).await;
+    }
+
+    /// Never waits for the disk or the network.
+    pub fn get_status(&self) -> Status {
+        self.status.borrow().clone()
+    }
+
+    /// Waits until the status differs visibly from `previous`, and returns it.
+    pub async fn wait_status_change(&self, previous: &Status) -> Result<Status, ClientError> {
+        self.wait_for_status(|status| status.differs_visibly(previous)).await
+    }
+
+    /// Tells the server whether the device is on a charger. It prefers such devices for work that drains a battery.
+    pub async fn set_charging(&self, is_charging: bool) -> Result<(), ClientError> {
+        self.send_host_event(HostEvent::Charging(is_charging)).await
+    }
+
+    /// Closes all sockets, so that the server replaces this device at once. Local reads and writes still work.
+    pub async fn suspend(&self) -> Result<(), ClientError> {
+        self.send_host_event(HostEvent::Suspended(true)).await
+    }
+
+    /// Ends [`Self::suspend`].
+    pub async fn resume(&self) -> Result<(), ClientError> {
+        self.send_host_event(HostEvent::Suspended(false)).await
+    }
+
+    /// Searches for the server at once, after the host has joined another network or changed its address.
+    pub async fn notify_network_change(&self) -> Result<(), ClientError> {
+        self.send_host_event(HostEvent::NetworkChange).await
+    }
+
+    async fn wait_for_status(&self, predicate: impl FnMut(&Status) -> bool) -> Result<Status, ClientError> {
+        self.status.clone().wait_for(predicate).await.map(|status| status.clone()).map_err(|_| ClientError::Closed)
+    }
+
+    async fn send_host_event(&self, event: HostEvent) -> Result<(), ClientError> {
+        self.send_command(STORAGE_TIMEOUT, |responder| Command::Host(event, responder)).await
+    }
+
+    /// Runs `operation` on the storage thread, and returns its result once it is durable.
+    async fn call_engine<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Engine) -> Result<T, ClientError> + Send + 'static,
+    ) -> Result<T, ClientError> {
+        self.send_command(STORAGE_TIMEOUT, |responder| Command::create_call(operation, responder)).await
+    }
+
+    async fn send_command<T>(
+        &self,
+        timeout: Duration,
+        create_command: impl FnOnce(Responder<T>) -> Command,
+    ) -> Result<T, ClientError> {
+        let exchange = async {
+            let (responder, response) = oneshot::channel();
+            self.commands.send(create_command(responder)).await.map_err(|_| ClientError::Closed)?;
+            response.await.map_err(|_| ClientError::Closed)?
+        };
+        let result = tokio::time::timeout(timeout, exchange).await;
+        result.map_err(|_| StorageError::Io(format!("no response within {} s", timeout.as_secs())))?
+    }
+}

@@ -1,0 +1,132 @@
+//! Writes, their states, and the resolution of conflicts.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use pallas_codec::entry::{Operation, WriteId, WritePosition};
+use pallas_protocol::device::{
+    ClientError, Consistency, ReadValue, WriteFilter, WriteRequest, WriteState, WriteSummary,
+};
+use pallas_protocol::query::{Page, Query};
+use pallas_protocol::record::{RESOLVED_CONFLICT_COLLECTION, is_reserved_collection};
+use pallas_protocol::write::{Change, Receipt};
+
+use super::reads::report_unexpected_answer;
+use super::{Device, create_key};
+
+impl Device {
+    /// Replaces or creates a record. `value` is the text of a JSON object.
+    pub async fn put(&self, collection: &str, id: &str, value: impl Into<Bytes>) -> Result<WriteId, ClientError> {
+        self.write(vec![Change::new(create_key(collection, id), Operation::Put, value)], None).await
+    }
+
+    /// Applies a JSON merge patch (RFC 7396) to an existing record.
+    pub async fn patch(&self, collection: &str, id: &str, patch: impl Into<Bytes>) -> Result<WriteId, ClientError> {
+        self.write(vec![Change::new(create_key(collection, id), Operation::Patch, patch)], None).await
+    }
+
+    /// Adds the integers of the JSON object `deltas` to the members of an existing record.
+    pub async fn increment(
+        &self,
+        collection: &str,
+        id: &str,
+        deltas: impl Into<Bytes>,
+    ) -> Result<WriteId, ClientError> {
+        self.write(vec![Change::new(create_key(collection, id), Operation::Increment, deltas)], None).await
+    }
+
+    pub async fn delete(&self, collection: &str, id: &str) -> Result<WriteId, ClientError> {
+        self.write(vec![Change::new(create_key(collection, id), Operation::Delete, "")], None).await
+    }
+
+    /// Appends an atomic batch to the outbox. On return it is `pending`: durable on this device.
+    ///
+    /// A repeated `idempotency_key` returns the id of the first write and adds none.
+    pub async fn write(&self, changes: Vec<Change>, idempotency_key: Option<String>) -> Result<WriteId, ClientError> {
+        changes.iter().try_for_each(|change| refuse_reserved_collection(&change.key.collection))?;
+        self.submit_write(changes, idempotency_key).await
+    }
+
+    /// Removes the log entry at `position` from the list of conflicts, atomically with `changes`, which may be empty.
+    pub async fn resolve_conflict(
+        &self,
+        position: WritePosition,
+        mut changes: Vec<Change>,
+        idempotency_key: Option<String>,
+    ) -> Result<WriteId, ClientError> {
+        changes.iter().try_for_each(|change| refuse_reserved_collection(&change.key.collection))?;
+        let marker_key = create_key(RESOLVED_CONFLICT_COLLECTION, &position.0.to_string());
+        changes.insert(0, Change::new(marker_key, Operation::Put, "{}"));
+        self.submit_write(changes, idempotency_key).await
+    }
+
+    /// Returns the state of any write of the site. The server is asked about one that this device does not remember.
+    pub async fn get_write_state(&self, write_id: WriteId) -> Result<WriteState, ClientError> {
+        match self.call_engine(move |engine| Ok(engine.machine.find_write(&engine.store, write_id)?)).await? {
+            Some(state) => Ok(state),
+            None => self.fetch_receipt(write_id).await.map(WriteState::Saved),
+        }
+    }
+
+    /// Waits until the write is saved. Returns `None` if it is still pending after `timeout`.
+    pub async fn wait_saved(&self, write_id: WriteId, timeout: Duration) -> Result<Option<Receipt>, ClientError> {
+        let mut timer = std::pin::pin!(tokio::time::sleep(timeout));
+        loop {
+            let (state, receiver) = self
+                .call_engine(move |engine| {
+                    let state = engine.machine.find_write(&engine.store, write_id)?;
+                    Ok((state, (state == Some(WriteState::Pending)).then(|| engine.watch_receipt(write_id))))
+                })
+                .await?;
+            let receiver = match (state, receiver) {
+                (Some(WriteState::Saved(receipt)), _) => return Ok(Some(receipt)),
+                (_, Some(receiver)) => receiver,
+                (_, None) => return self.fetch_receipt(write_id).await.map(Some),
+            };
+            tokio::select! {
+                result = receiver => if let Ok(receipt) = result {
+                    return Ok(Some(receipt));
+                },
+                () = &mut timer => return Ok(None),
+            }
+        }
+    }
+
+    /// Lists this device's pending or rejected writes, oldest first. `after` is the `next` of the previous page.
+    pub async fn list_writes(
+        &self,
+        filter: WriteFilter,
+        after: Option<u64>,
+        limit: u32,
+    ) -> Result<Page<WriteSummary, u64>, ClientError> {
+        self.call_engine(move |engine| Ok(engine.machine.list_writes(&engine.store, filter, after, limit)?)).await
+    }
+
+    pub(super) async fn submit_write(
+        &self,
+        changes: Vec<Change>,
+        idempotency_key: Option<String>,
+    ) -> Result<WriteId, ClientError> {
+        let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+        let request = WriteRequest { changes, time_ms, idempotency_key };
+        self.call_engine(|engine| engine.machine.submit_write(&mut engine.store, request)).await
+    }
+
+    async fn fetch_receipt(&self, write_id: WriteId) -> Result<Receipt, ClientError> {
+        match self.run_query(Query::Receipt(write_id), Consistency::Confirmed).await?.value {
+            ReadValue::Receipt(Some(receipt)) => Ok(receipt),
+            ReadValue::Receipt(None) => {
+                Err(ClientError::NotFound(format!("write {write_id} is neither saved nor pending on this device")))
+            }
+            _ => Err(report_unexpected_answer()),
+        }
+    }
+}
+
+pub(super) fn refuse_reserved_collection(collection: &str) -> Result<(), ClientError> {
+    if is_reserved_collection(collection) {
+        let message = format!("collection {collection:?} is reserved; use a name without a leading underscore");
+        return Err(ClientError::InvalidRequest(message));
+    }
+    Ok(())
+}

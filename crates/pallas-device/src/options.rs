@@ -1,0 +1,81 @@
+//! How to open a device.
+
+use std::path::PathBuf;
+
+use pallas_codec::cipher::DataKey;
+use pallas_net::files::FileError;
+use pallas_net::{Credential, CredentialError, DataDirectory, DataDirectoryError, DeviceNetworkOptions, NetworkError};
+use pallas_protocol::identity::Role;
+use pallas_protocol::storage::StorageError;
+
+pub const DEFAULT_STORAGE_CAP_BYTES: u64 = 128_000_000;
+pub const MIN_STORAGE_CAP_BYTES: u64 = 1_000_000;
+
+const DIRECTORY_FORMAT_VERSION: u32 = 1;
+const CREDENTIAL_FILE: &str = "credential";
+
+#[derive(Clone, Debug)]
+pub struct DeviceOptions {
+    /// A device credential, or an invitation. An invitation becomes a credential with a new key in `data_directory`.
+    pub credential: Credential,
+    pub data_directory: PathBuf,
+    /// The limit on the total size of the files in `data_directory`.
+    pub storage_cap_bytes: u64,
+    /// A secret from the host's keystore, without which the outbox and the cache cannot be read.
+    pub encryption_key: Option<DataKey>,
+    pub network: DeviceNetworkOptions,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error(transparent)]
+    Credential(#[from] CredentialError),
+    #[error(transparent)]
+    DataDirectory(#[from] DataDirectoryError),
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("the storage cap is {0} bytes; use at least {MIN_STORAGE_CAP_BYTES}")]
+    StorageCapTooSmall(u64),
+    #[error("the data directory is encrypted under another key; supply the key that it was last opened with")]
+    WrongEncryptionKey,
+    #[error("cannot start the device's storage thread: {0}")]
+    Thread(std::io::Error),
+}
+
+impl DeviceOptions {
+    pub fn new(credential: Credential, data_directory: impl Into<PathBuf>) -> Self {
+        Self {
+            credential,
+            data_directory: data_directory.into(),
+            storage_cap_bytes: DEFAULT_STORAGE_CAP_BYTES,
+            encryption_key: None,
+            network: DeviceNetworkOptions::default(),
+        }
+    }
+
+    /// Locks the data directory, and replaces an invitation with the device's own credential.
+    pub(crate) fn open_directory(&mut self) -> Result<DataDirectory, OpenError> {
+        if self.storage_cap_bytes < MIN_STORAGE_CAP_BYTES {
+            return Err(OpenError::StorageCapTooSmall(self.storage_cap_bytes));
+        }
+        let is_invitation = self.credential.role() == Role::Invitation;
+        if is_invitation {
+            self.credential = self.credential.accept_invitation()?;
+        }
+        self.credential.require_role(Role::Device)?;
+        let directory = DataDirectory::open(&self.data_directory, &self.credential, DIRECTORY_FORMAT_VERSION)?;
+        if is_invitation {
+            let path = directory.join(CREDENTIAL_FILE);
+            let stored = path.exists().then(|| Credential::load(&path, Role::Device)).transpose()?;
+            match stored.filter(|stored| stored.peer().invitation == self.credential.peer().invitation) {
+                Some(stored) => self.credential = stored,
+                None => self.credential.save(&path)?,
+            }
+        }
+        Ok(directory)
+    }
+}

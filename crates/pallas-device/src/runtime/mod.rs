@@ -1,0 +1,311 @@
+//! The thread that drives the state machine. Each pass takes all queued work into one transaction, so that one fsync
+//! covers it, and releases results and messages only after the commit.
+
+mod engine;
+mod network;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use pallas_codec::entry::WritePosition;
+use pallas_net::DataDirectory;
+use pallas_protocol::acceptor::AcceptorConfig;
+use pallas_protocol::device::{ClientError, Input, Read, ReadOutput};
+use pallas_protocol::storage::StorageError;
+use pallas_protocol::time::Instant;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot, watch};
+
+pub use self::engine::{Engine, Responder};
+use self::network::Network;
+use crate::store::StoreFiles;
+use crate::{ConnectionState, DeviceOptions, OpenError, Status};
+
+/// Callers wait while the queue is full.
+const COMMAND_QUEUE_CAPACITY: usize = 1024;
+/// The limit on the commands of one transaction, and again on its network events.
+const MAX_TRANSACTION_INPUTS: usize = 256;
+/// The time between attempts to reopen a failed store or socket.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Receives the result of the transaction in which a call ran.
+type Completion = Box<dyn FnOnce(Result<(), StorageError>)>;
+
+/// Runs on the engine, or learns why there is none, and reports whether the transaction may continue.
+type Call = Box<dyn FnOnce(Result<&mut Engine, StorageError>) -> (Completion, Result<(), StorageError>) + Send>;
+
+pub enum Command {
+    Call(Call),
+    Read(Read, Responder<ReadOutput>),
+    Host(HostEvent, Responder<()>),
+}
+
+#[derive(Clone, Copy)]
+pub enum HostEvent {
+    Charging(bool),
+    Suspended(bool),
+    NetworkChange,
+    /// A change feed waits for this position.
+    WatchSaved(WritePosition),
+    Close,
+}
+
+impl Command {
+    /// Returns a command that runs `operation`, and answers `responder` once its transaction has committed.
+    pub fn create_call<T: Send + 'static>(
+        operation: impl FnOnce(&mut Engine) -> Result<T, ClientError> + Send + 'static,
+        responder: Responder<T>,
+    ) -> Self {
+        Self::Call(Box::new(move |engine| {
+            let result = ClientError::split_storage_error(engine.map_err(ClientError::from).and_then(operation));
+            let transaction_result = result.as_ref().map(drop).map_err(StorageError::clone);
+            let respond = move |commit_result: Result<(), StorageError>| {
+                let _ = responder.send(commit_result.and(result).unwrap_or_else(|error| Err(error.into())));
+            };
+            (Box::new(respond), transaction_result)
+        }))
+    }
+}
+
+/// Starts the thread. It ends, and closes the status channel, once it has released the data directory.
+pub async fn start_driver(
+    options: DeviceOptions,
+) -> Result<(mpsc::Sender<Command>, watch::Receiver<Status>), OpenError> {
+    let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
+    let (status_sender, status) = watch::channel(Status::default());
+    let (result_sender, result) = oneshot::channel();
+    let app_runtime = Handle::current();
+    let run_thread = move || {
+        let open_driver = || {
+            let timer_runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
+            Ok((
+                timer_runtime.map_err(OpenError::Thread)?,
+                Driver::open(options, app_runtime, commands, &status_sender)?,
+            ))
+        };
+        match open_driver() {
+            Ok((timer_runtime, driver)) => {
+                let _ = result_sender.send(Ok(()));
+                timer_runtime.block_on(driver.run());
+            }
+            Err(error) => _ = result_sender.send(Err(error)),
+        }
+    };
+    std::thread::Builder::new().name("pallas-store".into()).spawn(run_thread).map_err(OpenError::Thread)?;
+    result.await.unwrap_or_else(|error| Err(OpenError::Thread(std::io::Error::other(error))))?;
+    Ok((command_sender, status))
+}
+
+struct Driver<'a> {
+    engine: Result<Engine, StorageError>,
+    network: Network,
+    files: Rc<StoreFiles>,
+    config: AcceptorConfig,
+    commands: mpsc::Receiver<Command>,
+    completions: Vec<Completion>,
+    status: Status,
+    status_sender: &'a watch::Sender<Status>,
+    watched_position: WritePosition,
+    start_time: tokio::time::Instant,
+    /// When to reopen the store or the endpoint.
+    retry_time: Option<Instant>,
+    last_failure_time: Option<Instant>,
+    /// Declared last, so that the lock outlives the open database.
+    _directory: DataDirectory,
+}
+
+impl<'a> Driver<'a> {
+    fn open(
+        mut options: DeviceOptions,
+        app_runtime: Handle,
+        commands: mpsc::Receiver<Command>,
+        status_sender: &'a watch::Sender<Status>,
+    ) -> Result<Self, OpenError> {
+        let directory = options.open_directory()?;
+        let files = StoreFiles::new(directory.path(), options.storage_cap_bytes, options.encryption_key.as_ref())?;
+        let credential = &options.credential;
+        let config = AcceptorConfig { signing_key: credential.signing_key().clone(), site: credential.site().clone() };
+        let mut driver = Self {
+            engine: Ok(Engine::load(&files, &config)?),
+            network: Network::new(app_runtime, &options),
+            status: Status {
+                site: config.site.name.as_str().into(),
+                device: credential.name().into(),
+                ..Status::default()
+            },
+            files,
+            config,
+            commands,
+            completions: Vec::new(),
+            status_sender,
+            start_time: tokio::time::Instant::now(),
+            watched_position: WritePosition::default(),
+            retry_time: None,
+            last_failure_time: None,
+            _directory: directory,
+        };
+        driver.network.start()?;
+        driver.publish_status();
+        Ok(driver)
+    }
+
+    async fn run(mut self) {
+        loop {
+            let machine_deadline = self.engine.as_ref().ok().and_then(|engine| engine.machine.next_deadline());
+            let deadline = machine_deadline.into_iter().chain(self.retry_time).min();
+            let timer = tokio::time::sleep_until(self.start_time + deadline.unwrap_or_default().0);
+            let result = tokio::select! {
+                command = self.commands.recv() => match command {
+                    Some(command) => self.handle_command(command),
+                    None => return,
+                },
+                Some(event) = self.network.receive_event() => self.handle_event(event),
+                () = timer, if deadline.is_some() => Ok(()),
+            };
+            if let Err(error) = result.and_then(|()| self.finish_transaction()) {
+                self.handle_failure(error);
+            }
+        }
+    }
+
+    fn get_time(&self) -> Instant {
+        Instant(self.start_time.elapsed())
+    }
+
+    fn finish_transaction(&mut self) -> Result<(), StorageError> {
+        if self.retry_time.is_some_and(|time| time <= self.get_time()) {
+            self.reopen()?;
+        }
+        self.handle_queued_inputs()?;
+        let now = self.get_time();
+        if let Ok(engine) = &mut self.engine {
+            engine.machine.watch_saved_position(self.watched_position);
+            engine.machine.advance(now, &mut engine.store)?;
+            engine.store.commit()?;
+        }
+        // A caller that has its result must not see an older status.
+        self.publish_status();
+        self.completions.drain(..).for_each(|complete| complete(Ok(())));
+        let Ok(engine) = &mut self.engine else { return Ok(()) };
+        engine.deliver_events();
+        while let Some((connection, message)) = engine.machine.poll_message() {
+            self.network.send_message(connection, &message);
+        }
+        self.network.set_discovery_mode(engine.machine.discovery_mode());
+        engine.store.compact_log()
+    }
+
+    fn handle_queued_inputs(&mut self) -> Result<(), StorageError> {
+        for _ in 0..MAX_TRANSACTION_INPUTS {
+            if self.engine.as_ref().is_ok_and(|engine| engine.store.is_transaction_full()) {
+                break;
+            }
+            let event = self.network.try_receive_event().map(|event| self.handle_event(event)).transpose()?;
+            let command = self.commands.try_recv().ok().map(|command| self.handle_command(command)).transpose()?;
+            if event.or(command).is_none() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_command(&mut self, command: Command) -> Result<(), StorageError> {
+        let now = self.get_time();
+        match (command, self.engine.as_mut().map_err(|error| error.clone())) {
+            (Command::Call(call), engine) => {
+                let (completion, result) = call(engine);
+                self.completions.push(completion);
+                if self.engine.is_ok() { result } else { Ok(()) }
+            }
+            (Command::Read(read, responder), Ok(engine)) => engine.start_read(now, read, responder),
+            (Command::Read(_, responder), Err(error)) => {
+                let _ = responder.send(Err(error.into()));
+                Ok(())
+            }
+            (Command::Host(event, responder), _) => {
+                self.completions.push(Box::new(|_| _ = responder.send(Ok(()))));
+                self.handle_host_event(event)
+            }
+        }
+    }
+
+    fn handle_host_event(&mut self, event: HostEvent) -> Result<(), StorageError> {
+        match event {
+            HostEvent::Charging(is_charging) => {
+                self.status.is_charging = is_charging;
+                self.handle_input(Input::PowerChanged { is_charging })?;
+            }
+            HostEvent::Suspended(true) => {
+                self.status.is_suspended = true;
+                self.network
+                    .stop()
+                    .into_iter()
+                    .try_for_each(|connection| self.handle_input(Input::Disconnected { connection }))?;
+            }
+            HostEvent::Suspended(false) => {
+                self.status.is_suspended = false;
+                self.reopen()?;
+            }
+            HostEvent::NetworkChange => self.network.notify_change(),
+            HostEvent::WatchSaved(position) => self.watched_position = self.watched_position.max(position),
+            HostEvent::Close => self.commands.close(),
+        }
+        Ok(())
+    }
+
+    fn handle_event(&mut self, event: pallas_net::Event) -> Result<(), StorageError> {
+        self.network.decode_event(event).map_or(Ok(()), |input| self.handle_input(input))
+    }
+
+    fn handle_input(&mut self, input: Input) -> Result<(), StorageError> {
+        let now = self.get_time();
+        self.engine.as_mut().map_or(Ok(()), |engine| engine.machine.handle_input(now, &mut engine.store, input))
+    }
+
+    /// Opens the store and the endpoint, unless they are open.
+    fn reopen(&mut self) -> Result<(), StorageError> {
+        self.retry_time = None;
+        if self.engine.is_err() {
+            self.engine = Ok(Engine::load(&self.files, &self.config)?);
+            tracing::info!("the store works again");
+            self.handle_input(Input::PowerChanged { is_charging: self.status.is_charging })?;
+        }
+        if !self.status.is_suspended && self.network.start().is_err() {
+            self.retry_time = Some(self.get_time() + RETRY_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Discards the transaction with all its messages, and leaves the site until the store works again.
+    fn handle_failure(&mut self, error: StorageError) {
+        if let Ok(engine) = std::mem::replace(&mut self.engine, Err(error.clone())) {
+            tracing::error!(%error, "the store failed; disconnecting until it can be reopened");
+            engine.fail_readers(&error);
+        }
+        self.network.stop();
+        let now = self.get_time();
+        let is_repeated = self.last_failure_time.replace(now).is_some_and(|time| now - time < 10 * RETRY_INTERVAL);
+        self.retry_time = Some(if is_repeated { now + RETRY_INTERVAL } else { now });
+        self.publish_status();
+        self.completions.drain(..).for_each(|complete| complete(Err(error.clone())));
+    }
+
+    fn publish_status(&mut self) {
+        match &self.engine {
+            Ok(engine) => {
+                self.status.update_from_machine(engine.machine.get_status());
+                self.status.storage = engine.store.get_status();
+            }
+            Err(error) => {
+                (self.status.state, self.status.has_quorum, self.status.restore) =
+                    (ConnectionState::Offline, false, None);
+                self.status.storage.error = Some(error.to_string());
+            }
+        }
+        self.status.network = self.network.get_status();
+        self.status_sender.send_if_modified(|published| {
+            let previous = std::mem::replace(published, self.status.clone());
+            previous.differs_visibly(published) || previous.saved_position != published.saved_position
+        });
+    }
+}

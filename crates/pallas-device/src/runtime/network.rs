@@ -1,0 +1,140 @@
+//! The device's endpoint, which exists only while the device is awake and its store works.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use pallas_net::files::replace_file;
+use pallas_net::{Credential, DeviceNetworkOptions, Discovery, Endpoint, Event, NetworkError, start_device};
+use pallas_protocol::device::Input;
+use pallas_protocol::ids::ConnectionId;
+use pallas_protocol::message::{DeviceMessage, ServerMessage};
+use pallas_protocol::transport::DiscoveryMode;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+
+use crate::{DeviceOptions, NetworkStatus};
+
+/// Holds the last known addresses of servers, one per line, newest first (rule S1).
+const ADDRESS_FILE: &str = "server-addresses";
+const MAX_KNOWN_ADDRESSES: usize = 4;
+
+struct ActiveEndpoint {
+    endpoint: Endpoint,
+    discovery: Discovery,
+    events: mpsc::Receiver<Event>,
+    connections: Vec<ConnectionId>,
+}
+
+pub struct Network {
+    /// The app's runtime, on which connections go on while the storage thread waits for an fsync.
+    runtime: Handle,
+    credential: Credential,
+    options: DeviceNetworkOptions,
+    address_path: PathBuf,
+    known_addresses: Vec<SocketAddr>,
+    active: Option<ActiveEndpoint>,
+    /// The totals of the endpoints before the active one.
+    stopped_status: NetworkStatus,
+}
+
+impl Network {
+    pub fn new(runtime: Handle, options: &DeviceOptions) -> Self {
+        let address_path = options.data_directory.join(ADDRESS_FILE);
+        let address_lines = std::fs::read_to_string(&address_path).unwrap_or_default();
+        Self {
+            runtime,
+            credential: options.credential.clone(),
+            options: options.network.clone(),
+            address_path,
+            known_addresses: address_lines.lines().filter_map(|line| line.parse().ok()).collect(),
+            active: None,
+            stopped_status: NetworkStatus::default(),
+        }
+    }
+
+    pub fn start(&mut self) -> Result<(), NetworkError> {
+        if self.active.is_none() {
+            let mut options = self.options.clone();
+            options.probe_addresses.extend(&self.known_addresses);
+            let _runtime_guard = self.runtime.enter();
+            let result = start_device(&self.credential, options);
+            self.stopped_status.error = result.as_ref().err().map(NetworkError::to_string);
+            let (endpoint, discovery, events) = result?;
+            self.active = Some(ActiveEndpoint { endpoint, discovery, events, connections: Vec::new() });
+        }
+        Ok(())
+    }
+
+    /// Returns the connections that this closes. No event reports them.
+    pub fn stop(&mut self) -> Vec<ConnectionId> {
+        self.stopped_status = self.get_status();
+        self.active.take().map(|active| active.connections).unwrap_or_default()
+    }
+
+    pub async fn receive_event(&mut self) -> Option<Event> {
+        self.active.as_mut()?.events.recv().await
+    }
+
+    pub fn try_receive_event(&mut self) -> Option<Event> {
+        self.active.as_mut()?.events.try_recv().ok()
+    }
+
+    pub fn decode_event(&mut self, event: Event) -> Option<Input> {
+        let active = self.active.as_mut()?;
+        match event {
+            Event::Connected { id, peer, address } => {
+                active.connections.push(id);
+                self.remember_address(address);
+                Some(Input::Connected { connection: id, server: *peer })
+            }
+            Event::Message { id, bytes } => match ServerMessage::decode(&bytes) {
+                Ok(message) => Some(Input::Message { connection: id, message }),
+                Err(error) => {
+                    tracing::warn!(connection = id.0, %error, "closing the connection");
+                    active.endpoint.close(id);
+                    Some(Input::Disconnected { connection: id })
+                }
+            },
+            Event::Disconnected { id } => {
+                active.connections.retain(|&other| other != id);
+                Some(Input::Disconnected { connection: id })
+            }
+        }
+    }
+
+    pub fn send_message(&self, connection: ConnectionId, message: &DeviceMessage) {
+        if let Some(active) = &self.active {
+            active.endpoint.send(connection, message.priority(), message.encode().into());
+        }
+    }
+
+    pub fn set_discovery_mode(&self, mode: DiscoveryMode) {
+        self.active.iter().for_each(|active| active.discovery.set_mode(mode));
+    }
+
+    pub fn notify_change(&self) {
+        self.active.iter().for_each(|active| active.discovery.notify_network_change());
+    }
+
+    pub fn get_status(&self) -> NetworkStatus {
+        let Some(active) = &self.active else { return self.stopped_status.clone() };
+        let statistics = active.endpoint.get_statistics();
+        NetworkStatus {
+            sent_bytes: self.stopped_status.sent_bytes + statistics.sent_message_bytes,
+            received_bytes: self.stopped_status.received_bytes + statistics.received_message_bytes,
+            error: statistics.last_refusal.map(|refusal| refusal.to_string()),
+        }
+    }
+
+    fn remember_address(&mut self, address: SocketAddr) {
+        if self.known_addresses.contains(&address) || self.options.probe_addresses.contains(&address) {
+            return;
+        }
+        self.known_addresses.insert(0, address);
+        self.known_addresses.truncate(MAX_KNOWN_ADDRESSES);
+        let lines = String::from_iter(self.known_addresses.iter().map(|address| format!("{address}\n")));
+        if let Err(error) = replace_file(&self.address_path, lines.as_bytes()) {
+            tracing::warn!(%error, "the server's address will be forgotten at the next start");
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! What a device reports to its apps. The JSON form is that of `GET /v1/status`.
+
+use std::sync::Arc;
+
+use pallas_protocol::client_message::{RestoreProgress, SiteState};
+use pallas_protocol::device::DeviceStatus;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConnectionState {
+    Online,
+    Restoring,
+    #[default]
+    Offline,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub state: ConnectionState,
+    /// The newest epoch whose certificate the device has verified, or 0.
+    pub epoch: u64,
+    pub pending_writes: u64,
+    pub site: Arc<str>,
+    pub device: Arc<str>,
+    /// Whether the server has enough devices to save writes and confirm reads.
+    pub has_quorum: bool,
+    /// Present while `state` is `restoring`.
+    pub restore: Option<RestoreProgress>,
+    /// The highest saved position that the current server has told this device.
+    pub saved_position: u64,
+    /// The pending writes, and the saved ones that the server has not yet sealed.
+    pub outbox_writes: u64,
+    /// The outbox entries that were found damaged. Unless already saved, each is logged with the outcome `lost`.
+    pub unreadable_writes: u64,
+    pub is_voter: bool,
+    pub is_charging: bool,
+    pub is_suspended: bool,
+    pub storage: StorageStatus,
+    pub network: NetworkStatus,
+}
+
+/// Counters start at 0 when the device is opened.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageStatus {
+    pub cap_bytes: u64,
+    /// The part of the cap that is not free.
+    pub used_bytes: u64,
+    pub outbox_bytes: u64,
+    pub cache_bytes: u64,
+    /// The fragments of the tail and of stripes.
+    pub fragment_bytes: u64,
+    pub fsync_count: u64,
+    /// The bytes written to files; an upper bound, because it counts a checkpoint as if it copied every logged page.
+    pub flash_bytes: u64,
+    /// How often the store was found corrupt or truncated, and was repaired.
+    pub repair_count: u64,
+    /// Why the store is unusable now. The device retries by itself.
+    pub error: Option<String>,
+}
+
+/// Counters start at 0 when the device is opened.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NetworkStatus {
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    /// Why the device could not connect to the last server that it found.
+    pub error: Option<String>,
+}
+
+impl Status {
+    pub(crate) fn update_from_machine(&mut self, machine: DeviceStatus) {
+        (self.state, self.restore) = match machine.site_state {
+            None => (ConnectionState::Offline, None),
+            Some(SiteState::Restoring(progress)) => (ConnectionState::Restoring, Some(progress)),
+            Some(SiteState::Serving | SiteState::NoQuorum) => (ConnectionState::Online, None),
+        };
+        self.has_quorum = machine.site_state == Some(SiteState::Serving);
+        self.epoch = machine.epoch.into();
+        self.saved_position = machine.saved_position.0;
+        self.pending_writes = machine.pending_write_count;
+        self.outbox_writes = machine.outbox_write_count;
+        self.unreadable_writes = machine.unreadable_write_count;
+        self.is_voter = machine.is_voter;
+    }
+
+    /// Returns whether `other` differs in more than counters, so that an app would show it differently.
+    pub fn differs_visibly(&self, other: &Self) -> bool {
+        let summarize = |status: &Self| {
+            let errors = (status.storage.error.clone(), status.network.error.clone(), status.unreadable_writes);
+            (
+                status.state,
+                status.epoch,
+                status.pending_writes,
+                status.has_quorum,
+                status.restore,
+                status.is_suspended,
+                errors,
+            )
+        };
+        summarize(self) != summarize(other)
+    }
+}

@@ -1,0 +1,325 @@
+//! The device's [`Storage`] on SQLite. docs/formats/device-store.md describes its files.
+
+mod commit_marker;
+mod database;
+mod key;
+mod quota;
+mod row_codec;
+mod salvage;
+
+use std::cell::Cell;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use pallas_codec::cipher::DataKey;
+use pallas_protocol::acceptor::invalidate_member;
+use pallas_protocol::storage::{Storage, StorageError, Table};
+use rusqlite::ErrorCode;
+
+use self::commit_marker::CommitMarker;
+use self::database::{Database, PAGE_BYTES, measure_row};
+use self::quota::{MIN_FREE_DISK_BYTES, Quota};
+use self::row_codec::{MAX_ENCODING_OVERHEAD, RowCodec};
+use crate::{OpenError, StorageStatus};
+
+const DATABASE_FILE: &str = "store.sqlite";
+const LOG_FILE: &str = "store.sqlite-wal";
+const DISK_RESERVE_FILE: &str = "disk-reserve";
+const LOG_FRAME_BYTES: u64 = PAGE_BYTES + 24;
+
+/// SQLite syncs the log, the database, and the header of the restarted log.
+const FSYNCS_PER_CHECKPOINT: u64 = 3;
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Database(#[from] rusqlite::Error),
+    #[error(transparent)]
+    File(#[from] io::Error),
+}
+
+/// What outlives a [`Store`], which is opened anew after every failure.
+pub struct StoreFiles {
+    directory: PathBuf,
+    codec: RowCodec,
+    cap_bytes: u64,
+    needs_salvage: Cell<bool>,
+    fsync_count: Cell<u64>,
+    flash_bytes: Cell<u64>,
+    repair_count: Cell<u64>,
+}
+
+impl StoreFiles {
+    pub fn new(directory: &Path, cap_bytes: u64, host_key: Option<&DataKey>) -> Result<Rc<Self>, OpenError> {
+        Ok(Rc::new(Self {
+            directory: directory.to_owned(),
+            codec: RowCodec(key::load_store_key(directory, host_key)?),
+            cap_bytes,
+            needs_salvage: Cell::default(),
+            fsync_count: Cell::default(),
+            flash_bytes: Cell::default(),
+            repair_count: Cell::default(),
+        }))
+    }
+
+    /// Opens the store and commits what `load` writes. Salvages the database if either finds it damaged.
+    pub fn open_store<T>(
+        self: &Rc<Self>,
+        mut load: impl FnMut(&mut Store) -> Result<T, StorageError>,
+    ) -> Result<(Store, T), StorageError> {
+        let mut try_open = || {
+            let mut store = Store::open(self)?;
+            let loaded = load(&mut store)?;
+            store.commit().map(|()| (store, loaded))
+        };
+        try_open().or_else(|error| if self.needs_salvage.get() { try_open() } else { Err(error) })
+    }
+
+    /// Runs `operation`, and schedules a salvage if it finds the database damaged.
+    fn run_operation<T>(&self, operation: impl FnOnce() -> Result<T, Failure>) -> Result<T, StorageError> {
+        operation().map_err(|failure| {
+            match &failure {
+                Failure::File(error) if error.kind() == io::ErrorKind::StorageFull => return StorageError::Full,
+                Failure::File(_) => {}
+                Failure::Database(error) => match error.sqlite_error_code() {
+                    Some(ErrorCode::DiskFull) => return StorageError::Full,
+                    // Every statement is valid, so an unknown table or a value of another type proves damage too.
+                    None
+                    | Some(
+                        ErrorCode::DatabaseCorrupt
+                        | ErrorCode::NotADatabase
+                        | ErrorCode::Unknown
+                        | ErrorCode::TooBig
+                        | ErrorCode::ReadOnly,
+                    ) => {
+                        self.needs_salvage.set(true);
+                    }
+                    Some(_) => {}
+                },
+            }
+            StorageError::Io(failure.to_string())
+        })
+    }
+
+    fn measure_free_disk(&self) -> io::Result<u64> {
+        let file_system = rustix::fs::statvfs(&self.directory)?;
+        Ok(file_system.f_bavail.saturating_mul(file_system.f_frsize).min(u64::MAX / 2))
+    }
+
+    /// Keeps a file of `reserve_bytes` while the disk has room, and gives its space to the database once it has none.
+    fn adjust_disk_reserve(&self, reserve_bytes: u64) -> io::Result<()> {
+        let (path, free_bytes) = (self.directory.join(DISK_RESERVE_FILE), self.measure_free_disk()?);
+        if free_bytes < reserve_bytes {
+            remove_file_if_present(&path)?;
+        } else if free_bytes > MIN_FREE_DISK_BYTES && !path.exists() {
+            fs::write(path, vec![u8::MAX; reserve_bytes as usize])?;
+        }
+        Ok(())
+    }
+}
+
+/// The first change after a commit begins a transaction. After any error but `Full` from `put` or `Corrupt` from
+/// `get`, the store must be dropped, which rolls the transaction back.
+pub struct Store {
+    files: Rc<StoreFiles>,
+    database: Database,
+    log_file: File,
+    marker: CommitMarker,
+    quota: Quota,
+    commit_number: i32,
+    needs_fsync: bool,
+    log_frame_count: u64,
+}
+
+impl Store {
+    fn open(files: &Rc<StoreFiles>) -> Result<Self, StorageError> {
+        let was_salvaged = files.needs_salvage.get();
+        let mut store = files.run_operation(|| Self::open_files(files))?;
+        let has_lost_commits = files.run_operation(|| Ok(store.marker.is_ahead_of(store.commit_number)?))?;
+        if has_lost_commits {
+            tracing::error!("the store has lost its newest commits, and with them any write that was still pending");
+            invalidate_member(&mut store)?;
+        }
+        files.repair_count.update(|count| count + u64::from(was_salvaged || has_lost_commits));
+        Ok(store)
+    }
+
+    fn open_files(files: &Rc<StoreFiles>) -> Result<Self, Failure> {
+        let mut quota = Quota::new(files.cap_bytes);
+        files.adjust_disk_reserve(quota.disk_reserve_bytes())?;
+        if files.needs_salvage.take() {
+            tracing::error!("the store is damaged; copying its intact rows into a new one");
+            salvage::salvage_database(&files.directory, &files.codec)?;
+        }
+        let database = Database::open(&files.directory.join(DATABASE_FILE))?;
+        database.set_pragma("journal_size_limit", quota.max_log_bytes() as i64)?;
+        // After a crash or a failed fsync, the log may be readable but not durable. This writes it again.
+        database.execute("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        for table in Table::ALL {
+            quota.record_resize(table, 0, database.measure_table(table)?);
+        }
+        let mut store = Self {
+            files: files.clone(),
+            log_file: File::options().write(true).open(files.directory.join(LOG_FILE))?,
+            marker: CommitMarker::open(&files.directory)?,
+            commit_number: database.query_integer("PRAGMA user_version", 0)? as i32,
+            needs_fsync: false,
+            log_frame_count: 0,
+            database,
+            quota,
+        };
+        File::open(&files.directory)?.sync_all()?;
+        store.measure_database()?;
+        store.quota.free_disk_bytes = files.measure_free_disk()?;
+        Ok(store)
+    }
+
+    /// Commits the open transaction, if there is one, with one fsync unless all its changes are recomputable.
+    pub fn commit(&mut self) -> Result<(), StorageError> {
+        if !self.database.is_in_transaction() {
+            return Ok(());
+        }
+        self.files.clone().run_operation(|| {
+            if self.needs_fsync {
+                self.commit_number = self.commit_number.wrapping_add(1);
+                self.database.set_pragma("user_version", self.commit_number.into())?;
+            }
+            self.database.execute("COMMIT")?;
+            if std::mem::take(&mut self.needs_fsync) {
+                self.log_file.sync_data()?;
+                self.files.fsync_count.update(|count| count + 1);
+                self.marker.record_commit(self.commit_number)?;
+            }
+            self.quota.transaction_bytes = 0;
+            self.count_log_frames()?;
+            self.measure_database()
+        })
+    }
+
+    /// Checkpoints the log if it is full. The caller first sends the results of the last commit.
+    pub fn compact_log(&mut self) -> Result<(), StorageError> {
+        let (log_bytes, max_log_bytes) = (self.log_frame_count * LOG_FRAME_BYTES, self.quota.max_log_bytes());
+        let has_excess_free_pages = self.quota.free_page_bytes > 2 * max_log_bytes;
+        if log_bytes < max_log_bytes * 7 / 8 && !has_excess_free_pages {
+            return Ok(());
+        }
+        self.files.clone().run_operation(|| {
+            if has_excess_free_pages {
+                self.database.execute(&format!("PRAGMA incremental_vacuum({})", max_log_bytes / PAGE_BYTES / 2))?;
+                self.count_log_frames()?;
+            }
+            // A log of the usual size is overwritten in place, so that an fsync need not update the file's metadata.
+            let mode = if self.log_frame_count * LOG_FRAME_BYTES > max_log_bytes { "TRUNCATE" } else { "RESTART" };
+            self.database.execute(&format!("PRAGMA wal_checkpoint({mode})"))?;
+            self.files.fsync_count.update(|count| count + FSYNCS_PER_CHECKPOINT);
+            self.files.flash_bytes.update(|bytes| bytes + std::mem::take(&mut self.log_frame_count) * PAGE_BYTES);
+            self.files.adjust_disk_reserve(self.quota.disk_reserve_bytes())?;
+            self.measure_database()
+        })
+    }
+
+    /// Returns whether the open transaction should commit before it takes more work.
+    pub fn is_transaction_full(&self) -> bool {
+        self.quota.transaction_bytes >= self.quota.max_log_bytes() / 4
+    }
+
+    pub fn get_status(&self) -> StorageStatus {
+        StorageStatus {
+            cap_bytes: self.quota.cap_bytes,
+            used_bytes: self.quota.get_used_bytes(),
+            outbox_bytes: self.quota.sum_table_bytes(&[Table::Outbox]),
+            cache_bytes: self.quota.sum_table_bytes(&[Table::Cache, Table::Subscribed]),
+            fragment_bytes: self.quota.sum_table_bytes(&[Table::Tail, Table::Fragments, Table::FragmentStamps]),
+            fsync_count: self.files.fsync_count.get(),
+            flash_bytes: self.files.flash_bytes.get(),
+            repair_count: self.files.repair_count.get(),
+            error: None,
+        }
+    }
+
+    fn begin_change(&mut self, table: Table) -> Result<(), Failure> {
+        self.needs_fsync |= !table.is_recomputable();
+        if !self.database.is_in_transaction() {
+            self.database.execute("BEGIN")?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the row fits.
+    fn write_row(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<bool, Failure> {
+        if self.quota.transaction_bytes == 0 {
+            self.quota.free_disk_bytes = self.files.measure_free_disk()?;
+        }
+        let old_bytes = self.database.measure_stored_row(table, key)?.unwrap_or(0);
+        if !self.quota.has_room(table, old_bytes, measure_row(key, value.len() + MAX_ENCODING_OVERHEAD)) {
+            return Ok(false);
+        }
+        self.begin_change(table)?;
+        let encoded = self.files.codec.encode_value(table, key, value);
+        self.database.write_value(table, key, &encoded)?;
+        let new_bytes = measure_row(key, encoded.len());
+        self.quota.record_resize(table, old_bytes, new_bytes);
+        // A row can leave as much of a page unused as it fills, and a replaced row rewrites its whole page.
+        self.quota.transaction_bytes += new_bytes + if old_bytes > 0 { PAGE_BYTES } else { new_bytes.min(PAGE_BYTES) };
+        self.measure_database().map(|()| true)
+    }
+
+    fn measure_database(&mut self) -> Result<(), Failure> {
+        self.quota.database_bytes = self.database.query_integer("PRAGMA page_count", 0)? as u32 as u64 * PAGE_BYTES;
+        self.quota.free_page_bytes =
+            self.database.query_integer("PRAGMA freelist_count", 0)? as u32 as u64 * PAGE_BYTES;
+        Ok(())
+    }
+
+    fn count_log_frames(&mut self) -> Result<(), Failure> {
+        let frame_count = self.database.query_integer("PRAGMA wal_checkpoint(NOOP)", 1)?.max(0) as u64;
+        let new_frame_count = frame_count.saturating_sub(std::mem::replace(&mut self.log_frame_count, frame_count));
+        self.files.flash_bytes.update(|bytes| bytes + new_frame_count * LOG_FRAME_BYTES);
+        Ok(())
+    }
+}
+
+impl Storage for Store {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        let decode = |encoded: &[u8]| self.files.codec.decode_value(table, key, encoded).ok_or(StorageError::Corrupt);
+        self.files.run_operation(|| Ok(self.database.read_value(table, key, decode)?))?.transpose()
+    }
+
+    fn list_keys(&self, table: Table, start_key: &[u8], limit: usize) -> Result<Vec<Vec<u8>>, StorageError> {
+        self.files.run_operation(|| Ok(self.database.list_keys(table, start_key, limit)?))
+    }
+
+    fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
+        match self.files.clone().run_operation(|| self.write_row(table, key, value)) {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(StorageError::Full),
+            // Callers continue after `Full`, but SQLite may have rolled the whole transaction back.
+            Err(StorageError::Full) => Err(StorageError::Io("the disk became full during a transaction".into())),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn delete(&mut self, table: Table, key: &[u8]) -> Result<(), StorageError> {
+        self.files.clone().run_operation(|| {
+            let Some(old_bytes) = self.database.measure_stored_row(table, key)? else { return Ok(()) };
+            self.begin_change(table)?;
+            self.database.delete_row(table, key)?;
+            self.quota.record_resize(table, old_bytes, 0);
+            self.measure_database()
+        })
+    }
+
+    fn available_bytes(&self, table: Table) -> u64 {
+        self.quota.get_available_bytes(table)
+    }
+}
+
+fn remove_file_if_present(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}

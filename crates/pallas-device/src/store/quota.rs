@@ -1,0 +1,94 @@
+//! Divides the storage cap between the tables.
+
+use pallas_protocol::storage::Table;
+
+/// Left free on the disk, so that the store refuses new data before a commit or a deletion can fail.
+pub const MIN_FREE_DISK_BYTES: u64 = 4 << 20;
+
+/// Covers the small files of the data directory, and the pages that a transaction changes besides its values.
+const SLACK_BYTES: u64 = 192 << 10;
+
+/// Tables that share a reserve, and its size in percent of the cap. No other table can take that space. At the default
+/// cap, the outbox's reserve holds a write of the largest size.
+const RESERVES: [(&[Table], u64); 3] =
+    [(&[Table::Outbox], 14), (&[Table::Tail], 8), (&[Table::Cache, Table::Subscribed], CACHE_PERCENT)];
+
+/// Evictable records never exceed this share. Subscriptions may also use free space.
+const CACHE_PERCENT: u64 = 8;
+
+#[derive(Debug, Default)]
+pub struct Quota {
+    pub cap_bytes: u64,
+    table_bytes: [u64; Table::ALL.len()],
+    /// The size of the database, including its free pages.
+    pub database_bytes: u64,
+    pub free_page_bytes: u64,
+    /// The rows of the open transaction, which take space twice until the next checkpoint.
+    pub transaction_bytes: u64,
+    /// The free space of the file system when the open transaction began.
+    pub free_disk_bytes: u64,
+}
+
+impl Quota {
+    pub fn new(cap_bytes: u64) -> Self {
+        Self { cap_bytes, ..Self::default() }
+    }
+
+    /// The size at which the write-ahead log is checkpointed.
+    pub fn max_log_bytes(&self) -> u64 {
+        (self.cap_bytes / 32).min(4 << 20)
+    }
+
+    /// The size of the file that is deleted to make room on a full disk.
+    pub fn disk_reserve_bytes(&self) -> u64 {
+        (self.cap_bytes / 32).min(512 << 10)
+    }
+
+    pub fn record_resize(&mut self, table: Table, old_bytes: u64, new_bytes: u64) {
+        let table_bytes = &mut self.table_bytes[table as usize];
+        *table_bytes = (*table_bytes + new_bytes).saturating_sub(old_bytes);
+    }
+
+    pub fn sum_table_bytes(&self, tables: &[Table]) -> u64 {
+        tables.iter().map(|&table| self.table_bytes[table as usize]).sum()
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.database_bytes.saturating_sub(self.free_page_bytes)
+            + self.max_log_bytes()
+            + self.disk_reserve_bytes()
+            + SLACK_BYTES
+    }
+
+    /// Returns how much `table` may grow over several transactions.
+    pub fn get_available_bytes(&self, table: Table) -> u64 {
+        let own_table = match table {
+            // These tables are small and bounded, and a device that cannot write them cannot vote or release a write.
+            Table::Register | Table::ClientState => return u64::MAX,
+            Table::IdempotencyKeys | Table::Receipts => Table::Outbox,
+            _ => table,
+        };
+        let mut available_bytes = self.cap_bytes.saturating_sub(self.get_used_bytes());
+        let mut limit = (self.free_disk_bytes + self.free_page_bytes).saturating_sub(MIN_FREE_DISK_BYTES);
+        for (tables, percent) in RESERVES {
+            let unused_bytes = (self.cap_bytes / 100 * percent).saturating_sub(self.sum_table_bytes(tables));
+            if !tables.contains(&own_table) {
+                available_bytes = available_bytes.saturating_sub(unused_bytes);
+            } else if table == Table::Cache {
+                limit = limit.min(unused_bytes);
+            }
+        }
+        available_bytes.min(limit)
+    }
+
+    /// Returns whether a row of `new_bytes` may replace one of `old_bytes` in the open transaction.
+    pub fn has_room(&self, table: Table, old_bytes: u64, new_bytes: u64) -> bool {
+        let available_bytes = self.get_available_bytes(table);
+        // Page and frame headers add under 2% to a large value.
+        let growth_bytes =
+            (new_bytes.saturating_sub(self.free_page_bytes) + self.transaction_bytes + new_bytes) * 51 / 50;
+        let fits_until_checkpoint = self.get_used_bytes() + self.free_page_bytes + growth_bytes <= self.cap_bytes
+            && growth_bytes + MIN_FREE_DISK_BYTES <= self.free_disk_bytes;
+        available_bytes == u64::MAX || (new_bytes.saturating_sub(old_bytes) <= available_bytes && fits_until_checkpoint)
+    }
+}

@@ -1,0 +1,113 @@
+//! Replaces a structurally damaged database with a copy of its intact rows.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use pallas_protocol::storage::Table;
+
+use super::database::{Database, PAGE_BYTES};
+use super::row_codec::RowCodec;
+use super::{DATABASE_FILE, Failure, LOG_FILE, remove_file_if_present};
+
+const COPY_FILE: &str = "salvage.sqlite";
+const COPY_LOG_FILE: &str = "salvage.sqlite-wal";
+
+/// The scan of a table ends after this many consecutive unreadable rowids.
+const MAX_UNREADABLE_ROWIDS: u32 = 100_000;
+
+/// The page count in SQLite's file header. Zero makes SQLite use the size of the file.
+const HEADER_PAGE_COUNT_RANGE: std::ops::Range<usize> = 28..32;
+/// The field of that header which holds the store's commit number.
+const HEADER_USER_VERSION_RANGE: std::ops::Range<usize> = 60..64;
+
+/// Irreplaceable tables first. The cache is left out, because a subscription must not lose single rows.
+const SALVAGED_TABLES: [Table; 8] = [
+    Table::Outbox,
+    Table::ClientState,
+    Table::Register,
+    Table::IdempotencyKeys,
+    Table::Receipts,
+    Table::Tail,
+    Table::FragmentStamps,
+    Table::Fragments,
+];
+
+/// An interrupted salvage leaves the damaged database in place, so the next one starts again.
+pub fn salvage_database(directory: &Path, codec: &RowCodec) -> Result<(), Failure> {
+    let (damaged_path, copy_path) = (directory.join(DATABASE_FILE), directory.join(COPY_FILE));
+    remove_file_if_present(&copy_path)?;
+    remove_file_if_present(&directory.join(COPY_LOG_FILE))?;
+    drop(Database::open(&copy_path)?);
+    copy_schema_page(&copy_path, &damaged_path)?;
+
+    let (damaged, copy) = (Database::open_for_salvage(&damaged_path)?, Database::open(&copy_path)?);
+    copy.set_pragma("user_version", damaged.query_integer("PRAGMA user_version", 0).unwrap_or(0))?;
+    for table in SALVAGED_TABLES {
+        let copy_row = |key: &[u8], value: &[u8]| match codec.decode_value(table, key, value) {
+            Some(_) => copy.write_value(table, key, value),
+            None => Ok(()),
+        };
+        copy.execute("BEGIN")?;
+        // A row that its index has lost may have been replaced since, and an outdated promise must never return.
+        if !matches!(table, Table::Register | Table::ClientState) {
+            scan_table(&damaged, table, copy_row)?;
+        }
+        scan_index(&damaged, table, copy_row)?;
+        copy.execute("COMMIT")?;
+        copy.execute("PRAGMA wal_checkpoint(TRUNCATE)")?;
+    }
+    drop((damaged, copy));
+    remove_file_if_present(&directory.join(LOG_FILE))?;
+    fs::rename(copy_path, damaged_path)?;
+    Ok(File::open(directory)?.sync_all()?)
+}
+
+/// Every store has the same schema, so the first page of a new database can replace a damaged one.
+fn copy_schema_page(source: &Path, destination: &Path) -> io::Result<()> {
+    let mut page = [0; PAGE_BYTES as usize];
+    File::open(source)?.read_exact_at(&mut page, 0)?;
+    page[HEADER_PAGE_COUNT_RANGE].fill(0);
+    let file = File::options().read(true).write(true).open(destination)?;
+    // SQLite rejects a schema whose root pages lie beyond the end of the file.
+    file.set_len(file.metadata()?.len().max(fs::metadata(source)?.len()))?;
+    file.read_exact_at(&mut page[HEADER_USER_VERSION_RANGE], HEADER_USER_VERSION_RANGE.start as u64)?;
+    file.write_all_at(&page, 0)
+}
+
+fn scan_table(
+    damaged: &Database,
+    table: Table,
+    copy_row: impl Fn(&[u8], &[u8]) -> rusqlite::Result<()>,
+) -> rusqlite::Result<()> {
+    let (mut rowid, mut failure_count) = (0, 0);
+    while failure_count < MAX_UNREADABLE_ROWIDS && rowid < i64::MAX {
+        rowid += 1;
+        match damaged.read_row_from(table, rowid) {
+            Ok(None) => break,
+            Ok(Some((found_rowid, key, value))) => {
+                copy_row(&key, &value)?;
+                failure_count = if found_rowid < rowid { failure_count + 1 } else { 0 };
+                rowid = rowid.max(found_rowid);
+            }
+            Err(_) => failure_count += 1,
+        }
+    }
+    Ok(())
+}
+
+fn scan_index(
+    damaged: &Database,
+    table: Table,
+    copy_row: impl Fn(&[u8], &[u8]) -> rusqlite::Result<()>,
+) -> rusqlite::Result<()> {
+    let mut start_key = Vec::new();
+    while let Some(key) = damaged.list_keys(table, &start_key, 1).unwrap_or_default().pop() {
+        if let Ok(Some(result)) = damaged.read_value(table, &key, |value| copy_row(&key, value)) {
+            result?;
+        }
+        start_key = [&key[..], &[0]].concat();
+    }
+    Ok(())
+}
