@@ -1,8 +1,10 @@
 //! The `pallas` command-line program.
 
 mod commands;
+mod device_api;
 mod enrolment;
 mod logging;
+mod shutdown;
 mod spreadsheet;
 
 use std::process::ExitCode;

@@ -43,6 +43,9 @@ pub fn measure_row(key: &[u8], value_length: usize) -> u64 {
     (2 * key.len() + value_length + ROW_OVERHEAD_BYTES) as u64
 }
 
+/// A rowid, a key and an encoded value.
+type Row = (i64, Vec<u8>, Vec<u8>);
+
 pub struct Database(Connection);
 
 impl Database {
@@ -86,8 +89,8 @@ impl Database {
         statement.query_row([key], |row| Ok(decode(row.get_ref(0)?.as_blob()?))).optional()
     }
 
-    /// Returns the first row at or after `rowid`, without using the index: its rowid, key and value.
-    pub fn read_row_from(&self, table: Table, rowid: i64) -> Result<Option<(i64, Vec<u8>, Vec<u8>)>> {
+    /// Returns the first row at or after `rowid`, without using the index.
+    pub fn read_row_from(&self, table: Table, rowid: i64) -> Result<Option<Row>> {
         let sql = format!("SELECT rowid, key, value FROM {} WHERE rowid >= ? LIMIT 1", get_table_name(table));
         self.0.prepare_cached(&sql)?.query_row([rowid], |row| row.try_into()).optional()
     }

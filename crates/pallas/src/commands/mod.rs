@@ -2,6 +2,7 @@
 
 mod authority;
 mod credential;
+mod device;
 mod fleet;
 mod invite;
 mod network_options;
@@ -24,6 +25,8 @@ pub enum Command {
     /// Issue and inspect credentials
     #[command(subcommand)]
     Credential(credential::CredentialCommand),
+    /// Run a device, and serve the HTTP API for its apps
+    Device(device::DeviceArguments),
     /// Turn a CSV file of device names into a printable sheet of one-time QR invitations
     Invite(invite::InviteArguments),
     /// Turn an invitation into a device credential with a new key
@@ -47,6 +50,7 @@ impl Command {
             Self::Fleet(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Credential(command) => command.run(),
+            Self::Device(arguments) => arguments.run(),
             Self::Invite(arguments) => arguments.run(),
             Self::Enrol(arguments) => arguments.run(),
             Self::Completions { shell } => print_completions(shell),

@@ -1,0 +1,52 @@
+//! Server-sent events: the live change feed, and changes of the status.
+
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::response::{IntoResponse, Response};
+use futures_util::{Stream, StreamExt, stream};
+use pallas_device::{Device, WritePosition};
+
+use super::extract::Query;
+use super::reads::ChangeParameters;
+use super::representation::EntryBody;
+use super::{ApiError, ApiResult};
+
+pub async fn stream_changes(
+    State(device): State<Device>,
+    Query(parameters): Query<ChangeParameters>,
+    headers: HeaderMap,
+) -> ApiResult {
+    let last_event_id = headers.get("last-event-id").map(|value| {
+        let position = value.to_str().ok().and_then(|text| text.parse().ok());
+        position.map(WritePosition).ok_or_else(|| ApiError::from_invalid_request("Last-Event-ID is not a position"))
+    });
+    let after = last_event_id.transpose()?.or(parameters.after).unwrap_or_default();
+    let feed = device.follow_changes(parameters.create_filter(), after);
+    Ok(respond_with_events(stream::unfold(Some(feed), async |feed| {
+        let mut feed = feed?;
+        Some(match feed.next_entry().await {
+            Ok(entry) => (
+                Event::default().event("change").id(entry.position.0.to_string()).json_data(EntryBody::from(entry)),
+                Some(feed),
+            ),
+            Err(error) => (Event::default().event("error").json_data(ApiError::from(error)), None),
+        })
+    })))
+}
+
+pub async fn stream_status(State(device): State<Device>) -> Response {
+    respond_with_events(stream::unfold((device, None), async |(device, previous)| {
+        let status = match previous {
+            Some(previous) => device.wait_status_change(&previous).await.ok()?,
+            None => device.get_status(),
+        };
+        Some((Event::default().event("status").json_data(&status), (device, Some(status))))
+    }))
+}
+
+/// Starts with a comment, because some clients report the response only when its first bytes arrive.
+fn respond_with_events(events: impl Stream<Item = Result<Event, axum::Error>> + Send + 'static) -> Response {
+    let events = stream::iter([Ok(Event::default().comment("connected"))]).chain(events);
+    Sse::new(events).keep_alive(KeepAlive::default()).into_response()
+}

@@ -1,0 +1,65 @@
+//! Extractors whose rejections are API errors.
+
+use axum::body::{Body, Bytes};
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use futures_util::TryStreamExt;
+use pallas_device::ClientError;
+use serde::de::DeserializeOwned;
+
+use super::{ApiError, ApiResult};
+
+/// An oversized body is read up to this size, because many clients see no response until they have sent it all.
+const MAX_DISCARDED_BYTES: usize = 128 << 20;
+
+/// These parameters have their default value if they are empty, as they are in a URL template for the first page.
+const OPTIONAL_EMPTY_PARAMETERS: [&str; 3] = ["after=", "limit=", "consistency="];
+
+pub struct Path<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        Ok(Self(axum::extract::Path::from_request_parts(parts, state).await.map_err(ApiError::from_invalid_request)?.0))
+    }
+}
+
+pub struct Query<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        let pairs = parts.uri.query().unwrap_or_default().split('&');
+        let query = Vec::from_iter(pairs.filter(|pair| !OPTIONAL_EMPTY_PARAMETERS.contains(pair))).join("&");
+        let uri = format!("/?{query}").parse().map_err(ApiError::from_invalid_request)?;
+        Ok(Self(axum::extract::Query::try_from_uri(&uri).map_err(ApiError::from_invalid_request)?.0))
+    }
+}
+
+/// Reads JSON text of up to `limit` bytes, and removes a byte-order mark and surrounding white space.
+pub async fn read_json_text(body: Body, limit: usize) -> ApiResult<Bytes> {
+    let (mut chunks, mut text, mut byte_count) = (body.into_data_stream(), Vec::new(), 0);
+    while byte_count <= MAX_DISCARDED_BYTES
+        && let Some(chunk) = chunks.try_next().await.map_err(ApiError::from_invalid_request)?
+    {
+        byte_count += chunk.len();
+        if byte_count <= limit {
+            text.extend_from_slice(&chunk);
+        }
+    }
+    ClientError::check_limit("bytes", byte_count, limit)?;
+    let text = Bytes::from(text);
+    Ok(text.slice_ref(text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text).trim_ascii()))
+}
+
+/// Reads a body that holds settings, not records.
+pub async fn read_settings<T: DeserializeOwned>(body: Body) -> ApiResult<T> {
+    parse_json(&read_json_text(body, 64 << 10).await?)
+}
+
+pub fn parse_json<'a, T: serde::Deserialize<'a>>(text: &'a [u8]) -> ApiResult<T> {
+    serde_json::from_slice(text)
+        .map_err(|error| ApiError::from_invalid_request(format!("the body is invalid: {error}")))
+}

@@ -1,0 +1,196 @@
+//! Secondary indexes and subscriptions.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::IntoResponse;
+use pallas_device::{
+    ClientError, Consistency, Device, IndexCondition, ListOptions, Page, Selection, SubscriptionStatus, WritePosition,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use super::extract::{Path, Query, read_settings};
+use super::reads::{Limit, PageParameters};
+use super::representation::{RecordBody, respond_with_page};
+use super::writes::WaitParameters;
+use super::{ApiError, ApiResult};
+
+/// How the operands in a URL are read. Guessing would turn the text `007` into a number.
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum OperandType {
+    #[default]
+    String,
+    Number,
+    Boolean,
+}
+
+impl OperandType {
+    fn convert_to_json(self, operand: String) -> String {
+        match self {
+            Self::String => Value::String(operand).to_string(),
+            Self::Number | Self::Boolean => operand,
+        }
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct IndexParameters {
+    equal: Option<String>,
+    prefix: Option<String>,
+    min: Option<String>,
+    max: Option<String>,
+    r#type: OperandType,
+    after: Option<String>,
+    limit: Limit,
+    consistency: Consistency,
+    subscription: Option<String>,
+}
+
+/// Either `collection` with an id `prefix`, or `index` with a condition.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct SelectionBody {
+    collection: Option<String>,
+    index: Option<String>,
+    prefix: Option<String>,
+    equal: Option<Box<RawValue>>,
+    min: Option<Box<RawValue>>,
+    max: Option<Box<RawValue>>,
+}
+
+impl TryFrom<SelectionBody> for Selection {
+    type Error = ApiError;
+
+    fn try_from(body: SelectionBody) -> ApiResult<Self> {
+        let operands = [body.equal, body.min, body.max].map(|operand| operand.map(|json| json.get().to_owned()));
+        match (body.collection, body.index, operands) {
+            (Some(collection), None, [None, None, None]) => {
+                Ok(Self::Prefix { collection, prefix: body.prefix.unwrap_or_default() })
+            }
+            (None, Some(name), operands) => {
+                Ok(Self::Index { name, condition: create_condition(body.prefix, operands)? })
+            }
+            _ => Err(ApiError::from_invalid_request(
+                "give either `collection` with an optional `prefix`, or `index` with a condition",
+            )),
+        }
+    }
+}
+
+impl From<Selection> for SelectionBody {
+    fn from(selection: Selection) -> Self {
+        let parse_operand = |json| RawValue::from_string(json).ok();
+        let mut body = Self::default();
+        match selection {
+            Selection::Prefix { collection, prefix } => {
+                (body.collection, body.prefix) = (Some(collection), Some(prefix))
+            }
+            Selection::Index { name, condition } => {
+                body.index = Some(name);
+                match condition {
+                    IndexCondition::Equal(operand) => body.equal = parse_operand(operand),
+                    IndexCondition::Prefix(prefix) => body.prefix = Some(prefix),
+                    IndexCondition::Range { min, max } => {
+                        (body.min, body.max) = (min.and_then(parse_operand), max.and_then(parse_operand))
+                    }
+                }
+            }
+        }
+        body
+    }
+}
+
+#[derive(Serialize)]
+struct SubscriptionBody {
+    name: String,
+    selection: SelectionBody,
+    complete: bool,
+    position: Option<WritePosition>,
+    failure: Option<ApiError>,
+}
+
+impl From<SubscriptionStatus> for SubscriptionBody {
+    fn from(SubscriptionStatus { name, selection, position, error }: SubscriptionStatus) -> Self {
+        Self {
+            name,
+            selection: selection.into(),
+            complete: position.is_some(),
+            position,
+            failure: error.map(ApiError::from),
+        }
+    }
+}
+
+pub async fn define_index(
+    State(device): State<Device>,
+    Path(name): Path<String>,
+    Query(wait): Query<WaitParameters>,
+    body: Body,
+) -> ApiResult {
+    wait.respond(&device, device.define_index(&name, &read_settings(body).await?).await?).await
+}
+
+pub async fn drop_index(
+    State(device): State<Device>,
+    Path(name): Path<String>,
+    Query(wait): Query<WaitParameters>,
+) -> ApiResult {
+    wait.respond(&device, device.drop_index(&name).await?).await
+}
+
+pub async fn list_indexes(
+    State(device): State<Device>,
+    Query(page): Query<PageParameters<Option<String>>>,
+) -> ApiResult {
+    let options = ListOptions { after: page.after, limit: page.limit.into(), ..ListOptions::default() };
+    Ok(respond_with_page(device.list_indexes(options).await?, RecordBody::from))
+}
+
+pub async fn query_index(
+    State(device): State<Device>,
+    Path(name): Path<String>,
+    Query(parameters): Query<IndexParameters>,
+) -> ApiResult {
+    let IndexParameters { equal, prefix, min, max, r#type, after, limit, consistency, subscription } = parameters;
+    let operands = [equal, min, max].map(|operand| operand.map(|operand| r#type.convert_to_json(operand)));
+    let options = ListOptions { after, limit: limit.into(), consistency, subscription };
+    Ok(respond_with_page(
+        device.query_index(&name, create_condition(prefix, operands)?, options).await?,
+        RecordBody::from,
+    ))
+}
+
+pub async fn list_subscriptions(State(device): State<Device>) -> ApiResult {
+    let items = device.list_subscriptions().await?.into_iter().map(SubscriptionBody::from).collect();
+    Ok(Json(Page::<_, ()> { items, next: None }).into_response())
+}
+
+pub async fn get_subscription(State(device): State<Device>, Path(name): Path<String>) -> ApiResult {
+    let subscription = device.list_subscriptions().await?.into_iter().find(|subscription| subscription.name == name);
+    let subscription =
+        subscription.ok_or_else(|| ClientError::NotFound(format!("subscription {name:?} does not exist")))?;
+    Ok(Json(SubscriptionBody::from(subscription)).into_response())
+}
+
+pub async fn put_subscription(State(device): State<Device>, Path(name): Path<String>, body: Body) -> ApiResult {
+    device.subscribe(&name, read_settings::<SelectionBody>(body).await?.try_into()?).await?;
+    get_subscription(State(device), Path(name)).await
+}
+
+pub async fn delete_subscription(State(device): State<Device>, Path(name): Path<String>) -> ApiResult {
+    device.unsubscribe(&name).await?;
+    Ok(Json(json!({})).into_response())
+}
+
+fn create_condition(prefix: Option<String>, [equal, min, max]: [Option<String>; 3]) -> ApiResult<IndexCondition> {
+    match (prefix, equal, min, max) {
+        (Some(prefix), None, None, None) => Ok(IndexCondition::Prefix(prefix)),
+        (None, Some(operand), None, None) => Ok(IndexCondition::Equal(operand)),
+        (None, None, min, max) => Ok(IndexCondition::Range { min, max }),
+        _ => Err(ApiError::from_invalid_request("give only one condition: `equal`, `prefix`, or `min` and `max`")),
+    }
+}

@@ -1,0 +1,105 @@
+//! Reads of records, lists, history, changes and conflicts.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use pallas_device::{Answer, ChangeFilter, ClientError, Consistency, Device, ListOptions, RecordKey, WritePosition};
+use serde::Deserialize;
+
+use super::extract::{Path, Query};
+use super::representation::{EntryBody, RecordBody, SourcedBody, respond_with_page};
+use super::{ApiError, ApiResult};
+
+/// The `limit` parameter of a page.
+#[derive(Clone, Copy, Default, Deserialize)]
+pub struct Limit(Option<std::num::NonZeroU32>);
+
+impl From<Limit> for u32 {
+    fn from(limit: Limit) -> Self {
+        limit.0.map_or(ListOptions::DEFAULT_LIMIT, Self::from)
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct GetParameters {
+    pub consistency: Consistency,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ListParameters {
+    prefix: String,
+    after: Option<String>,
+    limit: Limit,
+    consistency: Consistency,
+    subscription: Option<String>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PageParameters<Cursor: Default> {
+    pub after: Cursor,
+    pub limit: Limit,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ChangeParameters {
+    collection: Option<String>,
+    prefix: String,
+    pub after: Option<WritePosition>,
+    limit: Limit,
+}
+
+impl ChangeParameters {
+    pub fn create_filter(&self) -> ChangeFilter {
+        ChangeFilter { collection: self.collection.clone(), id_prefix: self.prefix.clone() }
+    }
+}
+
+pub async fn get_record(
+    State(device): State<Device>,
+    Path(key): Path<RecordKey>,
+    Query(parameters): Query<GetParameters>,
+) -> ApiResult {
+    let Answer { value, source, position } = device.get(&key.collection, &key.id, parameters.consistency).await?;
+    let Some(record) = value else {
+        let error = ClientError::NotFound(format!("collection {:?} has no record {:?}", key.collection, key.id));
+        return Ok((StatusCode::NOT_FOUND, Json(SourcedBody { body: ApiError::from(error), source, position }))
+            .into_response());
+    };
+    Ok(Json(SourcedBody { body: RecordBody::from(record), source, position }).into_response())
+}
+
+pub async fn list_records(
+    State(device): State<Device>,
+    Path(collection): Path<String>,
+    Query(parameters): Query<ListParameters>,
+) -> ApiResult {
+    let ListParameters { prefix, after, limit, consistency, subscription } = parameters;
+    let options = ListOptions { after, limit: limit.into(), consistency, subscription };
+    Ok(respond_with_page(device.list(&collection, &prefix, options).await?, RecordBody::from))
+}
+
+pub async fn list_history(
+    State(device): State<Device>,
+    Path(key): Path<RecordKey>,
+    Query(page): Query<PageParameters<WritePosition>>,
+) -> ApiResult {
+    Ok(respond_with_page(
+        device.list_history(&key.collection, &key.id, page.after, page.limit.into()).await?,
+        EntryBody::from,
+    ))
+}
+
+pub async fn list_changes(State(device): State<Device>, Query(page): Query<ChangeParameters>) -> ApiResult {
+    let answer = device.list_changes(page.create_filter(), page.after.unwrap_or_default(), page.limit.into()).await?;
+    Ok(respond_with_page(answer, EntryBody::from))
+}
+
+pub async fn list_conflicts(State(device): State<Device>, Query(page): Query<ChangeParameters>) -> ApiResult {
+    let answer = device.list_conflicts(page.create_filter(), page.after.unwrap_or_default(), page.limit.into()).await?;
+    Ok(respond_with_page(answer, EntryBody::from))
+}

@@ -1,0 +1,110 @@
+//! The JSON forms of records, log entries and writes.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::response::{IntoResponse, Response};
+use pallas_device::{Answer, LogEntry, Operation, Outcome, Page, Receipt, RecordView, Source, WriteId, WritePosition};
+use serde::{Serialize, Serializer};
+use serde_json::value::RawValue;
+
+/// JSON text that is copied unchanged, so that member order and the text of numbers are kept.
+pub struct JsonText(pub Bytes);
+
+/// The value of a `delete` or of an attachment's chunk is not JSON, and becomes null.
+impl Serialize for JsonText {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serde_json::from_slice::<&RawValue>(&self.0).ok().serialize(serializer)
+    }
+}
+
+#[derive(Serialize)]
+pub struct RecordBody {
+    id: String,
+    value: JsonText,
+    version: Option<WritePosition>,
+    pending: bool,
+}
+
+impl From<RecordView> for RecordBody {
+    fn from(record: RecordView) -> Self {
+        Self {
+            id: record.id,
+            value: JsonText(record.value),
+            version: record.version,
+            pending: record.has_pending_writes,
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct EntryBody {
+    position: WritePosition,
+    write_id: String,
+    device: Arc<str>,
+    time_ms: i64,
+    collection: String,
+    id: String,
+    op: Operation,
+    value: JsonText,
+    outcome: Outcome,
+}
+
+impl From<LogEntry> for EntryBody {
+    fn from(LogEntry { position, write_id, device, time_ms, key, operation, value, outcome }: LogEntry) -> Self {
+        let (write_id, value) = (write_id.to_string(), JsonText(value));
+        Self {
+            position,
+            write_id,
+            device,
+            time_ms,
+            collection: key.collection,
+            id: key.id,
+            op: operation,
+            value,
+            outcome,
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct WriteBody {
+    write_id: String,
+    #[serde(flatten)]
+    state: WriteStateBody,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+enum WriteStateBody {
+    Pending,
+    Saved { position: WritePosition, outcome: Outcome },
+}
+
+impl WriteBody {
+    pub fn new(write_id: WriteId, receipt: Option<Receipt>) -> Self {
+        let state = receipt.map_or(WriteStateBody::Pending, |Receipt { position, outcome, .. }| {
+            WriteStateBody::Saved { position, outcome }
+        });
+        Self { write_id: write_id.to_string(), state }
+    }
+}
+
+/// The members of `body`, and where they came from.
+#[derive(Serialize)]
+pub struct SourcedBody<T> {
+    #[serde(flatten)]
+    pub body: T,
+    pub source: Source,
+    pub position: WritePosition,
+}
+
+pub fn respond_with_page<Item, Body: Serialize>(
+    answer: Answer<Page<Item, impl Serialize>>,
+    convert_item: fn(Item) -> Body,
+) -> Response {
+    let Answer { value: Page { items, next }, source, position } = answer;
+    let body = Page { items: items.into_iter().map(convert_item).collect(), next };
+    Json(SourcedBody { body, source, position }).into_response()
+}
