@@ -1,0 +1,111 @@
+//! Turns log entries into cells.
+
+mod containers;
+mod records;
+mod scalars;
+mod values;
+
+use std::borrow::Borrow;
+use std::hash::Hash;
+
+use foldhash::{HashMap, HashSet};
+use strum::EnumCount;
+
+use super::columns::{CellCoder, CellWriter, ColumnId};
+use super::schema::{BlockColumn, PathId, ScalarKind, Schema};
+use super::text::recognizer::{Recognizer, SplitText};
+
+/// Numbers distinct items in order of first use, as the decoder does.
+struct Interner<T> {
+    indexes: HashMap<T, u32>,
+    first_index: usize,
+    size_column: BlockColumn,
+}
+
+impl<T: Hash + Eq> Interner<T> {
+    fn new(size_column: BlockColumn) -> Self {
+        Self { indexes: HashMap::default(), first_index: 0, size_column }
+    }
+
+    /// Writes the index of `item`, and returns it and whether `item` is new. The caller then writes its content.
+    fn write_index<Q>(&mut self, cells: &mut CellWriter, column: impl Into<ColumnId>, item: &Q) -> (usize, bool)
+    where
+        Q: Hash + Eq + ToOwned<Owned = T> + ?Sized,
+        T: Borrow<Q>,
+    {
+        let size = self.first_index + self.indexes.len();
+        let index = self.indexes.get(item).map_or(size, |&index| index as usize);
+        cells.write_index(column, self.size_column, index);
+        if index == size {
+            self.indexes.insert(item.to_owned(), index as u32);
+            cells.observe(self.size_column, size as i64 + 1);
+        }
+        (index, index == size)
+    }
+}
+
+pub struct Encoder {
+    pub cells: CellWriter,
+    /// Bytes that are not worth modeling, which zstd compresses.
+    pub raw_stream: Vec<u8>,
+    schema: Schema,
+    collections: Interner<String>,
+    collection_paths: Vec<PathId>,
+    authors: Interner<(crate::entry::ProducerId, std::sync::Arc<str>)>,
+    styles: Interner<Vec<u8>>,
+    templates: Interner<Vec<u8>>,
+    words: Interner<Vec<u8>>,
+    uuids: Interner<u128>,
+    /// The hashes of templates that were spliced instead of stored. One that recurs is stored.
+    spliced_templates: HashSet<u64>,
+    /// By path index.
+    hints: Vec<PathHints>,
+    record_id: Vec<u8>,
+    /// Reused buffers.
+    split: SplitText,
+    style_text: Vec<u8>,
+}
+
+/// The choices last made at a path, which are repeated where the text allows several.
+#[derive(Default)]
+struct PathHints {
+    recognizer: Recognizer,
+    separator: Vec<u8>,
+}
+
+impl Default for Encoder {
+    fn default() -> Self {
+        let mut cells = CellWriter::default();
+        Self {
+            schema: Schema::new(&mut cells),
+            cells,
+            raw_stream: Vec::new(),
+            collections: Interner::new(BlockColumn::CollectionCount),
+            collection_paths: Vec::new(),
+            authors: Interner::new(BlockColumn::AuthorCount),
+            styles: Interner { first_index: ScalarKind::COUNT, ..Interner::new(BlockColumn::KindCount) },
+            templates: Interner::new(BlockColumn::TemplateCount),
+            words: Interner::new(BlockColumn::WordCount),
+            uuids: Interner::new(BlockColumn::UuidCount),
+            spliced_templates: HashSet::default(),
+            hints: Vec::new(),
+            record_id: Vec::new(),
+            split: SplitText::default(),
+            style_text: Vec::new(),
+        }
+    }
+}
+
+impl Encoder {
+    /// Returns the path and the name of each column, by column index.
+    pub fn label_columns(&self) -> Vec<(String, String)> {
+        let collections = self.collections.indexes.iter();
+        self.schema
+            .label_columns(collections.map(|(name, &index)| (self.collection_paths[index as usize], name.clone())))
+    }
+
+    fn get_hints(&mut self, path: PathId) -> &mut PathHints {
+        self.hints.resize_with(self.schema.get_path_count(), PathHints::default);
+        &mut self.hints[path.to_index()]
+    }
+}

@@ -1,0 +1,126 @@
+//! Writes the cells of scalars: a template, its words if it is new, and its fields.
+
+use super::Encoder;
+use crate::block::columns::ColumnId;
+use crate::block::schema::{
+    BaseText, BlockColumn, MAX_TEMPLATE_LENGTH, PathColumn, PathId, ScalarKind, Scope, UuidColumn,
+};
+use crate::block::text::field::PLACEHOLDER_MARKER;
+use crate::block::text::recognizer::{Field, SplitText};
+use crate::block::text::words::{END_OF_WORD, parse_character, split_words};
+
+/// A longer word is encoded data, for which the raw stream is as good and far faster.
+const MAX_WORD_LENGTH: usize = 256;
+
+impl Encoder {
+    pub(super) fn encode_name(&mut self, name: &[u8]) {
+        self.encode_text(Scope::NAMES, name);
+    }
+
+    /// Encodes a scalar that has no base.
+    pub(super) fn encode_text(&mut self, scope: Scope, text: &[u8]) {
+        let kind = self.classify_scalar(scope.path, text);
+        self.write_scalar(scope, None, kind, text);
+    }
+
+    /// Returns the kind of `text`. For the kinds with a template, it leaves the template and fields in `self.split`.
+    pub(super) fn classify_scalar(&mut self, path: PathId, text: &[u8]) -> ScalarKind {
+        let (kind, content) = match text {
+            [b'"', content @ .., b'"'] if content == self.record_id && !content.is_empty() => {
+                return ScalarKind::RecordId;
+            }
+            [b'"', content @ .., b'"'] => (ScalarKind::String, content),
+            _ => (ScalarKind::Bare, text),
+        };
+        if !content.is_ascii() && str::from_utf8(content).is_err() {
+            return ScalarKind::Raw;
+        }
+        let mut split = std::mem::take(&mut self.split);
+        self.get_hints(path).recognizer.split_text(content, MAX_TEMPLATE_LENGTH, &mut split);
+        let has_long_word = || split_words(&split.template).any(|word| word.len() > MAX_WORD_LENGTH);
+        let is_raw =
+            split.template.len() > MAX_TEMPLATE_LENGTH || split.template.len() > MAX_WORD_LENGTH && has_long_word();
+        self.split = split;
+        if is_raw { ScalarKind::Raw } else { kind }
+    }
+
+    /// Returns whether the scalar that was last classified has text that the block does not hold yet.
+    pub(super) fn needs_spelling(&self, kind: ScalarKind) -> bool {
+        match kind {
+            ScalarKind::String | ScalarKind::Bare => !self.templates.indexes.contains_key(&self.split.template),
+            ScalarKind::Raw => true,
+            ScalarKind::RecordId => false,
+        }
+    }
+
+    pub(super) fn write_scalar(&mut self, scope: Scope, base: BaseText, kind: ScalarKind, text: &[u8]) {
+        self.cells.write_index(
+            self.schema.get_column(scope.path, PathColumn::Kind),
+            BlockColumn::KindCount,
+            kind as usize,
+        );
+        let split = std::mem::take(&mut self.split);
+        match kind {
+            ScalarKind::String => {
+                self.write_template(scope, PathColumn::StringTemplate, base.and_then(|base| base.get(1..)), &split)
+            }
+            ScalarKind::Bare => self.write_template(scope, PathColumn::BareTemplate, base, &split),
+            ScalarKind::Raw => self.write_raw(scope.path, text),
+            ScalarKind::RecordId => {}
+        }
+        self.split = split;
+    }
+
+    fn write_template(&mut self, scope: Scope, column: PathColumn, base: BaseText, split: &SplitText) {
+        let column = self.schema.get_column(scope.path, column);
+        if self.templates.write_index(&mut self.cells, column, &split.template[..]).1 {
+            self.write_words(scope.path, &split.template);
+        }
+        // Only the first field's offset is the same in the template and in the base.
+        let mut base = base.and_then(|base| base.get(memchr::memchr(PLACEHOLDER_MARKER, &split.template)?..));
+        for (field_index, field) in split.fields.iter().enumerate() {
+            let (columns, base) =
+                (self.schema.get_or_add_field(scope.path, field_index, field.get_kind()), base.take());
+            match field {
+                Field::Number(format, value) => _ = columns.code_number(&mut self.cells, scope, *format, base, *value),
+                Field::Uuid(_, uuid) => {
+                    if self.uuids.write_index(&mut self.cells, columns.get_column(UuidColumn::Index as u32), uuid).1 {
+                        columns.code_new_uuid(&mut self.cells, *uuid);
+                    }
+                }
+                Field::Bytes(_, bytes) => self.write_raw(scope.path, bytes),
+            }
+        }
+    }
+
+    /// A space precedes the template, so that its first word is the same as after a space.
+    fn write_words(&mut self, path: PathId, template: &[u8]) {
+        let text = [b" ", template].concat();
+        let words: Vec<&[u8]> = split_words(&text).collect();
+        self.write_count(path, PathColumn::WordCount, words.len());
+        let (word_column, character_column) = self.schema.select_word_columns(&mut self.cells, path, words.len());
+        for word in words {
+            if self.words.write_index(&mut self.cells, word_column, word).1 {
+                self.write_characters(character_column, word);
+            }
+        }
+    }
+
+    fn write_characters(&mut self, column: ColumnId, mut word: &[u8]) {
+        while !word.is_empty() {
+            let (symbol, length) = parse_character(word);
+            self.cells.write(column, symbol);
+            word = &word[length..];
+        }
+        self.cells.write(column, END_OF_WORD);
+    }
+
+    fn write_raw(&mut self, path: PathId, bytes: &[u8]) {
+        self.write_count(path, PathColumn::RawLength, bytes.len());
+        self.raw_stream.extend_from_slice(bytes);
+    }
+
+    pub(super) fn write_count(&mut self, path: PathId, column: PathColumn, count: usize) {
+        self.cells.write(self.schema.get_column(path, column), count as i64);
+    }
+}

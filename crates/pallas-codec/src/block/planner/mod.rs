@@ -1,0 +1,94 @@
+//! Chooses each column's plan by measured cost. Nothing here is part of the format.
+
+mod contexts;
+mod predictions;
+mod sample;
+mod search;
+
+use self::sample::{Sample, find_preceding_columns, select_rows};
+use self::search::Search;
+use super::columns::plan::{ModelPlan, Plan, Source};
+use super::columns::{CellWriter, ColumnId, RecordedColumn};
+
+/// The number of preceding columns that are considered as sources, beside those that always are.
+const MAX_PRECEDING_SOURCES: usize = 40;
+/// Candidates are ranked on one cell in this many, within `RANKING_ROWS`.
+const RANKING_INTERVAL: usize = 16;
+const RANKING_ROWS: (usize, usize) = (512, 16_384);
+/// Trials code one cell in this many, within `TRIAL_ROWS`.
+const TRIAL_INTERVAL: usize = 4;
+const TRIAL_ROWS: (usize, usize) = (2_048, 65_536);
+/// A candidate that is estimated to save fewer bits gets no trial.
+const MIN_ESTIMATED_GAIN: f64 = 12.0;
+
+pub struct Planner<'a> {
+    writer: &'a CellWriter,
+    is_varying: Vec<bool>,
+    /// The sources that are considered for every column.
+    common_columns: Vec<ColumnId>,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(writer: &'a CellWriter, common_columns: impl IntoIterator<Item = ColumnId>) -> Self {
+        let is_varying = |column: &RecordedColumn| column.values.iter().any(|&value| value != column.values[0]);
+        let is_varying: Vec<bool> = writer.get_columns().iter().map(is_varying).collect();
+        let is_useful = |column: &ColumnId| is_varying.get(column.to_index()) == Some(&true);
+        Self { writer, common_columns: common_columns.into_iter().filter(is_useful).collect(), is_varying }
+    }
+
+    /// Chooses the plan of `column`, which has at least one cell.
+    pub fn choose_plan(&self, column: ColumnId) -> Plan {
+        let columns = self.writer.get_columns();
+        let recorded = &columns[column.to_index()];
+        let cells: Vec<u32> =
+            (0..).zip(&recorded.is_cell).filter(|(_, is_cell)| **is_cell).map(|(row, _)| row).collect();
+        let values = cells.iter().map(|&cell| recorded.values[cell as usize]);
+        let first_value = recorded.values[cells[0] as usize];
+        if values.clone().all(|value| value == first_value) {
+            let (sample, origin) = (Sample::new(columns, column, vec![cells[0]], &[]), recorded.dictionary_size);
+            let origin_value = origin.map_or(0, |origin| sample.get_source_values(Source::Column(origin))[0]);
+            return Plan::Constant { origin, offset: first_value.wrapping_sub(origin_value) };
+        }
+
+        let sources = self.find_sources(column, &cells);
+        let create_sample = |interval: usize, (min_rows, max_rows): (usize, usize)| {
+            let rows = select_rows(&cells, (cells.len() / interval).clamp(min_rows, max_rows));
+            Sample::new(columns, column, rows, &sources)
+        };
+        let initial = ModelPlan {
+            dictionary_size: recorded.dictionary_size,
+            divisor: recorded.dictionary_size.is_none().then(|| find_common_divisor(values)).flatten(),
+            ..ModelPlan::default()
+        };
+        let ranking_sample = create_sample(RANKING_INTERVAL, RANKING_ROWS);
+        let trial_sample = create_sample(TRIAL_INTERVAL, TRIAL_ROWS);
+        Plan::Modeled(Search::new(&ranking_sample, &trial_sample, &sources, cells.len(), initial).find_best_plan())
+    }
+
+    fn find_sources(&self, column: ColumnId, cells: &[u32]) -> Vec<Source> {
+        let mut preceding = find_preceding_columns(self.writer, &self.is_varying, column, cells);
+        preceding.retain(|other| !self.common_columns.contains(other));
+        preceding.truncate(MAX_PRECEDING_SOURCES);
+        let others = preceding.iter().chain(&self.common_columns).copied().filter(|&other| other != column);
+        [Source::Previous, Source::SecondPrevious].into_iter().chain(others.map(Source::Column)).collect()
+    }
+}
+
+/// Returns the greatest common divisor of `values` if it exceeds 1.
+fn find_common_divisor(mut values: impl Iterator<Item = i64>) -> Option<std::num::NonZeroU32> {
+    let include = |divisor, value: i64| Some(num_integer::gcd(divisor, value.unsigned_abs())).filter(|&gcd| gcd != 1);
+    u32::try_from(values.try_fold(0, include)?).ok()?.try_into().ok()
+}
+
+/// Returns up to `count` candidates, in descending order of their estimated gain in bits.
+fn select_best<T>(mut scored: Vec<(f64, T)>, count: usize) -> impl Iterator<Item = T> {
+    scored.retain(|(gain, _)| *gain >= MIN_ESTIMATED_GAIN);
+    scored.sort_by(|left, right| right.0.total_cmp(&left.0));
+    scored.into_iter().take(count).map(|(_, candidate)| candidate)
+}
+
+/// Maps the high bits of `hash` to an index below `table_size`.
+#[inline]
+fn to_table_index(hash: u64, table_size: usize) -> usize {
+    (((hash >> 32) * table_size as u64) >> 32) as usize
+}

@@ -1,0 +1,153 @@
+//! The numbering of columns: the block's own, then one group for each path and each field, in order of first use.
+
+use crate::block::columns::ColumnId;
+
+/// The columns that exist once in a block. Those from `Position` on are observed before each entry's value.
+#[derive(Clone, Copy, Debug, strum::EnumCount, strum::FromRepr)]
+#[repr(u32)]
+pub enum BlockColumn {
+    // The sizes of the dictionaries.
+    PathCount,
+    KindCount,
+    TemplateCount,
+    WordCount,
+    UuidCount,
+    AuthorCount,
+    CollectionCount,
+
+    Collection,
+    VersionCount,
+    FirstPosition,
+    PositionGap,
+    FirstAuthor,
+    LaterAuthor,
+    FirstOperation,
+    LaterOperation,
+    Outcome,
+
+    // In order of position.
+    SortedAuthor,
+    SortedGap,
+    ExpectedTimeFromRecentRate,
+    ExpectedTimeFromAverageRate,
+    SortedTime,
+    ExpectedSequenceGap,
+    ExpectedSequence,
+    SortedSequence,
+
+    ProsePath,
+    ProseWord,
+    ProseCharacter,
+
+    Position,
+    Time,
+    Sequence,
+    Author,
+    Operation,
+    VersionIndex,
+}
+
+impl BlockColumn {
+    /// The columns that describe the current entry, and may therefore predict any cell of its value.
+    pub const ENTRY_METADATA: [Self; 7] = [
+        Self::Position,
+        Self::Time,
+        Self::Sequence,
+        Self::Author,
+        Self::Operation,
+        Self::VersionIndex,
+        Self::Collection,
+    ];
+
+    /// Returns the columns of the author and of the operation of a record's version.
+    pub fn select_for_version(version_index: usize) -> (Self, Self) {
+        if version_index == 0 {
+            (Self::FirstAuthor, Self::FirstOperation)
+        } else {
+            (Self::LaterAuthor, Self::LaterOperation)
+        }
+    }
+}
+
+impl From<BlockColumn> for ColumnId {
+    #[inline]
+    fn from(column: BlockColumn) -> Self {
+        Self(column as u32)
+    }
+}
+
+/// The columns of each path.
+#[derive(Clone, Copy, Debug, strum::EnumCount, strum::FromRepr)]
+#[repr(u32)]
+pub enum PathColumn {
+    /// The member after this one.
+    NextMember,
+    Kind,
+    StringTemplate,
+    BareTemplate,
+    Change,
+    /// The edit after one of this member or item.
+    NextEdit,
+    FirstEdit,
+    FirstMember,
+    ItemCount,
+    ItemIndex,
+    InsertedMember,
+    FirstPatchMember,
+    NextPatchMember,
+    WordCount,
+    Word,
+    Character,
+    SpliceRemovedLength,
+    SpliceSuffixLength,
+    RawLength,
+}
+
+/// The columns of each numeric field. They differ in what predicts the number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount, strum::FromRepr)]
+#[repr(u32)]
+pub enum NumberColumn {
+    /// In a record's first version in the block. This column also observes the other three.
+    Initial,
+    /// In an array item that follows another new item.
+    Following,
+    /// Added by a later version.
+    Added,
+    /// Replacing a number, which is observed first.
+    Changed,
+}
+
+/// The columns of each UUID field. The parts after `Index` exist only for a new UUID.
+#[derive(Clone, Copy, Debug, strum::EnumCount, strum::FromRepr)]
+#[repr(u32)]
+pub enum UuidColumn {
+    Index,
+    /// The first 48 bits, which are ascending in sorted keys and are the time in version 7.
+    Head,
+    Version,
+    Variant,
+    Middle,
+    Tail,
+}
+
+impl UuidColumn {
+    /// The shift and bit count of each part.
+    pub const PARTS: [(Self, u32, u32); 5] = [
+        (Self::Head, 80, 48),
+        (Self::Version, 76, 4),
+        (Self::Variant, 62, 2),
+        (Self::Middle, 64, 12),
+        (Self::Tail, 0, 62),
+    ];
+}
+
+/// The first of the consecutive columns of a path or field.
+#[derive(Clone, Copy)]
+pub struct ColumnGroup(pub u32);
+
+impl ColumnGroup {
+    #[inline]
+    pub fn get_column(self, offset: u32) -> ColumnId {
+        ColumnId(self.0 + offset)
+    }
+}

@@ -1,0 +1,110 @@
+//! The kinds of field, and their placeholders in a template.
+
+use base64::engine::{GeneralPurpose, general_purpose};
+
+use super::number::NumberFormat;
+use super::timestamp::TimestampFormat;
+
+/// Starts a placeholder. Valid UTF-8 never contains this byte.
+pub const PLACEHOLDER_MARKER: u8 = 0xFF;
+/// The marker, the kind and two parameters.
+pub const PLACEHOLDER_SIZE: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FieldKind {
+    /// The text of one integer.
+    Number(NumberFormat),
+    /// The text of 128 bits.
+    Uuid(UuidFormat),
+    /// The text of a byte string.
+    Bytes(BytesFormat),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UuidFormat {
+    pub is_uppercase: bool,
+    pub has_hyphens: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BytesFormat {
+    Hex { is_uppercase: bool },
+    Base64 { is_url_safe: bool },
+}
+
+impl FieldKind {
+    pub fn to_placeholder(self) -> [u8; PLACEHOLDER_SIZE] {
+        let (code, first, second) = match self {
+            Self::Number(NumberFormat::Decimal { scale, min_scale }) => (b'd', scale, min_scale),
+            Self::Number(NumberFormat::ZeroPadded { width }) => (b'z', width, 0),
+            Self::Number(NumberFormat::Hex { width, is_uppercase }) => (b'x', width, is_uppercase.into()),
+            Self::Number(NumberFormat::Timestamp(format)) => (b't', format.length, format.has_space.into()),
+            Self::Uuid(format) => (b'u', format.has_hyphens.into(), format.is_uppercase.into()),
+            Self::Bytes(BytesFormat::Hex { is_uppercase }) => (b'h', 0, is_uppercase.into()),
+            Self::Bytes(BytesFormat::Base64 { is_url_safe }) => (b'b', 0, is_url_safe.into()),
+        };
+        [PLACEHOLDER_MARKER, code, first, second]
+    }
+
+    #[inline]
+    pub fn from_placeholder([_, code, first, second]: [u8; PLACEHOLDER_SIZE]) -> Option<Self> {
+        let flag = second != 0;
+        Some(match code {
+            b'd' => Self::Number(NumberFormat::Decimal { scale: first, min_scale: second }),
+            b'z' => Self::Number(NumberFormat::ZeroPadded { width: first }),
+            b'x' => Self::Number(NumberFormat::Hex { width: first, is_uppercase: flag }),
+            b't' => Self::Number(NumberFormat::Timestamp(TimestampFormat { length: first, has_space: flag })),
+            b'u' => Self::Uuid(UuidFormat { is_uppercase: flag, has_hyphens: first != 0 }),
+            b'h' => Self::Bytes(BytesFormat::Hex { is_uppercase: flag }),
+            b'b' => Self::Bytes(BytesFormat::Base64 { is_url_safe: flag }),
+            _ => return None,
+        })
+    }
+}
+
+impl UuidFormat {
+    pub fn get_length(self) -> usize {
+        if self.has_hyphens { uuid::fmt::Hyphenated::LENGTH } else { uuid::fmt::Simple::LENGTH }
+    }
+
+    /// Parses the start of `text`, if rendering the result restores it.
+    pub fn parse(self, text: &[u8]) -> Option<u128> {
+        let text = text.get(..self.get_length())?;
+        let has_other_case = if self.is_uppercase { u8::is_ascii_lowercase } else { u8::is_ascii_uppercase };
+        let uuid = uuid::Uuid::try_parse_ascii(text).ok()?;
+        (!text.iter().any(has_other_case)).then(|| uuid.as_u128())
+    }
+
+    pub fn render(self, value: u128, output: &mut Vec<u8>) {
+        let (uuid, buffer) = (uuid::Uuid::from_u128(value), &mut uuid::Uuid::encode_buffer());
+        let text =
+            if self.has_hyphens { uuid.hyphenated().encode_lower(buffer) } else { uuid.simple().encode_lower(buffer) };
+        if self.is_uppercase {
+            text.make_ascii_uppercase();
+        }
+        output.extend_from_slice(text.as_bytes());
+    }
+}
+
+impl BytesFormat {
+    /// Parses all of `text`, if rendering the result restores it.
+    pub fn parse(self, text: &[u8]) -> Option<Vec<u8>> {
+        let bytes = match self {
+            Self::Hex { .. } => hex::decode(text).ok()?,
+            Self::Base64 { is_url_safe } => base64::Engine::decode(select_base64_engine(is_url_safe), text).ok()?,
+        };
+        (self.render(&bytes).as_bytes() == text).then_some(bytes)
+    }
+
+    pub fn render(self, bytes: &[u8]) -> String {
+        match self {
+            Self::Hex { is_uppercase: false } => hex::encode(bytes),
+            Self::Hex { is_uppercase: true } => hex::encode_upper(bytes),
+            Self::Base64 { is_url_safe } => base64::Engine::encode(select_base64_engine(is_url_safe), bytes),
+        }
+    }
+}
+
+fn select_base64_engine(is_url_safe: bool) -> &'static GeneralPurpose {
+    if is_url_safe { &general_purpose::URL_SAFE } else { &general_purpose::STANDARD }
+}
