@@ -1,100 +1,96 @@
-//! Measures the size and the coding speed of a trace as one segment. The whole trace is held in memory.
+//! Estimates the size and the coding speed of a trace as one segment. docs/formats/segment.md has the commands.
 
+mod columns;
+mod sample;
 mod trace;
 
-use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 use clap::Parser;
 use pallas_codec::block::{self, ColumnReport};
 use pallas_codec::entry::LogEntry;
 use rayon::prelude::*;
 
-/// Reads a trace from standard input, encodes it as one segment, and verifies the round trip.
 #[derive(Parser)]
+enum Command {
+    /// Draws samples from a trace.
+    Sample(sample::Options),
+    /// Encodes the first block of each sample, verifies the round trip, and extrapolates to the whole trace.
+    Measure(Options),
+}
+
+#[derive(clap::Args)]
 struct Options {
-    /// The raw size of a block, in MiB. Each value is measured.
-    #[arg(long, value_delimiter = ',', default_values_t = [block::TARGET_BLOCK_RAW_SIZE >> 20])]
-    block_mib: Vec<usize>,
+    #[arg(required = true)]
+    samples: Vec<PathBuf>,
+    /// The raw size of a block.
+    #[arg(long, default_value_t = ByteSize(block::TARGET_BLOCK_RAW_SIZE as u64))]
+    block_size: ByteSize,
     /// List this many of the largest columns.
-    #[arg(long, default_value_t = 0)]
-    columns: usize,
+    #[arg(long)]
+    columns: Option<usize>,
+}
+
+/// The figures of the part of the trace that one sample represents.
+struct Measurement {
+    trace_size: f64,
+    row_size: f64,
+    size: f64,
+    encoding_seconds: f64,
+    decoding_seconds: f64,
+    columns: Vec<ColumnReport>,
 }
 
 fn main() -> Result<()> {
-    let options = Options::parse();
-    let (mut entries, trace_size) = trace::read_entries(std::io::stdin().lock())?;
-    entries.par_sort_by(|left, right| left.key.cmp(&right.key));
-    println!("trace: {trace_size} bytes, {} writes", entries.len());
-    for &block_mib in &options.block_mib {
-        let blocks = split_blocks(&entries, block_mib << 20);
-        let row_size: usize = blocks.par_iter().map(|entries| block::encode_rows(entries).len()).sum();
-        println!("{} blocks of {block_mib} MiB; rows under zstd -3: {row_size} bytes", blocks.len());
-        measure_blocks(&blocks, trace_size)?;
-        if options.columns > 0 {
-            print_columns(&blocks, options.columns);
-        }
+    match Command::parse() {
+        Command::Sample(options) => sample::write_samples(&options),
+        Command::Measure(options) => measure_samples(&options),
+    }
+}
+
+fn measure_samples(options: &Options) -> Result<()> {
+    let results: Vec<_> =
+        options.samples.par_iter().map(|path| measure_sample(path, options)).collect::<Result<_>>()?;
+    let sum_field = |get_field: fn(&Measurement) -> f64| results.iter().map(get_field).sum::<f64>();
+    let (trace_mb, size_mb) = (sum_field(|result| result.trace_size) / 1e6, sum_field(|result| result.size) / 1e6);
+    println!(
+        "trace {trace_mb:.1} MB, zstd -3 {:.3} MB, blocks {size_mb:.3} MB, ratio {:.2}, encoding {:.1} MB/s, decoding {:.0} MB/s",
+        sum_field(|result| result.row_size) / 1e6,
+        trace_mb / size_mb,
+        trace_mb / sum_field(|result| result.encoding_seconds),
+        trace_mb / sum_field(|result| result.decoding_seconds),
+    );
+    if let Some(count) = options.columns {
+        columns::print_columns(&Vec::from_iter(results.into_iter().flat_map(|result| result.columns)), count);
     }
     Ok(())
 }
 
-fn split_blocks(entries: &[LogEntry], block_size: usize) -> Vec<&[LogEntry]> {
+fn measure_sample(path: &Path, options: &Options) -> Result<Measurement> {
+    let sample = sample::read_sample(path)?;
     let mut raw_size = 0;
     let is_last = |entry: &LogEntry| {
-        raw_size = if raw_size >= block_size { 0 } else { raw_size } + block::get_raw_size(entry);
-        raw_size >= block_size
+        raw_size += block::get_raw_size(entry);
+        raw_size as u64 >= options.block_size.0
     };
-    entries.split_inclusive(is_last).collect()
+    let entries = sample.entries.split_inclusive(is_last).next().unwrap_or_default();
+    let (encoded, encoding_seconds) = measure_cpu_seconds(|| block::encode_smallest(entries));
+    let (decoded, decoding_seconds) = measure_cpu_seconds(|| block::decode_block(&encoded));
+    ensure!(decoded? == entries, "{} decoded to different entries", path.display());
+    let scale = sample.represented_raw_size as f64 / raw_size as f64;
+    Ok(Measurement {
+        trace_size: sample.represented_trace_size as f64,
+        row_size: scale * block::encode_rows(entries).len() as f64,
+        size: scale * encoded.len() as f64,
+        encoding_seconds: scale * encoding_seconds,
+        decoding_seconds: scale * decoding_seconds,
+        columns: options.columns.map(|_| block::report_columns(entries)).unwrap_or_default(),
+    })
 }
 
-fn measure_blocks(blocks: &[&[LogEntry]], trace_size: usize) -> Result<()> {
-    let measure_block = |entries: &&[LogEntry]| {
-        let (encoded, encoding_time) = measure_time(|| block::encode_columns(entries));
-        let (decoded, decoding_time) = measure_time(|| block::decode_block(&encoded));
-        ensure!(decoded? == *entries, "a block decoded to different entries");
-        Ok((encoded.len(), encoding_time, decoding_time))
-    };
-    let results: Vec<_> = blocks.par_iter().map(measure_block).collect::<Result<_>>()?;
-    let size: usize = results.iter().map(|result| result.0).sum();
-    let compute_speed = |time: Duration| trace_size as f64 / 1e6 / time.as_secs_f64();
-    println!(
-        "  {size} bytes, ratio {:.2}; per thread, encoding {:.1} MB/s and decoding {:.0} MB/s",
-        trace_size as f64 / size as f64,
-        compute_speed(results.iter().map(|result| result.1).sum()),
-        compute_speed(results.iter().map(|result| result.2).sum()),
-    );
-    Ok(())
-}
-
-fn measure_time<T>(operation: impl FnOnce() -> T) -> (T, Duration) {
-    let start = Instant::now();
-    (operation(), start.elapsed())
-}
-
-fn print_columns(blocks: &[&[LogEntry]], count: usize) {
-    let reports: Vec<ColumnReport> = blocks.par_iter().flat_map(|entries| block::report_columns(entries)).collect();
-    print_groups(&reports, count, |report| report.name.clone());
-    print_groups(&reports, count, |report| format!("{}:{}", report.path, report.name));
-}
-
-/// Prints the `count` largest groups of columns, each with the plan of its largest column.
-fn print_groups(reports: &[ColumnReport], count: usize, get_label: impl Fn(&ColumnReport) -> String) {
-    let mut groups: BTreeMap<String, (f64, usize, &ColumnReport)> = BTreeMap::new();
-    for report in reports {
-        let (bytes, cell_count, largest) = groups.entry(get_label(report)).or_insert((0.0, 0, report));
-        *bytes += report.bytes;
-        *cell_count += report.cell_count;
-        if report.bytes > largest.bytes {
-            *largest = report;
-        }
-    }
-    let total_bytes: f64 = reports.iter().map(|report| report.bytes).sum();
-    let mut groups = Vec::from_iter(groups);
-    groups.sort_by(|(_, left), (_, right)| right.0.total_cmp(&left.0));
-    println!("\n     bytes  share      cells  bits/cell  column");
-    for (label, (bytes, cell_count, largest)) in groups.into_iter().take(count) {
-        let (share, cell_bits) = (100.0 * bytes / total_bytes, 8.0 * bytes / cell_count as f64);
-        println!("{bytes:10.0} {share:5.1}% {cell_count:10} {cell_bits:10.2}  {label} ({})", largest.plan);
-    }
+fn measure_cpu_seconds<T>(operation: impl FnOnce() -> T) -> (T, f64) {
+    let start = cpu_time::ThreadTime::now();
+    (operation(), start.elapsed().as_secs_f64())
 }

@@ -1,7 +1,8 @@
 //! Turns a trace into the log entries that a bulk load would.
 
 use std::collections::HashMap;
-use std::io::BufRead;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -20,10 +21,20 @@ struct TraceLine<'a> {
     value: Option<&'a RawValue>,
 }
 
-/// Returns the entries in trace order, and the size of the trace.
-pub fn read_entries(input: impl BufRead) -> Result<(Vec<LogEntry>, usize)> {
+/// Runs `command`, and passes each entry of the first `max_size` bytes of its output to `visit_entry`. Returns the
+/// number of bytes read.
+pub fn read_entries(command: &[String], max_size: usize, visit_entry: impl FnMut(LogEntry)) -> Result<usize> {
+    let mut child = Command::new(&command[0]).args(&command[1..]).stdout(Stdio::piped()).spawn()?;
+    let output = BufReader::with_capacity(1 << 20, child.stdout.as_mut().expect("stdout is piped"));
+    let trace_size = parse_entries(output, max_size, visit_entry);
+    child.kill()?;
+    child.wait()?;
+    trace_size
+}
+
+fn parse_entries(input: impl BufRead, max_size: usize, mut visit_entry: impl FnMut(LogEntry)) -> Result<usize> {
     let mut authors: HashMap<u32, (WriteId, Arc<str>)> = HashMap::new();
-    let (mut entries, mut trace_size) = (Vec::new(), 0);
+    let mut trace_size = 0;
     for (text, position) in input.lines().zip(1..) {
         let text = text?;
         trace_size += text.len() + 1;
@@ -31,7 +42,7 @@ pub fn read_entries(input: impl BufRead) -> Result<(Vec<LogEntry>, usize)> {
             serde_json::from_str(&text).with_context(|| format!("trace line {position} is invalid"))?;
         let (write_id, device) = authors.entry(line.device).or_insert_with(|| create_author(line.device));
         write_id.sequence += 1;
-        entries.push(LogEntry {
+        visit_entry(LogEntry {
             position: WritePosition(position),
             write_id: *write_id,
             device: device.clone(),
@@ -41,8 +52,11 @@ pub fn read_entries(input: impl BufRead) -> Result<(Vec<LogEntry>, usize)> {
             value: line.value.map_or("", RawValue::get).to_owned().into(),
             outcome: Outcome::Applied,
         });
+        if trace_size >= max_size {
+            break;
+        }
     }
-    Ok((entries, trace_size))
+    Ok(trace_size)
 }
 
 fn create_author(device: u32) -> (WriteId, Arc<str>) {

@@ -57,9 +57,9 @@ pub fn encode_rows(entries: &[LogEntry]) -> Vec<u8> {
     FORMAT.encode(&Layout::Rows(&compress(&postcard::to_stdvec(entries).expect("postcard supports log entries"))))
 }
 
-/// Encodes `entries` in the columnar layout.
-pub fn encode_columns(entries: &[LogEntry]) -> Vec<u8> {
-    columnar::encode(entries)
+/// Encodes `entries` in both layouts, and returns the smaller block.
+pub fn encode_smallest(entries: &[LogEntry]) -> Vec<u8> {
+    std::cmp::min_by_key(encode_rows(entries), columnar::encode(entries), Vec::len)
 }
 
 /// Decodes a block of either layout.
