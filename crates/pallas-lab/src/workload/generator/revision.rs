@@ -8,8 +8,6 @@ use super::random::Random;
 use super::schema::{Renderer, Section};
 use crate::workload::Operation;
 
-/// The percentage of edits made on the device that created the record.
-const CREATOR_EDIT_PERCENT: u64 = 60;
 /// Bounds the cost of [`Revision::sum_deltas`] for hot keys, whose puts thereby act as recounts.
 const MAX_SUMMED_REVISIONS: u64 = 32;
 
@@ -38,7 +36,7 @@ impl<'a> Revision<'a> {
     }
 
     pub fn get_device(self) -> u64 {
-        let is_creator = self.get_random("creator").draw_boolean(CREATOR_EDIT_PERCENT);
+        let is_creator = self.get_random("creator").draw_boolean(self.record.collection.creator_edit_percent);
         let revision = if is_creator { self.get_first() } else { self };
         self.record.population.draw_device(&mut revision.get_random("device"))
     }

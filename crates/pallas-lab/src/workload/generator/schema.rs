@@ -28,6 +28,8 @@ pub struct Collection {
     pub max_lifetime_days: u64,
     /// The percentage of edited records whose last edit is a delete.
     pub delete_percent: u64,
+    /// The percentage of edits made on the device that created the record.
+    pub creator_edit_percent: u64,
     pub render_id: Renderer,
     pub render_put: Renderer,
     pub patch: Option<PartialWrite>,

@@ -10,6 +10,7 @@ const PHOTOS: Collection = Collection {
     edit_weight: 1.0,
     max_lifetime_days: 60,
     delete_percent: 10,
+    creator_edit_percent: 60,
     render_id: render_uuid,
     render_put,
     patch: Some(PartialWrite { percent: 50, render_value: render_caption }),

@@ -15,6 +15,7 @@ const SURVEYS: Collection = Collection {
     edit_weight: 0.5,
     max_lifetime_days: 45,
     delete_percent: 4,
+    creator_edit_percent: 60,
     render_id,
     render_put: render_survey,
     patch: Some(PartialWrite { percent: 25, render_value: render_revision }),

@@ -12,6 +12,7 @@ const DOCUMENTS: Collection = Collection {
     edit_weight: 1.0,
     max_lifetime_days: 90,
     delete_percent: 8,
+    creator_edit_percent: 60,
     render_id,
     render_put,
     patch: Some(PartialWrite { percent: 15, render_value: render_label }),

@@ -10,6 +10,7 @@ const REPORTS: Collection = Collection {
     edit_weight: 1.0,
     max_lifetime_days: 30,
     delete_percent: 2,
+    creator_edit_percent: 60,
     render_id: render_uuid,
     render_put,
     patch: Some(PartialWrite { percent: 10, render_value: render_title }),

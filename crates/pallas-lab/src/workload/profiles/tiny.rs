@@ -7,7 +7,7 @@ pub static SCHEMA: Schema = Schema {
     hot_keys: HotKeys { collection: &RATIONS, count: 16, write_ratio: 0.03 },
 };
 
-/// Half of all writes go to one counter.
+/// Half of all writes go to one counter, from all devices.
 pub static HOT_KEY_SCHEMA: Schema =
     Schema { collections: &[(&RATIONS, 100)], hot_keys: HotKeys { collection: &COUNTERS, count: 1, write_ratio: 1.0 } };
 
@@ -16,6 +16,7 @@ const RATIONS: Collection = Collection {
     edit_weight: 1.0,
     max_lifetime_days: 200,
     delete_percent: 2,
+    creator_edit_percent: 60,
     render_id: render_uuid,
     render_put,
     patch: Some(PartialWrite { percent: 10, render_value: render_scan }),
@@ -24,6 +25,7 @@ const RATIONS: Collection = Collection {
 
 const COUNTERS: Collection = Collection {
     name: "distribution_totals",
+    creator_edit_percent: 0,
     increment: Some(PartialWrite { percent: 70, render_value: render_increment }),
     ..RATIONS
 };

@@ -9,6 +9,7 @@ pub const LEDGERS: Collection = Collection {
     edit_weight: 1.3,
     max_lifetime_days: 120,
     delete_percent: 5,
+    creator_edit_percent: 60,
     render_id: render_uuid,
     render_put,
     patch: Some(PartialWrite { percent: 5, render_value: render_status }),

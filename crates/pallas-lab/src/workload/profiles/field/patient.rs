@@ -9,6 +9,7 @@ pub const PATIENTS: Collection = Collection {
     edit_weight: 1.2,
     max_lifetime_days: 240,
     delete_percent: 2,
+    creator_edit_percent: 60,
     render_id: render_uuid,
     render_put,
     patch: Some(PartialWrite { percent: 9, render_value: render_status }),

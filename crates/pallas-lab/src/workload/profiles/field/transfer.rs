@@ -9,6 +9,7 @@ pub const TRANSFERS: Collection = Collection {
     edit_weight: 0.9,
     max_lifetime_days: 5,
     delete_percent: 3,
+    creator_edit_percent: 60,
     render_id: render_uuid,
     render_put,
     patch: Some(PartialWrite { percent: 12, render_value: render_status }),

@@ -11,6 +11,7 @@ pub const VISITS: Collection = Collection {
     edit_weight: 0.9,
     max_lifetime_days: 14,
     delete_percent: 3,
+    creator_edit_percent: 60,
     render_id: render_uuid,
     render_put,
     patch: Some(PartialWrite { percent: 9, render_value: render_status }),
