@@ -20,6 +20,7 @@ use std::path::Path;
 
 pub use event::{Consistency, Event, Fault, RequestId, WriteRequest};
 pub use json::ValueDigest;
+pub use model::{Content, RecordState};
 pub use preload::PreloadModel;
 pub use promise::{Check, Promise};
 pub use recorder::{Recorder, Shard, get_record_directory};

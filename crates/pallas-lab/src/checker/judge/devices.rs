@@ -57,7 +57,8 @@ struct DeviceJudge<'a, 'b> {
     nodes: HashMap<&'a str, Node<'a>>,
     /// Indexed by write. Reset for a write whose store is not certain.
     predecessors: Vec<Predecessors>,
-    last_corruptions: HashMap<&'a str, Timestamp>,
+    /// Keyed by device name, because a clone may hold the same writes.
+    corruptions: HashMap<&'a str, Vec<Timestamp>>,
 }
 
 /// Returns the history's reads, each with the own writes that its store held.
@@ -68,8 +69,8 @@ pub fn check_devices<'a>(
     servers: &Servers,
     observations: &mut Observations,
 ) -> Vec<Read<'a>> {
-    let (nodes, predecessors, last_corruptions) = Default::default();
-    let mut judge = DeviceJudge { writes, log, observations, nodes, predecessors, last_corruptions };
+    let (nodes, predecessors, corruptions) = Default::default();
+    let mut judge = DeviceJudge { writes, log, observations, nodes, predecessors, corruptions };
     let mut reads = Vec::new();
     for &(time, ref event) in &history.events {
         match event {
@@ -94,9 +95,12 @@ pub fn check_devices<'a>(
             _ => {}
         }
     }
+    for own in reads.iter_mut().flat_map(|read| &mut read.own_writes) {
+        own.may_be_corrupted = judge.may_be_corrupted(&writes.all[own.index]);
+    }
     judge.count_unsampled_writes();
     judge.check_losses();
-    judge.check_write_epochs(servers);
+    (0..writes.all.len()).for_each(|index| judge.check_predecessors(index, servers));
     reads
 }
 
@@ -104,7 +108,7 @@ impl<'a> DeviceJudge<'a, '_> {
     fn apply_fault(&mut self, name: &'a str, fault: &'a Fault, time: Timestamp) {
         let node = self.nodes.entry(name).or_default();
         if *fault == Fault::Corrupt {
-            self.last_corruptions.insert(node.device, time);
+            self.corruptions.entry(node.device).or_default().push(time);
         }
         match fault {
             Fault::Destroy | Fault::Wipe | Fault::Corrupt => {
@@ -113,7 +117,8 @@ impl<'a> DeviceJudge<'a, '_> {
             Fault::Snapshot => node.snapshot = node.store.clone(),
             Fault::Rollback => node.store = Store { replaced: Some(time), ..node.snapshot.clone() },
             Fault::Clone { clone } => {
-                let copy = node.clone();
+                let mut copy = node.clone();
+                copy.store.replaced = Some(time);
                 self.nodes.insert(clone, copy);
             }
             Fault::Start | Fault::Kill | Fault::PowerLoss | Fault::Other { .. } => {}
@@ -136,23 +141,6 @@ impl<'a> DeviceJudge<'a, '_> {
             } else if write.get_position() > last_position {
                 store.predecessors.last_logged = Some(index);
             }
-            self.check_predecessors(write, self.predecessors[index]);
-        }
-    }
-
-    fn check_predecessors(&mut self, write: &Write<'_>, predecessors: Predecessors) {
-        let Some(position) = write.get_position() else { return };
-        if let Some(earlier) = predecessors.last_logged.map(|index| &self.writes.all[index]) {
-            self.observations.add(Check::IssueOrder, earlier.get_position() < Some(position), || {
-                format!("{write} is logged at position {position}, before the earlier {earlier}")
-            });
-        }
-        let check = if predecessors.is_offline { Check::OfflineWriteLogged } else { Check::NoGap };
-        match predecessors.first_unlogged.map(|index| &self.writes.all[index]) {
-            Some(earlier) => {
-                self.observations.add(check, false, || format!("{write} is logged, but not the earlier {earlier}"))
-            }
-            None => self.observations.add(check, true, String::new),
         }
     }
 
@@ -194,7 +182,7 @@ impl<'a> DeviceJudge<'a, '_> {
                 let is_certain = store.is_current_at(read.sent)
                     && write.accepted.is_some_and(|accepted| accepted.precedes(read.sent))
                     && store.accepted.contains(&index);
-                read.own_writes.push(OwnWrite { index, is_certain });
+                read.own_writes.push(OwnWrite { index, is_certain, may_be_corrupted: false });
             }
         }
         read
@@ -209,32 +197,49 @@ impl<'a> DeviceJudge<'a, '_> {
         }
     }
 
+    /// Whether a store of the write's device was corrupted after the request and before any receipt.
     fn may_be_corrupted(&self, write: &Write<'_>) -> bool {
-        self.last_corruptions.get(write.request.device.as_str()).is_some_and(|time| !time.precedes(write.sent))
+        let mut corruptions = self.corruptions.get(write.request.device.as_str()).into_iter().flatten();
+        corruptions.any(|&time| {
+            !time.precedes(write.sent) && !write.receipts.iter().any(|receipt| receipt.received.precedes(time))
+        })
     }
 
     fn check_losses(&mut self) {
         for item in self.log.items.iter().filter(|item| item.outcome == Outcome::Lost) {
             let is_explained = match self.writes.find_logged(item.position) {
                 Some(write) => self.may_be_corrupted(write),
-                None => !self.last_corruptions.is_empty(),
+                None => !self.corruptions.is_empty(),
             };
             self.observations.add(Check::LossExplained, is_explained, || format!("no corruption explains {item:?}"));
         }
     }
 
-    /// Corruption may erase a store's epoch and keep its outbox (I2), so it waives this check.
-    fn check_write_epochs(&mut self, servers: &Servers) {
-        for (write, predecessors) in self.writes.all.iter().zip(&self.predecessors) {
-            if let (Some(_), Some(position), Some((epoch, _))) =
-                (write.accepted, write.get_position(), predecessors.epoch)
-                && let Some(old_position) = servers.find_saved_position_before(epoch)
-                && !self.may_be_corrupted(write)
-            {
-                self.observations.add(Check::NoWriteInOldEpoch, position > old_position, || {
-                    format!("{write} was issued in epoch {epoch}, but an older epoch saved its position {position}")
-                });
+    /// Corruption may break an outbox's chain (W3), or erase the store's epoch and keep its outbox (I2). A violation
+    /// by a write that was pending at that time is therefore undecided.
+    fn check_predecessors(&mut self, index: WriteIndex, servers: &Servers) {
+        let (write, predecessors) = (&self.writes.all[index], self.predecessors[index]);
+        let (Some(_), Some(position)) = (write.accepted, write.get_position()) else { return };
+        let failure = if self.may_be_corrupted(write) { Judgement::Undecided } else { Judgement::Violated };
+        let judge_condition = |is_correct| if is_correct { Judgement::Passed } else { failure };
+        if let Some(earlier) = predecessors.last_logged.map(|index| &self.writes.all[index]) {
+            self.observations.add(Check::IssueOrder, judge_condition(earlier.get_position() < Some(position)), || {
+                format!("{write} is logged at position {position}, before the earlier {earlier}")
+            });
+        }
+        let check = if predecessors.is_offline { Check::OfflineWriteLogged } else { Check::NoGap };
+        match predecessors.first_unlogged.map(|index| &self.writes.all[index]) {
+            Some(earlier) => {
+                self.observations.add(check, failure, || format!("{write} is logged, but not the earlier {earlier}"))
             }
+            None => self.observations.add(check, true, String::new),
+        }
+        if let Some((epoch, _)) = predecessors.epoch
+            && let Some(old_position) = servers.find_saved_position_before(epoch)
+        {
+            self.observations.add(Check::NoWriteInOldEpoch, judge_condition(position > old_position), || {
+                format!("{write} was issued in epoch {epoch}, but an older epoch saved its position {position}")
+            });
         }
     }
 }

@@ -3,6 +3,7 @@
 mod devices;
 mod epochs;
 mod exactly_once;
+mod ideal_site;
 mod preload;
 mod reads;
 mod record;

@@ -133,3 +133,48 @@ fn available_read_may_be_old_only_if_its_source_is_local() {
         script.assert_violations(if is_correct { &[] } else { &[Check::AvailableRead] });
     }
 }
+
+#[test]
+fn write_may_be_logged_before_a_concurrent_write_but_not_before_a_saved_one() {
+    for (is_concurrent, expected) in [(true, &[][..]), (false, &[Check::RealTimeWriteOrder])] {
+        let mut script = Script::new();
+        let first = script.accept_write("a", Put, "x", 1);
+        let concurrent = is_concurrent.then(|| script.accept_write("b", Put, "y", 2));
+        let reply = WriteReply::Saved { write_id: "w0".into(), position: 2, outcome: Outcome::Applied };
+        script.record(Event::WriteReply { request: first, reply });
+        let second = concurrent.unwrap_or_else(|| script.accept_write("b", Put, "y", 2));
+        script.commit_write(second);
+        script.commit_write(first);
+        script.assert_violations(expected);
+    }
+}
+
+#[test]
+fn write_of_a_clone_does_not_reorder_the_overlay() {
+    for (number, expected) in [(2, &[][..]), (1, &[Check::OwnWrite])] {
+        let mut script = Script::new();
+        script.inject_fault("a", Fault::Clone { clone: "a.clone".into() });
+        let first = script.accept_write("a", Put, "x", 1);
+        script.accept_write("a", Put, "x", 2);
+        script.save_write("a.clone", Put, "x", 3);
+        script.read_local("a", "x", number);
+        script.commit_write(first);
+        script.assert_violations(expected);
+    }
+}
+
+#[test]
+fn concurrent_requests_are_overlaid_in_log_order_or_in_any_order_if_unlogged() {
+    for (logged_count, number, expected) in
+        [(2, 1, &[][..]), (2, 2, &[Check::OwnWrite]), (1, 1, &[]), (1, 2, &[Check::OwnWrite]), (0, 1, &[]), (0, 2, &[])]
+    {
+        let mut script = Script::new();
+        let requests = [1, 2].map(|number| script.send_write("a", Put, "x", number));
+        requests.into_iter().for_each(|request| script.reply_pending(request));
+        script.read_local("a", "x", number);
+        for request in requests.into_iter().rev().take(logged_count) {
+            script.commit_write(request);
+        }
+        script.assert_violations(expected);
+    }
+}

@@ -53,6 +53,8 @@ pub struct Script {
     /// The shard that records the next events.
     pub shard_index: usize,
     pub time_us: u64,
+    /// How far the clock of each shard is ahead of `time_us`.
+    pub clock_offsets_us: [u64; 2],
     shards: [Vec<EventLine>; 2],
     requests: Vec<WriteRequest>,
 }
@@ -65,14 +67,15 @@ impl Script {
 
     pub fn with_preload(preload: PreloadModel) -> Self {
         let (log, shards, requests) = Default::default();
-        let mut script = Self { preload, log, shard_index: 0, time_us: 100_000_000, shards, requests };
+        let mut script =
+            Self { preload, log, shard_index: 0, time_us: 100_000_000, clock_offsets_us: [0; 2], shards, requests };
         script.sample_server("primary", ServerState::Serving, 1);
         script
     }
 
     pub fn advance_time(&mut self) -> u64 {
         self.time_us += STEP_US;
-        self.time_us
+        self.time_us + self.clock_offsets_us[self.shard_index]
     }
 
     pub fn record(&mut self, event: Event) {
