@@ -9,13 +9,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Parser;
-use pallas_codec::block::{self, ColumnReport};
-use pallas_codec::entry::LogEntry;
+use pallas_codec::block::{self, ColumnReport, Dictionary};
 use rayon::prelude::*;
 
 #[derive(Parser)]
 enum Command {
-    /// Draws samples from a trace.
+    /// Draws samples from a trace, and trains its dictionary.
     Sample(sample::Options),
     /// Encodes the first block of each sample, verifies the round trip, and extrapolates to the whole trace.
     Measure(Options),
@@ -25,6 +24,9 @@ enum Command {
 struct Options {
     #[arg(required = true)]
     samples: Vec<PathBuf>,
+    /// The dictionary of the trace. The reported size of the blocks does not include it.
+    #[arg(long)]
+    dictionary: Option<PathBuf>,
     /// The raw size of a block.
     #[arg(long, default_value_t = ByteSize(block::TARGET_BLOCK_RAW_SIZE as u64))]
     block_size: ByteSize,
@@ -51,8 +53,9 @@ fn main() -> Result<()> {
 }
 
 fn measure_samples(options: &Options) -> Result<()> {
+    let dictionary = options.dictionary.as_deref().map(read_dictionary).transpose()?.unwrap_or_default();
     let results: Vec<_> =
-        options.samples.par_iter().map(|path| measure_sample(path, options)).collect::<Result<_>>()?;
+        options.samples.par_iter().map(|path| measure_sample(path, &dictionary, options)).collect::<Result<_>>()?;
     let sum_field = |get_field: fn(&Measurement) -> f64| results.iter().map(get_field).sum::<f64>();
     let (trace_mb, size_mb) = (sum_field(|result| result.trace_size) / 1e6, sum_field(|result| result.size) / 1e6);
     println!(
@@ -68,16 +71,19 @@ fn measure_samples(options: &Options) -> Result<()> {
     Ok(())
 }
 
-fn measure_sample(path: &Path, options: &Options) -> Result<Measurement> {
+fn read_dictionary(path: &Path) -> Result<Dictionary> {
+    let encoded = std::fs::read(path)?;
+    let (dictionary, seconds) = measure_cpu_seconds(|| Dictionary::decode(&encoded));
+    println!("dictionary {:.3} MB, decoded in {seconds:.2} s", encoded.len() as f64 / 1e6);
+    Ok(dictionary?)
+}
+
+fn measure_sample(path: &Path, dictionary: &Dictionary, options: &Options) -> Result<Measurement> {
     let sample = sample::read_sample(path)?;
-    let mut raw_size = 0;
-    let is_last = |entry: &LogEntry| {
-        raw_size += block::get_raw_size(entry);
-        raw_size as u64 >= options.block_size.0
-    };
-    let entries = sample.entries.split_inclusive(is_last).next().unwrap_or_default();
-    let (encoded, encoding_seconds) = measure_cpu_seconds(|| block::encode_smallest(entries));
-    let (decoded, decoding_seconds) = measure_cpu_seconds(|| block::decode_block(&encoded));
+    let entries = block::split_blocks(&sample.entries, options.block_size.0 as usize).next().unwrap_or_default();
+    let raw_size: usize = entries.iter().map(block::get_raw_size).sum();
+    let (encoded, encoding_seconds) = measure_cpu_seconds(|| dictionary.encode_block(entries));
+    let (decoded, decoding_seconds) = measure_cpu_seconds(|| dictionary.decode_block(&encoded));
     ensure!(decoded? == entries, "{} decoded to different entries", path.display());
     let scale = sample.represented_raw_size as f64 / raw_size as f64;
     Ok(Measurement {
@@ -86,7 +92,7 @@ fn measure_sample(path: &Path, options: &Options) -> Result<Measurement> {
         size: scale * encoded.len() as f64,
         encoding_seconds: scale * encoding_seconds,
         decoding_seconds: scale * decoding_seconds,
-        columns: options.columns.map(|_| block::report_columns(entries)).unwrap_or_default(),
+        columns: options.columns.map(|_| dictionary.report_columns(entries)).unwrap_or_default(),
     })
 }
 

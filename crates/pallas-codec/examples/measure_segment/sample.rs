@@ -4,14 +4,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use pallas_codec::block::{TARGET_BLOCK_RAW_SIZE, get_raw_size};
+use pallas_codec::block::{DictionaryBuilder, TARGET_BLOCK_RAW_SIZE, get_raw_size};
 use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
 use serde::{Deserialize, Serialize};
 
+use crate::measure_cpu_seconds;
 use crate::trace::read_entries;
 
 /// The first pass records one sort key per this many raw bytes.
 const MARK_INTERVAL: usize = 16 << 10;
+/// The dictionary is trained from sorted runs of this raw size, as in a bulk load.
+const RUN_SIZE: usize = 256 << 20;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -42,17 +45,48 @@ pub fn read_sample(path: &Path) -> Result<Sample> {
     Ok(postcard::from_bytes(&zstd::decode_all(std::fs::File::open(path)?)?)?)
 }
 
+struct Survey {
+    marks: Vec<(RecordKey, WritePosition)>,
+    raw_size: usize,
+    trace_size: usize,
+}
+
+/// Reads the trace once, and writes its dictionary.
+fn survey_trace(options: &Options) -> Result<Survey> {
+    let (builder, mut training_seconds) = (DictionaryBuilder::new(options.history_bytes.0), 0.0);
+    let mut add_run = |mut run: Vec<LogEntry>| {
+        run.sort_by(|left, right| left.key.cmp(&right.key));
+        training_seconds += measure_cpu_seconds(|| builder.add_entries(&run)).1;
+    };
+    let (mut marks, mut raw_size, mut run) = (Vec::new(), 0, Vec::new());
+    let trace_size = read_entries(&options.command, options.history_bytes.0 as usize, |entry| {
+        raw_size += get_raw_size(&entry);
+        marks.resize_with(raw_size.div_ceil(MARK_INTERVAL), || (entry.key.clone(), entry.position));
+        if raw_size % RUN_SIZE < get_raw_size(&entry) {
+            add_run(std::mem::take(&mut run));
+        }
+        run.push(entry);
+    })?;
+    add_run(run);
+    let (dictionary, finishing_seconds) = measure_cpu_seconds(|| builder.finish());
+    println!(
+        "dictionary: {} bytes, {training_seconds:.1} s to scan, {finishing_seconds:.1} s to finish",
+        dictionary.len()
+    );
+    std::fs::write(options.output_directory.join("dictionary"), dictionary)?;
+    marks.sort_unstable();
+    Ok(Survey { marks, raw_size, trace_size })
+}
+
 pub fn write_samples(options: &Options) -> Result<()> {
     let history_size = options.history_bytes.0 as usize;
-    let (mut marks, mut raw_size) = (Vec::<(RecordKey, WritePosition)>::new(), 0);
-    let trace_size = read_entries(&options.command, history_size, |entry| {
-        raw_size += get_raw_size(&entry);
-        marks.resize(raw_size.div_ceil(MARK_INTERVAL), (entry.key, entry.position));
-    })?;
-    marks.sort_unstable();
-
+    std::fs::create_dir_all(&options.output_directory)?;
+    let Survey { marks, raw_size, trace_size } = survey_trace(options)?;
     let sample_size = options.sample_size.0 as usize;
     let sample_count = options.sample_count.min(raw_size.div_ceil(sample_size));
+    if sample_count == 0 {
+        return Ok(());
+    }
     let get_mark = |index: usize| marks.get(index).map(|(key, position)| (key, *position));
     let starts = (0..sample_count).map(|index| index * marks.len() / sample_count);
     let bounds: Vec<_> = starts.map(|start| (get_mark(start), get_mark(start + sample_size / MARK_INTERVAL))).collect();
@@ -65,7 +99,6 @@ pub fn write_samples(options: &Options) -> Result<()> {
         }
     })?;
 
-    std::fs::create_dir_all(&options.output_directory)?;
     for (index, mut entries) in samples.into_iter().enumerate() {
         entries.sort_by(|left, right| left.key.cmp(&right.key));
         let (represented_trace_size, represented_raw_size) = (trace_size / sample_count, raw_size / sample_count);

@@ -1,4 +1,4 @@
-//! The columnar layout of a block.
+//! The columnar layout of a block: one or more sections, each coded by itself.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,46 +7,55 @@ use super::decoder::Decoder;
 use super::encoder::Encoder;
 use super::planner::Planner;
 use super::schema::BlockColumn;
-use super::{FORMAT, Layout, MAX_BLOCK_RAW_SIZE, get_raw_size};
+use super::{Dictionary, split_blocks, sum_raw_size};
 use crate::compression::{compress, decompress};
 use crate::entry::LogEntry;
-use crate::versioned::DecodeError;
 
 #[derive(Serialize, Deserialize)]
-pub struct ColumnarBlock<'a> {
+pub struct Section {
     entry_count: usize,
-    raw_size: usize,
-    cell_stream: &'a [u8],
-    compressed_raw_stream: &'a [u8],
+    pub raw_size: usize,
+    pub cell_stream: bytes::Bytes,
+    pub word_stream: bytes::Bytes,
+    compressed_raw_stream: bytes::Bytes,
 }
 
-pub fn encode(entries: &[LogEntry]) -> Vec<u8> {
-    let mut encoder = Encoder::default();
-    encoder.encode_entries(entries);
-    FORMAT.encode(&Layout::Columns(ColumnarBlock {
-        entry_count: entries.len(),
-        raw_size: entries.iter().map(get_raw_size).sum(),
-        cell_stream: &encode_cells(&encoder, None),
-        compressed_raw_stream: &compress(&encoder.raw_stream),
-    }))
-}
-
-fn encode_cells(encoder: &Encoder, costs: Option<&mut [ColumnCost]>) -> Vec<u8> {
-    let planner = Planner::new(&encoder.cells, BlockColumn::ENTRY_METADATA.map(ColumnId::from));
-    encoder.cells.encode(|column| planner.choose_plan(column), costs)
-}
-
-impl ColumnarBlock<'_> {
-    pub fn decode(&self) -> Result<Vec<LogEntry>, DecodeError> {
-        if self.raw_size > MAX_BLOCK_RAW_SIZE {
-            return Err(
-                FORMAT.report_corruption(format_args!("raw size {} exceeds {MAX_BLOCK_RAW_SIZE}", self.raw_size))
-            );
+impl Section {
+    pub fn encode(encoder: Encoder, entries: &[LogEntry], costs: Option<&mut [ColumnCost]>) -> Self {
+        let planner = Planner::new(&encoder.cells, BlockColumn::ENTRY_METADATA.map(ColumnId::from));
+        Self {
+            entry_count: entries.len(),
+            raw_size: sum_raw_size(entries),
+            cell_stream: encoder.cells.encode(|column| planner.choose_plan(column), costs).into(),
+            word_stream: encoder.word_stream.finish().into(),
+            compressed_raw_stream: compress(&encoder.raw_stream).into(),
         }
-        let raw_stream =
-            decompress(self.compressed_raw_stream, self.raw_size).map_err(|error| FORMAT.report_corruption(error))?;
-        let entries = Decoder::new(self.cell_stream, &raw_stream, self.raw_size).decode_entries(self.entry_count);
-        entries.ok_or_else(|| FORMAT.report_corruption("its cells do not describe entries of the declared size"))
+    }
+
+    /// Appends the section's entries. Returns `None` if it is corrupt. The caller bounds `raw_size`.
+    pub fn decode(&self, dictionary: &Dictionary, entries: &mut Vec<LogEntry>) -> Option<()> {
+        let raw_stream = decompress(&self.compressed_raw_stream, self.raw_size).ok()?;
+        Decoder::new(dictionary, self, &raw_stream).decode_entries(self.entry_count, entries)
+    }
+}
+
+/// Turns `entries` into cells, and passes each section to `finish_section`. Dense data, which has more cells than the
+/// encoder may hold, takes several sections.
+pub fn for_each_section(
+    dictionary: &Dictionary,
+    mut entries: &[LogEntry],
+    mut finish_section: impl FnMut(Encoder, &[LogEntry]),
+) {
+    let mut section_size = usize::MAX;
+    while let Some(section) = split_blocks(entries, section_size).next() {
+        let mut encoder = Encoder::new(dictionary);
+        let encoded_count = encoder.encode_entries(section);
+        if encoded_count == section.len() {
+            finish_section(encoder, section);
+            entries = &entries[encoded_count..];
+        } else {
+            section_size = sum_raw_size(&section[..encoded_count]) / 8 * 7;
+        }
     }
 }
 
@@ -60,21 +69,32 @@ pub struct ColumnReport {
     pub plan: String,
 }
 
-/// Encodes `entries` in the columnar layout, and returns the cost of each column.
-pub fn report_columns(entries: &[LogEntry]) -> Vec<ColumnReport> {
-    let mut encoder = Encoder::default();
-    encoder.encode_entries(entries);
+impl Dictionary {
+    /// Encodes `entries` in the columnar layout, and returns the cost of each column.
+    pub fn report_columns(&self, entries: &[LogEntry]) -> Vec<ColumnReport> {
+        let mut reports = Vec::new();
+        for_each_section(self, entries, |encoder, entries| reports.extend(report_section(encoder, entries)));
+        reports
+    }
+}
+
+fn report_section(encoder: Encoder, entries: &[LogEntry]) -> Vec<ColumnReport> {
     let labels = encoder.label_columns();
     let mut costs = vec![ColumnCost::default(); labels.len()];
-    encode_cells(&encoder, Some(&mut costs));
+    let section = Section::encode(encoder, entries, Some(&mut costs));
 
     let get_label = |column: ColumnId| format!("{}:{}", labels[column.to_index()].0, labels[column.to_index()].1);
     let columns = costs.into_iter().zip(labels.iter().cloned()).filter_map(|(cost, (path, name))| {
         let plan = cost.plan?.describe(&get_label);
         Some(ColumnReport { path, name, cell_count: cost.cell_count, bytes: cost.bits / 8.0, plan })
     });
-    let bytes = compress(&encoder.raw_stream).len() as f64;
-    let raw =
-        ColumnReport { path: "(block)".into(), name: "RawStream".into(), cell_count: 0, bytes, plan: "zstd".into() };
-    columns.chain([raw]).collect()
+    let streams = [("RawStream", section.compressed_raw_stream, "zstd"), ("WordStream", section.word_stream, "static")];
+    let streams = streams.map(|(name, stream, plan)| ColumnReport {
+        path: "(block)".into(),
+        name: name.into(),
+        cell_count: 0,
+        bytes: stream.len() as f64,
+        plan: plan.into(),
+    });
+    columns.chain(streams).collect()
 }

@@ -4,12 +4,14 @@
 //! |---|---|
 //! | `document`, `text` | the structure of JSON text and of its scalars |
 //! | `encoder`, `decoder`, `schema`, `timeline` | entries to and from integer cells in columns |
+//! | `dictionary` | what the blocks of a large segment share |
 //! | `planner` | chooses how each column is predicted |
 //! | `columns`, `entropy` | cells to and from bits |
 
 mod columnar;
 mod columns;
 mod decoder;
+mod dictionary;
 mod document;
 mod encoder;
 mod entropy;
@@ -20,9 +22,12 @@ mod timeline;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::columnar::{ColumnReport, report_columns};
+pub use self::columnar::ColumnReport;
+use self::columnar::{Section, for_each_section};
+pub use self::dictionary::{Dictionary, DictionaryBuilder, MAX_DICTIONARY_SIZE, MIN_DICTIONARY_SEGMENT_SIZE};
 use crate::compression::{compress, decompress};
 use crate::entry::LogEntry;
+use crate::hash::Hash;
 use crate::versioned::{DecodeError, Format};
 
 const FORMAT: Format = Format::new("segment block", 1);
@@ -39,7 +44,10 @@ const ENTRY_OVERHEAD: usize = 160;
 enum Layout<'a> {
     /// The entries in postcard, compressed with zstd.
     Rows(&'a [u8]),
-    Columns(columnar::ColumnarBlock<'a>),
+    Columns {
+        dictionary_hash: Option<Hash>,
+        sections: Vec<Section>,
+    },
 }
 
 /// Returns how much `entry` counts toward the raw size of a block.
@@ -47,28 +55,88 @@ pub fn get_raw_size(entry: &LogEntry) -> usize {
     ENTRY_OVERHEAD + entry.device.len() + entry.key.collection.len() + entry.key.id.len() + entry.value.len()
 }
 
-/// Encodes `entries`. Any order is preserved, but the order by key and position compresses best.
+fn sum_raw_size(entries: &[LogEntry]) -> usize {
+    entries.iter().map(get_raw_size).sum()
+}
+
+/// Splits `entries` into runs that each end with the entry at which their raw size reaches `block_size`.
+pub fn split_blocks(entries: &[LogEntry], block_size: usize) -> impl Iterator<Item = &[LogEntry]> {
+    let mut raw_size = 0;
+    entries.split_inclusive(move |entry| {
+        raw_size = if raw_size >= block_size { 0 } else { raw_size } + get_raw_size(entry);
+        raw_size >= block_size
+    })
+}
+
+/// Encodes `entries` in the row layout.
 pub fn encode_block(entries: &[LogEntry]) -> Vec<u8> {
     encode_rows(entries)
 }
 
-/// Encodes `entries` in the row layout.
-pub fn encode_rows(entries: &[LogEntry]) -> Vec<u8> {
-    FORMAT.encode(&Layout::Rows(&compress(&postcard::to_stdvec(entries).expect("postcard supports log entries"))))
-}
-
-/// Encodes `entries` in both layouts, and returns the smaller block.
-pub fn encode_smallest(entries: &[LogEntry]) -> Vec<u8> {
-    std::cmp::min_by_key(encode_rows(entries), columnar::encode(entries), Vec::len)
-}
-
-/// Decodes a block of either layout.
+/// Decodes a block that needs no dictionary.
 pub fn decode_block(block: &[u8]) -> Result<Vec<LogEntry>, DecodeError> {
-    match FORMAT.decode(block)? {
-        Layout::Rows(compressed) => {
-            let rows = decompress(compressed, MAX_BLOCK_RAW_SIZE).map_err(|error| FORMAT.report_corruption(error))?;
-            postcard::from_bytes(&rows).map_err(|error| FORMAT.report_corruption(error))
+    Dictionary::default().decode_block(block)
+}
+
+/// Encodes `entries` in the row layout, which any dictionary decodes.
+pub fn encode_rows(entries: &[LogEntry]) -> Vec<u8> {
+    let rows = postcard::to_io(entries, Vec::with_capacity(sum_raw_size(entries)));
+    FORMAT.encode(&Layout::Rows(&compress(&rows.expect("postcard supports log entries"))))
+}
+
+/// Returns the hash of the encoded dictionary that `block` needs, if it needs one.
+pub fn read_dictionary_hash(block: &[u8]) -> Result<Option<Hash>, DecodeError> {
+    Ok(match FORMAT.decode(block)? {
+        Layout::Rows(_) => None,
+        Layout::Columns { dictionary_hash, .. } => dictionary_hash,
+    })
+}
+
+impl Dictionary {
+    /// Encodes `entries` in the smaller of the two layouts. Any order is preserved, but the order by key and position
+    /// compresses best. Their raw size must not exceed [`MAX_BLOCK_RAW_SIZE`].
+    pub fn encode_block(&self, entries: &[LogEntry]) -> Vec<u8> {
+        std::cmp::min_by_key(encode_rows(entries), self.encode_columns(entries), Vec::len)
+    }
+
+    fn encode_columns(&self, entries: &[LogEntry]) -> Vec<u8> {
+        let mut sections = Vec::new();
+        for_each_section(self, entries, |encoder, entries| sections.push(Section::encode(encoder, entries, None)));
+        FORMAT.encode(&Layout::Columns { dictionary_hash: self.hash, sections })
+    }
+
+    /// Decodes a block that was encoded with this dictionary or with the empty one.
+    pub fn decode_block(&self, block: &[u8]) -> Result<Vec<LogEntry>, DecodeError> {
+        match FORMAT.decode(block)? {
+            Layout::Rows(compressed) => decode_rows(compressed),
+            Layout::Columns { dictionary_hash: None, sections } => Self::default().decode_sections(&sections),
+            Layout::Columns { dictionary_hash, sections } if dictionary_hash == self.hash => {
+                self.decode_sections(&sections)
+            }
+            Layout::Columns { .. } => Err(FORMAT.report_corruption("it was encoded with a different dictionary")),
         }
-        Layout::Columns(block) => block.decode(),
+    }
+
+    fn decode_sections(&self, sections: &[Section]) -> Result<Vec<LogEntry>, DecodeError> {
+        check_raw_size(sections.iter().fold(0, |sum, section| section.raw_size.saturating_add(sum)))?;
+        let mut entries = Vec::new();
+        match sections.iter().try_for_each(|section| section.decode(self, &mut entries)) {
+            Some(()) => Ok(entries),
+            None => Err(FORMAT.report_corruption("its cells do not describe entries of the declared size")),
+        }
+    }
+}
+
+fn decode_rows(compressed: &[u8]) -> Result<Vec<LogEntry>, DecodeError> {
+    let rows = decompress(compressed, MAX_BLOCK_RAW_SIZE).map_err(|error| FORMAT.report_corruption(error))?;
+    let entry_count: usize = postcard::from_bytes(&rows).map_err(|error| FORMAT.report_corruption(error))?;
+    check_raw_size(entry_count.saturating_mul(ENTRY_OVERHEAD))?;
+    postcard::from_bytes(&rows).map_err(|error| FORMAT.report_corruption(error))
+}
+
+fn check_raw_size(raw_size: usize) -> Result<(), DecodeError> {
+    match raw_size {
+        ..=MAX_BLOCK_RAW_SIZE => Ok(()),
+        _ => Err(FORMAT.report_corruption(format_args!("raw size {raw_size} exceeds {MAX_BLOCK_RAW_SIZE}"))),
     }
 }

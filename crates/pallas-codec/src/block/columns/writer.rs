@@ -46,6 +46,10 @@ impl CellWriter {
         &self.columns
     }
 
+    pub fn get_event_count(&self) -> usize {
+        self.event_columns.len()
+    }
+
     pub fn get_event_columns(&self) -> &[ColumnId] {
         &self.event_columns
     }

@@ -7,24 +7,24 @@ mod containers;
 mod records;
 mod scalars;
 mod values;
+mod words;
 
-use std::sync::Arc;
-
+use super::columnar::Section;
 use super::columns::{CellReader, ColumnId};
+use super::dictionary::{Author, Dictionary, Point};
+use super::entropy::RangeDecoder;
 use super::schema::{PathColumn, PathId, Schema};
-use crate::entry::ProducerId;
+
+/// The templates, words or styles of a section take at most this many times its raw size. A placeholder takes 4 bytes
+/// for a field of 1 or more.
+const MAX_TEXT_EXPANSION: usize = 8;
 
 /// Byte strings in one allocation.
 struct TextList {
     bytes: Vec<u8>,
     /// The start of each item, and the end of the last.
     offsets: Vec<u32>,
-}
-
-impl Default for TextList {
-    fn default() -> Self {
-        Self { bytes: Vec::new(), offsets: vec![0] }
-    }
+    max_size: usize,
 }
 
 impl TextList {
@@ -47,41 +47,49 @@ impl TextList {
 
     /// Makes the pending bytes an item. There must be some, so that every word advances its template.
     fn finish_item(&mut self) -> Option<()> {
-        let end = self.bytes.len().try_into().ok().filter(|_| self.get_pending_length() > 0)?;
-        self.offsets.push(end);
-        Some(())
+        let is_valid = self.get_pending_length() > 0 && self.bytes.len() <= self.max_size;
+        is_valid.then(|| self.offsets.push(self.bytes.len() as u32))
     }
 }
 
 pub struct Decoder<'a> {
+    dictionary: &'a Dictionary,
     cells: CellReader<'a>,
+    word_stream: RangeDecoder<'a>,
     raw_stream: &'a [u8],
     /// What is left of the declared raw size after the entries that are complete.
     remaining_size: usize,
     schema: Schema,
     collections: Vec<(String, PathId)>,
-    authors: Vec<(ProducerId, Arc<str>)>,
+    authors: Vec<Author>,
+    /// By author index.
+    sequence_curves: Vec<&'a [Point]>,
     styles: TextList,
     templates: TextList,
     words: TextList,
-    uuids: Vec<u128>,
+    identifiers: Vec<u128>,
     record_id: Vec<u8>,
 }
 
 impl<'a> Decoder<'a> {
-    pub fn new(cell_stream: &'a [u8], raw_stream: &'a [u8], raw_size: usize) -> Self {
-        let mut cells = CellReader::new(cell_stream);
+    pub fn new(dictionary: &'a Dictionary, section: &'a Section, raw_stream: &'a [u8]) -> Self {
+        let mut cells = CellReader::new(&section.cell_stream);
+        let create_list =
+            || TextList { bytes: Vec::new(), offsets: vec![0], max_size: MAX_TEXT_EXPANSION * section.raw_size };
         Self {
             schema: Schema::new(&mut cells),
             cells,
             raw_stream,
-            remaining_size: raw_size,
+            remaining_size: section.raw_size,
+            dictionary,
+            word_stream: RangeDecoder::new(&section.word_stream),
+            sequence_curves: Vec::new(),
             collections: Vec::new(),
             authors: Vec::new(),
-            styles: TextList::default(),
-            templates: TextList::default(),
-            words: TextList::default(),
-            uuids: Vec::new(),
+            styles: create_list(),
+            templates: create_list(),
+            words: create_list(),
+            identifiers: Vec::new(),
             record_id: Vec::new(),
         }
     }

@@ -6,7 +6,7 @@ use super::Decoder;
 use crate::block::ENTRY_OVERHEAD;
 use crate::block::columns::CellCoder;
 use crate::block::document::{Document, RecordState};
-use crate::block::schema::{BlockColumn, OPERATIONS, OUTCOMES, Role, Scope};
+use crate::block::schema::{BlockColumn, OPERATIONS, OUTCOMES, Role, Scope, UNSHARED_AUTHOR};
 use crate::block::timeline::{Stamp, code_position, code_timeline};
 use crate::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
 
@@ -20,19 +20,19 @@ struct Metadata {
 }
 
 impl Decoder<'_> {
-    pub fn decode_entries(&mut self, entry_count: usize) -> Option<Vec<LogEntry>> {
+    pub fn decode_entries(&mut self, entry_count: usize, entries: &mut Vec<LogEntry>) -> Option<()> {
         self.consume_size(entry_count.checked_mul(ENTRY_OVERHEAD)?)?;
         let mut metadata = Metadata::default();
         while metadata.stamps.len() < entry_count {
             self.decode_metadata(&mut metadata, entry_count)?;
         }
-        code_timeline(&mut self.cells, &mut metadata.stamps, self.authors.len());
-        let entries = self.decode_records(metadata)?;
-        (self.remaining_size == 0 && self.raw_stream.is_empty() && !self.cells.has_malformed_plan()).then_some(entries)
+        code_timeline(&mut self.cells, &mut metadata.stamps, &self.dictionary.time_curve, &self.sequence_curves);
+        self.decode_records(metadata, entries)?;
+        (self.remaining_size == 0 && self.raw_stream.is_empty() && !self.cells.has_malformed_plan()).then_some(())
     }
 
-    fn decode_records(&mut self, metadata: Metadata) -> Option<Vec<LogEntry>> {
-        let mut entries = Vec::with_capacity(metadata.stamps.len());
+    fn decode_records(&mut self, metadata: Metadata, entries: &mut Vec<LogEntry>) -> Option<()> {
+        entries.reserve(metadata.stamps.len());
         let (mut id, mut previous_id, mut value) = <(Document, Document, Document)>::default();
         let (mut state, mut versions) = (RecordState::default(), metadata.stamps.into_iter().zip(metadata.effects));
         for (collection, version_count) in metadata.records {
@@ -65,7 +65,7 @@ impl Decoder<'_> {
                 state.apply_write(operation, &mut value);
             }
         }
-        Some(entries)
+        Some(())
     }
 
     fn decode_metadata(&mut self, metadata: &mut Metadata, entry_count: usize) -> Option<()> {
@@ -97,10 +97,20 @@ impl Decoder<'_> {
         let author = self.cells.read_usize(column);
         if author == self.authors.len() {
             self.cells.observe(BlockColumn::AuthorCount, author as i64 + 1);
-            let producer;
-            (producer, self.raw_stream) = self.raw_stream.split_first_chunk()?;
-            let device = String::from_utf8(self.decode_name()?).ok()?;
-            self.authors.push((ProducerId(*producer), device.into()));
+            let (identity, curve) = match self.cells.read(BlockColumn::SharedAuthor) {
+                UNSHARED_AUTHOR => {
+                    let producer;
+                    (producer, self.raw_stream) = self.raw_stream.split_first_chunk()?;
+                    ((ProducerId(*producer), String::from_utf8(self.decode_name()?).ok()?.into()), &[][..])
+                }
+                index => {
+                    let (identity, curve) = self.dictionary.authors.get(usize::try_from(index).ok()?)?;
+                    // Sharing the name would make all decoding threads contend for its reference count.
+                    ((identity.0, identity.1[..].into()), &curve[..])
+                }
+            };
+            self.authors.push(identity);
+            self.sequence_curves.push(curve);
         }
         self.cells.observe(BlockColumn::LaterAuthor, author as i64);
         Some(author)

@@ -1,12 +1,11 @@
 //! Reads the cells of scalars: a template, its words if it is new, and its fields.
 
 use super::Decoder;
-use crate::block::columns::{CellCoder, ColumnId};
+use crate::block::columns::CellCoder;
 use crate::block::schema::{
-    BaseText, BlockColumn, ColumnGroup, MAX_TEMPLATE_LENGTH, PathColumn, PathId, ScalarKind, Scope, UuidColumn,
+    BaseText, BlockColumn, ColumnGroup, IdentifierColumn, PathColumn, PathId, ScalarKind, Scope,
 };
 use crate::block::text::field::{FieldKind, PLACEHOLDER_MARKER, PLACEHOLDER_SIZE};
-use crate::block::text::words::{END_OF_WORD, render_character};
 
 impl<'a> Decoder<'a> {
     pub(super) fn decode_name(&mut self) -> Option<Vec<u8>> {
@@ -68,50 +67,27 @@ impl<'a> Decoder<'a> {
             let kind = FieldKind::from_placeholder(*template[literal_length..].first_chunk()?)?;
             let base = base.take().and_then(|base| base.get(literal_length..));
             let columns = self.schema.get_or_add_field(scope.path, field_index, kind);
+            let field_start = output.len();
             match kind {
                 FieldKind::Number(format) => {
                     format.render(columns.code_number(&mut self.cells, scope, format, base, 0), output)?
                 }
-                FieldKind::Uuid(format) => format.render(self.read_uuid(columns)?, output),
+                FieldKind::Identifier(format) => format.render(self.read_identifier(columns)?, output)?,
                 FieldKind::Bytes(format) => output.extend(format.render(self.read_raw(scope.path)?).as_bytes()),
             }
+            (output.len() > field_start).then_some(())?;
             remaining.start += literal_length + PLACEHOLDER_SIZE;
             field_index += 1;
         }
     }
 
-    fn read_uuid(&mut self, columns: ColumnGroup) -> Option<u128> {
-        let index = self.cells.read_usize(columns.get_column(UuidColumn::Index as u32));
-        if index == self.uuids.len() {
-            self.cells.observe(BlockColumn::UuidCount, index as i64 + 1);
-            self.uuids.push(columns.code_new_uuid(&mut self.cells, 0));
+    fn read_identifier(&mut self, columns: ColumnGroup) -> Option<u128> {
+        let index = self.cells.read_usize(columns.get_column(IdentifierColumn::Index as u32));
+        if index == self.identifiers.len() {
+            self.cells.observe(BlockColumn::IdentifierCount, index as i64 + 1);
+            self.identifiers.push(columns.code_new_identifier(&mut self.cells, &self.dictionary.identifiers, None)?);
         }
-        self.uuids.get(index).copied()
-    }
-
-    fn read_words(&mut self, path: PathId) -> Option<()> {
-        let word_count = self.read_count(path, PathColumn::WordCount);
-        let (word_column, character_column) = self.schema.select_word_columns(&mut self.cells, path, word_count);
-        for _ in 0..word_count {
-            let index = self.cells.read_usize(word_column);
-            if index == self.words.get_item_count() {
-                self.cells.observe(BlockColumn::WordCount, index as i64 + 1);
-                self.read_characters(character_column)?;
-            }
-            (self.templates.get_pending_length() <= MAX_TEMPLATE_LENGTH).then_some(())?;
-            self.templates.bytes.extend_from_slice(&self.words.bytes[self.words.get_range(index)?]);
-        }
-        self.templates.finish_item()
-    }
-
-    fn read_characters(&mut self, column: ColumnId) -> Option<()> {
-        while self.words.get_pending_length() <= MAX_TEMPLATE_LENGTH {
-            match self.cells.read(column) {
-                END_OF_WORD => return self.words.finish_item(),
-                symbol => render_character(symbol, &mut self.words.bytes)?,
-            }
-        }
-        None
+        self.identifiers.get(index).copied()
     }
 
     fn read_raw(&mut self, path: PathId) -> Option<&'a [u8]> {

@@ -21,7 +21,9 @@ impl Decoder<'_> {
         output: &mut Document,
     ) -> Option<()> {
         self.check_size(output.text.len())?;
-        (usize::from(scope.depth) < MAX_DEPTH && output.nodes.len() < MAX_NODE_COUNT).then_some(())?;
+        // Each earlier node has at least one byte of text.
+        let max_node_count = MAX_NODE_COUNT.min(output.text.len() + 1);
+        (usize::from(scope.depth) < MAX_DEPTH && output.nodes.len() < max_node_count).then_some(())?;
         let change = match base {
             Some(_) => Change::from_repr(self.read_count(scope.path, PathColumn::Change))?,
             None => Change::Replace,

@@ -14,11 +14,15 @@ const MAX_NAMED_MEMBERS: usize = 256;
 /// A key with this many digits is an id or a date.
 const MIN_DYNAMIC_KEY_DIGITS: usize = 4;
 
-impl Encoder {
+/// A container with one child reuses the path's last separator up to this length. A longer one could make the styles
+/// far larger than the values, which the decoder rejects.
+const MAX_REUSED_SEPARATOR_LENGTH: usize = 16;
+
+impl Encoder<'_> {
     pub(super) fn write_style(&mut self, path: PathId, style: Style) {
         let mut text = std::mem::take(&mut self.style_text);
         let separator = &mut self.get_hints(path).separator;
-        if !style.separator.is_empty() {
+        if !style.separator.is_empty() || separator.len() > MAX_REUSED_SEPARATOR_LENGTH {
             style.separator.clone_into(separator);
         }
         text.clear();

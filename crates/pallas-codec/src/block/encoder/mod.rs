@@ -4,6 +4,7 @@ mod containers;
 mod records;
 mod scalars;
 mod values;
+mod words;
 
 use std::borrow::Borrow;
 use std::hash::Hash;
@@ -12,8 +13,11 @@ use foldhash::{HashMap, HashSet};
 use strum::EnumCount;
 
 use super::columns::{CellCoder, CellWriter, ColumnId};
+use super::dictionary::{Author, Dictionary, Point};
+use super::entropy::RangeEncoder;
 use super::schema::{BlockColumn, PathId, ScalarKind, Schema};
 use super::text::recognizer::{Recognizer, SplitText};
+use super::text::words::split_ending;
 
 /// Numbers distinct items in order of first use, as the decoder does.
 struct Interner<T> {
@@ -44,18 +48,23 @@ impl<T: Hash + Eq> Interner<T> {
     }
 }
 
-pub struct Encoder {
+pub struct Encoder<'a> {
+    dictionary: &'a Dictionary,
+    /// The words that the dictionary's language model codes.
+    pub word_stream: RangeEncoder,
     pub cells: CellWriter,
     /// Bytes that are not worth modeling, which zstd compresses.
     pub raw_stream: Vec<u8>,
     schema: Schema,
     collections: Interner<String>,
     collection_paths: Vec<PathId>,
-    authors: Interner<(crate::entry::ProducerId, std::sync::Arc<str>)>,
+    authors: Interner<Author>,
+    /// By author index.
+    sequence_curves: Vec<&'a [Point]>,
     styles: Interner<Vec<u8>>,
     templates: Interner<Vec<u8>>,
     words: Interner<Vec<u8>>,
-    uuids: Interner<u128>,
+    identifiers: Interner<u128>,
     /// The hashes of templates that were spliced instead of stored. One that recurs is stored.
     spliced_templates: HashSet<u64>,
     /// By path index.
@@ -73,12 +82,15 @@ struct PathHints {
     separator: Vec<u8>,
 }
 
-impl Default for Encoder {
-    fn default() -> Self {
+impl<'a> Encoder<'a> {
+    pub fn new(dictionary: &'a Dictionary) -> Self {
         let mut cells = CellWriter::default();
         Self {
             schema: Schema::new(&mut cells),
             cells,
+            dictionary,
+            word_stream: RangeEncoder::default(),
+            sequence_curves: Vec::new(),
             raw_stream: Vec::new(),
             collections: Interner::new(BlockColumn::CollectionCount),
             collection_paths: Vec::new(),
@@ -86,7 +98,7 @@ impl Default for Encoder {
             styles: Interner { first_index: ScalarKind::COUNT, ..Interner::new(BlockColumn::KindCount) },
             templates: Interner::new(BlockColumn::TemplateCount),
             words: Interner::new(BlockColumn::WordCount),
-            uuids: Interner::new(BlockColumn::UuidCount),
+            identifiers: Interner::new(BlockColumn::IdentifierCount),
             spliced_templates: HashSet::default(),
             hints: Vec::new(),
             record_id: Vec::new(),
@@ -94,9 +106,14 @@ impl Default for Encoder {
             style_text: Vec::new(),
         }
     }
-}
 
-impl Encoder {
+    /// Returns the distinct templates in order of first use, as the texts that are split into words.
+    pub fn into_templates(self) -> impl Iterator<Item = Vec<u8>> {
+        let mut templates = Vec::from_iter(self.templates.indexes);
+        templates.sort_unstable_by_key(|&(_, index)| index);
+        templates.into_iter().map(|(template, _)| split_ending(&template).0)
+    }
+
     /// Returns the path and the name of each column, by column index.
     pub fn label_columns(&self) -> Vec<(String, String)> {
         let collections = self.collections.indexes.iter();

@@ -3,17 +3,22 @@
 use super::Encoder;
 use crate::block::columns::CellCoder;
 use crate::block::document::{Document, RecordState};
-use crate::block::schema::{BlockColumn, Role, Scope};
+use crate::block::schema::{BlockColumn, Role, Scope, UNSHARED_AUTHOR};
 use crate::block::timeline::{Stamp, code_position, code_timeline};
 use crate::entry::LogEntry;
 
-impl Encoder {
-    pub fn encode_entries(&mut self, entries: &[LogEntry]) {
+/// Bounds the encoder's memory: it starts no further entry after this many cells and observations of values.
+const MAX_VALUE_EVENT_COUNT: usize = 4 << 20;
+
+impl Encoder<'_> {
+    /// Returns the number of entries that it encoded. If that is not all of them, the cells cannot be decoded.
+    pub fn encode_entries(&mut self, entries: &[LogEntry]) -> usize {
         let records = entries.chunk_by(|left, right| left.key == right.key);
         let mut stamps = Vec::with_capacity(entries.len());
         let collections: Vec<usize> =
             records.clone().map(|versions| self.encode_metadata(versions, &mut stamps)).collect();
-        code_timeline(&mut self.cells, &mut stamps, self.authors.indexes.len());
+        code_timeline(&mut self.cells, &mut stamps, self.dictionary.time_curve.as_slice(), &self.sequence_curves);
+        let (max_event_count, mut encoded_count) = (self.cells.get_event_count() + MAX_VALUE_EVENT_COUNT, 0);
 
         let (mut id, mut previous_id, mut value) = <(Document, Document, Document)>::default();
         let (mut state, mut stamps) = (RecordState::default(), stamps.into_iter());
@@ -21,6 +26,10 @@ impl Encoder {
             let root = self.collection_paths[collection];
             state.clear();
             for (version_index, (entry, stamp)) in versions.iter().zip(&mut stamps).enumerate() {
+                if self.cells.get_event_count() > max_event_count {
+                    return encoded_count;
+                }
+                encoded_count += 1;
                 stamp.observe(&mut self.cells);
                 if version_index == 0 {
                     id.set_scalar(entry.key.id.as_bytes());
@@ -35,6 +44,7 @@ impl Encoder {
                 state.apply_write(entry.operation, &mut value);
             }
         }
+        encoded_count
     }
 
     /// Returns the index of the record's collection.
@@ -60,11 +70,16 @@ impl Encoder {
     }
 
     fn encode_author(&mut self, column: BlockColumn, entry: &LogEntry) -> usize {
-        let producer = entry.write_id.producer;
-        let (author, is_new) = self.authors.write_index(&mut self.cells, column, &(producer, entry.device.clone()));
+        let identity = (entry.write_id.producer, entry.device.clone());
+        let (author, is_new) = self.authors.write_index(&mut self.cells, column, &identity);
         if is_new {
-            self.raw_stream.extend(producer.0);
-            self.encode_name(entry.device.as_bytes());
+            let shared_index = self.dictionary.find_author(&identity);
+            self.cells.write(BlockColumn::SharedAuthor, shared_index.map_or(UNSHARED_AUTHOR, |index| index as i64));
+            if shared_index.is_none() {
+                self.raw_stream.extend(entry.write_id.producer.0);
+                self.encode_name(entry.device.as_bytes());
+            }
+            self.sequence_curves.push(self.dictionary.get_sequence_curve(&identity));
         }
         self.cells.observe(BlockColumn::LaterAuthor, author as i64);
         author

@@ -1,18 +1,17 @@
 //! Writes the cells of scalars: a template, its words if it is new, and its fields.
 
 use super::Encoder;
-use crate::block::columns::ColumnId;
 use crate::block::schema::{
-    BaseText, BlockColumn, MAX_TEMPLATE_LENGTH, PathColumn, PathId, ScalarKind, Scope, UuidColumn,
+    BaseText, BlockColumn, IdentifierColumn, MAX_TEMPLATE_LENGTH, PathColumn, PathId, ScalarKind, Scope,
 };
 use crate::block::text::field::PLACEHOLDER_MARKER;
 use crate::block::text::recognizer::{Field, SplitText};
-use crate::block::text::words::{END_OF_WORD, parse_character, split_words};
+use crate::block::text::words::split_words;
 
 /// A longer word is encoded data, for which the raw stream is as good and far faster.
 const MAX_WORD_LENGTH: usize = 256;
 
-impl Encoder {
+impl Encoder<'_> {
     pub(super) fn encode_name(&mut self, name: &[u8]) {
         self.encode_text(Scope::NAMES, name);
     }
@@ -83,36 +82,15 @@ impl Encoder {
                 (self.schema.get_or_add_field(scope.path, field_index, field.get_kind()), base.take());
             match field {
                 Field::Number(format, value) => _ = columns.code_number(&mut self.cells, scope, *format, base, *value),
-                Field::Uuid(_, uuid) => {
-                    if self.uuids.write_index(&mut self.cells, columns.get_column(UuidColumn::Index as u32), uuid).1 {
-                        columns.code_new_uuid(&mut self.cells, *uuid);
+                Field::Identifier(_, identifier) => {
+                    let index_column = columns.get_column(IdentifierColumn::Index as u32);
+                    if self.identifiers.write_index(&mut self.cells, index_column, identifier).1 {
+                        columns.code_new_identifier(&mut self.cells, &self.dictionary.identifiers, Some(*identifier));
                     }
                 }
                 Field::Bytes(_, bytes) => self.write_raw(scope.path, bytes),
             }
         }
-    }
-
-    /// A space precedes the template, so that its first word is the same as after a space.
-    fn write_words(&mut self, path: PathId, template: &[u8]) {
-        let text = [b" ", template].concat();
-        let words: Vec<&[u8]> = split_words(&text).collect();
-        self.write_count(path, PathColumn::WordCount, words.len());
-        let (word_column, character_column) = self.schema.select_word_columns(&mut self.cells, path, words.len());
-        for word in words {
-            if self.words.write_index(&mut self.cells, word_column, word).1 {
-                self.write_characters(character_column, word);
-            }
-        }
-    }
-
-    fn write_characters(&mut self, column: ColumnId, mut word: &[u8]) {
-        while !word.is_empty() {
-            let (symbol, length) = parse_character(word);
-            self.cells.write(column, symbol);
-            word = &word[length..];
-        }
-        self.cells.write(column, END_OF_WORD);
     }
 
     fn write_raw(&mut self, path: PathId, bytes: &[u8]) {

@@ -7,22 +7,23 @@ use crate::block::document::diff::diff_children;
 use crate::block::document::{Document, Style, Subtree};
 use crate::block::schema::{Change, PathColumn, Role, ScalarKind, Scope};
 
-/// Bounds the encoder's memory: after this many cells and observations, all values go to the raw stream.
-const MAX_EVENT_COUNT: usize = 12 << 20;
+/// Bounds the encoder's memory within one large value: after this many cells and observations,
+/// the rest goes to the raw stream.
+const MAX_EVENT_COUNT: usize = 9 << 20;
 /// A splice must keep this many bytes of a value, or of a record id, whose base is the id before it in sort order.
 const MIN_KEPT_VALUE_LENGTH: usize = 20;
 const MIN_KEPT_ID_LENGTH: usize = 2;
 /// A splice starts and ends at a word boundary if there is one within this many bytes.
 const MAX_WORD_LENGTH: usize = 72;
 
-impl Encoder {
+impl Encoder<'_> {
     pub(super) fn encode_document(&mut self, scope: Scope, base: Option<Subtree>, document: &Document) {
         self.encode_value(scope, base, document.get_root().expect("a parsed document has a root"));
     }
 
     pub(super) fn encode_value(&mut self, scope: Scope, base: Option<Subtree>, value: Subtree) {
         let text = value.get_value();
-        if self.cells.get_event_columns().len() > MAX_EVENT_COUNT {
+        if self.cells.get_event_count() > MAX_EVENT_COUNT {
             self.write_replacement(scope, base);
             self.write_scalar(scope, None, ScalarKind::Raw, text);
         } else if base.is_some_and(|base| base.get_value() == text) {

@@ -9,7 +9,7 @@ mod symbol_model;
 
 pub use self::bit_model::{BitModel, IntegerModel};
 use self::frequency_table::FrequencyTable;
-pub use self::range_coder::{RangeDecoder, RangeEncoder};
+pub use self::range_coder::{RangeDecoder, RangeEncoder, STATIC_TOTAL_BITS};
 pub use self::symbol_model::{SlotBudget, SymbolModel};
 
 /// Probabilities are fractions of 2^`PROBABILITY_BITS`, never 0 or 1.

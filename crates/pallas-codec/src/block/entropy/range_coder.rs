@@ -2,11 +2,16 @@
 //!
 //! It accepts any total weight, so an adaptive table needs no rescaling to a power of two after each update.
 
+use std::ops::Range;
+
 use super::{Coder, FrequencyTable, PROBABILITY_BITS, get_low_bits};
 
 const WORD_BITS: u32 = 32;
 /// Uniform values are coded in pieces of this size, which leaves 8 bits of precision in the smallest range.
 const UNIFORM_PIECE_BITS: u32 = 24;
+
+/// The shares of a static model's symbols add up to 2^`STATIC_TOTAL_BITS`.
+pub const STATIC_TOTAL_BITS: u32 = 24;
 
 pub struct RangeEncoder {
     low: u64,
@@ -24,6 +29,13 @@ impl RangeEncoder {
     /// Returns the information written so far, in bits.
     pub fn get_bits(&self) -> f64 {
         (self.words.len() as f64 + 2.0) * f64::from(WORD_BITS) - (self.range as f64).log2()
+    }
+
+    /// Encodes the symbol of a static model that has `share`.
+    #[inline]
+    pub fn encode_static(&mut self, share: Range<u32>) {
+        let unit = self.range >> STATIC_TOTAL_BITS;
+        self.narrow(unit * u64::from(share.start), unit * u64::from(share.end - share.start));
     }
 
     pub fn finish(mut self) -> Vec<u8> {
@@ -91,6 +103,19 @@ impl<'a> RangeDecoder<'a> {
         decoder.read_word();
         decoder.read_word();
         decoder
+    }
+
+    /// Returns a point within the share of the next symbol of a static model.
+    #[inline]
+    pub fn peek_static(&self) -> u32 {
+        (self.offset / (self.range >> STATIC_TOTAL_BITS)).min((1 << STATIC_TOTAL_BITS) - 1) as u32
+    }
+
+    /// Consumes the symbol whose `share` contains the result of [`Self::peek_static`].
+    #[inline]
+    pub fn consume_static(&mut self, share: Range<u32>) {
+        let unit = self.range >> STATIC_TOTAL_BITS;
+        self.narrow(unit * u64::from(share.start), unit * u64::from(share.end - share.start));
     }
 
     #[inline]

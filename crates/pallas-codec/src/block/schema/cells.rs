@@ -1,7 +1,9 @@
 //! The meaning of structural cells, and the choice of a column where a value has several.
 
-use super::{BlockColumn, ColumnGroup, NumberColumn, PathColumn, PathId, Role, Schema, UuidColumn};
+use super::{BlockColumn, ColumnGroup, IdentifierColumn, NumberColumn, PathColumn, PathId, Role, Schema};
 use crate::block::columns::{CellCoder, ColumnId};
+use crate::block::dictionary::IdentifierTable;
+use crate::block::text::identifier::{join_parts, split_parts};
 use crate::block::text::number::NumberFormat;
 use crate::entry::{Operation, Outcome};
 
@@ -11,6 +13,13 @@ pub const END_OF_MEMBERS: usize = 0;
 pub const DYNAMIC_MEMBER: usize = 1;
 
 pub const END_OF_EDITS: i64 = -1;
+
+/// A run cell is the index of a class of the dictionary's language model, or one of these two.
+pub const ADAPTIVE_RUN: i64 = -1;
+pub const END_OF_RUNS: i64 = -2;
+
+/// A `SharedAuthor` cell is an index in the dictionary, or this.
+pub const UNSHARED_AUTHOR: i64 = -1;
 
 /// No template is longer.
 pub const MAX_TEMPLATE_LENGTH: usize = 1 << 16;
@@ -164,11 +173,23 @@ impl ColumnGroup {
         value
     }
 
-    pub fn code_new_uuid(self, cells: &mut impl CellCoder, uuid: u128) -> u128 {
-        UuidColumn::PARTS.into_iter().fold(0, |coded, (column, shift, bit_count)| {
-            let part = (uuid >> shift) as i64 & ((1 << bit_count) - 1);
-            coded | (cells.code(self.get_column(column as u32), part) as u128) << shift
-        })
+    /// Codes an identifier that is new in the block; a decoder passes none. Returns `None` if its index is invalid.
+    #[inline]
+    pub fn code_new_identifier(
+        self,
+        cells: &mut impl CellCoder,
+        table: &IdentifierTable,
+        identifier: Option<u128>,
+    ) -> Option<u128> {
+        let get_column = |column: IdentifierColumn, offset: usize| self.get_column(column as u32 + offset as u32);
+        let index = identifier.and_then(|identifier| table.find_index(identifier));
+        if cells.code(get_column(IdentifierColumn::IsShared, 0), index.is_some().into()) == 0 {
+            let parts = split_parts(identifier.unwrap_or(0));
+            let code_part = |offset| cells.code(get_column(IdentifierColumn::Head, offset), parts[offset]);
+            return Some(join_parts(std::array::from_fn(code_part)));
+        }
+        let index = cells.code(get_column(IdentifierColumn::SharedIndex, 0), index.unwrap_or(0) as i64);
+        table.get_identifier(index.try_into().ok()?)
     }
 }
 

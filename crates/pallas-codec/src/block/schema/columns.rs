@@ -11,7 +11,7 @@ pub enum BlockColumn {
     KindCount,
     TemplateCount,
     WordCount,
-    UuidCount,
+    IdentifierCount,
     AuthorCount,
     CollectionCount,
 
@@ -19,6 +19,7 @@ pub enum BlockColumn {
     VersionCount,
     FirstPosition,
     PositionGap,
+    SharedAuthor,
     FirstAuthor,
     LaterAuthor,
     FirstOperation,
@@ -27,11 +28,11 @@ pub enum BlockColumn {
 
     // In order of position.
     SortedAuthor,
-    SortedGap,
-    ExpectedTimeFromRecentRate,
+    TimeDistance,
+    ExpectedTime,
     ExpectedTimeFromAverageRate,
     SortedTime,
-    ExpectedSequenceGap,
+    SequenceDistance,
     ExpectedSequence,
     SortedSequence,
 
@@ -95,6 +96,9 @@ pub enum PathColumn {
     InsertedMember,
     FirstPatchMember,
     NextPatchMember,
+    Ending,
+    FirstRun,
+    NextRun,
     WordCount,
     Word,
     Character,
@@ -117,28 +121,21 @@ pub enum NumberColumn {
     Changed,
 }
 
-/// The columns of each UUID field. The parts after `Index` exist only for a new UUID.
+/// The columns of each identifier field. Those after `Index` exist only for an identifier that is new in the block.
 #[derive(Clone, Copy, Debug, strum::EnumCount, strum::FromRepr)]
 #[repr(u32)]
-pub enum UuidColumn {
+pub enum IdentifierColumn {
     Index,
-    /// The first 48 bits, which are ascending in sorted keys and are the time in version 7.
+    IsShared,
+    /// The index in the dictionary.
+    SharedIndex,
+    // The parts of an identifier that is not shared.
     Head,
     Version,
-    Variant,
     Middle,
-    Tail,
-}
-
-impl UuidColumn {
-    /// The shift and bit count of each part.
-    pub const PARTS: [(Self, u32, u32); 5] = [
-        (Self::Head, 80, 48),
-        (Self::Version, 76, 4),
-        (Self::Variant, 62, 2),
-        (Self::Middle, 64, 12),
-        (Self::Tail, 0, 62),
-    ];
+    Variant,
+    TailHigh,
+    TailLow,
 }
 
 /// The first of the consecutive columns of a path or field.

@@ -2,7 +2,7 @@
 
 use strum::EnumCount;
 
-use super::{BlockColumn, NumberColumn, PathColumn, PathId, Role, Schema, UuidColumn};
+use super::{BlockColumn, IdentifierColumn, NumberColumn, PathColumn, PathId, Role, Schema};
 use crate::block::text::field::FieldKind;
 
 impl Schema {
@@ -17,10 +17,12 @@ impl Schema {
                 labels[path.columns.get_column(column as u32).to_index()] = (path_label.clone(), format!("{column:?}"));
             }
             for (field, offset) in
-                path.fields.iter().flat_map(|field| std::iter::repeat(field).zip(0..UuidColumn::COUNT as u32))
+                path.fields.iter().flat_map(|field| std::iter::repeat(field).zip(0..IdentifierColumn::COUNT as u32))
             {
                 let name = match field.kind {
-                    FieldKind::Uuid(_) => UuidColumn::from_repr(offset).map(|column| format!("Uuid{column:?}")),
+                    FieldKind::Identifier(_) => {
+                        IdentifierColumn::from_repr(offset).map(|column| format!("Identifier{column:?}"))
+                    }
                     _ => NumberColumn::from_repr(offset).map(|column| format!("{column:?}Number")),
                 };
                 let name = format!("{}#{}", name.unwrap_or_default(), field.slot);

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use strum::EnumCount;
 
 pub use self::cells::*;
-pub use self::columns::{BlockColumn, ColumnGroup, NumberColumn, PathColumn, UuidColumn};
+pub use self::columns::{BlockColumn, ColumnGroup, IdentifierColumn, NumberColumn, PathColumn};
 use super::columns::{CellCoder, ColumnId};
 use super::text::field::FieldKind;
 
@@ -19,6 +19,8 @@ use super::text::field::FieldKind;
 const MAX_PATH_COUNT: usize = 4096;
 /// Past this many, a path's new fields share the columns of its last one.
 const MAX_FIELDS_PER_PATH: usize = 32;
+/// Past this many columns, a path gets at most one field. It bounds the memory of the models.
+const MAX_COLUMN_COUNT: u32 = 1 << 17;
 /// Later fields of a template share this slot.
 const LAST_FIELD_SLOT: usize = 7;
 
@@ -152,10 +154,11 @@ impl Schema {
             _ => field.kind == kind,
         };
         let fields = &self.paths[path.to_index()].fields;
-        if let Some(field) = fields.iter().find(is_match).or(fields.get(MAX_FIELDS_PER_PATH - 1)) {
+        let is_full = || fields.len() >= MAX_FIELDS_PER_PATH || self.column_count >= MAX_COLUMN_COUNT;
+        if let Some(field) = fields.iter().find(is_match).or_else(|| fields.last().filter(|_| is_full())) {
             return field.columns;
         }
-        let columns = self.allocate_columns(NumberColumn::COUNT.max(UuidColumn::COUNT));
+        let columns = self.allocate_columns(NumberColumn::COUNT.max(IdentifierColumn::COUNT));
         self.paths[path.to_index()].fields.push(FieldColumns { slot, kind, columns });
         columns
     }

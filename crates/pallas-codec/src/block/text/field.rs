@@ -2,6 +2,7 @@
 
 use base64::engine::{GeneralPurpose, general_purpose};
 
+use super::identifier::IdentifierFormat;
 use super::number::NumberFormat;
 use super::timestamp::TimestampFormat;
 
@@ -14,16 +15,10 @@ pub const PLACEHOLDER_SIZE: usize = 4;
 pub enum FieldKind {
     /// The text of one integer.
     Number(NumberFormat),
-    /// The text of 128 bits.
-    Uuid(UuidFormat),
+    /// The text of up to 128 bits.
+    Identifier(IdentifierFormat),
     /// The text of a byte string.
     Bytes(BytesFormat),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct UuidFormat {
-    pub is_uppercase: bool,
-    pub has_hyphens: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +34,9 @@ impl FieldKind {
             Self::Number(NumberFormat::ZeroPadded { width }) => (b'z', width, 0),
             Self::Number(NumberFormat::Hex { width, is_uppercase }) => (b'x', width, is_uppercase.into()),
             Self::Number(NumberFormat::Timestamp(format)) => (b't', format.length, format.has_space.into()),
-            Self::Uuid(format) => (b'u', format.has_hyphens.into(), format.is_uppercase.into()),
+            Self::Identifier(IdentifierFormat::Uuid { is_uppercase }) => (b'u', 0, is_uppercase.into()),
+            Self::Identifier(IdentifierFormat::Hex { length, is_uppercase }) => (b'i', length, is_uppercase.into()),
+            Self::Identifier(IdentifierFormat::Ulid) => (b'l', 0, 0),
             Self::Bytes(BytesFormat::Hex { is_uppercase }) => (b'h', 0, is_uppercase.into()),
             Self::Bytes(BytesFormat::Base64 { is_url_safe }) => (b'b', 0, is_url_safe.into()),
         };
@@ -54,35 +51,13 @@ impl FieldKind {
             b'z' => Self::Number(NumberFormat::ZeroPadded { width: first }),
             b'x' => Self::Number(NumberFormat::Hex { width: first, is_uppercase: flag }),
             b't' => Self::Number(NumberFormat::Timestamp(TimestampFormat { length: first, has_space: flag })),
-            b'u' => Self::Uuid(UuidFormat { is_uppercase: flag, has_hyphens: first != 0 }),
+            b'u' => Self::Identifier(IdentifierFormat::Uuid { is_uppercase: flag }),
+            b'i' => Self::Identifier(IdentifierFormat::Hex { length: first, is_uppercase: flag }),
+            b'l' => Self::Identifier(IdentifierFormat::Ulid),
             b'h' => Self::Bytes(BytesFormat::Hex { is_uppercase: flag }),
             b'b' => Self::Bytes(BytesFormat::Base64 { is_url_safe: flag }),
             _ => return None,
         })
-    }
-}
-
-impl UuidFormat {
-    pub fn get_length(self) -> usize {
-        if self.has_hyphens { uuid::fmt::Hyphenated::LENGTH } else { uuid::fmt::Simple::LENGTH }
-    }
-
-    /// Parses the start of `text`, if rendering the result restores it.
-    pub fn parse(self, text: &[u8]) -> Option<u128> {
-        let text = text.get(..self.get_length())?;
-        let has_other_case = if self.is_uppercase { u8::is_ascii_lowercase } else { u8::is_ascii_uppercase };
-        let uuid = uuid::Uuid::try_parse_ascii(text).ok()?;
-        (!text.iter().any(has_other_case)).then(|| uuid.as_u128())
-    }
-
-    pub fn render(self, value: u128, output: &mut Vec<u8>) {
-        let (uuid, buffer) = (uuid::Uuid::from_u128(value), &mut uuid::Uuid::encode_buffer());
-        let text =
-            if self.has_hyphens { uuid.hyphenated().encode_lower(buffer) } else { uuid.simple().encode_lower(buffer) };
-        if self.is_uppercase {
-            text.make_ascii_uppercase();
-        }
-        output.extend_from_slice(text.as_bytes());
     }
 }
 

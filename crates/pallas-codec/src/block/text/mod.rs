@@ -4,6 +4,7 @@
 //! and parsing a field are part of the format. Recognizing fields and splitting words are the encoder's choice.
 
 pub mod field;
+pub mod identifier;
 pub mod number;
 pub mod recognizer;
 pub mod timestamp;

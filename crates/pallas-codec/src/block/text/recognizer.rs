@@ -1,6 +1,7 @@
 //! Finds the typed fields of a scalar text.
 
-use super::field::{BytesFormat, FieldKind, UuidFormat};
+use super::field::{BytesFormat, FieldKind};
+use super::identifier::IdentifierFormat;
 use super::number::{DecimalText, MAX_DECIMAL_DIGITS, MAX_HEX_DIGITS, NumberFormat};
 use super::timestamp::TimestampFormat;
 use super::words::get_escape_length;
@@ -18,7 +19,7 @@ const HINT_COUNT: usize = 4;
 #[derive(Clone, Debug, PartialEq)]
 pub enum Field {
     Number(NumberFormat, i64),
-    Uuid(UuidFormat, u128),
+    Identifier(IdentifierFormat, u128),
     Bytes(BytesFormat, Vec<u8>),
 }
 
@@ -26,7 +27,7 @@ impl Field {
     pub fn get_kind(&self) -> FieldKind {
         match *self {
             Self::Number(format, _) => FieldKind::Number(format),
-            Self::Uuid(format, _) => FieldKind::Uuid(format),
+            Self::Identifier(format, _) => FieldKind::Identifier(format),
             Self::Bytes(format, _) => FieldKind::Bytes(format),
         }
     }
@@ -139,8 +140,11 @@ fn recognize_token(previous_byte: Option<u8>, text: &[u8], hint: &mut FormatHint
 /// Handles a `text` that starts with `run`, a maximal run of ASCII letters and digits.
 fn recognize_in_run(text: &[u8], run: &[u8], hint: &mut FormatHint) -> (Option<(Field, usize)>, usize) {
     let is_hex = run.len() >= MIN_HEX_LENGTH && run.iter().all(u8::is_ascii_hexdigit);
-    if is_hex && let Some(uuid) = recognize_uuid(text, run.len()) {
-        return (Some((Field::Uuid(uuid.0, uuid.1), uuid.0.get_length())), 0);
+    if (is_hex || run[0].is_ascii_digit())
+        && let Some(((format, value), length)) = IdentifierFormat::parse_prefix(text, run.len())
+        && (length > MAX_DECIMAL_DIGITS + 1 || !run.iter().all(u8::is_ascii_digit))
+    {
+        return (Some((Field::Identifier(format, value), length)), 0);
     }
     let letter_count = take_while(run, |byte| !byte.is_ascii_digit()).len();
     if letter_count == run.len() {
@@ -185,13 +189,6 @@ fn detect_decimal(text: &[u8]) -> NumberFormat {
     let fraction = DecimalText::split(text).fraction;
     let scale = fraction.len().min(MAX_DECIMAL_DIGITS) as u8;
     NumberFormat::Decimal { scale, min_scale: if fraction.ends_with(b"0") { scale } else { scale.min(1) } }
-}
-
-/// Parses the UUID at the start of `text`, whose first run of hexadecimal digits has `run_length` bytes.
-pub fn recognize_uuid(text: &[u8], run_length: usize) -> Option<(UuidFormat, u128)> {
-    let has_hyphens = run_length != uuid::fmt::Simple::LENGTH;
-    let mut formats = [false, true].into_iter().map(|is_uppercase| UuidFormat { is_uppercase, has_hyphens });
-    formats.find_map(|format| Some((format, format.parse(text)?)))
 }
 
 /// Accepts a run of base64 characters whose letter case changes as often as in random data, unlike in names.

@@ -53,6 +53,13 @@ fn parse_unicode_escape(text: &[u8]) -> Option<i64> {
     Some(ESCAPE_DIGITS.parse(text.strip_prefix(b"\\u")?)?.0)
 }
 
+/// Returns `template` without its final punctuation, and that punctuation. A space precedes the text, so that its first
+/// word is the same as after a space.
+pub fn split_ending(template: &[u8]) -> (Vec<u8>, Option<u8>) {
+    let ending = template.last().copied().filter(u8::is_ascii_punctuation);
+    ([b" ", &template[..template.len() - usize::from(ending.is_some())]].concat(), ending)
+}
+
 /// Splits `text` into words. A word is an optional space, then a run of letters and digits or one other character.
 pub fn split_words(mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {

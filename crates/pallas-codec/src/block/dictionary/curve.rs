@@ -1,0 +1,54 @@
+//! Samples of a value that changes smoothly with the position: the time, or one author's sequence.
+//!
+//! A block's entries are a sparse subset of the positions. Interpolating between samples of the whole segment predicts
+//! them far better than their neighbours in the block do.
+
+use serde::{Deserialize, Serialize};
+
+use super::packed_integers::PackedIntegers;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Point {
+    pub position: i64,
+    pub value: i64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StoredCurve {
+    positions: PackedIntegers,
+    values: PackedIntegers,
+}
+
+impl StoredCurve {
+    pub fn encode(mut points: Vec<Point>) -> Self {
+        points.sort_unstable();
+        Self {
+            positions: PackedIntegers::pack_deltas(points.iter().map(|point| point.position)),
+            values: PackedIntegers::pack_deltas(points.iter().map(|point| point.value)),
+        }
+    }
+
+    pub fn decode(&self, max_count: usize) -> Option<Vec<Point>> {
+        let pairs = self.positions.unpack_deltas(max_count)?.zip(self.values.unpack_deltas(max_count)?);
+        Some(pairs.map(|(position, value)| Point { position, value }).collect())
+    }
+}
+
+/// Walks a curve in order of position.
+#[derive(Clone, Copy, Default)]
+pub struct CurveCursor<'a>(pub &'a [Point]);
+
+impl CurveCursor<'_> {
+    /// Skips the points before `position`. Returns the last point that it skipped, and the next point.
+    #[inline]
+    pub fn advance_to(&mut self, position: i64) -> (Option<Point>, Option<Point>) {
+        let is_before = |point: &Point| point.position < position;
+        let mut bound = 1;
+        while self.0.get(bound).is_some_and(is_before) {
+            bound *= 4;
+        }
+        let skipped;
+        (skipped, self.0) = self.0.split_at(self.0[..bound.min(self.0.len())].partition_point(is_before));
+        (skipped.last().copied(), self.0.first().copied())
+    }
+}
