@@ -6,5 +6,7 @@ pub mod compression;
 pub mod entry;
 pub mod erasure;
 pub mod hash;
+#[cfg(test)]
+mod property_testing;
 pub mod signing;
 pub mod versioned;

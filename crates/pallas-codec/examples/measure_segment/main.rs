@@ -30,6 +30,9 @@ struct Options {
     /// The raw size of a block.
     #[arg(long, default_value_t = ByteSize(block::TARGET_BLOCK_RAW_SIZE as u64))]
     block_size: ByteSize,
+    /// Decode each block this many extra times, for a profiler.
+    #[arg(long, default_value_t = 0)]
+    extra_decodes: usize,
     /// List this many of the largest columns.
     #[arg(long)]
     columns: Option<usize>,
@@ -85,6 +88,7 @@ fn measure_sample(path: &Path, dictionary: &Dictionary, options: &Options) -> Re
     let (encoded, encoding_seconds) = measure_cpu_seconds(|| dictionary.encode_block(entries));
     let (decoded, decoding_seconds) = measure_cpu_seconds(|| dictionary.decode_block(&encoded));
     ensure!(decoded? == entries, "{} decoded to different entries", path.display());
+    (0..options.extra_decodes).try_for_each(|_| dictionary.decode_block(&encoded).map(drop))?;
     let scale = sample.represented_raw_size as f64 / raw_size as f64;
     Ok(Measurement {
         trace_size: sample.represented_trace_size as f64,

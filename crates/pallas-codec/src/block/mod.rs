@@ -17,6 +17,8 @@ mod encoder;
 mod entropy;
 mod planner;
 mod schema;
+#[cfg(test)]
+mod tests;
 mod text;
 mod timeline;
 

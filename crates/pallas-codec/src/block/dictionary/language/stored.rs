@@ -138,14 +138,7 @@ impl LanguageModel {
         let mut reserved_count = self.slots.len() + 1 + tree.root_size;
         while let Some(PendingContext { size, order, shorter }) = queue.pop_front() {
             (reserved_count <= MAX_SLOT_COUNT && order <= MAX_ORDER).then_some(())?;
-            let mut successors = remaining_successors.split_off(..size)?.to_vec();
-            successors.sort_by_key(|successor| std::cmp::Reverse(successor.weight));
-            let escape_weight = if order == 0 { 0 } else { *escape_weights.next()?.max(&1) };
-            let mut cumulative_ends = normalize_weights(escape_weight, &successors);
-
-            let context = ContextId(self.slots.len() as u32);
-            self.slots.push(Slot { cumulative_end: cumulative_ends.next()?, word: Word::UNKNOWN, next: shorter });
-            for (successor, cumulative_end) in successors.iter().zip(cumulative_ends) {
+            let mut link_successor = |successor: &Successor| {
                 let word = *words.get(successor.word_index as usize)?;
                 let mut next = if order == 0 { root } else { self.find_next_context(shorter, word)? };
                 if successor.child_size > 0 {
@@ -154,9 +147,15 @@ impl LanguageModel {
                     next = ContextId(reserved_count as u32);
                     reserved_count = reserved_count.saturating_add(size).saturating_add(1);
                 }
-                self.slot_indexes.insert((context, word), self.slots.len() as u32);
-                self.slots.push(Slot { cumulative_end, word, next });
+                Some((successor.weight.max(1), Slot { cumulative_end: 0, word, next }))
+            };
+            let escape_weight = if order == 0 { 0 } else { *escape_weights.next()?.max(&1) };
+            let mut weighted_slots =
+                vec![(escape_weight, Slot { cumulative_end: 0, word: Word::UNKNOWN, next: shorter })];
+            for successor in remaining_successors.split_off(..size)? {
+                weighted_slots.push(link_successor(successor)?);
             }
+            self.add_context(weighted_slots);
         }
         let start = self.find_next_context(root, Word::UNKNOWN)?;
         let root_slots = &self.slots[root.0 as usize..][..=tree.root_size];
@@ -166,19 +165,25 @@ impl LanguageModel {
         Some(())
     }
 
+    /// Appends an escape slot and the slots after it. Each gets a share unless its weight is 0.
+    fn add_context(&mut self, mut weighted_slots: Vec<(u32, Slot)>) {
+        weighted_slots[1..].sort_by_key(|&(weight, _)| std::cmp::Reverse(weight));
+        let weights = weighted_slots.iter().map(|&(weight, _)| u128::from(weight)).filter(|&weight| weight > 0);
+        let spare_total = (1 << STATIC_TOTAL_BITS) - weights.clone().count() as u128;
+        let (context, total_weight) = (ContextId(self.slots.len() as u32), weights.sum::<u128>().max(1));
+        let (mut weight_sum, mut share_count) = (0, 0);
+        for ((weight, slot), index) in weighted_slots.into_iter().zip(context.0..) {
+            weight_sum += u128::from(weight);
+            share_count += u32::from(weight > 0);
+            self.slots
+                .push(Slot { cumulative_end: (weight_sum * spare_total / total_weight) as u32 + share_count, ..slot });
+            if index != context.0 {
+                self.slot_indexes.insert((context, slot.word), index);
+            }
+        }
+    }
+
     fn find_next_context(&self, context: ContextId, word: Word) -> Option<ContextId> {
         Some(self.trace_word(context, word).last()?.0.next)
     }
-}
-
-/// Returns the cumulative end of each slot. Every slot gets a share, except an escape of weight 0.
-fn normalize_weights(escape_weight: u32, successors: &[Successor]) -> impl Iterator<Item = u32> {
-    let weights = std::iter::once(escape_weight).chain(successors.iter().map(|successor| successor.weight.max(1)));
-    let total_weight = weights.clone().map(u128::from).sum::<u128>().max(1);
-    let spare_total = (1 << STATIC_TOTAL_BITS) - weights.clone().filter(|&weight| weight > 0).count() as u128;
-    weights.scan((0, 0), move |(weight_sum, slot_count), weight| {
-        *weight_sum += u128::from(weight);
-        *slot_count += u32::from(weight > 0);
-        Some((*weight_sum * spare_total / total_weight) as u32 + *slot_count)
-    })
 }
