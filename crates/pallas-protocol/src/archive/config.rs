@@ -14,6 +14,8 @@ pub struct ArchiveConfig {
     /// The raw size of unsealed batches that starts a seal early. It bounds the tail that a spare must recover.
     pub seal_raw_bytes: u64,
     pub merge_policy: MergePolicy,
+    /// The limit on the long-term average traffic of full merges.
+    pub full_merge_bytes_per_second: u64,
     /// How long after the start of serving the link is left to the draining outboxes.
     pub drain_period: Duration,
     /// The time between two scans of the manifest for stripes to repair or narrow.
@@ -48,6 +50,8 @@ impl Default for ArchiveConfig {
             seal_interval: MINUTE,
             seal_raw_bytes: 16 << 20,
             merge_policy: MergePolicy::default(),
+            // 0.8% of 50 Mbit/s.
+            full_merge_bytes_per_second: 50_000,
             drain_period: MINUTE / 2,
             scan_interval: MINUTE / 2,
             // 1% of 50 Mbit/s.

@@ -29,14 +29,15 @@ impl RecordStore {
         Ok(())
     }
 
-    /// Returns the segments to build now, so that the load ends in the layout that live writes would have left.
+    /// Returns the segments to build now, so that the load ends in the layout that live writes leave just before a
+    /// full merge.
     ///
     /// `remaining_raw_bytes` is what later calls will stage. A segment that only they complete stays staged.
     pub fn plan_staged_segments(&self, policy: &MergePolicy, remaining_raw_bytes: u64) -> Result<Vec<PositionRange>> {
         self.release_sealed_staging()?;
         let Some(staging) = &mut *self.staging.lock() else { return Ok(Vec::new()) };
         self.shared.run_with_repair(|| staging.flush_buffer(&self.shared.files))?;
-        Ok(staging.plan_segments(policy, self.get_sealed_position(), remaining_raw_bytes))
+        Ok(staging.plan_segments(policy, &self.shared.get_view(), remaining_raw_bytes))
     }
 
     /// Returns the last sequence of `producer` that is saved or staged, or 0.

@@ -55,7 +55,7 @@ impl Staging {
         if sealed.get_position() != sealed.tail.sealed_position {
             return Err(StoreError::BulkLoadOverlap);
         }
-        let raw_bytes = sealed.segments.iter().map(|segment| segment.sum_raw_bytes()).sum();
+        let raw_bytes = sealed.sum_sealed_raw_bytes();
         Ok(Self {
             // Staged writes may be discarded, so their checkpoints must not reach the live view.
             view: View { checkpoints: Arc::default(), ..sealed.clone() },
@@ -131,17 +131,16 @@ impl Staging {
     }
 
     /// Splits the staged positions after `sealed_position` as `policy` would have split the final history.
-    pub fn plan_segments(
-        &self,
-        policy: &MergePolicy,
-        mut sealed_position: WritePosition,
-        remaining_raw_bytes: u64,
-    ) -> Vec<PositionRange> {
-        let boundaries = policy.plan_boundaries(self.end.raw_bytes.saturating_add(remaining_raw_bytes));
+    pub fn plan_segments(&self, policy: &MergePolicy, sealed: &View, remaining_raw_bytes: u64) -> Vec<PositionRange> {
+        let oldest_segment_bytes = sealed.segments.first().map_or(0, |segment| segment.sum_raw_bytes());
+        let boundaries =
+            policy.plan_boundaries(self.end.raw_bytes.saturating_add(remaining_raw_bytes), oldest_segment_bytes);
+        let sealed_bytes = sealed.sum_sealed_raw_bytes();
+        let boundaries = boundaries.into_iter().filter(|&boundary| boundary > sealed_bytes + MARK_INTERVAL_BYTES);
+        let mut sealed_position = sealed.tail.sealed_position;
         let find_mark = |boundary| self.marks.get(self.marks.partition_point(|mark| mark.raw_bytes < boundary));
         let mut ranges = Vec::new();
-        for mark in boundaries.into_iter().filter_map(find_mark).chain((remaining_raw_bytes == 0).then_some(&self.end))
-        {
+        for mark in boundaries.filter_map(find_mark).chain((remaining_raw_bytes == 0).then_some(&self.end)) {
             if mark.position > sealed_position {
                 ranges.push(get_next_position(sealed_position)..=mark.position);
                 sealed_position = mark.position;

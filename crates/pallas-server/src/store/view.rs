@@ -45,6 +45,10 @@ impl View {
         self.tail.get_last_position()
     }
 
+    pub fn sum_sealed_raw_bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.sum_raw_bytes()).sum()
+    }
+
     pub fn apply_writes(&mut self, writes: &[AdmittedWrite]) -> Result<Vec<Receipt>> {
         let start = get_next_position(self.get_position());
         let mut receipts = Vec::with_capacity(writes.len());

@@ -4,7 +4,9 @@
 //! several shifts, while its result can go only to the devices that are online. The result is therefore *staged*
 //! beside its inputs, and replaces them once repair has widened it as far.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Maintenance;
 use super::edit::{Edit, PlacedSegment};
@@ -24,26 +26,50 @@ const STAGING_LIMIT_SLOTS: u32 = 168;
 
 impl Maintenance {
     pub(super) fn start_merge_if_due(&mut self, context: &mut Context) {
-        if !self.is_merge_check_due || self.import.is_some() || !self.may_start_job(context, JobKind::Merge) {
+        let is_importing = self.import.is_some() || context.now < self.import_settled_at;
+        if !self.is_merge_check_due || is_importing || !self.may_start_job(context, JobKind::Merge) {
             return;
         }
         self.is_merge_check_due = false;
         let planner = Planner::new(context, &self.manifest, Redundancy::measure(&context.presence, &self.manifest));
         let is_staged = |input: &Segment| self.manifest.staged_segments.iter().any(|staged| staged.contains(input));
         let first_index = self.manifest.segments.iter().rposition(is_staged).map_or(0, |index| index + 1);
-        let mut segments = &self.manifest.segments[first_index..];
-        let list_raw_sizes =
-            |segments: &[Segment]| segments.iter().map(|segment| segment.raw_bytes).collect::<Vec<_>>();
-        // If a large merge has to wait for devices or space, the segments after its first are merged among themselves.
-        while let Some(range) = context.config.merge_policy.select_merge(&list_raw_sizes(segments)) {
-            let inputs = &segments[range.clone()];
-            if let Some(min_data_count) = self.choose_merge_data_count(context, &planner, inputs) {
-                let positions = *inputs[0].positions.start()..=*inputs[inputs.len() - 1].positions.end();
-                let purpose = Purpose::Merge { positions: positions.clone(), min_data_count };
-                return self.start_build(context, purpose, Work::BuildSegment(positions));
-            }
-            segments = &segments[range.start + 1..];
+        let (policy, segments) = (context.config.merge_policy, &self.manifest.segments);
+        let raw_sizes: Vec<u64> = segments.iter().map(|segment| segment.raw_bytes).collect();
+        if first_index == 0
+            && policy.is_full_merge_due(&raw_sizes)
+            && self.is_full_merge_affordable(context, &planner)
+            && let Some(min_data_count) = self.choose_merge_data_count(context, &planner, segments)
+        {
+            self.last_full_merge_at = Some(context.now);
+            return self.start_merge(context, 0..raw_sizes.len(), min_data_count);
         }
+        let has_base = raw_sizes.first().is_some_and(|&raw_bytes| policy.is_base(raw_bytes));
+        let mut start = first_index.max(has_base.into());
+        // If a large merge has to wait for devices or space, the segments after its first are merged among themselves.
+        while let Some(range) = policy.select_tier_merge(&raw_sizes[start..]) {
+            let indexes = start + range.start..start + range.end;
+            if let Some(min_data_count) = self.choose_merge_data_count(context, &planner, &segments[indexes.clone()]) {
+                return self.start_merge(context, indexes, min_data_count);
+            }
+            start = indexes.start + 1;
+        }
+    }
+
+    fn start_merge(&mut self, context: &mut Context, indexes: Range<usize>, min_data_count: u8) {
+        let segments = &self.manifest.segments;
+        let positions = *segments[indexes.start].positions.start()..=*segments[indexes.end - 1].positions.end();
+        let purpose = Purpose::Merge { positions: positions.clone(), min_data_count };
+        self.start_build(context, purpose, Work::BuildSegment(positions));
+    }
+
+    /// Returns whether the budget since the last full merge covers another. The first of an epoch waits for one presence
+    /// slot at most, so that a server that is switched off every night merges too.
+    fn is_full_merge_affordable(&self, context: &Context, planner: &Planner) -> bool {
+        let fragment_bytes = planner.redundancy.stored_bytes as f64 * planner.redundancy.expansion();
+        let interval = Duration::from_secs(fragment_bytes as u64 / context.config.full_merge_bytes_per_second.max(1));
+        let first_merge_at = self.drained_at + interval.min(context.config.presence_slot);
+        self.last_full_merge_at.map_or(first_merge_at, |time| time + interval) <= context.now
     }
 
     /// Returns the lowest k with which the result can be as durable as `inputs`, or `None` if it cannot be placed now.

@@ -66,6 +66,9 @@ pub(super) struct Maintenance {
     /// When each staged segment was staged, by its first position.
     staged_at: BTreeMap<WritePosition, Instant>,
     is_merge_check_due: bool,
+    last_full_merge_at: Option<Instant>,
+    /// Until then another chunk of the last import may follow, so a merge would be premature.
+    import_settled_at: Instant,
     /// Until then the link is left to the outboxes.
     drained_at: Instant,
     next_scan_at: Instant,
@@ -98,6 +101,8 @@ impl Maintenance {
             import: None,
             staged_at: BTreeMap::new(),
             is_merge_check_due: true,
+            last_full_merge_at: None,
+            import_settled_at: context.now,
             drained_at: context.now + context.config.drain_period,
             next_scan_at: context.now,
             next_evaluation_at: context.now,

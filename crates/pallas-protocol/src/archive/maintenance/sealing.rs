@@ -1,6 +1,7 @@
 //! When to seal the saved batches (rule T5), and bulk loads, which append segments without batches.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 
@@ -12,6 +13,9 @@ use crate::archive::status::JobKind;
 use crate::archive::window::Urgency;
 use crate::ids::LogPoint;
 use crate::time::Instant;
+
+/// The longest time that `pallas import` is expected to take between two chunks.
+const IMPORT_CHUNK_GAP: Duration = Duration::from_secs(10);
 
 /// What has been saved since the last seal began.
 #[derive(Clone, Copy, Default)]
@@ -108,6 +112,7 @@ impl Maintenance {
 
     pub(super) fn end_import(&mut self, now: Instant, session: RequestId) {
         if self.import.take_if(|import| import.id == session).is_some() {
+            self.import_settled_at = now + IMPORT_CHUNK_GAP;
             self.placer.set_urgency(now, Urgency::Background);
         }
     }

@@ -40,7 +40,7 @@ fn yields_the_log_of_live_writes_in_a_layout_that_needs_no_merge() {
     });
     assert_eq!(layouts[0], layouts[1], "the layout depends on the number of calls");
     assert!(layouts[0].len() > 1);
-    assert_eq!(MergePolicy::default().select_merge(&layouts[0]), None);
+    assert_eq!(MergePolicy::default().select_tier_merge(&layouts[0]), None);
 }
 
 #[test]
