@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use pallas_codec::entry::RecordKey;
 use serde::{Deserialize, Serialize};
+
+use crate::record::{INDEX_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -59,6 +62,21 @@ impl Access {
 
     pub fn can_write(&self, collection: &str) -> bool {
         self.write.contains(collection)
+    }
+
+    /// Index definitions and the markers of resolved conflicts hold no record data, so every device may read them.
+    pub fn can_read_key(&self, key: &RecordKey) -> bool {
+        matches!(&*key.collection, INDEX_COLLECTION | RESOLVED_CONFLICT_COLLECTION)
+            || self.can_read(get_owning_collection(key))
+    }
+
+    pub fn can_write_key(&self, key: &RecordKey) -> bool {
+        let can_write_any = self.write != Collections::Only(BTreeSet::new());
+        if key.collection == RESOLVED_CONFLICT_COLLECTION {
+            can_write_any
+        } else {
+            self.can_write(get_owning_collection(key))
+        }
     }
 
     /// Returns whether `other` permits everything that this value permits.

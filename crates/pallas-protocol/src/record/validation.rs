@@ -17,6 +17,8 @@ pub const MAX_NESTING_DEPTH: usize = 512;
 pub enum InvalidChange {
     #[error("the collection name has {0} bytes; use 1 to {MAX_COLLECTION_BYTES}")]
     CollectionLength(usize),
+    #[error("the collection name contains a NUL character")]
+    NulInCollection,
     #[error("the record id has {0} bytes; use 1 to {MAX_ID_BYTES}")]
     IdLength(usize),
     #[error("the value has {0} bytes; the limit is {MAX_WRITE_BYTES}")]
@@ -37,6 +39,7 @@ pub enum InvalidChange {
 
 pub fn validate_collection(collection: &str) -> Result<(), InvalidChange> {
     match collection.len() {
+        _ if collection.contains('\0') => Err(InvalidChange::NulInCollection),
         1..=MAX_COLLECTION_BYTES => Ok(()),
         length => Err(InvalidChange::CollectionLength(length)),
     }

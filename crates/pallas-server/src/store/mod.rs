@@ -39,6 +39,7 @@ use std::time::Duration;
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
+use pallas_protocol::identity::Access;
 use pallas_protocol::query::{Query, QueryAnswer};
 use pallas_protocol::write::{AdmittedWrite, Receipt};
 use parking_lot::Mutex;
@@ -49,7 +50,7 @@ pub use error::StoreError;
 use files::FileSet;
 pub use files::{FileKind, FileName};
 use maintenance::Maintenance;
-use query::{QueryFailure, execute_query};
+use query::{QueryFailure, execute_query, is_query_permitted};
 pub use sealing::SegmentListing;
 use segment::Segment;
 use shared::SharedState;
@@ -148,15 +149,30 @@ impl RecordStore {
 
     /// Answers `query` for a reader whose own writes come from `producers` (rule W4).
     pub fn run_query(&self, query: &Query, producers: &[ProducerId]) -> Result<QueryAnswer> {
+        let answer = self.run_restricted_query(query, producers, &Access::default())?;
+        Ok(answer.expect("the default access permits every query"))
+    }
+
+    /// As [`Self::run_query`], but returns `None` if `query` names a collection that `access` may not read. Queries
+    /// across collections omit those collections.
+    pub fn run_restricted_query(
+        &self,
+        query: &Query,
+        producers: &[ProducerId],
+        access: &Access,
+    ) -> Result<Option<QueryAnswer>> {
         self.shared.run_with_repair(|| {
             let view = self.select_view(query);
-            let result = match execute_query(&view, query) {
+            if !is_query_permitted(&view, query, access) {
+                return Ok(None);
+            }
+            let result = match execute_query(&view, query, access) {
                 Ok(result) => Ok(result),
                 Err(QueryFailure::Refused(error)) => Err(error),
                 Err(QueryFailure::Store(error)) => return Err(error),
             };
             let included_writes = producers.iter().filter_map(|producer| view.find_last_write(*producer)).collect();
-            Ok(QueryAnswer { position: view.get_position(), included_writes, result })
+            Ok(Some(QueryAnswer { position: view.get_position(), included_writes, result }))
         })
     }
 

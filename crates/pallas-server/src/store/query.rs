@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
+use pallas_protocol::identity::Access;
 use pallas_protocol::index::{IndexCondition, IndexCursor, TermRange};
 use pallas_protocol::query::{ChangeFilter, Query, QueryError, QueryResult, Record, RecordUpdate, Selection};
 use pallas_protocol::record::RESOLVED_CONFLICT_COLLECTION;
@@ -28,7 +29,30 @@ pub(super) enum QueryFailure {
 
 type Response = Result<QueryResult, QueryFailure>;
 
-pub(super) fn execute_query(view: &View, query: &Query) -> Response {
+/// Returns whether `access` covers the collection that `query` names. The result of any other query is filtered.
+pub(super) fn is_query_permitted(view: &View, query: &Query, access: &Access) -> bool {
+    let can_read_prefix = |collection: &str, id_prefix: &str| {
+        access.can_read_key(&RecordKey { collection: collection.to_owned(), id: id_prefix.to_owned() })
+    };
+    match query {
+        Query::Position | Query::Receipt(_) | Query::Collections { .. } => true,
+        Query::Get { key } | Query::History { key, .. } => access.can_read_key(key),
+        Query::List { collection, prefix, .. }
+        | Query::Updates { selection: Selection::Prefix { collection, prefix }, .. } => {
+            can_read_prefix(collection, prefix)
+        }
+        Query::Changes { filter, .. } | Query::Conflicts { filter, .. } => {
+            filter.collection.as_ref().is_none_or(|collection| can_read_prefix(collection, &filter.id_prefix))
+        }
+        Query::Index { name, .. } | Query::Updates { selection: Selection::Index { name, .. }, .. } => {
+            view.indexes.get(name).is_none_or(|index| access.can_read(&index.definition.collection))
+        }
+    }
+}
+
+/// `query` must have passed [`is_query_permitted`].
+pub(super) fn execute_query(view: &View, query: &Query, access: &Access) -> Response {
+    let is_visible = |filter: &ChangeFilter, key: &RecordKey| filter.matches_key(key) && access.can_read_key(key);
     match query {
         Query::Position => Ok(QueryResult::Position),
         Query::Receipt(write_id) => Ok(QueryResult::Receipt(view.find_receipt(*write_id)?)),
@@ -44,16 +68,18 @@ pub(super) fn execute_query(view: &View, query: &Query) -> Response {
         }
         Query::Changes { filter, after, limit } => {
             list_entries(view.scan_changes(Feed::All, filter, *after), *limit, |entry| {
-                Ok(filter.matches_key(&entry.key))
+                Ok(is_visible(filter, &entry.key))
             })
         }
         Query::Conflicts { filter, after, limit } => {
-            let is_listed = |entry: &LogEntry| Ok(filter.matches_key(&entry.key) && !is_resolved(view, entry)?);
+            let is_listed = |entry: &LogEntry| Ok(is_visible(filter, &entry.key) && !is_resolved(view, entry)?);
             list_entries(view.scan_changes(Feed::Conflicts, filter, *after), *limit, is_listed)
         }
         Query::Index { name, condition, after, limit } => list_matches(view, name, condition, after.as_ref(), *limit),
         Query::Updates { selection, after, limit } => list_updates(view, selection, *after, *limit),
-        Query::Collections { after, limit } => list_collections(view, after.as_deref().unwrap_or_default(), *limit),
+        Query::Collections { after, limit } => {
+            list_collections(view, after.as_deref().unwrap_or_default(), *limit, access)
+        }
     }
 }
 
@@ -87,13 +113,14 @@ fn list_entries(entries: Rows<'_, LogEntry>, limit: u32, is_listed: impl Fn(&Log
     Ok(QueryResult::Entries(page))
 }
 
-fn list_collections(view: &View, after: &str, limit: u32) -> Response {
+fn list_collections(view: &View, after: &str, limit: u32, access: &Access) -> Response {
     let find_next = |previous: &str| {
         let start = RecordKey { collection: get_next_text(previous), id: String::new() };
         view.scan_keys(&start).map_ok(|key| key.collection).next()
     };
     let collections = std::iter::successors(find_next(after), |previous| find_next(previous.as_ref().ok()?));
-    Ok(QueryResult::Collections(collect_page(Box::new(collections), limit, |name| Ok((name.clone(), Some(name))))?))
+    let readable = collections.filter_ok(|name| access.can_read(name));
+    Ok(QueryResult::Collections(collect_page(Box::new(readable), limit, |name| Ok((name.clone(), Some(name))))?))
 }
 
 fn resolve_index<'a>(

@@ -88,7 +88,7 @@ impl Admission {
             return Err(CreditExceeded);
         }
         let offered = writes.into_iter().enumerate().map(|(index, write)| {
-            let is_refused = !write.changes.iter().all(|change| peer.access.can_write(&change.key.collection));
+            let is_refused = !write.changes.iter().all(|change| peer.access.can_write_key(&change.key));
             OfferedWrite {
                 admitted: AdmittedWrite { write, device: peer.name.clone(), is_refused },
                 is_predecessor_waived: self.may_have_gaps && is_outbox_start && index == 0,
