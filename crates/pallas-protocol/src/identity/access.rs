@@ -64,9 +64,10 @@ impl Access {
         self.write.contains(collection)
     }
 
-    /// Index definitions and the markers of resolved conflicts hold no record data, so every device may read them.
+    /// Placeholders (rule W3), index definitions and the markers of resolved conflicts hold no record data, so every
+    /// device may read them.
     pub fn can_read_key(&self, key: &RecordKey) -> bool {
-        matches!(&*key.collection, INDEX_COLLECTION | RESOLVED_CONFLICT_COLLECTION)
+        matches!(&*key.collection, "" | INDEX_COLLECTION | RESOLVED_CONFLICT_COLLECTION)
             || self.can_read(get_owning_collection(key))
     }
 

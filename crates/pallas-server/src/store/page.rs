@@ -1,4 +1,4 @@
-//! The page, the unit in which local files are compressed, encrypted and read. See docs/formats/store.md.
+//! The page, the unit in which local files are compressed, encrypted and read. See docs/formats/server-store.md.
 
 use std::cell::RefCell;
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::Format;
+use pallas_protocol::transport::MAX_MESSAGE_BYTES;
 use rustix::io::Errno;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,6 +22,9 @@ const FORMAT: Format = Format::new("page file", 1);
 
 /// Holds the version byte and the root's location, padded with zeros.
 const HEADER_SIZE: usize = 24;
+
+/// A root holds two keys. Those of refused writes are bounded only by the size of a message.
+const MAX_ROOT_SIZE: u32 = 2 * MAX_MESSAGE_BYTES as u32;
 
 const METADATA_CACHE_BYTES: u64 = 320 << 20;
 const ROW_CACHE_BYTES: u64 = 192 << 20;
@@ -73,6 +77,8 @@ impl PageFile {
     pub fn read_root<T: DeserializeOwned>(&self) -> Result<T> {
         let header = self.read_bytes(0, HEADER_SIZE)?;
         let location = FORMAT.strip_version(&header).ok().and_then(|body| postcard::from_bytes(body).ok());
+        // The header is not authenticated, so its sizes must not decide large allocations.
+        let location = location.filter(|root: &PageLocation| root.stored_size.max(root.raw_size) <= MAX_ROOT_SIZE);
         self.read_page(location.ok_or_else(|| self.report_damage())?)
     }
 

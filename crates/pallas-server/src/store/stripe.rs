@@ -30,3 +30,26 @@ fn verify_stripe(data_key: &DataKey, stripe: &[u8], expected: &[LogEntry]) -> Re
         _ => Err(StoreError::VerificationFailed),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::tests::fixture::{DATA_KEY, Fixture};
+
+    #[test]
+    fn verification_detects_a_bit_flip_after_compression_or_encryption() {
+        let mut fixture = Fixture::new(0);
+        fixture.apply_random_writes(100);
+        let flip_bit = |mut bytes: Vec<u8>| {
+            let index = bytes.len() / 2;
+            bytes[index] ^= 1;
+            bytes
+        };
+        let block = encode_block(&fixture.log);
+        let intact = DATA_KEY.encrypt(CIPHER_DOMAIN, &block);
+        assert!(verify_stripe(&DATA_KEY, &intact, &fixture.log).is_ok());
+        for stripe in [DATA_KEY.encrypt(CIPHER_DOMAIN, &flip_bit(block)), flip_bit(intact)] {
+            assert!(matches!(verify_stripe(&DATA_KEY, &stripe, &fixture.log), Err(StoreError::VerificationFailed)));
+        }
+    }
+}

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
@@ -146,6 +147,12 @@ impl Fixture {
         self.store = RecordStore::open(&self.directory, &DATA_KEY).unwrap().into();
     }
 
+    /// Lets the store repair its files.
+    pub fn connect_stripe_source(&self) {
+        let stripes = self.stripes.clone();
+        self.store.set_stripe_source(move |hash| stripes.lock().get(&hash).cloned());
+    }
+
     pub fn run_query(&self, query: Query) -> Result<QueryResult, QueryError> {
         loop {
             match self.store.run_query(&query, &[]).unwrap().result {
@@ -157,7 +164,7 @@ impl Fixture {
 
     pub fn list_files(&self, subdirectory: &str) -> Vec<PathBuf> {
         let entries = std::fs::read_dir(self.directory.path().join(subdirectory)).unwrap();
-        entries.map(|entry| entry.unwrap().path()).collect()
+        entries.map(|entry| entry.unwrap().path()).sorted().collect()
     }
 }
 

@@ -1,9 +1,11 @@
 //! Compares the store with a model that keeps the whole log in a vector.
 
 mod bulk_load;
-mod fixture;
+mod damage;
+pub(super) mod fixture;
 mod indexes;
 mod queries;
 mod recovery;
+mod roles;
 mod segments;
 mod writes;

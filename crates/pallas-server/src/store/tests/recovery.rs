@@ -50,8 +50,7 @@ fn repairs_a_flipped_bit_or_a_truncation_anywhere_from_the_stripe() {
         for damaged in [&flipped[..], &intact[..offset]] {
             std::fs::write(&path, damaged).unwrap();
             fixture.reopen_store();
-            let stripes = fixture.stripes.clone();
-            fixture.store.set_stripe_source(move |hash| stripes.lock().get(&hash).cloned());
+            fixture.connect_stripe_source();
             fixture.store.install_segments(&fixture.listings).unwrap();
             fixture.assert_store_matches_model();
         }

@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use pallas_codec::entry::{Operation, WritePosition};
 use pallas_protocol::query::{Query, QueryResult};
 use pallas_protocol::record::CHUNK_COLLECTION;
+use pallas_protocol::write::MAX_WRITE_BYTES;
 use rand::Rng;
+use rand::distr::{Alphanumeric, SampleString};
 
 use super::fixture::Fixture;
 use super::writes::{create_change, create_key};
@@ -103,5 +105,18 @@ fn keeps_the_tail_when_the_sink_fails() {
     let full_disk = |_, _| Err(std::io::ErrorKind::StorageFull.into());
     let built = fixture.store.build_segment(WritePosition(1)..=fixture.get_position(), &full_disk);
     assert!(matches!(built, Err(StoreError::Io(_))));
+    fixture.assert_store_matches_model();
+}
+
+#[test]
+fn large_repetitive_and_random_values_survive_a_seal_a_merge_and_a_rebuild() {
+    let mut fixture = Fixture::new(0);
+    let random_text = Alphanumeric.sample_string(&mut fixture.rng, 2 << 20);
+    for text in ["a".repeat(MAX_WRITE_BYTES - 8), random_text[..70_000].repeat(30), random_text] {
+        fixture.apply_write([create_change("stock", "large", Operation::Put, format!(r#"{{"a":"{text}"}}"#))]);
+        fixture.seal_tail();
+    }
+    fixture.merge_segments(0..3);
+    fixture.rebuild_store();
     fixture.assert_store_matches_model();
 }

@@ -1,0 +1,92 @@
+//! Fuzzes the stored files and the contents of stripes.
+
+use pallas_codec::entry::{Operation, Outcome, WritePosition};
+use pallas_protocol::index::IndexCondition;
+use pallas_protocol::query::{ChangeFilter, Query};
+use pallas_protocol::record::INDEX_COLLECTION;
+use rand::Rng;
+use rand::seq::{IndexedMutRandom, IndexedRandom};
+
+use super::fixture::{DATA_KEY, Fixture};
+use super::writes::create_change;
+use crate::store::SegmentListing;
+use crate::store::stripe::encode_stripe;
+
+fn create_indexed_fixture() -> Fixture {
+    let mut fixture = Fixture::new(0);
+    let definition = r#"{"collection":"stock","field":"count"}"#;
+    fixture.apply_write([create_change(INDEX_COLLECTION, "count", Operation::Put, definition)]);
+    for _ in 0..2 {
+        fixture.apply_random_writes(40);
+        fixture.seal_tail();
+    }
+    fixture
+}
+
+fn list_queries() -> [Query; 3] {
+    let (condition, limit) = (IndexCondition::Range { min: None, max: None }, 1000);
+    [
+        Query::Index { name: "count".to_owned(), condition, after: None, limit },
+        Query::List { collection: "patients".to_owned(), prefix: String::new(), after: None, limit, as_of: None },
+        Query::Changes { filter: ChangeFilter::default(), after: WritePosition(0), limit },
+    ]
+}
+
+/// Half of the mutations start in the header, the only bytes that are parsed before they are authenticated.
+fn mutate_content(content: &mut Vec<u8>, other_content: Vec<u8>, rng: &mut impl Rng) {
+    let start_limit = if rng.random() { 12 } else { content.len() };
+    let start = rng.random_range(0..start_limit);
+    let end = rng.random_range(start..content.len().min(start + 100)) + 1;
+    match rng.random_range(0..6) {
+        0 => content.truncate(start),
+        1 => content[start..end].fill(0),
+        2 => rng.fill(&mut content[start..end]),
+        3 => content[start] ^= 1 << rng.random_range(0..8),
+        4 => drop(content.drain(start..end)),
+        _ => *content = other_content,
+    }
+}
+
+#[test]
+fn answers_correctly_whatever_happens_to_a_file() {
+    let mut fixture = create_indexed_fixture();
+    let expected = list_queries().map(|query| fixture.run_query(query));
+    for _ in 0..300 {
+        fixture.reopen_store();
+        fixture.connect_stripe_source();
+        let paths = [fixture.list_files("blocks"), fixture.list_files("indexes")].concat();
+        let [path, other_path] = [(); 2].map(|()| paths.choose(&mut fixture.rng).unwrap());
+        let mut content = std::fs::read(path).unwrap();
+        let intact = content.clone();
+        mutate_content(&mut content, std::fs::read(other_path).unwrap(), &mut fixture.rng);
+        std::fs::write(path, content).unwrap();
+        fixture.store.install_segments(&fixture.listings).unwrap();
+        assert_eq!(list_queries().map(|query| fixture.run_query(query)), expected);
+        fixture.reopen_store();
+        std::fs::write(path, intact).unwrap();
+    }
+}
+
+#[test]
+fn inconsistent_entries_in_a_stripe_cause_errors_and_no_panic() {
+    let Fixture { log, mut rng, .. } = create_indexed_fixture();
+    let error_count = (0..100).filter(|_| {
+        let mut entries = log.clone();
+        for _ in 0..3 {
+            let entry = entries.choose_mut(&mut rng).unwrap();
+            match rng.random_range(0..8) {
+                0 => entry.position = WritePosition(*[0, 1, 50, u64::MAX].choose(&mut rng).unwrap()),
+                1..4 => entry.value.truncate(entry.value.len() / 2),
+                _ => entry.outcome = Outcome::Applied,
+            }
+        }
+        entries.sort_by_key(|entry| (entry.key.clone(), entry.position));
+        let (hash, stripe) = encode_stripe(&DATA_KEY, &entries).unwrap();
+        let listing = SegmentListing { last_position: WritePosition(log.len() as u64), stripes: vec![hash] };
+        let fixture = Fixture::new(0);
+        let store = &fixture.store;
+        let installed = store.ingest_stripe(&stripe).and_then(|()| store.install_segments(&[listing]));
+        installed.is_err() || list_queries().iter().any(|query| store.run_query(query, &[]).is_err())
+    });
+    assert!(error_count.count() > 20);
+}
