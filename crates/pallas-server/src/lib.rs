@@ -1,2 +1,6 @@
 //! Server runtime, record store and status.
 pub mod store;
+
+pub mod admin;
+mod http;
+pub mod runtime;

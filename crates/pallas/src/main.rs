@@ -3,6 +3,7 @@
 mod commands;
 mod device_api;
 mod enrolment;
+mod import;
 mod logging;
 mod shutdown;
 mod spreadsheet;

@@ -4,8 +4,10 @@ mod authority;
 mod credential;
 mod device;
 mod fleet;
+mod import;
 mod invite;
 mod network_options;
+mod serve;
 mod site;
 
 use std::io::Write;
@@ -16,6 +18,10 @@ use clap::{CommandFactory, Subcommand};
 pub enum Command {
     /// Run a small site: load it, kill its server, rebuild it on a spare and verify every write
     Demo,
+    /// Run a server. With an empty or old disk, it first rebuilds the site from the devices
+    Serve(serve::ServeCommand),
+    /// Load existing data into a running server
+    Import(import::ImportCommand),
     /// Create a fleet, and see the state of its sites
     #[command(subcommand)]
     Fleet(fleet::FleetCommand),
@@ -47,6 +53,8 @@ impl Command {
         match self {
             Self::Demo => pallas_lab::demo::run_demo(),
             Self::Lab(command) => command.run(),
+            Self::Serve(command) => command.run(),
+            Self::Import(command) => command.run(),
             Self::Fleet(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Credential(command) => command.run(),

@@ -15,11 +15,28 @@ pub enum SiteCommand {
         #[arg(long, value_name = "DIR")]
         fleet_dir: PathBuf,
     },
+    /// Start a site's history. Run it once, on the site's first server, before `pallas serve`
+    Init {
+        /// The first server credential that was issued for the site
+        #[arg(long, value_name = "FILE")]
+        credential: PathBuf,
+        /// Directory for the server's data
+        #[arg(long, value_name = "DIR")]
+        data_dir: PathBuf,
+    },
 }
 
 impl SiteCommand {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Init { credential, data_dir } => {
+                pallas_server::runtime::initialize_site(&credential, &data_dir)?;
+                println!(
+                    "Initialized {}. Run `pallas serve` on it, and connect at least 7 devices.",
+                    data_dir.display()
+                );
+                Ok(())
+            }
             Self::Create { name, fleet_dir } => {
                 FleetDirectory::open(&fleet_dir)?.create_site(&name)?;
                 println!("Created site {name:?}. Issue its credentials with `pallas credential issue`.");

@@ -1,0 +1,50 @@
+//! The client side of the admin socket.
+
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use pallas_codec::entry::WritePosition;
+use pallas_protocol::write::AdmittedWrite;
+use serde::de::DeserializeOwned;
+
+use super::message::{AdminRequest, read_message, write_message};
+use super::socket::connect_socket;
+
+/// A connection to a running server. Every method blocks until the server has answered.
+pub struct AdminClient(UnixStream);
+
+impl AdminClient {
+    pub fn connect(data_directory: &Path) -> Result<Self> {
+        connect_socket(data_directory).map(Self).with_context(|| {
+            format!(
+                "cannot reach a server through data directory {}; start `pallas serve` on it, and run this command as \
+                 the same user",
+                data_directory.display()
+            )
+        })
+    }
+
+    /// Stages `writes` for a bulk load, skipping those whose ids are in the log.
+    ///
+    /// Live writes wait in their outboxes until [`Self::commit_staged_writes`]. Dropping the client before that discards
+    /// the staged writes.
+    pub fn stage_writes(&mut self, writes: Vec<AdmittedWrite>) -> Result<()> {
+        self.send_request(&AdminRequest::StageWrites(writes))
+    }
+
+    /// Seals the staged writes, places them on the devices, and returns the new sealed position.
+    ///
+    /// If `remaining_raw_bytes` is not zero, the load stays open for a later client, and so do the segments that those
+    /// bytes will complete.
+    pub fn commit_staged_writes(&mut self, remaining_raw_bytes: u64) -> Result<WritePosition> {
+        self.send_request(&AdminRequest::CommitStagedWrites { remaining_raw_bytes })
+    }
+
+    fn send_request<T: DeserializeOwned>(&mut self, request: &AdminRequest) -> Result<T> {
+        let response: Result<T, String> = write_message(&self.0, request)
+            .and_then(|()| read_message(&self.0))
+            .context("the server did not answer; check that it is still running, then repeat the command")?;
+        response.map_err(anyhow::Error::msg)
+    }
+}

@@ -1,0 +1,94 @@
+//! Bulk loads: writes that go straight into sealed segments, without passing through the tail.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::Result;
+use pallas_codec::entry::WritePosition;
+use pallas_protocol::merge_policy::MergePolicy;
+use pallas_protocol::write::AdmittedWrite;
+use parking_lot::Mutex;
+
+use crate::archive::{ArchiveExecutor, ImportSession};
+use crate::store::RecordStore;
+
+/// How long a bulk load waits for its next request before the server discards it and admits live writes again.
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// An open bulk load. Dropping it discards the uncommitted writes, and then admits live writes again.
+pub(super) struct BulkLoad {
+    store: Arc<RecordStore>,
+    session: ImportSession,
+}
+
+impl Drop for BulkLoad {
+    fn drop(&mut self) {
+        if let Err(error) = self.store.discard_staged() {
+            tracing::warn!(%error, "cannot delete the staged files of a bulk load");
+        }
+    }
+}
+
+/// A bulk load that waits for its next client.
+struct SuspendedLoad {
+    load: BulkLoad,
+    /// Dropping it cancels the timeout.
+    _timeout_guard: mpsc::Sender<()>,
+}
+
+#[derive(Clone)]
+pub(super) struct Importer {
+    store: Arc<RecordStore>,
+    archive: ArchiveExecutor,
+    merge_policy: MergePolicy,
+    suspended: Arc<Mutex<Option<SuspendedLoad>>>,
+}
+
+impl Importer {
+    pub fn new(store: Arc<RecordStore>, archive: ArchiveExecutor, merge_policy: MergePolicy) -> Self {
+        Self { store, archive, merge_policy, suspended: Arc::default() }
+    }
+
+    /// Adds `writes` to the client's `current_load`. A failure ends that load.
+    pub fn stage_writes(&self, current_load: &mut Option<BulkLoad>, writes: Vec<AdmittedWrite>) -> Result<()> {
+        let load = self.open_load(current_load.take())?;
+        self.store.stage_writes(writes)?;
+        *current_load = Some(load);
+        Ok(())
+    }
+
+    pub fn commit_staged_writes(
+        &self,
+        current_load: Option<BulkLoad>,
+        remaining_raw_bytes: u64,
+    ) -> Result<WritePosition> {
+        let mut load = self.open_load(current_load)?;
+        for positions in self.store.plan_staged_segments(&self.merge_policy, remaining_raw_bytes)? {
+            load.session.commit_segment(positions)?;
+        }
+        let sealed_position = load.session.sealed_position();
+        if remaining_raw_bytes > 0 {
+            self.suspend_load(load);
+        }
+        Ok(sealed_position)
+    }
+
+    fn open_load(&self, current_load: Option<BulkLoad>) -> Result<BulkLoad> {
+        match current_load.or_else(|| Some(self.suspended.lock().take()?.load)) {
+            Some(load) => Ok(load),
+            None => Ok(BulkLoad { session: self.archive.begin_import()?, store: self.store.clone() }),
+        }
+    }
+
+    fn suspend_load(&self, load: BulkLoad) {
+        let (_timeout_guard, cancellation) = mpsc::channel();
+        *self.suspended.lock() = Some(SuspendedLoad { load, _timeout_guard });
+        let suspended = self.suspended.clone();
+        std::thread::spawn(move || {
+            if cancellation.recv_timeout(IDLE_TIMEOUT) == Err(mpsc::RecvTimeoutError::Timeout) {
+                tracing::warn!("discarding a bulk load that no client continued within {IDLE_TIMEOUT:?}");
+                suspended.lock().take();
+            }
+        });
+    }
+}

@@ -1,0 +1,10 @@
+//! The admin socket: a Unix socket in the owner-only data directory, through which commands reach a running server.
+
+mod client;
+mod import;
+mod message;
+mod service;
+mod socket;
+
+pub use client::AdminClient;
+pub(crate) use service::AdminService;

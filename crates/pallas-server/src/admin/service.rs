@@ -1,0 +1,61 @@
+//! The server side of the admin socket, with one thread for each client.
+
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::sync::Arc;
+use std::{io, thread};
+
+use anyhow::Result;
+use pallas_protocol::merge_policy::MergePolicy;
+use serde::Serialize;
+
+use super::import::{IDLE_TIMEOUT, Importer};
+use super::message::{AdminRequest, read_message, write_message};
+use super::socket::bind_socket;
+use crate::archive::ArchiveExecutor;
+use crate::store::RecordStore;
+
+#[derive(Clone)]
+pub(crate) struct AdminService {
+    importer: Importer,
+}
+
+impl AdminService {
+    pub fn new(store: Arc<RecordStore>, archive: ArchiveExecutor, merge_policy: MergePolicy) -> Self {
+        Self { importer: Importer::new(store, archive, merge_policy) }
+    }
+
+    pub fn start_listener(self, data_directory: &Path) -> io::Result<()> {
+        let listener = bind_socket(data_directory)?;
+        thread::Builder::new().name("admin".into()).spawn(move || {
+            for stream in listener.incoming().flatten() {
+                let service = self.clone();
+                thread::spawn(move || {
+                    let Err(error) = service.serve_client(&stream);
+                    tracing::debug!(%error, "an admin connection ended");
+                });
+            }
+        })?;
+        Ok(())
+    }
+
+    fn serve_client(&self, stream: &UnixStream) -> Result<std::convert::Infallible> {
+        let mut bulk_load = None;
+        loop {
+            // An open bulk load blocks live writes, so a stalled client must not keep it.
+            stream.set_read_timeout(bulk_load.is_some().then_some(IDLE_TIMEOUT))?;
+            match read_message(stream)? {
+                AdminRequest::StageWrites(writes) => {
+                    send_response(stream, self.importer.stage_writes(&mut bulk_load, writes))
+                }
+                AdminRequest::CommitStagedWrites { remaining_raw_bytes } => {
+                    send_response(stream, self.importer.commit_staged_writes(bulk_load.take(), remaining_raw_bytes))
+                }
+            }?;
+        }
+    }
+}
+
+fn send_response(stream: &UnixStream, result: Result<impl Serialize>) -> Result<()> {
+    write_message(stream, &result.map_err(|error| format!("{error:#}")))
+}

@@ -1,0 +1,97 @@
+//! Feeds events to the state machine, and hands each of its effects to the worker that performs it.
+
+use anyhow::Result;
+use pallas_net::Endpoint;
+use pallas_protocol::message::DeviceMessage;
+use pallas_protocol::server::{Effect, Event, Server};
+use pallas_protocol::time::Instant;
+use tokio::sync::mpsc;
+
+use super::batch_log::{BatchLog, BatchLogCommand};
+use super::genesis_file::GenesisFile;
+use super::handle::Call;
+use super::store_worker::StoreWorker;
+use crate::archive::ArchiveExecutor;
+
+pub(super) struct Inputs {
+    pub network_events: mpsc::Receiver<pallas_net::Event>,
+    pub completions: mpsc::UnboundedReceiver<Event>,
+    pub calls: mpsc::Receiver<Call>,
+}
+
+pub(super) struct EventLoop {
+    pub server: Server,
+    /// The origin of the state machine's time.
+    pub start_time: tokio::time::Instant,
+    pub endpoint: Endpoint,
+    pub genesis_file: GenesisFile,
+    pub batch_log: BatchLog,
+    pub store_worker: StoreWorker,
+    pub archive: ArchiveExecutor,
+}
+
+impl EventLoop {
+    /// Returns only when the server must stop.
+    pub async fn run(mut self, mut inputs: Inputs) -> Result<()> {
+        loop {
+            while let Some(effect) = self.server.poll_effect() {
+                self.dispatch_effect(effect)?;
+            }
+            let event = tokio::select! {
+                Some(event) = inputs.completions.recv() => Some(event),
+                Some(event) = inputs.network_events.recv() => self.decode_network_event(event),
+                Some(call) = inputs.calls.recv() => {
+                    let now = self.get_time();
+                    call(&mut self.server, now);
+                    None
+                }
+                () = tokio::time::sleep_until(self.start_time + self.server.next_deadline().0) => Some(Event::Timer),
+            };
+            if let Some(event) = event {
+                self.server.handle(self.get_time(), event);
+            }
+        }
+    }
+
+    fn get_time(&self) -> Instant {
+        Instant(self.start_time.elapsed())
+    }
+
+    fn decode_network_event(&self, event: pallas_net::Event) -> Option<Event> {
+        match event {
+            pallas_net::Event::Connected { id, peer, .. } => Some(Event::Connected { connection: id, peer: *peer }),
+            pallas_net::Event::Disconnected { id } => Some(Event::Disconnected { connection: id }),
+            pallas_net::Event::Message { id, bytes } => match DeviceMessage::decode(&bytes) {
+                Ok(message) => Some(Event::Message { connection: id, message }),
+                Err(error) => {
+                    // The protocol assumes that a message is lost only together with its connection.
+                    tracing::warn!(connection = id.0, %error, "closing a connection after an undecodable message");
+                    self.endpoint.close(id);
+                    None
+                }
+            },
+        }
+    }
+
+    fn dispatch_effect(&mut self, effect: Effect) -> Result<()> {
+        match effect {
+            Effect::Send { connection, message } => {
+                self.endpoint.send(connection, message.priority(), message.encode().into());
+            }
+            Effect::Close(connection) => self.endpoint.close(connection),
+            Effect::StoreGenesis(genesis) => {
+                self.genesis_file.store(Some(&genesis))?;
+                self.server.handle(self.get_time(), Event::GenesisStored);
+            }
+            Effect::AppendBatch { position, hash, ciphertext } => {
+                self.batch_log.submit(BatchLogCommand::Append { position, hash, ciphertext });
+            }
+            Effect::TrimBatches(position) => self.batch_log.submit(BatchLogCommand::Trim(position)),
+            Effect::LoadBatches => self.batch_log.submit(BatchLogCommand::Load),
+            Effect::Store { epoch, effect } => self.store_worker.submit(epoch, effect),
+            Effect::Archive(effect) => self.archive.execute(effect),
+            Effect::Stop(reason) => return Err(reason.into()),
+        }
+        Ok(())
+    }
+}

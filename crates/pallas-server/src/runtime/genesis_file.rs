@@ -1,0 +1,63 @@
+//! The file in which a site's first server keeps the mark of `site init`, and then the genesis value (rule I3).
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use pallas_codec::cipher::DataKey;
+use pallas_codec::versioned::Format;
+use pallas_net::files::{FileError, replace_file};
+use pallas_protocol::genesis::Genesis;
+use pallas_protocol::server::GenesisState;
+
+const FORMAT: Format = Format::new("the genesis file", 1);
+const ENCRYPTION_DOMAIN: &str = "pallas genesis file";
+
+pub(super) struct GenesisFile {
+    path: PathBuf,
+    data_key: DataKey,
+}
+
+impl GenesisFile {
+    pub fn new(directory: &Path, data_key: DataKey) -> Self {
+        Self { path: directory.join("genesis"), data_key }
+    }
+
+    /// A damaged file reads as absent, so the server learns the genesis value from the devices, as a spare does.
+    pub fn load(&self) -> Result<GenesisState> {
+        let ciphertext = match std::fs::read(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(GenesisState::Absent),
+            result => result.map_err(FileError::wrap("read", &self.path))?,
+        };
+        let Ok(encoded) = self.data_key.decrypt(ENCRYPTION_DOMAIN, &ciphertext) else {
+            tracing::warn!(path = %self.path.display(), "ignoring a damaged genesis file");
+            return Ok(GenesisState::Absent);
+        };
+        Ok(FORMAT.decode::<Option<Genesis>>(&encoded)?.map_or(GenesisState::Pending, GenesisState::Stored))
+    }
+
+    /// Durably stores `genesis`. `None` is the mark of `site init`.
+    pub fn store(&self, genesis: Option<&Genesis>) -> Result<(), FileError> {
+        replace_file(&self.path, &self.data_key.encrypt(ENCRYPTION_DOMAIN, &FORMAT.encode(&genesis)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_intact_mark_allows_a_new_history() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = GenesisFile::new(directory.path(), DataKey([7; 32]));
+        assert_eq!(file.load().unwrap(), GenesisState::Absent);
+
+        file.store(None).unwrap();
+        assert_eq!(file.load().unwrap(), GenesisState::Pending);
+
+        let mut contents = std::fs::read(&file.path).unwrap();
+        *contents.last_mut().unwrap() ^= 1;
+        std::fs::write(&file.path, contents).unwrap();
+        assert_eq!(file.load().unwrap(), GenesisState::Absent);
+    }
+}

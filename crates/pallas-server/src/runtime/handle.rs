@@ -1,0 +1,38 @@
+//! Access to the state machine from other tasks and threads.
+
+use pallas_protocol::server::{Server, ServerStatus};
+use pallas_protocol::time::Instant;
+use tokio::sync::{mpsc, oneshot};
+
+const MAX_QUEUED_CALLS: usize = 64;
+
+pub(super) type Call = Box<dyn FnOnce(&mut Server, Instant) + Send>;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the server is shutting down")]
+pub struct ServerStopped;
+
+#[derive(Clone)]
+pub struct ServerHandle(mpsc::Sender<Call>);
+
+impl ServerHandle {
+    pub(super) fn create() -> (Self, mpsc::Receiver<Call>) {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_CALLS);
+        (Self(sender), receiver)
+    }
+
+    /// Runs `function` on the event loop, between two events. It must not block.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut Server, Instant) -> T + Send + 'static,
+    ) -> Result<T, ServerStopped> {
+        let (sender, receiver) = oneshot::channel();
+        let call: Call = Box::new(move |server, now| drop(sender.send(function(server, now))));
+        self.0.send(call).await.map_err(|_| ServerStopped)?;
+        receiver.await.map_err(|_| ServerStopped)
+    }
+
+    pub async fn get_status(&self) -> Result<ServerStatus, ServerStopped> {
+        self.call(|server, now| server.get_status(now)).await
+    }
+}

@@ -1,0 +1,116 @@
+//! Drives the protocol's [`Server`] state machine with real sockets, disks and time.
+
+mod batch_log;
+mod event_loop;
+mod genesis_file;
+mod handle;
+mod store_worker;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use pallas_net::{Credential, DataDirectory, ServerNetworkOptions};
+use pallas_protocol::archive::ArchiveConfig;
+use pallas_protocol::identity::Role;
+use pallas_protocol::server::{Event, GenesisState, Server, ServerConfig};
+use pallas_protocol::time::Instant;
+use tokio::sync::mpsc;
+
+use self::batch_log::BatchLog;
+use self::event_loop::{EventLoop, Inputs};
+use self::genesis_file::GenesisFile;
+pub use self::handle::{ServerHandle, ServerStopped};
+use self::store_worker::StoreWorker;
+use crate::admin::AdminService;
+use crate::archive::ArchiveExecutor;
+use crate::store::RecordStore;
+
+/// The version of the layout of a server's data directory.
+const DIRECTORY_FORMAT_VERSION: u32 = 1;
+
+pub struct ServerOptions {
+    pub credential: Credential,
+    pub data_directory: PathBuf,
+    pub network: ServerNetworkOptions,
+    pub http_address: SocketAddr,
+    pub archive: ArchiveConfig,
+}
+
+/// Passes the results of effects to the event loop. The queue holds at most one event for each effect, and the state
+/// machine bounds its outstanding effects.
+#[derive(Clone)]
+struct CompletionSender(mpsc::UnboundedSender<Event>);
+
+impl CompletionSender {
+    fn send(&self, event: Event) {
+        // The receiver is gone only while the process shuts down.
+        let _ = self.0.send(event);
+    }
+}
+
+/// Marks `data_directory` as that of the site's first server, and the credential as used (rule I3).
+pub fn initialize_site(credential_path: &Path, data_directory: &Path) -> Result<()> {
+    let mut credential = Credential::load(credential_path, Role::Server)?;
+    credential.require_unused_first_server()?;
+    let directory = DataDirectory::open(data_directory, &credential, DIRECTORY_FORMAT_VERSION)?;
+    let genesis_file = GenesisFile::new(directory.path(), credential.data_key()?.clone());
+    ensure!(
+        !matches!(genesis_file.load()?, GenesisState::Stored(_)),
+        "data directory {} already holds the site's history; start the server with `pallas serve`",
+        data_directory.display()
+    );
+    // In this order, the command can be repeated after a crash between the two steps.
+    genesis_file.store(None)?;
+    Ok(credential.mark_used(credential_path)?)
+}
+
+/// Runs a server until `shutdown` completes. The state machine runs in the calling task.
+pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = ()>) -> Result<()> {
+    let ServerOptions { credential, data_directory, network, http_address, archive: archive_config } = options;
+    let data_key = credential.data_key()?;
+    let directory = DataDirectory::open(&data_directory, &credential, DIRECTORY_FORMAT_VERSION)?;
+    let genesis_file = GenesisFile::new(directory.path(), data_key.clone());
+    let merge_policy = archive_config.merge_policy;
+    let config = ServerConfig {
+        site: credential.site().clone(),
+        signing_key: credential.signing_key().clone(),
+        data_key: data_key.clone(),
+        genesis: genesis_file.load()?,
+        archive: archive_config,
+        random_seed: rand::random(),
+    };
+
+    let (sender, completions) = mpsc::unbounded_channel();
+    let sender = CompletionSender(sender);
+    let store = Arc::new(RecordStore::open(directory.join("records"), data_key)?);
+    let store_worker = StoreWorker::start(store.clone(), sender.clone())?;
+    let batch_log = BatchLog::start(directory.join("batches"), sender.clone())?;
+    let on_archive_event = move |event| sender.send(Event::Archive(event));
+    let archive = ArchiveExecutor::new(directory.path(), data_key.clone(), store.clone(), on_archive_event)?;
+
+    let (endpoint, network_events) = pallas_net::start_server(&credential, network)?;
+    let (handle, calls) = ServerHandle::create();
+    crate::http::start_listener(http_address, handle).await?;
+    AdminService::new(store, archive.clone(), merge_policy)
+        .start_listener(directory.path())
+        .with_context(|| format!("cannot create the admin socket in {}", data_directory.display()))?;
+    tracing::info!(site = %credential.site().name, name = credential.name(), %http_address, "server started");
+
+    let event_loop = EventLoop {
+        server: Server::new(Instant::default(), config),
+        start_time: tokio::time::Instant::now(),
+        endpoint: endpoint.clone(),
+        genesis_file,
+        batch_log,
+        store_worker,
+        archive,
+    };
+    let result = tokio::select! {
+        result = event_loop.run(Inputs { network_events, completions, calls }) => result,
+        () = shutdown => Ok(()),
+    };
+    endpoint.shutdown().await;
+    result
+}

@@ -1,0 +1,3 @@
+//! The readers of the file formats that `pallas import` accepts.
+
+pub mod trace;

@@ -1,0 +1,5 @@
+//! Tests that run whole sites of real `pallas` processes, through the command line and the HTTP APIs.
+
+mod bad_input;
+mod harness;
+mod rebuild;
