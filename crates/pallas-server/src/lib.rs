@@ -2,5 +2,6 @@
 pub mod store;
 
 pub mod admin;
+pub mod archive;
 mod http;
 pub mod runtime;

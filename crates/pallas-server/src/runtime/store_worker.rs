@@ -7,14 +7,14 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::Result;
 use pallas_codec::entry::WritePosition;
-use pallas_protocol::client_message::ReadAnswer;
+use pallas_protocol::client_message::{ReadAnswer, ReadRefusal};
 use pallas_protocol::ids::Epoch;
 use pallas_protocol::query::Query;
 use pallas_protocol::server::{Event, StoreEffect, StoreEvent};
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::ThreadPool;
 
 use super::CompletionSender;
-use crate::store::{RecordStore, StoreError};
+use crate::store::{Priority, RecordStore, StoreError};
 
 /// Point reads mostly wait for the disk, so they have more threads than a small server has cores.
 const POINT_READ_THREAD_COUNT: usize = 4;
@@ -25,13 +25,10 @@ pub(super) struct StoreWorker(mpsc::Sender<(Epoch, StoreEffect)>);
 
 impl StoreWorker {
     pub fn start(store: Arc<RecordStore>, completions: CompletionSender) -> Result<Self> {
-        let create_pool = |name: &'static str, thread_count| {
-            ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |_| name.into()).build()
-        };
         let mut dispatcher = Dispatcher {
             executor: Executor { store, completions },
-            point_read_pool: create_pool("point-read", POINT_READ_THREAD_COUNT)?,
-            scan_pool: create_pool("scan", SCAN_THREAD_COUNT)?,
+            point_read_pool: Priority::Normal.create_pool("point-read", POINT_READ_THREAD_COUNT)?,
+            scan_pool: Priority::Normal.create_pool("scan", SCAN_THREAD_COUNT)?,
             failed_epoch: None,
         };
         let (sender, receiver) = mpsc::channel();
@@ -106,9 +103,9 @@ impl Executor {
             StoreEffect::FindReceipts(lookup) => {
                 StoreEvent::ReceiptsFound { receipts: store.find_receipts(&lookup.write_ids)?, lookup }
             }
-            StoreEffect::Answer { connection, request, is_confirmed, .. } => {
-                let answer = store.run_query(&request.query, &request.producers)?;
-                let result = Ok(ReadAnswer { answer, is_confirmed });
+            StoreEffect::Answer { connection, request, is_confirmed, access } => {
+                let answer = store.run_restricted_query(&request.query, &request.producers, &access)?;
+                let result = answer.map(|answer| ReadAnswer { answer, is_confirmed }).ok_or(ReadRefusal::Forbidden);
                 StoreEvent::Answered { connection, read_id: request.read_id, result }
             }
         })

@@ -7,6 +7,7 @@ mod builder;
 mod bulk_load;
 mod cache;
 mod checkpoints;
+mod checksum;
 mod error;
 mod files;
 mod index;
@@ -50,13 +51,14 @@ pub use error::StoreError;
 use files::FileSet;
 pub use files::{FileKind, FileName};
 use maintenance::Maintenance;
+pub use pallas_protocol::archive::SegmentListing;
 use query::{QueryFailure, execute_query, is_query_permitted};
-pub use sealing::SegmentListing;
 use segment::Segment;
 use shared::SharedState;
 use staging::Staging;
 pub use stripe::decode_stripe;
 use view::View;
+pub(crate) use workers::Priority;
 
 pub type PositionRange = RangeInclusive<WritePosition>;
 

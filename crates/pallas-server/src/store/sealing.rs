@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_protocol::archive::SegmentListing;
 
 use super::block::Block;
 use super::builder::{BuiltSegment, StripeSink, build_segment};
@@ -17,14 +18,6 @@ use super::{PositionRange, RecordStore, get_next_position};
 
 /// A seal and a few merges can await their commit at once. Older builds were abandoned.
 const MAX_BUILT_SEGMENTS: usize = 4;
-
-/// One segment of a committed manifest. It starts after the segment before it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SegmentListing {
-    pub last_position: WritePosition,
-    /// In any order.
-    pub stripes: Vec<Hash>,
-}
 
 impl RecordStore {
     /// Encodes the entries at `positions` as the stripes of one segment, whether they are sealed, saved or staged.

@@ -12,13 +12,18 @@ const MAX_WORKER_COUNT: usize = 8;
 const BACKGROUND_NICENESS: i32 = 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Priority {
+pub(crate) enum Priority {
     Normal,
     /// Yields the CPU to writes, reads and seals.
     Background,
 }
 
 impl Priority {
+    pub fn create_pool(self, name: &'static str, thread_count: usize) -> std::io::Result<rayon::ThreadPool> {
+        let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |_| name.into());
+        builder.start_handler(move |_| self.apply_to_current_thread()).build().map_err(std::io::Error::other)
+    }
+
     pub fn apply_to_current_thread(self) {
         // Only Linux keeps a niceness per thread.
         if self == Self::Background

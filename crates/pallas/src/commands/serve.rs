@@ -3,11 +3,11 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use bytesize::ByteSize;
 use clap::Args;
 use pallas_net::Credential;
 use pallas_protocol::archive::ArchiveConfig;
 use pallas_protocol::identity::Role;
+use pallas_protocol::merge_policy::MergePolicy;
 use pallas_server::runtime::{ServerOptions, run_server};
 
 use super::network_options::ServerNetworkArguments;
@@ -31,19 +31,16 @@ pub struct ServeCommand {
     /// Longest time from saving a write to sealing it [default: 1m]
     #[arg(long, value_name = "DURATION", help_heading = "Tuning")]
     seal_interval: Option<humantime::Duration>,
-    /// A history size at which a full merge is due. It sets only the phase of the merge cycle
-    #[arg(long, value_name = "SIZE", help_heading = "Tuning")]
-    full_merge_at: Option<ByteSize>,
+    /// Growth of the history between full merges, or time-ordered for none
+    #[arg(long, value_name = "POLICY", default_value_t, help_heading = "Tuning")]
+    merge_policy: MergePolicy,
 }
 
 impl ServeCommand {
     pub fn run(self) -> anyhow::Result<()> {
-        let mut archive = ArchiveConfig::default();
+        let mut archive = ArchiveConfig { merge_policy: self.merge_policy, ..ArchiveConfig::default() };
         if let Some(interval) = self.seal_interval {
             archive.seal_interval = interval.into();
-        }
-        if let Some(size) = self.full_merge_at {
-            archive.merge_policy.full_merge_at_bytes = size.as_u64();
         }
         let options = ServerOptions {
             credential: Credential::load(&self.credential, Role::Server)?,

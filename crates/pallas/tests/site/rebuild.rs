@@ -72,7 +72,7 @@ fn spare_recovers_unsealed_writes_of_lost_devices_and_receives_offline_writes() 
 
 #[test]
 fn server_with_an_old_disk_regains_later_writes_before_it_answers() {
-    let (site, mut primary, devices) = Site::start(8);
+    let (mut site, mut primary, devices) = Site::start(8);
     save_patients(&devices, 0..10);
     primary.wait_until_sealed();
     primary.kill();

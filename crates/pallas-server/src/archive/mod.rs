@@ -1,0 +1,98 @@
+//! Runs the effects of the archive's state machine on threads and real files.
+
+mod requests;
+mod scratch;
+mod stripe_files;
+mod workspace;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use pallas_codec::cipher::DataKey;
+use pallas_protocol::archive::worker::run_work;
+use pallas_protocol::archive::{ArchiveEffect, ArchiveEvent, JobId, Work, Workspace};
+use parking_lot::Mutex;
+use rayon::ThreadPool;
+
+pub use self::requests::ImportSession;
+use self::requests::PendingRequests;
+use self::scratch::ScratchWorkspace;
+use self::workspace::DiskWorkspace;
+use crate::store::{Priority, RecordStore};
+
+/// Each thread holds one decoded block, so this count bounds the memory of a rebuild.
+const MAX_INGEST_THREAD_COUNT: usize = 4;
+const CODING_THREAD_COUNT: usize = 2;
+
+#[derive(Clone)]
+pub struct ArchiveExecutor(Arc<SharedState>);
+
+struct SharedState {
+    data_key: DataKey,
+    live: DiskWorkspace,
+    scratch: Mutex<ScratchWorkspace>,
+    /// Has one thread, for [`Work::is_ordered`].
+    ordered_pool: ThreadPool,
+    /// Runs the short work that transfers wait for, so that it never queues behind an ingest.
+    coding_pool: ThreadPool,
+    ingest_pool: ThreadPool,
+    /// Has one thread, so all work of a drill runs in order.
+    drill_pool: ThreadPool,
+    requests: Mutex<PendingRequests>,
+    on_event: Box<dyn Fn(ArchiveEvent) + Send + Sync>,
+}
+
+impl ArchiveExecutor {
+    pub fn new(
+        data_directory: &Path,
+        data_key: DataKey,
+        store: Arc<RecordStore>,
+        on_event: impl Fn(ArchiveEvent) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        // One thread more than there are cores keeps them busy during an fsync.
+        let ingest_thread_count = (std::thread::available_parallelism()?.get() + 1).min(MAX_INGEST_THREAD_COUNT);
+        Ok(Self(Arc::new(SharedState {
+            data_key,
+            scratch: Mutex::new(ScratchWorkspace::new(data_directory.join("drill"), store.clone())?),
+            live: DiskWorkspace::open(data_directory, store)?,
+            ordered_pool: Priority::Normal.create_pool("install", 1)?,
+            coding_pool: Priority::Normal.create_pool("coding", CODING_THREAD_COUNT)?,
+            ingest_pool: Priority::Normal.create_pool("ingest", ingest_thread_count)?,
+            drill_pool: Priority::Background.create_pool("drill", 1)?,
+            requests: Mutex::default(),
+            on_event: Box::new(on_event),
+        })))
+    }
+
+    /// Never blocks.
+    pub fn execute(&self, effect: ArchiveEffect) {
+        match effect {
+            ArchiveEffect::Run { job, workspace, work } => self.start_work(job, workspace, work),
+            ArchiveEffect::Reply { request, result } => self.0.requests.lock().deliver_reply(request, result),
+        }
+    }
+
+    fn start_work(&self, job: JobId, workspace: Workspace, work: Work) {
+        let pool = match &work {
+            _ if workspace == Workspace::Scratch => Some(&self.0.drill_pool),
+            _ if work.is_ordered() => Some(&self.0.ordered_pool),
+            // A thread of its own, so that a seal never queues behind a merge.
+            Work::BuildSegment(_) => None,
+            Work::IngestStripe(_) => Some(&self.0.ingest_pool),
+            _ => Some(&self.0.coding_pool),
+        };
+        let state = self.0.clone();
+        let task = move || {
+            let result = match workspace {
+                Workspace::Live => run_work(&mut state.live.clone(), &state.data_key, work),
+                Workspace::Scratch => state.scratch.lock().run_work(&state.data_key, work),
+            };
+            (state.on_event)(ArchiveEvent::Finished { job, result });
+        };
+        match pool {
+            Some(pool) => pool.spawn_fifo(task),
+            None => drop(std::thread::spawn(task)),
+        }
+    }
+}

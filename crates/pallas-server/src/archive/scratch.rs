@@ -1,0 +1,63 @@
+//! The workspace of a drill.
+
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use pallas_codec::cipher::DataKey;
+use pallas_protocol::archive::worker::{WorkResult, run_work};
+use pallas_protocol::archive::{Work, WorkError, WorkOutput};
+
+use super::workspace::DiskWorkspace;
+use crate::store::RecordStore;
+
+pub(super) struct ScratchWorkspace {
+    directory: PathBuf,
+    live_store: Arc<RecordStore>,
+    workspace: Option<DiskWorkspace>,
+}
+
+impl ScratchWorkspace {
+    /// Deletes what an interrupted drill left in `directory`.
+    pub fn new(directory: PathBuf, live_store: Arc<RecordStore>) -> io::Result<Self> {
+        let mut scratch = Self { directory, live_store, workspace: None };
+        scratch.discard_files()?;
+        Ok(scratch)
+    }
+
+    pub fn run_work(&mut self, data_key: &DataKey, work: Work) -> WorkResult {
+        if matches!(work, Work::ListStripes | Work::DiscardScratch) {
+            self.discard_files().map_err(WorkError::from_cause)?;
+        }
+        match (work, &mut self.workspace) {
+            (Work::DiscardScratch, _) => Ok(WorkOutput::Done),
+            (Work::ListStripes, slot) => {
+                let store = Arc::new(RecordStore::open(self.directory.join("records"), data_key)?);
+                let workspace = DiskWorkspace::open(&self.directory, store).map_err(WorkError::from_cause)?;
+                run_work(slot.insert(workspace), data_key, Work::ListStripes)
+            }
+            (Work::CompareScratch, Some(workspace)) => compare_stores(&workspace.store, &self.live_store),
+            (work, Some(workspace)) => run_work(workspace, data_key, work),
+            (_, None) => Err(WorkError::from_cause("the drill's workspace has been discarded")),
+        }
+    }
+
+    fn discard_files(&mut self) -> io::Result<()> {
+        self.workspace = None;
+        match std::fs::remove_dir_all(&self.directory) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+}
+
+fn compare_stores(restored: &RecordStore, live: &RecordStore) -> WorkResult {
+    let position = restored.get_sealed_position();
+    if restored.compute_log_checksum(position)? != live.compute_log_checksum(position)? {
+        return Err(WorkError::Failed(format!(
+            "the restored log up to position {} differs from the live one",
+            position.0
+        )));
+    }
+    Ok(WorkOutput::Done)
+}

@@ -1,0 +1,88 @@
+//! A workspace on disk: stripe files and a record store.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pallas_codec::hash::Hash;
+use pallas_protocol::archive::worker::{WorkResult, WorkspaceIo};
+use pallas_protocol::archive::{FragmentId, LocalInventory, SegmentListing, StripeContent, WorkError, WorkOutput};
+
+use super::stripe_files::{FileId, StripeFiles};
+use crate::store::{BuiltStripe, PositionRange, RecordStore, StoreError};
+
+#[derive(Clone)]
+pub(super) struct DiskWorkspace {
+    files: StripeFiles,
+    pub store: Arc<RecordStore>,
+}
+
+impl DiskWorkspace {
+    pub fn open(directory: &Path, store: Arc<RecordStore>) -> std::io::Result<Self> {
+        let files = StripeFiles::open(directory.join("stripes"))?;
+        let source = files.clone();
+        store.set_stripe_source(move |hash| {
+            source.read_file(FileId::Stripe(hash)).filter(|stripe| Hash::compute(stripe) == hash)
+        });
+        Ok(Self { files, store })
+    }
+}
+
+impl WorkspaceIo for DiskWorkspace {
+    fn list_inventory(&self) -> WorkResult<LocalInventory> {
+        self.files.list_inventory().map_err(WorkError::from_cause)
+    }
+
+    fn read_stripe(&self, hash: Hash) -> Option<Bytes> {
+        self.files.read_file(FileId::Stripe(hash))
+    }
+
+    fn write_stripe(&mut self, hash: Hash, stripe: Bytes) -> WorkResult<()> {
+        self.files.write_file(FileId::Stripe(hash), &stripe).map_err(WorkError::from_cause)
+    }
+
+    fn read_fragment(&self, id: FragmentId) -> Option<Bytes> {
+        self.files.read_file(FileId::Fragment(id))
+    }
+
+    fn write_fragment(&mut self, id: FragmentId, fragment: Bytes) -> WorkResult<()> {
+        self.files.write_file(FileId::Fragment(id), &fragment).map_err(WorkError::from_cause)
+    }
+
+    fn retain_stripes(&mut self, hashes: BTreeSet<Hash>) -> WorkResult<()> {
+        self.files.retain_stripes(&hashes).map_err(WorkError::from_cause)?;
+        Ok(self.store.retain_stripes(&hashes.into_iter().collect())?)
+    }
+
+    fn ingest_stripe(&mut self, hash: Hash, stripe: &[u8]) -> WorkResult<()> {
+        if !self.store.has_stripe(hash) {
+            self.store.ingest_stripe(stripe)?;
+        }
+        Ok(())
+    }
+
+    fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()> {
+        Ok(self.store.install_segments(listings)?)
+    }
+
+    fn build_segment(&mut self, positions: PositionRange) -> WorkResult {
+        let write_stripe = |hash, stripe: Bytes| self.files.write_file(FileId::Stripe(hash), &stripe);
+        let segment = self.store.build_segment(positions, &write_stripe)?;
+        let describe_stripe = |stripe: &BuiltStripe| {
+            Ok(StripeContent { hash: stripe.hash, size: stripe.size.try_into().map_err(WorkError::from_cause)? })
+        };
+        let stripes = segment.stripes.iter().map(describe_stripe).collect::<WorkResult<_>>()?;
+        Ok(WorkOutput::Built { stripes, raw_bytes: segment.raw_bytes })
+    }
+}
+
+impl From<StoreError> for WorkError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            // The store has already tried the local stripe, so the archive must pull it from the devices.
+            StoreError::Damaged { file } => Self::Damaged(file.id),
+            error => Self::from_cause(error),
+        }
+    }
+}
