@@ -46,6 +46,9 @@ pub struct Member {
 pub struct ArchiveStatus {
     pub stored_bytes: u64,
     pub restore: Option<RestoreProgress>,
+    /// The other members, which the lab only copies into its report.
+    #[serde(flatten)]
+    pub details: serde_json::Value,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
