@@ -23,7 +23,10 @@ mod runtime;
 mod status;
 mod store;
 
-pub use client::{Answer, ChangeFeed, Device, EntryPage, ListOptions, RecordPage, create_key};
+pub use client::{
+    ATTACHMENT_CHUNK_BYTES, Answer, Attachment, AttachmentKey, AttachmentUpload, ChangeFeed, Device, EntryPage,
+    ListOptions, MAX_ATTACHMENT_BYTES, RecordPage, create_key,
+};
 pub use options::{DEFAULT_STORAGE_CAP_BYTES, DeviceOptions, MIN_STORAGE_CAP_BYTES, OpenError};
 pub use pallas_codec::cipher::DataKey;
 pub use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};

@@ -64,6 +64,9 @@ pub struct StorageStatus {
 pub struct NetworkStatus {
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// The packets of connections, without discovery probes.
+    pub sent_packets: u64,
+    pub received_packets: u64,
     /// Why the device could not connect to the last server that it found.
     pub error: Option<String>,
 }
@@ -87,7 +90,7 @@ impl Status {
     /// Returns whether `other` differs in more than counters, so that an app would show it differently.
     pub fn differs_visibly(&self, other: &Self) -> bool {
         let summarize = |status: &Self| {
-            let errors = (status.storage.error.clone(), status.network.error.clone(), status.unreadable_writes);
+            let errors = (status.storage.error.clone(), status.unreadable_writes);
             (
                 status.state,
                 status.epoch,

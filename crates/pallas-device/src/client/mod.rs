@@ -1,5 +1,6 @@
 //! The API that apps call.
 
+mod attachments;
 mod feeds;
 mod indexes;
 mod reads;
@@ -12,9 +13,12 @@ use pallas_protocol::device::ClientError;
 use pallas_protocol::storage::StorageError;
 use tokio::sync::{mpsc, oneshot, watch};
 
+pub use self::attachments::{
+    ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey, AttachmentUpload, MAX_ATTACHMENT_BYTES,
+};
 pub use self::feeds::ChangeFeed;
 pub use self::reads::{Answer, EntryPage, ListOptions, RecordPage};
-use crate::runtime::{Command, Engine, HostEvent, Responder, start_driver};
+use crate::runtime::{Command, Engine, HostEvent, NetworkMonitor, Responder, start_driver};
 use crate::{DeviceOptions, OpenError, Status};
 
 /// A call that waits this long for the storage thread fails, although it may still take effect.
@@ -25,6 +29,7 @@ const STORAGE_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct Device {
     commands: mpsc::Sender<Command>,
     status: watch::Receiver<Status>,
+    network: NetworkMonitor,
 }
 
 pub fn create_key(collection: &str, id: &str) -> RecordKey {
@@ -36,8 +41,8 @@ impl Device {
     ///
     /// Connections run on the caller's tokio runtime, which may be single-threaded; storage has a thread of its own.
     pub async fn open(options: DeviceOptions) -> Result<Self, OpenError> {
-        let (commands, status) = start_driver(options).await?;
-        Ok(Self { commands, status })
+        let (commands, status, network) = start_driver(options).await?;
+        Ok(Self { commands, status, network })
     }
 
     /// Closes the device for all clones, and waits until its data directory can be opened again.
@@ -48,7 +53,7 @@ impl Device {
 
     /// Never waits for the disk or the network.
     pub fn get_status(&self) -> Status {
-        self.status.borrow().clone()
+        Status { network: self.network.get_status(), ..self.status.borrow().clone() }
     }
 
     /// Waits until the status differs visibly from `previous`, and returns it.

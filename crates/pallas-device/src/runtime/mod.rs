@@ -18,6 +18,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::engine::{Engine, Responder};
 use self::network::Network;
+pub use self::network::NetworkMonitor;
 use crate::store::StoreFiles;
 use crate::{ConnectionState, DeviceOptions, OpenError, Status};
 
@@ -70,7 +71,7 @@ impl Command {
 /// Starts the thread. It ends, and closes the status channel, once it has released the data directory.
 pub async fn start_driver(
     options: DeviceOptions,
-) -> Result<(mpsc::Sender<Command>, watch::Receiver<Status>), OpenError> {
+) -> Result<(mpsc::Sender<Command>, watch::Receiver<Status>, NetworkMonitor), OpenError> {
     let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
     let (status_sender, status) = watch::channel(Status::default());
     let (result_sender, result) = oneshot::channel();
@@ -85,15 +86,15 @@ pub async fn start_driver(
         };
         match open_driver() {
             Ok((timer_runtime, driver)) => {
-                let _ = result_sender.send(Ok(()));
+                let _ = result_sender.send(Ok(driver.network.monitor.clone()));
                 timer_runtime.block_on(driver.run());
             }
             Err(error) => _ = result_sender.send(Err(error)),
         }
     };
     std::thread::Builder::new().name("pallas-store".into()).spawn(run_thread).map_err(OpenError::Thread)?;
-    result.await.unwrap_or_else(|error| Err(OpenError::Thread(std::io::Error::other(error))))?;
-    Ok((command_sender, status))
+    let monitor = result.await.unwrap_or_else(|error| Err(OpenError::Thread(std::io::Error::other(error))))?;
+    Ok((command_sender, status, monitor))
 }
 
 struct Driver<'a> {
@@ -302,7 +303,7 @@ impl<'a> Driver<'a> {
                 self.status.storage.error = Some(error.to_string());
             }
         }
-        self.status.network = self.network.get_status();
+        self.status.network = self.network.monitor.get_status();
         self.status_sender.send_if_modified(|published| {
             let previous = std::mem::replace(published, self.status.clone());
             previous.differs_visibly(published) || previous.saved_position != published.saved_position

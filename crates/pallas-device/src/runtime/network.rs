@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use pallas_net::files::replace_file;
 use pallas_net::{Credential, DeviceNetworkOptions, Discovery, Endpoint, Event, NetworkError, start_device};
@@ -9,6 +10,7 @@ use pallas_protocol::device::Input;
 use pallas_protocol::ids::ConnectionId;
 use pallas_protocol::message::{DeviceMessage, ServerMessage};
 use pallas_protocol::transport::DiscoveryMode;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
@@ -25,6 +27,35 @@ struct ActiveEndpoint {
     connections: Vec<ConnectionId>,
 }
 
+/// Reads the endpoint's counters from any thread. They change without waking the storage thread.
+#[derive(Clone, Default)]
+pub struct NetworkMonitor(Arc<Mutex<MonitorState>>);
+
+#[derive(Default)]
+struct MonitorState {
+    previous_totals: NetworkStatus,
+    endpoint: Option<Endpoint>,
+}
+
+impl NetworkMonitor {
+    pub fn get_status(&self) -> NetworkStatus {
+        let MonitorState { previous_totals, endpoint } = &*self.0.lock();
+        let Some(statistics) = endpoint.as_ref().map(Endpoint::get_statistics) else { return previous_totals.clone() };
+        NetworkStatus {
+            sent_bytes: previous_totals.sent_bytes + statistics.sent_message_bytes,
+            received_bytes: previous_totals.received_bytes + statistics.received_message_bytes,
+            sent_packets: previous_totals.sent_packets + statistics.sent_packets,
+            received_packets: previous_totals.received_packets + statistics.received_packets,
+            error: statistics.last_refusal.map(|refusal| refusal.to_string()),
+        }
+    }
+
+    fn replace_endpoint(&self, endpoint: Option<Endpoint>) {
+        let previous_totals = self.get_status();
+        *self.0.lock() = MonitorState { previous_totals, endpoint };
+    }
+}
+
 pub struct Network {
     /// The app's runtime, on which connections go on while the storage thread waits for an fsync.
     runtime: Handle,
@@ -33,8 +64,7 @@ pub struct Network {
     address_path: PathBuf,
     known_addresses: Vec<SocketAddr>,
     active: Option<ActiveEndpoint>,
-    /// The totals of the endpoints before the active one.
-    stopped_status: NetworkStatus,
+    pub monitor: NetworkMonitor,
 }
 
 impl Network {
@@ -48,7 +78,7 @@ impl Network {
             address_path,
             known_addresses: address_lines.lines().filter_map(|line| line.parse().ok()).collect(),
             active: None,
-            stopped_status: NetworkStatus::default(),
+            monitor: NetworkMonitor::default(),
         }
     }
 
@@ -58,8 +88,9 @@ impl Network {
             options.probe_addresses.extend(&self.known_addresses);
             let _runtime_guard = self.runtime.enter();
             let result = start_device(&self.credential, options);
-            self.stopped_status.error = result.as_ref().err().map(NetworkError::to_string);
+            self.monitor.0.lock().previous_totals.error = result.as_ref().err().map(NetworkError::to_string);
             let (endpoint, discovery, events) = result?;
+            self.monitor.replace_endpoint(Some(endpoint.clone()));
             self.active = Some(ActiveEndpoint { endpoint, discovery, events, connections: Vec::new() });
         }
         Ok(())
@@ -67,7 +98,7 @@ impl Network {
 
     /// Returns the connections that this closes. No event reports them.
     pub fn stop(&mut self) -> Vec<ConnectionId> {
-        self.stopped_status = self.get_status();
+        self.monitor.replace_endpoint(None);
         self.active.take().map(|active| active.connections).unwrap_or_default()
     }
 
@@ -116,16 +147,6 @@ impl Network {
         self.active.iter().for_each(|active| active.discovery.notify_network_change());
     }
 
-    pub fn get_status(&self) -> NetworkStatus {
-        let Some(active) = &self.active else { return self.stopped_status.clone() };
-        let statistics = active.endpoint.get_statistics();
-        NetworkStatus {
-            sent_bytes: self.stopped_status.sent_bytes + statistics.sent_message_bytes,
-            received_bytes: self.stopped_status.received_bytes + statistics.received_message_bytes,
-            error: statistics.last_refusal.map(|refusal| refusal.to_string()),
-        }
-    }
-
     fn remember_address(&mut self, address: SocketAddr) {
         if self.known_addresses.contains(&address) || self.options.probe_addresses.contains(&address) {
             return;
@@ -136,5 +157,11 @@ impl Network {
         if let Err(error) = replace_file(&self.address_path, lines.as_bytes()) {
             tracing::warn!(%error, "the server's address will be forgotten at the next start");
         }
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.stop();
     }
 }

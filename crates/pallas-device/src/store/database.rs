@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use pallas_protocol::storage::Table;
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension, Result, ffi};
 
 pub const PAGE_BYTES: u64 = 4096;
@@ -64,6 +65,11 @@ impl Database {
         let connection = Connection::open(path)?;
         connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA cell_size_check = ON;")?;
         Ok(Self(connection))
+    }
+
+    /// Keeps the write-ahead log when the database closes, so that its space is still there on a full disk.
+    pub fn keep_log_file(&self) -> Result<()> {
+        self.0.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map(drop)
     }
 
     /// Runs `sql` to its end, and discards its rows.

@@ -2,124 +2,33 @@
 
 mod commit_marker;
 mod database;
+mod files;
 mod key;
 mod quota;
 mod row_codec;
 mod salvage;
 
-use std::cell::Cell;
-use std::fs::{self, File};
-use std::io;
-use std::path::{Path, PathBuf};
+use std::fs::File;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use pallas_codec::cipher::DataKey;
 use pallas_protocol::acceptor::invalidate_member;
 use pallas_protocol::storage::{Storage, StorageError, Table};
-use rusqlite::ErrorCode;
 
 use self::commit_marker::CommitMarker;
 use self::database::{Database, PAGE_BYTES, measure_row};
-use self::quota::{MIN_FREE_DISK_BYTES, Quota};
-use self::row_codec::{MAX_ENCODING_OVERHEAD, RowCodec};
-use crate::{OpenError, StorageStatus};
+use self::files::Failure;
+pub use self::files::StoreFiles;
+use self::quota::Quota;
+use self::row_codec::MAX_ENCODING_OVERHEAD;
+use crate::StorageStatus;
 
 const DATABASE_FILE: &str = "store.sqlite";
 const LOG_FILE: &str = "store.sqlite-wal";
-const DISK_RESERVE_FILE: &str = "disk-reserve";
 const LOG_FRAME_BYTES: u64 = PAGE_BYTES + 24;
 
 /// SQLite syncs the log, the database, and the header of the restarted log.
 const FSYNCS_PER_CHECKPOINT: u64 = 3;
-
-#[derive(Debug, thiserror::Error)]
-enum Failure {
-    #[error(transparent)]
-    Database(#[from] rusqlite::Error),
-    #[error(transparent)]
-    File(#[from] io::Error),
-}
-
-/// What outlives a [`Store`], which is opened anew after every failure.
-pub struct StoreFiles {
-    directory: PathBuf,
-    codec: RowCodec,
-    cap_bytes: u64,
-    needs_salvage: Cell<bool>,
-    fsync_count: Cell<u64>,
-    flash_bytes: Cell<u64>,
-    repair_count: Cell<u64>,
-}
-
-impl StoreFiles {
-    pub fn new(directory: &Path, cap_bytes: u64, host_key: Option<&DataKey>) -> Result<Rc<Self>, OpenError> {
-        Ok(Rc::new(Self {
-            directory: directory.to_owned(),
-            codec: RowCodec(key::load_store_key(directory, host_key)?),
-            cap_bytes,
-            needs_salvage: Cell::default(),
-            fsync_count: Cell::default(),
-            flash_bytes: Cell::default(),
-            repair_count: Cell::default(),
-        }))
-    }
-
-    /// Opens the store and commits what `load` writes. Salvages the database if either finds it damaged.
-    pub fn open_store<T>(
-        self: &Rc<Self>,
-        mut load: impl FnMut(&mut Store) -> Result<T, StorageError>,
-    ) -> Result<(Store, T), StorageError> {
-        let mut try_open = || {
-            let mut store = Store::open(self)?;
-            let loaded = load(&mut store)?;
-            store.commit().map(|()| (store, loaded))
-        };
-        try_open().or_else(|error| if self.needs_salvage.get() { try_open() } else { Err(error) })
-    }
-
-    /// Runs `operation`, and schedules a salvage if it finds the database damaged.
-    fn run_operation<T>(&self, operation: impl FnOnce() -> Result<T, Failure>) -> Result<T, StorageError> {
-        operation().map_err(|failure| {
-            match &failure {
-                Failure::File(error) if error.kind() == io::ErrorKind::StorageFull => return StorageError::Full,
-                Failure::File(_) => {}
-                Failure::Database(error) => match error.sqlite_error_code() {
-                    Some(ErrorCode::DiskFull) => return StorageError::Full,
-                    // Every statement is valid, so an unknown table or a value of another type proves damage too.
-                    None
-                    | Some(
-                        ErrorCode::DatabaseCorrupt
-                        | ErrorCode::NotADatabase
-                        | ErrorCode::Unknown
-                        | ErrorCode::TooBig
-                        | ErrorCode::ReadOnly,
-                    ) => {
-                        self.needs_salvage.set(true);
-                    }
-                    Some(_) => {}
-                },
-            }
-            StorageError::Io(failure.to_string())
-        })
-    }
-
-    fn measure_free_disk(&self) -> io::Result<u64> {
-        let file_system = rustix::fs::statvfs(&self.directory)?;
-        Ok(file_system.f_bavail.saturating_mul(file_system.f_frsize).min(u64::MAX / 2))
-    }
-
-    /// Keeps a file of `reserve_bytes` while the disk has room, and gives its space to the database once it has none.
-    fn adjust_disk_reserve(&self, reserve_bytes: u64) -> io::Result<()> {
-        let (path, free_bytes) = (self.directory.join(DISK_RESERVE_FILE), self.measure_free_disk()?);
-        if free_bytes < reserve_bytes {
-            remove_file_if_present(&path)?;
-        } else if free_bytes > MIN_FREE_DISK_BYTES && !path.exists() {
-            fs::write(path, vec![u8::MAX; reserve_bytes as usize])?;
-        }
-        Ok(())
-    }
-}
 
 /// The first change after a commit begins a transaction. After any error but `Full` from `put` or `Corrupt` from
 /// `get`, the store must be dropped, which rolls the transaction back.
@@ -139,6 +48,13 @@ impl Store {
         let was_salvaged = files.needs_salvage.get();
         let mut store = files.run_operation(|| Self::open_files(files))?;
         let has_lost_commits = files.run_operation(|| Ok(store.marker.is_ahead_of(store.commit_number)?))?;
+        if has_lost_commits && !was_salvaged {
+            // A part of the log may now lie over newer pages of the database.
+            files.needs_salvage.set(true);
+            return Err(StorageError::Corrupt);
+        }
+        // After a crash or a failed fsync, the log may be readable but not durable. A checkpoint writes it again.
+        store.checkpoint_log()?;
         if has_lost_commits {
             tracing::error!("the store has lost its newest commits, and with them any write that was still pending");
             invalidate_member(&mut store)?;
@@ -156,8 +72,7 @@ impl Store {
         }
         let database = Database::open(&files.directory.join(DATABASE_FILE))?;
         database.set_pragma("journal_size_limit", quota.max_log_bytes() as i64)?;
-        // After a crash or a failed fsync, the log may be readable but not durable. This writes it again.
-        database.execute("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        database.keep_log_file()?;
         for table in Table::ALL {
             quota.record_resize(table, 0, database.measure_table(table)?);
         }
@@ -202,23 +117,36 @@ impl Store {
     /// Checkpoints the log if it is full. The caller first sends the results of the last commit.
     pub fn compact_log(&mut self) -> Result<(), StorageError> {
         let (log_bytes, max_log_bytes) = (self.log_frame_count * LOG_FRAME_BYTES, self.quota.max_log_bytes());
-        let has_excess_free_pages = self.quota.free_page_bytes > 2 * max_log_bytes;
+        let has_excess_free_pages = self.quota.free_page_bytes.min(self.quota.free_disk_bytes) > 2 * max_log_bytes;
         if log_bytes < max_log_bytes * 7 / 8 && !has_excess_free_pages {
             return Ok(());
         }
-        self.files.clone().run_operation(|| {
-            if has_excess_free_pages {
-                self.database.execute(&format!("PRAGMA incremental_vacuum({})", max_log_bytes / PAGE_BYTES / 2))?;
+        if has_excess_free_pages {
+            self.files.clone().run_operation(|| {
+                self.database.execute(&format!("PRAGMA incremental_vacuum({})", max_log_bytes / PAGE_BYTES / 8))?;
                 self.count_log_frames()?;
-            }
-            // A log of the usual size is overwritten in place, so that an fsync need not update the file's metadata.
-            let mode = if self.log_frame_count * LOG_FRAME_BYTES > max_log_bytes { "TRUNCATE" } else { "RESTART" };
+                self.measure_database()
+            })?;
+        }
+        self.checkpoint_log()
+    }
+
+    fn checkpoint_log(&mut self) -> Result<(), StorageError> {
+        // A log of the usual size is overwritten in place, so that an fsync need not update the file's metadata.
+        let mode =
+            if self.log_frame_count * LOG_FRAME_BYTES > self.quota.max_log_bytes() { "TRUNCATE" } else { "RESTART" };
+        let result = self.files.run_operation(|| {
             self.database.execute(&format!("PRAGMA wal_checkpoint({mode})"))?;
             self.files.fsync_count.update(|count| count + FSYNCS_PER_CHECKPOINT);
             self.files.flash_bytes.update(|bytes| bytes + std::mem::take(&mut self.log_frame_count) * PAGE_BYTES);
-            self.files.adjust_disk_reserve(self.quota.disk_reserve_bytes())?;
-            self.measure_database()
-        })
+            Ok(())
+        });
+        self.files.run_operation(|| Ok(self.files.adjust_disk_reserve(self.quota.disk_reserve_bytes())?))?;
+        match result {
+            // The log still holds everything, so the device goes on reading and deleting.
+            Err(StorageError::Full) => self.files.run_operation(|| Ok(self.log_file.sync_data()?)),
+            result => result,
+        }
     }
 
     /// Returns whether the open transaction should commit before it takes more work.
@@ -314,12 +242,5 @@ impl Storage for Store {
 
     fn available_bytes(&self, table: Table) -> u64 {
         self.quota.get_available_bytes(table)
-    }
-}
-
-fn remove_file_if_present(path: &Path) -> io::Result<()> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
     }
 }

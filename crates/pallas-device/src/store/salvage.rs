@@ -8,8 +8,9 @@ use std::path::Path;
 use pallas_protocol::storage::Table;
 
 use super::database::{Database, PAGE_BYTES};
+use super::files::{Failure, remove_file_if_present};
 use super::row_codec::RowCodec;
-use super::{DATABASE_FILE, Failure, LOG_FILE, remove_file_if_present};
+use super::{DATABASE_FILE, LOG_FILE};
 
 const COPY_FILE: &str = "salvage.sqlite";
 const COPY_LOG_FILE: &str = "salvage.sqlite-wal";

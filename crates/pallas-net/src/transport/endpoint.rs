@@ -44,6 +44,9 @@ pub struct NetworkStatistics {
     pub refused_handshakes: u64,
     pub rate_limited_handshakes: u64,
     pub sent_message_bytes: u64,
+    /// Packets of established connections, counted at each liveness check.
+    pub sent_packets: u64,
+    pub received_packets: u64,
     pub received_message_bytes: u64,
     /// The newest refusal since the last established connection.
     pub last_refusal: Option<Refusal>,
@@ -123,6 +126,7 @@ impl ConnectionTable {
 
     async fn monitor_liveness(&self, connection: &Connection, sends_keep_alives: bool) -> ConnectionFailure {
         let mut liveness = Liveness::default();
+        let (mut counted_sent, mut counted_received) = (0, 0);
         loop {
             let discard_keep_alives = async { while connection.read_datagram().await.is_ok() {} };
             if tokio::time::timeout(liveness::CHECK_INTERVAL, discard_keep_alives).await.is_ok() {
@@ -130,6 +134,9 @@ impl ConnectionTable {
             }
             let statistics = connection.stats();
             let counts = PacketCounts { sent: statistics.udp_tx.datagrams, received: statistics.udp_rx.datagrams };
+            self.statistics.lock().sent_packets += counts.sent - std::mem::replace(&mut counted_sent, counts.sent);
+            self.statistics.lock().received_packets +=
+                counts.received - std::mem::replace(&mut counted_received, counts.received);
             let connection_count = self.connections.lock().len();
             match liveness.check(counts, connection_count) {
                 Verdict::Unresponsive => return ConnectionFailure::Unresponsive,

@@ -1,11 +1,14 @@
 //! Extractors whose rejections are API errors.
 
-use axum::body::{Body, Bytes};
+use std::time::Duration;
+
+use axum::body::{Body, BodyDataStream, Bytes};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use futures_util::TryStreamExt;
 use pallas_device::ClientError;
 use serde::de::DeserializeOwned;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{ApiError, ApiResult};
 
@@ -14,6 +17,24 @@ const MAX_DISCARDED_BYTES: usize = 128 << 20;
 
 /// These parameters have their default value if they are empty, as they are in a URL template for the first page.
 const OPTIONAL_EMPTY_PARAMETERS: [&str; 3] = ["after=", "limit=", "consistency="];
+
+/// Bounds the memory of requests: a body above [`LARGE_BODY_BYTES`] holds a permit until its write is stored.
+static LARGE_BODY_PERMITS: Semaphore = Semaphore::const_new(4);
+const LARGE_BODY_BYTES: usize = 64 << 10;
+/// A client that sends nothing for this long loses its request, and with it its permit.
+const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+struct BodyBuffer {
+    text: Vec<u8>,
+    permit: Option<SemaphorePermit<'static>>,
+}
+
+impl AsRef<[u8]> for BodyBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.text
+    }
+}
 
 pub struct Path<T>(pub T);
 
@@ -40,18 +61,27 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
 
 /// Reads JSON text of up to `limit` bytes, and removes a byte-order mark and surrounding white space.
 pub async fn read_json_text(body: Body, limit: usize) -> ApiResult<Bytes> {
-    let (mut chunks, mut text, mut byte_count) = (body.into_data_stream(), Vec::new(), 0);
+    let (mut chunks, mut buffer, mut byte_count) = (body.into_data_stream(), BodyBuffer::default(), 0);
     while byte_count <= MAX_DISCARDED_BYTES
-        && let Some(chunk) = chunks.try_next().await.map_err(ApiError::from_invalid_request)?
+        && let Some(chunk) = read_chunk(&mut chunks).await?
     {
         byte_count += chunk.len();
+        if byte_count > LARGE_BODY_BYTES && buffer.permit.is_none() {
+            buffer.permit = LARGE_BODY_PERMITS.acquire().await.ok();
+        }
         if byte_count <= limit {
-            text.extend_from_slice(&chunk);
+            buffer.text.extend_from_slice(&chunk);
         }
     }
     ClientError::check_limit("bytes", byte_count, limit)?;
-    let text = Bytes::from(text);
+    let text = Bytes::from_owner(buffer);
     Ok(text.slice_ref(text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text).trim_ascii()))
+}
+
+pub async fn read_chunk(chunks: &mut BodyDataStream) -> ApiResult<Option<Bytes>> {
+    let result = tokio::time::timeout(BODY_IDLE_TIMEOUT, chunks.try_next()).await;
+    let report_timeout = |_| ApiError::from_invalid_request(format!("the body stalled for {BODY_IDLE_TIMEOUT:?}"));
+    result.map_err(report_timeout)?.map_err(ApiError::from_invalid_request)
 }
 
 /// Reads a body that holds settings, not records.

@@ -1,6 +1,7 @@
 //! The HTTP API of `pallas device`, which docs/device-api.md describes.
 
 mod access;
+mod attachments;
 mod error;
 mod events;
 mod extract;
@@ -33,6 +34,7 @@ pub fn create_router(device: Device, data_directory: &Path, access: AccessArgume
         .route("/v1/records/{collection}/{id}", record_routes)
         .route("/v1/records/{collection}/{id}/increment", post(writes::write_record))
         .route("/v1/records/{collection}/{id}/history", get(reads::list_history))
+        .nest("/v1/records/{collection}/{id}/attachments", create_attachment_routes())
         .route("/v1/batch", post(writes::write_batch))
         .route("/v1/writes", get(writes::list_writes))
         .route("/v1/writes/{write_id}", get(writes::get_write))
@@ -54,6 +56,17 @@ pub fn create_router(device: Device, data_directory: &Path, access: AccessArgume
     let public_routes = Router::new().fallback(report_unknown_path);
     let authenticated_routes = authenticated_routes.method_not_allowed_fallback(report_unknown_method);
     Ok(access.guard_routes(data_directory, authenticated_routes, public_routes)?.with_state(device))
+}
+
+fn create_attachment_routes() -> Router<Device> {
+    Router::new()
+        .route("/", get(attachments::list_attachments))
+        .route(
+            "/{name}",
+            get(attachments::get_attachment).put(attachments::put_attachment).delete(attachments::delete_attachment),
+        )
+        .route("/{name}/uploads", post(attachments::begin_upload))
+        .route("/{name}/uploads/{upload_id}", get(attachments::get_upload).put(attachments::continue_upload))
 }
 
 pub async fn serve_requests(listener: TcpListener, router: Router) -> std::io::Result<()> {

@@ -1,0 +1,214 @@
+//! Binary attachments of records.
+//!
+//! An attachment is a run of immutable chunks and a descriptor, all ordinary writes. The descriptor comes last, so by
+//! rule W2 it is saved and visible only after every chunk, and an interrupted transfer repeats at most one chunk.
+
+use bytes::Bytes;
+use pallas_codec::entry::{Operation, RecordKey, WriteId};
+use pallas_protocol::device::{ClientError, Consistency, RecordView};
+use pallas_protocol::query::Page;
+use pallas_protocol::record::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, validate_key};
+use pallas_protocol::write::Change;
+use serde::{Deserialize, Serialize};
+
+use super::writes::refuse_reserved_collection;
+use super::{Answer, Device, ListOptions, create_key};
+
+pub const ATTACHMENT_CHUNK_BYTES: usize = 256 << 10;
+pub const MAX_ATTACHMENT_BYTES: usize = 1 << 30;
+const MAX_NAME_BYTES: usize = 255;
+
+/// Names an attachment. Its record need not exist, and deleting the record does not delete it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachmentKey {
+    pub collection: String,
+    pub id: String,
+    pub name: String,
+}
+
+/// The descriptor of one version of an attachment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    #[serde(flatten)]
+    pub key: AttachmentKey,
+    pub content_type: String,
+    pub size: usize,
+    /// Random for each version.
+    pub upload_id: String,
+}
+
+/// An attachment that is being written. Other readers see nothing of it before [`Self::finish`].
+pub struct AttachmentUpload {
+    device: Device,
+    /// Its size counts the chunks that are in the outbox.
+    stored: Attachment,
+    buffer: Vec<u8>,
+}
+
+impl AttachmentKey {
+    pub fn new(collection: &str, id: &str, name: &str) -> Self {
+        Self { collection: collection.into(), id: id.into(), name: name.into() }
+    }
+
+    fn create_descriptor_key(&self) -> Result<RecordKey, ClientError> {
+        if !(1..=MAX_NAME_BYTES).contains(&self.name.len()) {
+            return Err(ClientError::InvalidRequest(format!("an attachment's name has 1 to {MAX_NAME_BYTES} bytes")));
+        }
+        Ok(create_key(ATTACHMENT_COLLECTION, &(create_descriptor_prefix(&self.collection, &self.id)? + &self.name)))
+    }
+}
+
+impl Attachment {
+    fn parse(record: RecordView) -> Result<Self, ClientError> {
+        serde_json::from_slice(&record.value)
+            .map_err(|error| ClientError::NotFound(format!("the attachment's descriptor is invalid: {error}")))
+    }
+
+    fn create_change(&self, key: RecordKey) -> Change {
+        Change::new(key, Operation::Put, serde_json::to_vec(self).expect("a descriptor has only strings and integers"))
+    }
+
+    fn create_chunk_key(&self, offset: usize) -> RecordKey {
+        let mut key = create_progress_key(&self.key, &self.upload_id);
+        key.id += &format!("/{}", offset / ATTACHMENT_CHUNK_BYTES);
+        key
+    }
+}
+
+impl AttachmentUpload {
+    /// The `upload_id` for [`Device::resume_attachment`].
+    pub fn upload_id(&self) -> &str {
+        &self.stored.upload_id
+    }
+
+    /// The bytes that are durable. A resumed upload, or one whose last call failed, continues from this offset.
+    pub fn stored_bytes(&self) -> usize {
+        self.stored.size
+    }
+
+    /// Adds `data`, and moves each chunk that it completes to the outbox.
+    pub async fn append_bytes(&mut self, mut data: &[u8]) -> Result<(), ClientError> {
+        ClientError::check_limit("bytes", self.stored.size + self.buffer.len() + data.len(), MAX_ATTACHMENT_BYTES)?;
+        if !data.is_empty() && !self.stored.size.is_multiple_of(ATTACHMENT_CHUNK_BYTES) {
+            return Err(ClientError::InvalidRequest(format!("upload {} is finished; start another", self.upload_id())));
+        }
+        while let Some(part) = data.split_off(..ATTACHMENT_CHUNK_BYTES - self.buffer.len()) {
+            self.buffer.extend_from_slice(part);
+            self.store_buffer(None).await?;
+        }
+        self.buffer.extend_from_slice(data);
+        Ok(())
+    }
+
+    /// Publishes the attachment. Once the returned write is saved, so is every byte.
+    pub async fn finish(mut self) -> Result<WriteId, ClientError> {
+        self.store_buffer(Some(self.stored.key.create_descriptor_key()?)).await
+    }
+
+    /// Writes the buffered chunk, the upload's progress and the descriptor under `descriptor_key` in one atomic batch.
+    async fn store_buffer(&mut self, descriptor_key: Option<RecordKey>) -> Result<WriteId, ClientError> {
+        let chunk = std::mem::take(&mut self.buffer);
+        let updated = Attachment { size: self.stored.size + chunk.len(), ..self.stored.clone() };
+        let chunk_change =
+            (!chunk.is_empty()).then(|| Change::new(updated.create_chunk_key(self.stored.size), Operation::Put, chunk));
+        let keys = [create_progress_key(&updated.key, &updated.upload_id)].into_iter().chain(descriptor_key);
+        let changes = chunk_change.into_iter().chain(keys.map(|key| updated.create_change(key))).collect();
+        let write_id = self.device.submit_write(changes, None).await?;
+        self.stored = updated;
+        Ok(write_id)
+    }
+}
+
+impl Device {
+    /// Creates or replaces an attachment.
+    pub async fn put_attachment(
+        &self,
+        key: AttachmentKey,
+        content_type: &str,
+        data: &[u8],
+    ) -> Result<WriteId, ClientError> {
+        let mut upload = self.begin_attachment(key, content_type).await?;
+        upload.append_bytes(data).await?;
+        upload.finish().await
+    }
+
+    /// Starts an upload that takes its bytes in parts, and can be resumed after a restart.
+    pub async fn begin_attachment(
+        &self,
+        key: AttachmentKey,
+        content_type: &str,
+    ) -> Result<AttachmentUpload, ClientError> {
+        key.create_descriptor_key()?;
+        ClientError::check_limit("bytes in its content type", content_type.len(), MAX_NAME_BYTES)?;
+        let upload_id = format!("{:032x}", rand::random::<u128>());
+        let stored = Attachment { key, content_type: content_type.into(), size: 0, upload_id };
+        let mut upload = AttachmentUpload { device: self.clone(), stored, buffer: Vec::new() };
+        upload.store_buffer(None).await?;
+        Ok(upload)
+    }
+
+    pub async fn resume_attachment(
+        &self,
+        key: AttachmentKey,
+        upload_id: &str,
+    ) -> Result<AttachmentUpload, ClientError> {
+        let progress =
+            self.get(CHUNK_COLLECTION, &create_progress_key(&key, upload_id).id, Consistency::Available).await?;
+        let stored = progress.value.map(Attachment::parse).transpose()?.filter(|stored| stored.key == key);
+        let stored = stored
+            .ok_or_else(|| ClientError::NotFound(format!("attachment {:?} has no upload {upload_id:?}", key.name)))?;
+        Ok(AttachmentUpload { device: self.clone(), stored, buffer: Vec::new() })
+    }
+
+    pub async fn delete_attachment(&self, key: &AttachmentKey) -> Result<WriteId, ClientError> {
+        self.submit_write(vec![Change::new(key.create_descriptor_key()?, Operation::Delete, "")], None).await
+    }
+
+    /// Reads an attachment's descriptor.
+    pub async fn get_attachment(
+        &self,
+        key: &AttachmentKey,
+        consistency: Consistency,
+    ) -> Result<Answer<Option<Attachment>>, ClientError> {
+        let Answer { value, source, position } =
+            self.get(ATTACHMENT_COLLECTION, &key.create_descriptor_key()?.id, consistency).await?;
+        Ok(Answer { value: value.map(Attachment::parse).transpose()?, source, position })
+    }
+
+    /// Lists the descriptors of a record's attachments, in the order of their names.
+    pub async fn list_attachments(
+        &self,
+        collection: &str,
+        id: &str,
+        options: ListOptions,
+    ) -> Result<Answer<Page<Attachment, String>>, ClientError> {
+        let Answer { value, source, position } =
+            self.list(ATTACHMENT_COLLECTION, &create_descriptor_prefix(collection, id)?, options).await?;
+        let items = value.items.into_iter().map(Attachment::parse).collect::<Result<_, _>>()?;
+        Ok(Answer { value: Page { items, next: value.next }, source, position })
+    }
+
+    /// Returns the bytes from `offset` to the end of their chunk, or none at the end of the attachment.
+    pub async fn read_attachment(&self, attachment: &Attachment, offset: usize) -> Result<Bytes, ClientError> {
+        if offset >= attachment.size {
+            return Ok(Bytes::new());
+        }
+        // A chunk never changes, so a stale copy is as good as a confirmed one.
+        let chunk = self.get(CHUNK_COLLECTION, &attachment.create_chunk_key(offset).id, Consistency::Stale).await?;
+        match (chunk.value, offset % ATTACHMENT_CHUNK_BYTES) {
+            (Some(chunk), start) if start < chunk.value.len() => Ok(chunk.value.slice(start..)),
+            _ => Err(ClientError::NotFound(format!("the chunk at offset {offset} was lost on its author's device"))),
+        }
+    }
+}
+
+/// The record's id is hashed, because with the collection and a name it could exceed the limit on ids.
+fn create_descriptor_prefix(collection: &str, id: &str) -> Result<String, ClientError> {
+    refuse_reserved_collection(collection)?;
+    validate_key(&create_key(collection, id))?;
+    Ok(format!("{collection}\0{}/", &blake3::hash(id.as_bytes()).to_hex()[..32]))
+}
+
+fn create_progress_key(key: &AttachmentKey, upload_id: &str) -> RecordKey {
+    create_key(CHUNK_COLLECTION, &format!("{}\0{upload_id}", key.collection))
+}

@@ -1,0 +1,187 @@
+//! Streaming, resumable uploads and downloads of attachments.
+
+use std::ops::{Bound, Range};
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::response::IntoResponse;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
+use pallas_device::{Attachment, AttachmentKey, AttachmentUpload, ClientError, Device, ListOptions, RecordKey};
+use serde::Deserialize;
+use serde_json::json;
+
+use super::extract::{Path, Query, read_chunk};
+use super::reads::{GetParameters, PageParameters};
+use super::representation::respond_with_page;
+use super::writes::{AwaitedState, WaitParameters};
+use super::{ApiError, ApiResult};
+
+const DEFAULT_CONTENT_TYPE: &str = "application/octet-stream";
+
+#[derive(Deserialize)]
+pub struct UploadPath {
+    upload_id: String,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct UploadParameters {
+    offset: usize,
+    /// Whether a later request continues the upload.
+    more: bool,
+    wait: AwaitedState,
+    timeout_ms: Option<u32>,
+}
+
+pub async fn put_attachment(
+    State(device): State<Device>,
+    Path(key): Path<AttachmentKey>,
+    Query(wait): Query<WaitParameters>,
+    headers: HeaderMap,
+    body: Body,
+) -> ApiResult {
+    let mut upload = device.begin_attachment(key, get_content_type(&headers)).await?;
+    append_body(&mut upload, 0, body).await?;
+    wait.respond(&device, upload.finish().await?).await
+}
+
+pub async fn begin_upload(
+    State(device): State<Device>,
+    Path(key): Path<AttachmentKey>,
+    headers: HeaderMap,
+) -> ApiResult {
+    respond_with_progress(&device.begin_attachment(key, get_content_type(&headers)).await?)
+}
+
+pub async fn get_upload(
+    State(device): State<Device>,
+    Path(key): Path<AttachmentKey>,
+    Path(path): Path<UploadPath>,
+) -> ApiResult {
+    respond_with_progress(&device.resume_attachment(key, &path.upload_id).await?)
+}
+
+pub async fn continue_upload(
+    State(device): State<Device>,
+    Path(key): Path<AttachmentKey>,
+    Path(path): Path<UploadPath>,
+    Query(UploadParameters { offset, more, wait, timeout_ms }): Query<UploadParameters>,
+    body: Body,
+) -> ApiResult {
+    let mut upload = device.resume_attachment(key, &path.upload_id).await?;
+    append_body(&mut upload, offset, body).await?;
+    if more {
+        return respond_with_progress(&upload);
+    }
+    WaitParameters { wait, timeout_ms }.respond(&device, upload.finish().await?).await
+}
+
+pub async fn delete_attachment(
+    State(device): State<Device>,
+    Path(key): Path<AttachmentKey>,
+    Query(wait): Query<WaitParameters>,
+) -> ApiResult {
+    wait.respond(&device, device.delete_attachment(&key).await?).await
+}
+
+pub async fn list_attachments(
+    State(device): State<Device>,
+    Path(key): Path<RecordKey>,
+    Query(page): Query<PageParameters<Option<String>>>,
+) -> ApiResult {
+    let options = ListOptions { after: page.after, limit: page.limit.into(), ..ListOptions::default() };
+    Ok(respond_with_page(device.list_attachments(&key.collection, &key.id, options).await?, std::convert::identity))
+}
+
+pub async fn get_attachment(
+    State(device): State<Device>,
+    Path(key): Path<AttachmentKey>,
+    Query(parameters): Query<GetParameters>,
+    request_headers: HeaderMap,
+) -> ApiResult {
+    let attachment = device.get_attachment(&key, parameters.consistency).await?.value;
+    let attachment =
+        attachment.ok_or_else(|| ClientError::NotFound(format!("the record has no attachment {:?}", key.name)))?;
+    let mut headers = create_download_headers(&attachment);
+    let requested_range = parse_range(&request_headers, headers.typed_get(), attachment.size)?;
+    let range = requested_range.clone().unwrap_or(0..attachment.size);
+    headers.typed_insert(ContentLength(range.len() as u64));
+    let mut status = StatusCode::OK;
+    if requested_range.is_some() {
+        status = StatusCode::PARTIAL_CONTENT;
+        let content_range = ContentRange::bytes(range.start as u64..range.end as u64, attachment.size as u64);
+        headers.typed_insert(content_range.expect("`parse_range` returns no empty range"));
+    }
+    Ok((status, headers, stream_range(device, attachment, range).await?).into_response())
+}
+
+/// Reads the first chunk before the response starts, so that an attachment which is not cached gets a proper error.
+async fn stream_range(device: Device, attachment: Attachment, range: Range<usize>) -> ApiResult<Body> {
+    let mut chunks =
+        Box::pin(stream::try_unfold((device, attachment, range), async |(device, attachment, mut range)| {
+            if range.is_empty() {
+                return Ok::<_, ClientError>(None);
+            }
+            let mut chunk = device.read_attachment(&attachment, range.start).await?;
+            chunk.truncate(range.len());
+            range.start += chunk.len();
+            Ok(Some((chunk, (device, attachment, range))))
+        }));
+    let first_chunk = chunks.try_next().await?;
+    Ok(first_chunk.map_or_else(Body::empty, |chunk| Body::from_stream(stream::iter([Ok(chunk)]).chain(chunks))))
+}
+
+fn create_download_headers(attachment: &Attachment) -> HeaderMap {
+    let content_type = attachment.content_type.parse().unwrap_or(HeaderValue::from_static(DEFAULT_CONTENT_TYPE));
+    // An uploaded HTML or SVG file must not run as a page of the API's origin.
+    let mut headers = HeaderMap::from_iter([
+        (header::CONTENT_TYPE, content_type),
+        (header::CONTENT_SECURITY_POLICY, HeaderValue::from_static("sandbox")),
+        (header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
+    ]);
+    headers.extend(format!("\"{}\"", attachment.upload_id).parse::<HeaderValue>().map(|tag| (header::ETAG, tag)));
+    headers.typed_insert(AcceptRanges::bytes());
+    headers
+}
+
+/// Returns the first range of a `Range` header, or `None` if the whole attachment is to be sent.
+fn parse_range(headers: &HeaderMap, tag: Option<ETag>, size: usize) -> ApiResult<Option<Range<usize>>> {
+    let is_modified = headers.typed_get::<IfRange>().is_some_and(|condition| condition.is_modified(tag.as_ref(), None));
+    let Some(ranges) = headers.typed_get::<headers::Range>().filter(|_| !is_modified) else { return Ok(None) };
+    match ranges.satisfiable_ranges(size as u64).next() {
+        Some((Bound::Included(first), Bound::Included(last))) if first <= last && first < size as u64 => {
+            Ok(Some(first as usize..last.min(size as u64 - 1) as usize + 1))
+        }
+        Some((Bound::Included(first), Bound::Unbounded)) if first < size as u64 => Ok(Some(first as usize..size)),
+        None => Ok(None),
+        Some(_) => Err(ApiError::new(
+            StatusCode::RANGE_NOT_SATISFIABLE,
+            "invalid_request",
+            format!("the attachment has {size} bytes"),
+        )),
+    }
+}
+
+/// Appends `body`, whose first byte belongs at `offset`. It skips the bytes that the upload already has.
+async fn append_body(upload: &mut AttachmentUpload, offset: usize, body: Body) -> ApiResult<()> {
+    let mut skip_count = upload.stored_bytes().checked_sub(offset).ok_or_else(|| {
+        ApiError::from_invalid_request(format!("offset {offset} leaves a gap; continue at {}", upload.stored_bytes()))
+    })?;
+    let mut parts = body.into_data_stream();
+    while let Some(mut part) = read_chunk(&mut parts).await? {
+        skip_count -= part.split_to(skip_count.min(part.len())).len();
+        upload.append_bytes(&part).await?;
+    }
+    Ok(())
+}
+
+fn get_content_type(headers: &HeaderMap) -> &str {
+    headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or(DEFAULT_CONTENT_TYPE)
+}
+
+fn respond_with_progress(upload: &AttachmentUpload) -> ApiResult {
+    Ok(Json(json!({"upload_id": upload.upload_id(), "offset": upload.stored_bytes()})).into_response())
+}
