@@ -97,7 +97,8 @@ pub enum QueryResult {
     Record(Option<Record>),
     Records(Page<Record, String>),
     Entries(Page<LogEntry, WritePosition>),
-    Matches(Page<Record, IndexCursor>),
+    /// The page, and the collection of its records.
+    Matches(Page<Record, IndexCursor>, String),
     Updates(Page<RecordUpdate, WritePosition>),
     Collections(Page<String, String>),
 }

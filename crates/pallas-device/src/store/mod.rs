@@ -7,6 +7,8 @@ mod key;
 mod quota;
 mod row_codec;
 mod salvage;
+#[cfg(test)]
+mod tests;
 
 use std::fs::File;
 use std::rc::Rc;

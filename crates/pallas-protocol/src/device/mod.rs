@@ -19,6 +19,8 @@ mod request;
 mod rows;
 mod session;
 mod status;
+#[cfg(test)]
+mod tests;
 mod upload;
 
 use pallas_codec::entry::{WriteId, WritePosition};

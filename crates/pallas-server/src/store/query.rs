@@ -154,7 +154,7 @@ fn list_matches(
             .filter(|record| definition.find_matching_term(&record.value, &terms).as_ref() == Some(&candidate.term));
         Ok((candidate, record))
     })?;
-    Ok(QueryResult::Matches(page))
+    Ok(QueryResult::Matches(page, definition.collection.clone()))
 }
 
 fn list_updates(view: &View, selection: &Selection, after: WritePosition, limit: u32) -> Response {

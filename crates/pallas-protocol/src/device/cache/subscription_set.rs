@@ -182,7 +182,7 @@ fn advance_phase(phase: &mut Phase, result: QueryResult, page_snapshot: Snapshot
         (QueryResult::Records(Page { items, next }), _) => {
             Page { items, next: next.map(|id| IndexCursor { id, ..IndexCursor::default() }) }
         }
-        (QueryResult::Matches(page), _) => page,
+        (QueryResult::Matches(page, _), _) => page,
         _ => return Vec::new(),
     };
     let first_page = if let Phase::Loading { first_page, .. } = *phase { first_page } else { page_snapshot };

@@ -194,7 +194,9 @@ impl Client {
                 cache_page(&collection, page.items, page.next)?
             }
             (_, QueryResult::Records(page)) => create_page(page.items, page.next),
-            (_, QueryResult::Matches(page)) => create_page(page.items, page.next.map(|cursor| cursor.to_string())),
+            (_, QueryResult::Matches(page, collection)) => {
+                cache_page(&collection, page.items, page.next.map(|cursor| cursor.to_string()))?
+            }
             (_, QueryResult::Entries(page)) => ReadValue::Entries(page),
             (_, QueryResult::Collections(page)) => ReadValue::Collections(page),
             (_, QueryResult::Receipt(receipt)) => ReadValue::Receipt(receipt),

@@ -179,9 +179,19 @@ impl Outbox {
 }
 
 fn load_write(storage: &dyn Storage, index: u64) -> Result<Option<Write>, StorageError> {
-    load_row(storage, Table::Outbox, &index.to_be_bytes())
+    let write = load_row::<Write>(storage, Table::Outbox, &index.to_be_bytes())?;
+    Ok(write.filter(|write| {
+        is_possible_id(index, write.id)
+            && write.predecessor().is_none_or(|id| index > 0 && is_possible_id(index - 1, id))
+    }))
 }
 
 fn load_receipt_row(storage: &dyn Storage, index: u64) -> Result<Option<ReceiptRow>, StorageError> {
-    load_row(storage, Table::Receipts, &index.to_be_bytes())
+    let row = load_row::<ReceiptRow>(storage, Table::Receipts, &index.to_be_bytes())?;
+    Ok(row.filter(|row| is_possible_id(index, row.receipt.write_id)))
+}
+
+/// Returns whether `index` leaves room for the earlier writes of the producer of `id`.
+fn is_possible_id(index: u64, id: WriteId) -> bool {
+    id.sequence.checked_sub(1).is_some_and(|earlier_count| earlier_count <= index)
 }

@@ -3,7 +3,7 @@
 use pallas_codec::entry::{ProducerId, WriteId};
 use rand::Rng;
 
-use super::{HEAD_KEY, Head, Outbox, RETAINED_RECEIPT_COUNT, load_receipt_row, load_write};
+use super::{HEAD_KEY, Head, Outbox, RETAINED_RECEIPT_COUNT, is_possible_id, load_receipt_row, load_write};
 use crate::device::rows::load_row;
 use crate::simulation::RareState;
 use crate::storage::{Storage, StorageError, Table};
@@ -11,7 +11,7 @@ use crate::storage::{Storage, StorageError, Table};
 impl Outbox {
     /// Loads the outbox under a new, random producer id (rule W1).
     pub fn load(storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
-        let stored_head = load_row(storage, Table::ClientState, HEAD_KEY)?;
+        let stored_head = load_row(storage, Table::ClientState, HEAD_KEY)?.filter(is_possible_head);
         let mut head = stored_head.map_or_else(|| recover_head(storage), Ok)?;
         // A salvaged store can hold entries that are newer than its head.
         extend_head(storage, &mut head)?;
@@ -63,6 +63,11 @@ impl Outbox {
         }
         Ok(())
     }
+}
+
+fn is_possible_head(head: &Head) -> bool {
+    head.end_index.checked_sub(head.first_index).is_some_and(|entry_count| u32::try_from(entry_count).is_ok())
+        && head.last_write_id.is_none_or(|id| head.end_index > 0 && is_possible_id(head.end_index - 1, id))
 }
 
 /// Finds the start of the outbox from its entries. Unreadable entries before the first readable one belong to the

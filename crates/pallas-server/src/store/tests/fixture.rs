@@ -174,7 +174,7 @@ macro_rules! read_all_pages {
         let (mut items, mut $after) = (Vec::new(), None);
         loop {
             let page = match $fixture.run_query($query) {
-                Ok(pallas_protocol::query::QueryResult::$variant(page)) => page,
+                Ok(pallas_protocol::query::QueryResult::$variant(page, ..)) => page,
                 other => panic!("unexpected result {other:?}"),
             };
             items.extend(page.items);

@@ -1,0 +1,7 @@
+//! Tests of the client against a server that answers only when a test says so.
+
+mod damage;
+mod fixture;
+mod reads;
+mod subscriptions;
+mod writes;
