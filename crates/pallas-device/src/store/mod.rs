@@ -120,12 +120,13 @@ impl Store {
     pub fn compact_log(&mut self) -> Result<(), StorageError> {
         let (log_bytes, max_log_bytes) = (self.log_frame_count * LOG_FRAME_BYTES, self.quota.max_log_bytes());
         let has_excess_free_pages = self.quota.free_page_bytes.min(self.quota.free_disk_bytes) > 2 * max_log_bytes;
-        if log_bytes < max_log_bytes * 7 / 8 && !has_excess_free_pages {
+        if log_bytes < max_log_bytes * 3 / 4 && !has_excess_free_pages {
             return Ok(());
         }
         if has_excess_free_pages {
+            self.checkpoint_log()?;
             self.files.clone().run_operation(|| {
-                self.database.execute(&format!("PRAGMA incremental_vacuum({})", max_log_bytes / PAGE_BYTES / 8))?;
+                self.database.execute(&format!("PRAGMA incremental_vacuum({})", max_log_bytes / PAGE_BYTES / 2))?;
                 self.count_log_frames()?;
                 self.measure_database()
             })?;

@@ -34,7 +34,7 @@ impl Quota {
         Self { cap_bytes, ..Self::default() }
     }
 
-    /// The size at which the write-ahead log is checkpointed.
+    /// The space of the write-ahead log. A checkpoint keeps a quarter of it free for the next transaction.
     pub fn max_log_bytes(&self) -> u64 {
         (self.cap_bytes / 32).min(4 << 20)
     }
@@ -87,7 +87,8 @@ impl Quota {
         // Page and frame headers add under 2% to a large value.
         let growth_bytes =
             (new_bytes.saturating_sub(self.free_page_bytes) + self.transaction_bytes + new_bytes) * 51 / 50;
-        let fits_until_checkpoint = self.get_used_bytes() + self.free_page_bytes + growth_bytes <= self.cap_bytes
+        let fits_until_checkpoint = self.get_used_bytes() + self.free_page_bytes + growth_bytes
+            <= self.cap_bytes + self.max_log_bytes() / 4
             && growth_bytes + MIN_FREE_DISK_BYTES <= self.free_disk_bytes;
         available_bytes == u64::MAX || (new_bytes.saturating_sub(old_bytes) <= available_bytes && fits_until_checkpoint)
     }

@@ -15,8 +15,11 @@ use super::{DATABASE_FILE, LOG_FILE};
 const COPY_FILE: &str = "salvage.sqlite";
 const COPY_LOG_FILE: &str = "salvage.sqlite-wal";
 
-/// The scan of a table ends after this many consecutive unreadable rowids.
-const MAX_UNREADABLE_ROWIDS: u32 = 100_000;
+/// The scan of a table ends after this many consecutive failures, which skip about 30,000 rowids.
+const MAX_CONSECUTIVE_FAILURES: i64 = 2000;
+
+/// The first byte of a page that holds rows of a table.
+const LEAF_PAGE_TYPE: u8 = 13;
 
 /// The page count in SQLite's file header. Zero makes SQLite use the size of the file.
 const HEADER_PAGE_COUNT_RANGE: std::ops::Range<usize> = 28..32;
@@ -59,10 +62,36 @@ pub fn salvage_database(directory: &Path, codec: &RowCodec) -> Result<(), Failur
         copy.execute("COMMIT")?;
         copy.execute("PRAGMA wal_checkpoint(TRUNCATE)")?;
     }
-    drop((damaged, copy));
+    drop(damaged);
+    copy_unlinked_outbox_rows(&damaged_path, &copy, codec)?;
+    copy.execute("PRAGMA wal_checkpoint(TRUNCATE)")?;
+    drop(copy);
     remove_file_if_present(&directory.join(LOG_FILE))?;
     fs::rename(copy_path, damaged_path)?;
     Ok(File::open(directory)?.sync_all()?)
+}
+
+/// Recovers the outbox rows below a damaged interior page. Each leaf page of the file in turn replaces the root page
+/// of the cache, which is discarded anyway, so that SQLite reads it. A row's checksum tells whether it is the outbox's.
+fn copy_unlinked_outbox_rows(damaged_path: &Path, copy: &Database, codec: &RowCodec) -> Result<(), Failure> {
+    let root_page = copy.query_integer("SELECT rootpage FROM sqlite_schema WHERE name = 'cache'", 0)? as u64;
+    let (file, mut page) = (File::options().read(true).write(true).open(damaged_path)?, [0; PAGE_BYTES as usize]);
+    let copy_missing_row = |key: &[u8], value: &[u8]| {
+        if copy.measure_stored_row(Table::Outbox, key)?.is_none()
+            && codec.decode_value(Table::Outbox, key, value).is_some()
+        {
+            copy.write_value(Table::Outbox, key, value)?;
+        }
+        Ok(())
+    };
+    copy.execute("BEGIN")?;
+    for page_index in 0..file.metadata()?.len() / PAGE_BYTES {
+        if file.read_exact_at(&mut page, page_index * PAGE_BYTES).is_ok() && page[0] == LEAF_PAGE_TYPE {
+            file.write_all_at(&page, (root_page - 1) * PAGE_BYTES)?;
+            scan_table(&Database::open_for_salvage(damaged_path)?, Table::Cache, copy_missing_row)?;
+        }
+    }
+    Ok(copy.execute("COMMIT")?)
 }
 
 /// Every store has the same schema, so the first page of a new database can replace a damaged one.
@@ -83,8 +112,8 @@ fn scan_table(
     copy_row: impl Fn(&[u8], &[u8]) -> rusqlite::Result<()>,
 ) -> rusqlite::Result<()> {
     let (mut rowid, mut failure_count) = (0, 0);
-    while failure_count < MAX_UNREADABLE_ROWIDS && rowid < i64::MAX {
-        rowid += 1;
+    while failure_count < MAX_CONSECUTIVE_FAILURES && rowid < i64::MAX {
+        rowid = rowid.saturating_add(1 + failure_count / 64);
         match damaged.read_row_from(table, rowid) {
             Ok(None) => break,
             Ok(Some((found_rowid, key, value))) => {

@@ -13,7 +13,10 @@ impl Outbox {
     pub fn load(storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
         let stored_head = load_row(storage, Table::ClientState, HEAD_KEY)?.filter(is_possible_head);
         let mut head = stored_head.map_or_else(|| recover_head(storage), Ok)?;
-        // A salvaged store can hold entries that are newer than its head.
+        // A salvaged store can hold entries that are released, or newer than its head.
+        for index in list_indexes(storage, 0)?.take_while(|&index| index < head.first_index) {
+            storage.delete(Table::Outbox, &index.to_be_bytes())?;
+        }
         extend_head(storage, &mut head)?;
         let mut outbox =
             Self { head, producer: ProducerId(rng.random()), is_new: stored_head.is_none(), ..Self::default() };
@@ -82,6 +85,9 @@ fn recover_head(storage: &dyn Storage) -> Result<Head, StorageError> {
             first_index -= 1;
             previous_id = get_previous_sequence(id);
         }
+        for index in list_indexes(storage, 0)?.rev() {
+            first_index -= u64::from(first_index.checked_sub(1) == Some(index));
+        }
         return Ok(Head { first_index, end_index: first_index, ..Head::default() });
     }
     let first_index = list_indexes(storage, 0)?.next().unwrap_or(0);
@@ -104,7 +110,10 @@ fn extend_head(storage: &dyn Storage, head: &mut Head) -> Result<(), StorageErro
     Ok(())
 }
 
-fn list_indexes(storage: &dyn Storage, start_index: u64) -> Result<impl DoubleEndedIterator<Item = u64>, StorageError> {
+fn list_indexes(
+    storage: &dyn Storage,
+    start_index: u64,
+) -> Result<impl DoubleEndedIterator<Item = u64> + use<>, StorageError> {
     let keys = storage.list_keys(Table::Outbox, &start_index.to_be_bytes(), usize::MAX)?;
     Ok(keys.into_iter().filter_map(|key| key.try_into().ok()).map(u64::from_be_bytes))
 }

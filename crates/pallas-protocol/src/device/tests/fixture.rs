@@ -31,7 +31,8 @@ pub fn create_change(id: &str, operation: Operation, value: Value) -> Change {
 
 /// Returns the JSON of a record, null for a missing one, or an array of `[id, value]` for a list.
 pub fn convert_to_json(output: ReadOutput) -> Value {
-    let parse_value = |value: &[u8]| serde_json::from_slice::<Value>(value).unwrap();
+    let parse_value =
+        |value: &[u8]| serde_json::from_slice(value).unwrap_or_else(|error| Value::from(error.to_string()));
     match output.value {
         ReadValue::Record(record) => record.map(|record| parse_value(&record.value)).unwrap_or_default(),
         ReadValue::Records(page) => {
