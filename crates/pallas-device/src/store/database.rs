@@ -39,9 +39,10 @@ pub fn get_table_name(table: Table) -> &'static str {
     }
 }
 
-/// Returns the approximate size of a row. Its key is stored twice: in the table and in the index.
+/// Returns the share of pages that a row takes among rows of its size. The index holds a second copy of its key.
 pub fn measure_row(key: &[u8], value_length: usize) -> u64 {
-    (2 * key.len() + value_length + ROW_OVERHEAD_BYTES) as u64
+    let row_bytes = (2 * key.len() + value_length + ROW_OVERHEAD_BYTES) as u64;
+    row_bytes / PAGE_BYTES * PAGE_BYTES + PAGE_BYTES / (PAGE_BYTES / (row_bytes % PAGE_BYTES).max(1))
 }
 
 /// A rowid, a key and an encoded value.
@@ -136,10 +137,9 @@ impl Database {
 
     /// Returns the sum of [`measure_row`] over `table`.
     pub fn measure_table(&self, table: Table) -> Result<u64> {
-        let sql = format!(
-            "SELECT total(2 * length(key) + length(value) + {ROW_OVERHEAD_BYTES}) FROM {}",
-            get_table_name(table)
-        );
-        self.0.query_row(&sql, [], |row| row.get(0)).map(|byte_count: f64| byte_count as u64)
+        let mut statement = self.0.prepare(&format!("SELECT key, length(value) FROM {}", get_table_name(table)))?;
+        statement
+            .query_map([], |row| Ok(measure_row(row.get_ref(0)?.as_blob()?, row.get::<_, u32>(1)? as usize)))?
+            .sum()
     }
 }

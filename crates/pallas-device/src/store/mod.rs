@@ -193,8 +193,8 @@ impl Store {
         self.database.write_value(table, key, &encoded)?;
         let new_bytes = measure_row(key, encoded.len());
         self.quota.record_resize(table, old_bytes, new_bytes);
-        // A row can leave as much of a page unused as it fills, and a replaced row rewrites its whole page.
-        self.quota.transaction_bytes += new_bytes + if old_bytes > 0 { PAGE_BYTES } else { new_bytes.min(PAGE_BYTES) };
+        // A replaced row rewrites its whole page.
+        self.quota.transaction_bytes += if old_bytes > 0 { new_bytes.max(PAGE_BYTES) } else { new_bytes };
         self.measure_database().map(|()| true)
     }
 

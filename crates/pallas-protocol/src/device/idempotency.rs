@@ -51,7 +51,7 @@ impl IdempotencyKeys {
         for slot in storage.list_keys(Table::IdempotencyKeys, &[], usize::MAX)? {
             if let Some(row) = load_row::<Row>(storage, Table::IdempotencyKeys, &slot)? {
                 keys.numbers.insert(row.digests.key, row.number);
-                keys.next_number = keys.next_number.max(row.number + 1);
+                keys.next_number = keys.next_number.max(row.number.wrapping_add(1));
             }
         }
         Ok(keys)
@@ -85,7 +85,7 @@ impl IdempotencyKeys {
             self.numbers.remove(&row.digests.key);
         }
         self.numbers.insert(digests.key, number);
-        self.next_number += 1;
+        self.next_number = number.wrapping_add(1);
         Ok(true)
     }
 }
