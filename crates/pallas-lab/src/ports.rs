@@ -6,8 +6,9 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail};
 
-/// Lies below the ephemeral range, so that the kernel never assigns the port of a stopped node to another socket.
-const PORT_RANGE: Range<u16> = 16_384..28_000;
+/// Lies below the ephemeral range, which starts at 16384 on some systems, so that the kernel never assigns the port of
+/// a stopped node to another socket.
+const PORT_RANGE: Range<u16> = 8_500..16_384;
 const PORTS_PER_BLOCK: u16 = 4;
 
 /// Hands out ports from blocks that it locks until it is dropped or its process ends.
