@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Method;
@@ -58,4 +59,13 @@ pub async fn fetch_log_page(site: &Site, device: &Device, path: String) -> Optio
         return None;
     }
     site.parse_response(&device.node, &response, |_, body| LogPage::parse(body))
+}
+
+/// Closes or reopens the sockets of `device`, as its host app would.
+pub async fn set_suspended(site: &Site, device: &Device, is_suspended: bool) -> Result<()> {
+    let body = Some(serde_json::json!({ "suspended": is_suspended }).to_string().into());
+    let request = Request { method: Method::POST, path: "/v1/host".to_owned(), body, timeout: REQUEST_TIMEOUT };
+    let status = site.send_request(&device.node, &request).await.map(|response| response.status);
+    ensure!(status == Ok(200), "POST /v1/host on {} ended with {status:?}", device.node.name);
+    Ok(())
 }

@@ -68,6 +68,11 @@ impl Importer {
     }
 
     fn send_interval(&mut self, until: Option<TimeOffset>, process: &mut Option<Child>) -> Result<()> {
+        let history_bytes = self.site.spec.get_history_bytes();
+        if until.is_none() {
+            // Even if it has no write of its own, the last part commits what the earlier ones left staged.
+            *process = Some(self.start_process(0)?);
+        }
         while let Some((chunk, start)) = self.take_chunk()? {
             let limit_ms = until.map_or(i64::MAX, |offset| self.history_end_ms.saturating_add(offset.0));
             let lines = chunk.parse_lines()?;
@@ -75,17 +80,17 @@ impl Importer {
             if start < end {
                 let child = match process {
                     Some(child) => child,
-                    None => process.insert(self.start_process()?),
+                    None => process.insert(self.start_process(history_bytes.saturating_sub(self.imported_bytes))?),
                 };
                 self.send_lines(&lines[start..end], child.stdin.as_mut().expect("stdin is piped"))?;
+                self.imported_bytes += (chunk.as_bytes().len() * (end - start)).div_ceil(lines.len()) as u64;
             }
             if end < lines.len() {
                 drop(lines);
                 self.remainder = Some((chunk, end));
                 break;
             }
-            self.imported_bytes += chunk.as_bytes().len() as u64;
-            self.site.observer.on_preload_progress(&self.site, self.imported_bytes, self.site.spec.get_history_bytes());
+            self.site.observer.on_preload_progress(&self.site, self.imported_bytes, history_bytes);
         }
         Ok(())
     }
@@ -111,9 +116,10 @@ impl Importer {
         })
     }
 
-    fn start_process(&self) -> Result<Child> {
+    /// `expected_bytes` is the size of this part and all later ones, or 0 for the last part.
+    fn start_process(&self, expected_bytes: u64) -> Result<Child> {
         let directories = &self.site.directories;
-        let expected_bytes = self.site.spec.get_history_bytes().saturating_sub(self.imported_bytes).to_string();
+        let expected_bytes = expected_bytes.to_string();
         let mut command =
             self.site.create_command(&["import", "--format", "trace", "--expected-bytes", &expected_bytes]);
         command.arg("--data-dir").arg(directories.get_data_directory(PRIMARY_NAME)).arg("-");

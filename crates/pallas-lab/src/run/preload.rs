@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::import::Importer;
 use crate::load::HistorySample;
+use crate::load::api::set_suspended;
 use crate::polling::require_within;
 use crate::scenario::{Action, DeviceAction, TimeOffset};
 use crate::site::{Device, DeviceSettings, Member, Site};
@@ -17,6 +18,8 @@ use crate::workload::{Key, TraceReader};
 
 /// How long the site may take to adapt to devices that came or went. It replaces an absent member after a minute.
 const ADAPTATION_TIMEOUT: Duration = Duration::from_secs(180);
+/// If a device's closing packet takes longer to cross the relay, the server's idle timeout applies after all.
+const CLOSE_DELIVERY_TIME: Duration = Duration::from_millis(500);
 /// Any two voter quorums share this many members (rule R2).
 const QUORUM_OVERLAP: usize = 3;
 
@@ -57,11 +60,11 @@ pub async fn preload_site(
         }
     }
     importer = import_interval(importer, None).await?;
+    let Importer { reader, model, sample, .. } = importer;
+    tokio::task::block_in_place(|| model.save(output_directory))?;
     wait_until_members_are_connected(site).await?;
     site.kill_nodes().await?;
 
-    let Importer { reader, model, sample, .. } = importer;
-    model.save(output_directory)?;
     let summary = PreloadSummary {
         write_count: model.get_last_position(),
         sampled_keys: model.list_sampled_keys(),
@@ -115,10 +118,19 @@ async fn disconnect_gradually(site: &Arc<Site>, mut devices: Vec<Arc<Device>>) -
             count > 0
         };
         require_within(ADAPTATION_TIMEOUT, "the server replaces absent voters", select_next_devices).await?;
-        site.apply_to_devices(&next_devices, DeviceAction::Disconnect).await?;
+        futures_util::future::try_join_all(next_devices.iter().map(|device| disconnect_with_notice(site, device)))
+            .await?;
         wait_until_presence_is_current(site).await?;
     }
     Ok(())
+}
+
+/// Has `device` close its connections first, which saves the preload the server's idle timeout of over a minute.
+async fn disconnect_with_notice(site: &Arc<Site>, device: &Device) -> Result<()> {
+    set_suspended(site, device, true).await?;
+    tokio::time::sleep(CLOSE_DELIVERY_TIME).await;
+    site.apply_device_action(device, DeviceAction::Disconnect).await?;
+    set_suspended(site, device, false).await
 }
 
 /// Waits until the primary serves, and sees exactly the devices that are connected.
