@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::columns::{ColumnCost, ColumnId};
-use super::decoder::Decoder;
+use super::decoder::{Decoder, MAX_TEXT_EXPANSION};
+use super::dictionary::language::WordStream;
 use super::encoder::Encoder;
 use super::planner::Planner;
 use super::schema::BlockColumn;
@@ -16,7 +17,7 @@ pub struct Section {
     entry_count: usize,
     pub raw_size: usize,
     pub cell_stream: bytes::Bytes,
-    pub word_stream: bytes::Bytes,
+    word_streams: Vec<WordStream>,
     compressed_raw_stream: bytes::Bytes,
 }
 
@@ -27,7 +28,7 @@ impl Section {
             entry_count: entries.len(),
             raw_size: sum_raw_size(entries),
             cell_stream: encoder.cells.encode(|column| planner.choose_plan(column), costs).into(),
-            word_stream: encoder.word_stream.finish().into(),
+            word_streams: encoder.encode_word_streams(),
             compressed_raw_stream: compress(&encoder.raw_stream).into(),
         }
     }
@@ -35,7 +36,8 @@ impl Section {
     /// Appends the section's entries. Returns `None` if it is corrupt. The caller bounds `raw_size`.
     pub fn decode(&self, dictionary: &Dictionary, entries: &mut Vec<LogEntry>) -> Option<()> {
         let raw_stream = decompress(&self.compressed_raw_stream, self.raw_size).ok()?;
-        Decoder::new(dictionary, self, &raw_stream).decode_entries(self.entry_count, entries)
+        let class_texts = dictionary.language.decode_streams(&self.word_streams, MAX_TEXT_EXPANSION * self.raw_size)?;
+        Decoder::new(dictionary, self, &raw_stream, &class_texts).decode_entries(self.entry_count, entries)
     }
 }
 
@@ -88,12 +90,13 @@ fn report_section(encoder: Encoder, entries: &[LogEntry]) -> Vec<ColumnReport> {
         let plan = cost.plan?.describe(&get_label);
         Some(ColumnReport { path, name, cell_count: cost.cell_count, bytes: cost.bits / 8.0, plan })
     });
-    let streams = [("RawStream", section.compressed_raw_stream, "zstd"), ("WordStream", section.word_stream, "static")];
-    let streams = streams.map(|(name, stream, plan)| ColumnReport {
+    let word_size = section.word_streams.iter().map(|stream| stream.encoded.len()).sum();
+    let streams = [("RawStream", section.compressed_raw_stream.len(), "zstd"), ("WordStreams", word_size, "static")];
+    let streams = streams.map(|(name, size, plan)| ColumnReport {
         path: "(block)".into(),
         name: name.into(),
         cell_count: 0,
-        bytes: stream.len() as f64,
+        bytes: size as f64,
         plan: plan.into(),
     });
     columns.chain(streams).collect()

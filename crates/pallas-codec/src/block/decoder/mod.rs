@@ -12,12 +12,11 @@ mod words;
 use super::columnar::Section;
 use super::columns::{CellReader, ColumnId};
 use super::dictionary::{Author, Dictionary, Point};
-use super::entropy::RangeDecoder;
 use super::schema::{PathColumn, PathId, Schema};
 
 /// The templates, words or styles of a section take at most this many times its raw size. A placeholder takes 4 bytes
 /// for a field of 1 or more.
-const MAX_TEXT_EXPANSION: usize = 8;
+pub const MAX_TEXT_EXPANSION: usize = 8;
 
 /// Byte strings in one allocation.
 struct TextList {
@@ -55,7 +54,8 @@ impl TextList {
 pub struct Decoder<'a> {
     dictionary: &'a Dictionary,
     cells: CellReader<'a>,
-    word_stream: RangeDecoder<'a>,
+    /// The unread text of each word stream.
+    class_texts: Vec<&'a [u8]>,
     raw_stream: &'a [u8],
     /// What is left of the declared raw size after the entries that are complete.
     remaining_size: usize,
@@ -72,7 +72,12 @@ pub struct Decoder<'a> {
 }
 
 impl<'a> Decoder<'a> {
-    pub fn new(dictionary: &'a Dictionary, section: &'a Section, raw_stream: &'a [u8]) -> Self {
+    pub fn new(
+        dictionary: &'a Dictionary,
+        section: &'a Section,
+        raw_stream: &'a [u8],
+        class_texts: &'a [Vec<u8>],
+    ) -> Self {
         let mut cells = CellReader::new(&section.cell_stream);
         let create_list =
             || TextList { bytes: Vec::new(), offsets: vec![0], max_size: MAX_TEXT_EXPANSION * section.raw_size };
@@ -82,7 +87,7 @@ impl<'a> Decoder<'a> {
             raw_stream,
             remaining_size: section.raw_size,
             dictionary,
-            word_stream: RangeDecoder::new(&section.word_stream),
+            class_texts: class_texts.iter().map(Vec::as_slice).collect(),
             sequence_curves: Vec::new(),
             collections: Vec::new(),
             authors: Vec::new(),

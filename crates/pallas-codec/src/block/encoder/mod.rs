@@ -13,8 +13,8 @@ use foldhash::{HashMap, HashSet};
 use strum::EnumCount;
 
 use super::columns::{CellCoder, CellWriter, ColumnId};
+use super::dictionary::language::{WordRuns, WordStream};
 use super::dictionary::{Author, Dictionary, Point};
-use super::entropy::RangeEncoder;
 use super::schema::{BlockColumn, PathId, ScalarKind, Schema};
 use super::text::recognizer::{Recognizer, SplitText};
 use super::text::words::split_ending;
@@ -50,8 +50,8 @@ impl<T: Hash + Eq> Interner<T> {
 
 pub struct Encoder<'a> {
     dictionary: &'a Dictionary,
-    /// The words that the dictionary's language model codes.
-    pub word_stream: RangeEncoder,
+    /// The words that the dictionary's language model codes, by class.
+    word_runs: Vec<WordRuns>,
     pub cells: CellWriter,
     /// Bytes that are not worth modeling, which zstd compresses.
     pub raw_stream: Vec<u8>,
@@ -89,7 +89,7 @@ impl<'a> Encoder<'a> {
             schema: Schema::new(&mut cells),
             cells,
             dictionary,
-            word_stream: RangeEncoder::default(),
+            word_runs: dictionary.language.create_runs(),
             sequence_curves: Vec::new(),
             raw_stream: Vec::new(),
             collections: Interner::new(BlockColumn::CollectionCount),
@@ -105,6 +105,10 @@ impl<'a> Encoder<'a> {
             split: SplitText::default(),
             style_text: Vec::new(),
         }
+    }
+
+    pub fn encode_word_streams(&self) -> Vec<WordStream> {
+        self.dictionary.language.encode_streams(&self.word_runs)
     }
 
     /// Returns the distinct templates in order of first use, as the texts that are split into words.

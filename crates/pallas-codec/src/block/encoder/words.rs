@@ -3,7 +3,7 @@
 use super::Encoder;
 use crate::block::columns::ColumnId;
 use crate::block::dictionary::language::Word;
-use crate::block::schema::{ADAPTIVE_RUN, END_OF_RUNS, PathColumn, PathId};
+use crate::block::schema::{ADAPTIVE_RUN, END_OF_RUNS, PathColumn, PathId, get_prose_columns};
 use crate::block::text::words::{END_OF_WORD, parse_character, split_ending, split_words};
 
 impl Encoder<'_> {
@@ -18,16 +18,18 @@ impl Encoder<'_> {
         for run in words.chunk_by(|left, right| left.class_index == right.class_index) {
             let class_index = run[0].class_index;
             self.cells.write(run_column, class_index.map_or(ADAPTIVE_RUN, |index| index as i64));
-            self.write_count(path, PathColumn::WordCount, run.len());
-            let columns = self.schema.select_word_columns(&mut self.cells, path, run.len());
-            let mut coder = class_index.and_then(|index| self.dictionary.language.start_run(index));
-            for word in run {
-                if let Some(coder) = &mut coder {
-                    coder.encode_word(&mut self.word_stream, word.word);
+            let columns = match class_index {
+                Some(class_index) => {
+                    self.word_runs[class_index].push_run(run.iter().map(|word| word.word));
+                    get_prose_columns()
                 }
-                if word.word == Word::UNKNOWN {
-                    self.write_adaptive_word(columns, word.text);
+                None => {
+                    self.write_count(path, PathColumn::WordCount, run.len());
+                    self.schema.select_word_columns(&mut self.cells, path, run.len())
                 }
+            };
+            for word in run.iter().filter(|word| word.word == Word::UNKNOWN) {
+                self.write_adaptive_word(columns, word.text);
             }
             run_column = self.schema.get_column(path, PathColumn::NextRun);
         }

@@ -142,8 +142,13 @@ impl Schema {
             return (self.get_column(path, PathColumn::Word), self.get_column(path, PathColumn::Character));
         }
         cells.observe(BlockColumn::ProsePath, path.to_index() as i64);
-        (BlockColumn::ProseWord.into(), BlockColumn::ProseCharacter.into())
+        get_prose_columns()
     }
+}
+
+/// Returns the word and character columns of prose, and of the words that a language model lacks.
+pub fn get_prose_columns() -> (ColumnId, ColumnId) {
+    (BlockColumn::ProseWord.into(), BlockColumn::ProseCharacter.into())
 }
 
 /// The text of a field's base from the field's offset, if there is a base.

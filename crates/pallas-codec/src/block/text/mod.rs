@@ -9,3 +9,16 @@ pub mod number;
 pub mod recognizer;
 pub mod timestamp;
 pub mod words;
+
+/// Appends `source[range]`. Copying a fixed size and truncating is faster than a call of `memcpy` for a short range.
+#[inline(always)]
+pub fn append_range(output: &mut Vec<u8>, source: &[u8], range: std::ops::Range<usize>) {
+    match source[range.start..].first_chunk::<32>() {
+        Some(chunk) if range.len() <= chunk.len() => {
+            let length = output.len() + range.len();
+            output.extend_from_slice(chunk);
+            output.truncate(length);
+        }
+        _ => output.extend_from_slice(&source[range]),
+    }
+}

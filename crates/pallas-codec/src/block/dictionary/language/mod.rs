@@ -7,6 +7,7 @@
 mod clustering;
 mod segmentation;
 mod stored;
+mod streams;
 mod training;
 
 use std::sync::OnceLock;
@@ -15,8 +16,8 @@ use foldhash::HashMap;
 
 use self::segmentation::WordIndex;
 pub use self::stored::StoredLanguageModel;
+pub use self::streams::{END_OF_RUN_MARKER, UNKNOWN_WORD_MARKER, WordRuns, WordStream};
 pub use self::training::train_model;
-use crate::block::entropy::{RangeDecoder, RangeEncoder, STATIC_TOTAL_BITS};
 
 const MAX_CLASS_COUNT: usize = 15;
 const MAX_WORD_LENGTH: usize = u8::MAX as usize;
@@ -35,11 +36,21 @@ pub struct Word(u32);
 impl Word {
     /// Stands for any word that a class lacks, and for the start of a text.
     pub const UNKNOWN: Self = Self(0);
+
+    #[inline]
+    fn get_range(self) -> std::ops::Range<usize> {
+        let start = self.0 as usize >> u8::BITS;
+        start..start + usize::from(self.0 as u8)
+    }
 }
 
 /// The index of a context's first slot.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct ContextId(u32);
+
+impl ContextId {
+    const ROOT: Self = Self(0);
+}
 
 /// A context is an escape slot, followed by one slot for each word in descending order of probability.
 #[derive(Clone, Copy)]
@@ -51,35 +62,24 @@ struct Slot {
     next: ContextId,
 }
 
+#[derive(Default)]
 struct Class {
-    root: ContextId,
+    slots: Vec<Slot>,
+    slot_indexes: HashMap<(ContextId, Word), u32>,
     start: ContextId,
-    /// The offset from `root` of the slot that contains the start of each of 2^`ROOT_INDEX_BITS` equal ranges.
+    /// The index of the root's slot that contains the start of each of 2^`ROOT_INDEX_BITS` equal ranges.
     root_index: Vec<u32>,
 }
 
 #[derive(Default)]
 pub struct LanguageModel {
     vocabulary: Vec<u8>,
-    slots: Vec<Slot>,
-    slot_indexes: HashMap<(ContextId, Word), u32>,
     classes: Vec<Class>,
     /// Only encoders need it.
     word_index: OnceLock<WordIndex>,
 }
 
-impl LanguageModel {
-    /// Starts a run of words, or returns `None` if there is no class `class_index`.
-    #[inline]
-    pub fn start_run(&self, class_index: usize) -> Option<WordCoder<'_>> {
-        self.classes.get(class_index).map(|class| WordCoder { model: self, class, context: class.start })
-    }
-
-    #[inline]
-    pub fn get_text(&self, word: Word) -> &[u8] {
-        &self.vocabulary[word.0 as usize >> u8::BITS..][..usize::from(word.0 as u8)]
-    }
-
+impl Class {
     /// Yields the slots that code `word` in `context`: the escapes, then the word's own if the class has it.
     #[inline]
     fn trace_word(&self, context: ContextId, word: Word) -> impl Iterator<Item = (Slot, u32)> {
@@ -93,42 +93,5 @@ impl LanguageModel {
             context = Some(escape.next);
             Some((escape, 0))
         })
-    }
-}
-
-/// Codes consecutive words of one class.
-pub struct WordCoder<'a> {
-    model: &'a LanguageModel,
-    class: &'a Class,
-    context: ContextId,
-}
-
-impl WordCoder<'_> {
-    /// Encodes `word`, which the class must have.
-    #[inline]
-    pub fn encode_word(&mut self, encoder: &mut RangeEncoder, word: Word) {
-        for (slot, cumulative_start) in self.model.trace_word(self.context, word) {
-            encoder.encode_static(cumulative_start..slot.cumulative_end);
-            self.context = slot.next;
-        }
-    }
-
-    #[inline]
-    pub fn decode_word(&mut self, decoder: &mut RangeDecoder) -> Word {
-        loop {
-            let (slots, target) = (&self.model.slots[self.context.0 as usize..], decoder.peek_static());
-            let first_candidate = match self.context == self.class.root {
-                true => self.class.root_index[target as usize >> (STATIC_TOTAL_BITS - ROOT_INDEX_BITS)] as usize,
-                false => 0,
-            };
-            let index = first_candidate
-                + slots[first_candidate..].iter().take_while(|slot| slot.cumulative_end <= target).count();
-            let cumulative_start = index.checked_sub(1).map_or(0, |previous| slots[previous].cumulative_end);
-            decoder.consume_static(cumulative_start..slots[index].cumulative_end);
-            self.context = slots[index].next;
-            if index > 0 {
-                return slots[index].word;
-            }
-        }
     }
 }

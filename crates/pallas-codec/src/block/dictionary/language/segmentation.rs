@@ -80,10 +80,10 @@ impl LanguageModel {
     fn build_word_index(&self) -> WordIndex {
         let mut index: HashMap<_, WordCosts> = HashMap::default();
         for (class_index, class) in self.classes.iter().enumerate() {
-            let pairs = self.slots[class.root.0 as usize..].windows(2);
+            let pairs = class.slots.windows(2);
             for pair in pairs.take_while(|pair| pair[0].cumulative_end < 1 << STATIC_TOTAL_BITS) {
                 let bits = STATIC_TOTAL_BITS as f32 - ((pair[1].cumulative_end - pair[0].cumulative_end) as f32).log2();
-                let entry = index.entry(self.get_text(pair[1].word).into()).or_default();
+                let entry = index.entry(self.vocabulary[pair[1].word.get_range()].into()).or_default();
                 (entry.word, entry.costs[class_index]) = (pair[1].word, (bits * COST_PER_BIT) as u8);
             }
         }

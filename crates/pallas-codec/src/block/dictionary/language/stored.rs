@@ -100,8 +100,12 @@ impl StoredLanguageModel {
         let mut model = LanguageModel::default();
         let words = self.decode_vocabulary(&mut model.vocabulary)?;
         (self.trees.len() <= MAX_CLASS_COUNT).then_some(())?;
+        let mut remaining_slot_count = MAX_SLOT_COUNT;
         for tree in &self.trees {
-            model.add_class(&tree.decode()?, &words)?;
+            let mut class = Class::default();
+            class.link_contexts(&tree.decode()?, &words, remaining_slot_count)?;
+            remaining_slot_count -= class.slots.len();
+            model.classes.push(class);
         }
         Some(model)
     }
@@ -130,14 +134,14 @@ struct PendingContext {
     shorter: ContextId,
 }
 
-impl LanguageModel {
-    fn add_class(&mut self, tree: &ContextTree, words: &[Word]) -> Option<()> {
-        let root = ContextId(self.slots.len() as u32);
+impl Class {
+    fn link_contexts(&mut self, tree: &ContextTree, words: &[Word], max_slot_count: usize) -> Option<()> {
+        let root = ContextId::ROOT;
         let (mut remaining_successors, mut escape_weights) = (&tree.successors[..], tree.escape_weights.iter());
         let mut queue = VecDeque::from([PendingContext { size: tree.root_size, order: 0, shorter: root }]);
-        let mut reserved_count = self.slots.len() + 1 + tree.root_size;
+        let mut reserved_count = 1 + tree.root_size;
         while let Some(PendingContext { size, order, shorter }) = queue.pop_front() {
-            (reserved_count <= MAX_SLOT_COUNT && order <= MAX_ORDER).then_some(())?;
+            (reserved_count <= max_slot_count && order <= MAX_ORDER).then_some(())?;
             let mut link_successor = |successor: &Successor| {
                 let word = *words.get(successor.word_index as usize)?;
                 let mut next = if order == 0 { root } else { self.find_next_context(shorter, word)? };
@@ -157,11 +161,11 @@ impl LanguageModel {
             }
             self.add_context(weighted_slots);
         }
-        let start = self.find_next_context(root, Word::UNKNOWN)?;
-        let root_slots = &self.slots[root.0 as usize..][..=tree.root_size];
+        self.start = self.find_next_context(root, Word::UNKNOWN)?;
+        let root_slots = &self.slots[..=tree.root_size];
         let targets = (0..1 << ROOT_INDEX_BITS).map(|prefix| prefix << (STATIC_TOTAL_BITS - ROOT_INDEX_BITS));
         let root_index = targets.map(|target| root_slots.partition_point(|slot| slot.cumulative_end <= target) as u32);
-        self.classes.push(Class { root, start, root_index: root_index.collect() });
+        self.root_index = root_index.collect();
         Some(())
     }
 
