@@ -6,8 +6,6 @@ use super::columns::{ColumnCost, ColumnId};
 use super::decoder::{Decoder, MAX_TEXT_EXPANSION};
 use super::dictionary::language::WordStream;
 use super::encoder::Encoder;
-use super::planner::Planner;
-use super::schema::BlockColumn;
 use super::{Dictionary, split_blocks, sum_raw_size};
 use crate::compression::{compress, decompress};
 use crate::entry::LogEntry;
@@ -23,11 +21,10 @@ pub struct Section {
 
 impl Section {
     pub fn encode(encoder: Encoder, entries: &[LogEntry], costs: Option<&mut [ColumnCost]>) -> Self {
-        let planner = Planner::new(&encoder.cells, BlockColumn::ENTRY_METADATA.map(ColumnId::from));
         Self {
             entry_count: entries.len(),
             raw_size: sum_raw_size(entries),
-            cell_stream: encoder.cells.encode(|column| planner.choose_plan(column), costs).into(),
+            cell_stream: encoder.encode_cells(costs).into(),
             word_streams: encoder.encode_word_streams(),
             compressed_raw_stream: compress(&encoder.raw_stream).into(),
         }

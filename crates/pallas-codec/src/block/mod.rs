@@ -98,7 +98,12 @@ impl Dictionary {
     /// Encodes `entries` in the smaller of the two layouts. Any order is preserved, but the order by key and position
     /// compresses best. Their raw size must not exceed [`MAX_BLOCK_RAW_SIZE`].
     pub fn encode_block(&self, entries: &[LogEntry]) -> Vec<u8> {
-        std::cmp::min_by_key(encode_rows(entries), self.encode_columns(entries), Vec::len)
+        let columns = self.encode_columns(entries);
+        // A quarter of the rows is usually larger already, which spares compressing all of them.
+        match columns.len() < encode_rows(&entries[..entries.len() / 4]).len() {
+            true => columns,
+            false => std::cmp::min_by_key(encode_rows(entries), columns, Vec::len),
+        }
     }
 
     fn encode_columns(&self, entries: &[LogEntry]) -> Vec<u8> {

@@ -99,7 +99,7 @@ struct ResidualModel {
 }
 
 impl ResidualModel {
-    #[inline]
+    #[inline(never)]
     fn code<C: Coder>(
         &mut self,
         coder: &mut C,

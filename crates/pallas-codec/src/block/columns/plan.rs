@@ -58,6 +58,17 @@ impl ModelPlan {
         let contexts = self.contexts.iter().map(|context| context.source);
         predictions.chain(contexts).chain(self.dictionary_size.map(Source::Column))
     }
+
+    /// Yields the other columns in the guess, the prediction and the contexts.
+    pub fn iterate_columns_mut(&mut self) -> impl Iterator<Item = &mut ColumnId> {
+        let predictions = self.guess.iter_mut().chain([&mut self.prediction]);
+        let sources = predictions
+            .flat_map(|Prediction { terms, key, .. }| terms.iter_mut().map(|term| &mut term.source).chain(key));
+        sources.chain(self.contexts.iter_mut().map(|context| &mut context.source)).filter_map(|source| match source {
+            Source::Column(column) => Some(column),
+            Source::Previous | Source::SecondPrevious => None,
+        })
+    }
 }
 
 /// A value that the reader knows before it reads a cell.

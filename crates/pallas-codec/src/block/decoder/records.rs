@@ -73,7 +73,8 @@ impl Decoder<'_> {
         if collection == self.collections.len() {
             self.cells.observe(BlockColumn::CollectionCount, collection as i64 + 1);
             let name = String::from_utf8(self.decode_name()?).ok()?;
-            self.collections.push((name, self.schema.add_path(&mut self.cells, &[])));
+            let root = self.schema.add_collection(&mut self.cells, &name);
+            self.collections.push((name, root));
         }
         let version_count = self.cells.read_usize(BlockColumn::VersionCount);
         (1..=entry_count - metadata.stamps.len()).contains(&version_count).then_some(())?;

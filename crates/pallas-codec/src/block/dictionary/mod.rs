@@ -18,6 +18,7 @@ pub use self::curve::{CurveCursor, Point};
 pub use self::identifiers::IdentifierTable;
 use self::identifiers::StoredIdentifiers;
 use self::language::{LanguageModel, StoredLanguageModel};
+use super::planner::PlanCache;
 use crate::entry::ProducerId;
 use crate::hash::Hash;
 use crate::versioned::{DecodeError, Format};
@@ -54,6 +55,8 @@ pub struct Dictionary {
     pub(super) time_curve: Vec<Point>,
     /// In ascending order, each with its sequence by position.
     pub(super) authors: Vec<(Author, Vec<Point>)>,
+    /// Not stored: the plans of the blocks that were encoded with this dictionary so far.
+    pub(super) plan_cache: PlanCache,
 }
 
 impl Dictionary {
@@ -72,6 +75,7 @@ impl Dictionary {
         };
         Some(Self {
             hash: Some(hash),
+            plan_cache: PlanCache::default(),
             identifiers: stored.identifiers.decode()?,
             language: stored.language.decode()?,
             time_curve: stored.time_curve.decode(MAX_POINT_COUNT)?,

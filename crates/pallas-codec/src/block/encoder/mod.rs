@@ -12,9 +12,10 @@ use std::hash::Hash;
 use foldhash::{HashMap, HashSet};
 use strum::EnumCount;
 
-use super::columns::{CellCoder, CellWriter, ColumnId};
+use super::columns::{CellCoder, CellWriter, ColumnCost, ColumnId};
 use super::dictionary::language::{WordRuns, WordStream};
 use super::dictionary::{Author, Dictionary, Point};
+use super::planner::{Planner, SectionCache};
 use super::schema::{BlockColumn, PathId, ScalarKind, Schema};
 use super::text::recognizer::{Recognizer, SplitText};
 use super::text::words::split_ending;
@@ -52,7 +53,7 @@ pub struct Encoder<'a> {
     dictionary: &'a Dictionary,
     /// The words that the dictionary's language model codes, by class.
     word_runs: Vec<WordRuns>,
-    pub cells: CellWriter,
+    cells: CellWriter,
     /// Bytes that are not worth modeling, which zstd compresses.
     pub raw_stream: Vec<u8>,
     schema: Schema,
@@ -105,6 +106,13 @@ impl<'a> Encoder<'a> {
             split: SplitText::default(),
             style_text: Vec::new(),
         }
+    }
+
+    /// Plans and encodes the cells, and fills `costs`, if given, by column index.
+    pub fn encode_cells(&self, costs: Option<&mut [ColumnCost]>) -> Vec<u8> {
+        let cache = SectionCache::new(&self.dictionary.plan_cache, self.schema.get_column_keys());
+        let planner = Planner::new(&self.cells, cache, BlockColumn::ENTRY_METADATA.map(ColumnId::from));
+        self.cells.encode(|column| planner.choose_plan(column), costs)
     }
 
     pub fn encode_word_streams(&self) -> Vec<WordStream> {

@@ -53,7 +53,7 @@ impl Encoder<'_> {
         let (collection, is_new) = self.collections.write_index(&mut self.cells, BlockColumn::Collection, name);
         if is_new {
             self.encode_name(name.as_bytes());
-            self.collection_paths.push(self.schema.add_path(&mut self.cells, &[]));
+            self.collection_paths.push(self.schema.add_collection(&mut self.cells, name));
         }
         self.cells.write(BlockColumn::VersionCount, versions.len() as i64);
         let mut previous_position = None;

@@ -1,12 +1,14 @@
 //! Chooses each column's plan by measured cost. Nothing here is part of the format.
 
+mod cache;
 mod contexts;
 mod predictions;
 mod sample;
 mod search;
 
+pub use self::cache::{PlanCache, SectionCache};
 use self::sample::{Sample, find_preceding_columns, select_rows};
-use self::search::Search;
+use self::search::{Search, run_trial};
 use super::columns::plan::{ModelPlan, Plan, Source};
 use super::columns::{CellWriter, ColumnId, RecordedColumn};
 
@@ -23,46 +25,69 @@ const MIN_ESTIMATED_GAIN: f64 = 12.0;
 
 pub struct Planner<'a> {
     writer: &'a CellWriter,
+    cache: SectionCache<'a>,
     is_varying: Vec<bool>,
     /// The sources that are considered for every column.
     common_columns: Vec<ColumnId>,
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(writer: &'a CellWriter, common_columns: impl IntoIterator<Item = ColumnId>) -> Self {
+    pub fn new(
+        writer: &'a CellWriter,
+        cache: SectionCache<'a>,
+        common_columns: impl IntoIterator<Item = ColumnId>,
+    ) -> Self {
         let is_varying = |column: &RecordedColumn| column.values.iter().any(|&value| value != column.values[0]);
         let is_varying: Vec<bool> = writer.get_columns().iter().map(is_varying).collect();
         let is_useful = |column: &ColumnId| is_varying.get(column.to_index()) == Some(&true);
-        Self { writer, common_columns: common_columns.into_iter().filter(is_useful).collect(), is_varying }
+        Self { writer, cache, common_columns: common_columns.into_iter().filter(is_useful).collect(), is_varying }
     }
 
     /// Chooses the plan of `column`, which has at least one cell.
     pub fn choose_plan(&self, column: ColumnId) -> Plan {
         let columns = self.writer.get_columns();
         let recorded = &columns[column.to_index()];
-        let cells: Vec<u32> =
-            (0..).zip(&recorded.is_cell).filter(|(_, is_cell)| **is_cell).map(|(row, _)| row).collect();
-        let values = cells.iter().map(|&cell| recorded.values[cell as usize]);
-        let first_value = recorded.values[cells[0] as usize];
-        if values.clone().all(|value| value == first_value) {
-            let (sample, origin) = (Sample::new(columns, column, vec![cells[0]], &[]), recorded.dictionary_size);
+        let cells = (0..).zip(&recorded.is_cell).filter(|(_, is_cell)| **is_cell).map(|(row, _)| row);
+        let values = cells.clone().map(|cell: u32| recorded.values[cell as usize]);
+        let first_value = values.clone().next().expect("the column has a cell");
+        if !self.is_varying[column.to_index()] || values.clone().all(|value| value == first_value) {
+            let (sample, origin) =
+                (Sample::new(columns, column, cells.take(1).collect(), &[]), recorded.dictionary_size);
             let origin_value = origin.map_or(0, |origin| sample.get_source_values(Source::Column(origin))[0]);
             return Plan::Constant { origin, offset: first_value.wrapping_sub(origin_value) };
         }
 
-        let sources = self.find_sources(column, &cells);
-        let create_sample = |interval: usize, (min_rows, max_rows): (usize, usize)| {
-            let rows = select_rows(&cells, (cells.len() / interval).clamp(min_rows, max_rows));
-            Sample::new(columns, column, rows, &sources)
-        };
         let initial = ModelPlan {
             dictionary_size: recorded.dictionary_size,
             divisor: recorded.dictionary_size.is_none().then(|| find_common_divisor(values)).flatten(),
             ..ModelPlan::default()
         };
-        let ranking_sample = create_sample(RANKING_INTERVAL, RANKING_ROWS);
-        let trial_sample = create_sample(TRIAL_INTERVAL, TRIAL_ROWS);
-        Plan::Modeled(Search::new(&ranking_sample, &trial_sample, &sources, cells.len(), initial).find_best_plan())
+        Plan::Modeled(self.choose_model_plan(column, &Vec::from_iter(cells), initial))
+    }
+
+    fn choose_model_plan(&self, column: ColumnId, cells: &[u32], initial: ModelPlan) -> ModelPlan {
+        let create_sample = |interval: usize, (min_rows, max_rows): (usize, usize), sources: &[Source]| {
+            let rows = select_rows(cells, (cells.len() / interval).clamp(min_rows, max_rows));
+            Sample::new(self.writer.get_columns(), column, rows, sources)
+        };
+        let mut cached_candidate = None;
+        if let Some(cached) = self.cache.load_plan(column, cells.len()) {
+            // A divisor from another block would lose the remainders.
+            let plan = ModelPlan { dictionary_size: initial.dictionary_size, divisor: initial.divisor, ..cached.plan };
+            let sample = create_sample(TRIAL_INTERVAL, TRIAL_ROWS, &Vec::from_iter(plan.iterate_sources()));
+            let candidate = run_trial(&sample, cells.len(), plan);
+            if candidate.bits <= cached.max_bits {
+                return candidate.plan;
+            }
+            cached_candidate = Some(candidate);
+        }
+        let sources = self.find_sources(column, cells);
+        let ranking_sample = create_sample(RANKING_INTERVAL, RANKING_ROWS, &sources);
+        let trial_sample = create_sample(TRIAL_INTERVAL, TRIAL_ROWS, &sources);
+        let found = Search::new(&ranking_sample, &trial_sample, &sources, cells.len(), initial).find_best_plan();
+        let best = cached_candidate.filter(|cached| cached.bits < found.bits).unwrap_or(found);
+        self.cache.store_plan(column, cells.len(), best.clone());
+        best.plan
     }
 
     fn find_sources(&self, column: ColumnId, cells: &[u32]) -> Vec<Source> {

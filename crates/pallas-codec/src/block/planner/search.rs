@@ -15,6 +15,8 @@ const COARSE_PRECISION: u8 = 2;
 const PLAN_BITS_PER_SOURCE: f64 = 24.0;
 /// The bits that a hash table lookup must save per cell to be worth its decoding time.
 const LOOKUP_PENALTY_BITS: f64 = 0.02;
+/// The same for a frequency table, against a guess.
+const TABLE_PENALTY_BITS: f64 = 0.01;
 /// The search ends once a column costs fewer bits.
 const NEGLIGIBLE_BITS: f64 = 96.0;
 /// The number of best contexts that get a trial, and the number that remain candidates for the next order.
@@ -22,9 +24,9 @@ const CONTEXT_TRIAL_COUNT: usize = 2;
 const CONTEXT_SHORTLIST_SIZE: usize = 10;
 
 #[derive(Clone)]
-struct Candidate {
-    plan: ModelPlan,
-    bits: f64,
+pub struct Candidate {
+    pub plan: ModelPlan,
+    pub bits: f64,
 }
 
 pub struct Search<'a> {
@@ -47,10 +49,11 @@ impl<'a> Search<'a> {
     }
 
     /// Treats the cells as categories and as quantities, and refines the better of the two.
-    pub fn find_best_plan(&self) -> ModelPlan {
+    pub fn find_best_plan(&self) -> Candidate {
         let mut best = self.run_trial(self.initial.clone());
         if best.bits < NEGLIGIBLE_BITS {
-            return best.plan;
+            self.guess_majority(&mut best);
+            return best;
         }
         let probabilities = estimate_probabilities(&self.ranking_sample.values);
         let repeated_count = probabilities.iter().filter(|&&share| share * probabilities.len() as f32 > 1.0).count();
@@ -68,7 +71,21 @@ impl<'a> Search<'a> {
         }
         self.add_guess(&mut best, &probabilities);
         self.tune_initial_weight(&mut best);
-        best.plan
+        self.guess_majority(&mut best);
+        best
+    }
+
+    /// A guessed cell decodes several times faster than one from a frequency table, at about the same size.
+    fn guess_majority(&self, best: &mut Candidate) {
+        let mut values = self.ranking_sample.values.clone();
+        let median = *values.select_nth_unstable(self.ranking_sample.values.len() / 2).1;
+        if best.plan.guess.is_none() && 2 * values.iter().filter(|&&value| value == median).count() > values.len() {
+            let guess = Some(Prediction { offset: median, ..Prediction::default() });
+            let candidate = self.run_trial(ModelPlan { guess, ..best.plan.clone() });
+            if candidate.bits < best.bits + TABLE_PENALTY_BITS * self.cell_count as f64 {
+                *best = candidate;
+            }
+        }
     }
 
     fn find_prediction(&self) -> Candidate {
@@ -154,23 +171,27 @@ impl<'a> Search<'a> {
         best.bits < original.bits
     }
 
-    /// Estimates the bits of the whole column. Cells outside the sample cost what its second half does, because
-    /// the first half mostly pays for learning.
     fn run_trial(&self, plan: ModelPlan) -> Candidate {
-        let (values, sources) = (&self.trial_sample.values, self.trial_sample.select_sources(plan.iterate_sources()));
-        let (mut model, mut budget) = (ColumnModel::new(&plan), SlotBudget::default());
-        let middle = values.len() / 2;
-        let [first_bits, second_bits] = [0..middle, middle..values.len()].map(|rows| {
-            let mut estimator = CostEstimator::default();
-            for row in rows {
-                model.code(&mut estimator, &mut budget, &|source| sources.get_value(source, row), values[row]);
-            }
-            estimator.get_bits()
-        });
-        let cell_bits = first_bits + second_bits * (self.cell_count - middle) as f64 / (values.len() - middle) as f64;
-        let lookup_count = plan.contexts.len() + usize::from(plan.prediction.key.is_some());
-        let offset_bits = (plan.prediction.offset.unsigned_abs() as f64 + 1.0).log2() * 1.5;
-        let plan_bits = PLAN_BITS_PER_SOURCE * plan.iterate_sources().count() as f64 + offset_bits;
-        Candidate { bits: cell_bits + plan_bits + LOOKUP_PENALTY_BITS * (lookup_count * self.cell_count) as f64, plan }
+        run_trial(self.trial_sample, self.cell_count, plan)
     }
+}
+
+/// Estimates the bits of the whole column. Cells outside the sample cost what its second half does, because
+/// the first half mostly pays for learning.
+pub fn run_trial(sample: &Sample, cell_count: usize, plan: ModelPlan) -> Candidate {
+    let (values, sources) = (&sample.values, sample.select_sources(plan.iterate_sources()));
+    let (mut model, mut budget) = (ColumnModel::new(&plan), SlotBudget::default());
+    let middle = values.len() / 2;
+    let [first_bits, second_bits] = [0..middle, middle..values.len()].map(|rows| {
+        let mut estimator = CostEstimator::default();
+        for row in rows {
+            model.code(&mut estimator, &mut budget, &|source| sources.get_value(source, row), values[row]);
+        }
+        estimator.get_bits()
+    });
+    let cell_bits = first_bits + second_bits * (cell_count - middle) as f64 / (values.len() - middle) as f64;
+    let lookup_count = plan.contexts.len() + usize::from(plan.prediction.key.is_some());
+    let offset_bits = (plan.prediction.offset.unsigned_abs() as f64 + 1.0).log2() * 1.5;
+    let plan_bits = PLAN_BITS_PER_SOURCE * plan.iterate_sources().count() as f64 + offset_bits;
+    Candidate { bits: cell_bits + plan_bits + LOOKUP_PENALTY_BITS * (lookup_count * cell_count) as f64, plan }
 }

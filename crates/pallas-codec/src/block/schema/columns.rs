@@ -138,6 +138,16 @@ pub enum IdentifierColumn {
     TailLow,
 }
 
+/// Names a column, path or field in the same way in every block. It is a hash, and only the planner uses it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct ColumnKey(u64);
+
+impl ColumnKey {
+    pub fn derive_child(self, name: &[u8]) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64_with_seed(name, self.0))
+    }
+}
+
 /// The first of the consecutive columns of a path or field.
 #[derive(Clone, Copy)]
 pub struct ColumnGroup(pub u32);

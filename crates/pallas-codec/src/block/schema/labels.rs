@@ -8,7 +8,7 @@ use crate::block::text::field::FieldKind;
 impl Schema {
     /// Returns the path and the name of each column, by column index. `roots` names the collections' paths.
     pub fn label_columns(&self, roots: impl Iterator<Item = (PathId, String)>) -> Vec<(String, String)> {
-        let mut labels = vec![(String::new(), String::new()); self.column_count as usize];
+        let mut labels = vec![(String::new(), String::new()); self.column_keys.len()];
         for column in (0..).map_while(BlockColumn::from_repr) {
             labels[column as usize] = ("(block)".to_owned(), format!("{column:?}"));
         }

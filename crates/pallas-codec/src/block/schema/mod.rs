@@ -11,16 +11,16 @@ use smallvec::SmallVec;
 use strum::EnumCount;
 
 pub use self::cells::*;
-pub use self::columns::{BlockColumn, ColumnGroup, IdentifierColumn, NumberColumn, PathColumn};
+pub use self::columns::{BlockColumn, ColumnGroup, ColumnKey, IdentifierColumn, NumberColumn, PathColumn};
 use super::columns::{CellCoder, ColumnId};
-use super::text::field::FieldKind;
+use super::text::field::{FieldKind, PLACEHOLDER_SIZE};
 
 /// Past this many paths, new ones share `PathId::OVERFLOW`.
 const MAX_PATH_COUNT: usize = 4096;
 /// Past this many, a path's new fields share the columns of its last one.
 const MAX_FIELDS_PER_PATH: usize = 32;
 /// Past this many columns, a path gets at most one field. It bounds the memory of the models.
-const MAX_COLUMN_COUNT: u32 = 1 << 17;
+const MAX_COLUMN_COUNT: usize = 1 << 17;
 /// Later fields of a template share this slot.
 const LAST_FIELD_SLOT: usize = 7;
 
@@ -73,14 +73,16 @@ struct Path {
 #[derive(Clone)]
 pub struct Schema {
     paths: Vec<Path>,
-    column_count: u32,
+    /// By column index.
+    column_keys: Vec<ColumnKey>,
 }
 
 impl Schema {
     pub fn new(cells: &mut impl CellCoder) -> Self {
-        let mut schema = Self { paths: Vec::new(), column_count: BlockColumn::COUNT as u32 };
-        for _reserved in [PathId::NAMES, PathId::OVERFLOW] {
-            schema.add_path(cells, &[]);
+        let mut schema = Self { paths: Vec::new(), column_keys: Vec::new() };
+        schema.allocate_columns(ColumnKey::default(), BlockColumn::COUNT);
+        for reserved in [PathId::NAMES, PathId::OVERFLOW] {
+            schema.add_path(cells, &[], ColumnKey::default().derive_child(&reserved.0.to_le_bytes()));
         }
         cells.observe(BlockColumn::KindCount, ScalarKind::COUNT as i64);
         schema
@@ -119,7 +121,7 @@ impl Schema {
     }
 
     pub fn add_member(&mut self, cells: &mut impl CellCoder, parent: PathId, key: &[u8]) -> PathId {
-        let member = self.add_path(cells, key);
+        let member = self.add_path(cells, key, self.derive_key(parent, key));
         self.paths[parent.to_index()].members.insert(key.into(), member);
         member
     }
@@ -127,17 +129,29 @@ impl Schema {
     #[inline]
     pub fn get_or_add_child(&mut self, cells: &mut impl CellCoder, parent: PathId, role: Role) -> PathId {
         self.paths[parent.to_index()].roles[role as usize].unwrap_or_else(|| {
-            let child = self.add_path(cells, &[]);
+            let child = self.add_path(cells, &[], self.derive_key(parent, &[role as u8]));
             *self.paths[parent.to_index()].roles[role as usize].insert(child)
         })
     }
 
+    pub fn add_collection(&mut self, cells: &mut impl CellCoder, name: &str) -> PathId {
+        self.add_path(cells, &[], self.column_keys[BlockColumn::Collection as usize].derive_child(name.as_bytes()))
+    }
+
+    pub fn get_column_keys(&self) -> &[ColumnKey] {
+        &self.column_keys
+    }
+
+    fn derive_key(&self, parent: PathId, name: &[u8]) -> ColumnKey {
+        self.column_keys[self.paths[parent.to_index()].columns.0 as usize].derive_child(name)
+    }
+
     #[cold]
-    pub fn add_path(&mut self, cells: &mut impl CellCoder, key: &[u8]) -> PathId {
+    fn add_path(&mut self, cells: &mut impl CellCoder, key: &[u8], column_key: ColumnKey) -> PathId {
         if self.is_full() {
             return PathId::OVERFLOW;
         }
-        let columns = self.allocate_columns(PathColumn::COUNT);
+        let columns = self.allocate_columns(column_key, PathColumn::COUNT);
         let (fields, roles, members) = Default::default();
         self.paths.push(Path { columns, key: key.into(), fields, roles, members });
         cells.observe(BlockColumn::PathCount, self.paths.len() as i64);
@@ -154,17 +168,19 @@ impl Schema {
             _ => field.kind == kind,
         };
         let fields = &self.paths[path.to_index()].fields;
-        let is_full = || fields.len() >= MAX_FIELDS_PER_PATH || self.column_count >= MAX_COLUMN_COUNT;
+        let is_full = || fields.len() >= MAX_FIELDS_PER_PATH || self.column_keys.len() >= MAX_COLUMN_COUNT;
         if let Some(field) = fields.iter().find(is_match).or_else(|| fields.last().filter(|_| is_full())) {
             return field.columns;
         }
-        let columns = self.allocate_columns(NumberColumn::COUNT.max(IdentifierColumn::COUNT));
+        let column_key = self.derive_key(path, &kind.to_placeholder()[..PLACEHOLDER_SIZE - 1]).derive_child(&[slot]);
+        let columns = self.allocate_columns(column_key, NumberColumn::COUNT.max(IdentifierColumn::COUNT));
         self.paths[path.to_index()].fields.push(FieldColumns { slot, kind, columns });
         columns
     }
 
-    fn allocate_columns(&mut self, count: usize) -> ColumnGroup {
-        self.column_count += count as u32;
-        ColumnGroup(self.column_count - count as u32)
+    fn allocate_columns(&mut self, group_key: ColumnKey, count: usize) -> ColumnGroup {
+        let group = ColumnGroup(self.column_keys.len() as u32);
+        self.column_keys.extend((0..count as u8).map(|offset| group_key.derive_child(&[offset])));
+        group
     }
 }

@@ -99,6 +99,9 @@ impl Recognizer {
     pub fn split_text(&mut self, text: &[u8], max_length: usize, split: &mut SplitText) {
         split.template.clear();
         split.fields.clear();
+        if text.len() <= max_length && is_plain_text(text) {
+            return split.template.extend_from_slice(text);
+        }
         let mut offset = 0;
         while offset < text.len() && split.template.len() <= max_length {
             let hint = &mut self.hints[split.fields.len().min(HINT_COUNT - 1)];
@@ -115,6 +118,13 @@ impl Recognizer {
             }
         }
     }
+}
+
+/// Returns whether `text` has no digit, and is too short or has too many spaces to be encoded data.
+#[inline]
+fn is_plain_text(text: &[u8]) -> bool {
+    let has_digit = text.iter().fold(false, |found, byte| found | byte.is_ascii_digit());
+    !has_digit && (text.len() < MIN_BASE64_LENGTH || text.contains(&b' '))
 }
 
 /// Returns the field at the start of `text` and its length, or the length of the literal text there.
