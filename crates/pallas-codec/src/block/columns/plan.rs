@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::ColumnId;
 
 pub const MAX_CONTEXTS: usize = 3;
+pub const FRACTION_BITS: u32 = 40;
 /// The precision at which every residual is its own symbol.
 pub const EXACT_PRECISION: u8 = 64;
 
@@ -107,6 +108,8 @@ pub struct Term {
 pub enum Scale {
     Multiply(i64),
     Divide(NonZeroU64),
+    /// A factor with [`FRACTION_BITS`] fractional bits, such as the rate of a serial number per position.
+    Fraction(i64),
 }
 
 impl Scale {
@@ -115,6 +118,7 @@ impl Scale {
         match self {
             Self::Multiply(factor) => value.wrapping_mul(factor),
             Self::Divide(divisor) => value.wrapping_div(divisor.get() as i64),
+            Self::Fraction(factor) => ((i128::from(value) * i128::from(factor)) >> FRACTION_BITS) as i64,
         }
     }
 }

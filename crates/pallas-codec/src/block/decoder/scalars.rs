@@ -5,7 +5,8 @@ use crate::block::columns::CellCoder;
 use crate::block::schema::{
     BaseText, BlockColumn, ColumnGroup, IdentifierColumn, PathColumn, PathId, ScalarKind, Scope,
 };
-use crate::block::text::field::{FieldKind, PLACEHOLDER_MARKER, PLACEHOLDER_SIZE};
+use crate::block::text::append_range;
+use crate::block::text::field::{FieldKind, PLACEHOLDER_SIZE, find_placeholder};
 
 impl<'a> Decoder<'a> {
     pub(super) fn decode_name(&mut self) -> Option<Vec<u8>> {
@@ -59,11 +60,11 @@ impl<'a> Decoder<'a> {
         let mut field_index = 0;
         loop {
             let template = &self.templates.bytes[remaining.clone()];
-            let Some(literal_length) = memchr::memchr(PLACEHOLDER_MARKER, template) else {
-                output.extend_from_slice(template);
+            let literal_length = find_placeholder(template).unwrap_or(template.len());
+            append_range(output, &self.templates.bytes, remaining.start..remaining.start + literal_length);
+            if literal_length == template.len() {
                 return Some(());
-            };
-            output.extend_from_slice(&template[..literal_length]);
+            }
             let kind = FieldKind::from_placeholder(*template[literal_length..].first_chunk()?)?;
             let base = base.take().and_then(|base| base.get(literal_length..));
             let columns = self.schema.get_or_add_field(scope.path, field_index, kind);

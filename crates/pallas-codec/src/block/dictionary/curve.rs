@@ -42,13 +42,9 @@ impl CurveCursor<'_> {
     /// Skips the points before `position`. Returns the last point that it skipped, and the next point.
     #[inline]
     pub fn advance_to(&mut self, position: i64) -> (Option<Point>, Option<Point>) {
-        let is_before = |point: &Point| point.position < position;
-        let mut bound = 1;
-        while self.0.get(bound).is_some_and(is_before) {
-            bound *= 4;
-        }
+        // The curve is not in the processor's cache, where a linear scan is faster than a binary search.
         let skipped;
-        (skipped, self.0) = self.0.split_at(self.0[..bound.min(self.0.len())].partition_point(is_before));
+        (skipped, self.0) = self.0.split_at(self.0.iter().take_while(|point| point.position < position).count());
         (skipped.last().copied(), self.0.first().copied())
     }
 }

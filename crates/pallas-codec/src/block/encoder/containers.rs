@@ -5,14 +5,8 @@ use crate::block::columns::{CellCoder, ColumnId};
 use crate::block::document::diff::Edit;
 use crate::block::document::{Children, Style, Subtree};
 use crate::block::schema::{
-    Addressing, BlockColumn, DYNAMIC_MEMBER, END_OF_EDITS, END_OF_MEMBERS, EditAction, EditCell, PathColumn, PathId,
-    Role, Scope,
+    Addressing, BlockColumn, END_OF_EDITS, END_OF_MEMBERS, EditAction, EditCell, PathColumn, PathId, Role, Scope,
 };
-
-/// An object with more distinct keys is a map, whose further keys are data.
-const MAX_NAMED_MEMBERS: usize = 256;
-/// A key with this many digits is an id or a date.
-const MIN_DYNAMIC_KEY_DIGITS: usize = 4;
 
 /// A container with one child reuses the path's last separator up to this length. A longer one could make the styles
 /// far larger than the values, which the decoder rejects.
@@ -36,6 +30,7 @@ impl Encoder<'_> {
     pub(super) fn write_items(&mut self, scope: Scope, array: Subtree) {
         self.write_count(scope.path, PathColumn::ItemCount, array.iterate_children().len());
         let path = self.schema.get_or_add_child(&mut self.cells, scope.path, Role::Item);
+        self.inherit_irregularity(scope.path, path);
         for (index, item) in array.iterate_children().enumerate() {
             self.cells.observe(self.schema.get_column(scope.path, PathColumn::ItemIndex), index as i64);
             self.encode_value(scope.enter_item(path, index), None, item);
@@ -45,6 +40,7 @@ impl Encoder<'_> {
     pub(super) fn write_members(&mut self, scope: Scope, base: Option<Subtree>, object: Subtree) {
         let (first_column, next_column) = scope.select_member_columns();
         let mut column = self.schema.get_column(scope.path, first_column);
+        self.get_hints(scope.path).keys.count_object(object.iterate_children().len());
         for member in object.iterate_children() {
             let path = self.write_key(scope, column, member.get_key());
             let member_base = base.and_then(|base| base.find_member(member.get_key()));
@@ -52,27 +48,6 @@ impl Encoder<'_> {
             column = self.schema.get_column(path, next_column);
         }
         self.cells.write_index(column, BlockColumn::PathCount, END_OF_MEMBERS);
-    }
-
-    /// Returns the path of the member's value.
-    fn write_key(&mut self, scope: Scope, column: ColumnId, key: &[u8]) -> PathId {
-        if let Some(path) = self.schema.find_member(scope.path, key) {
-            self.cells.write_index(column, BlockColumn::PathCount, path.to_index());
-            return path;
-        }
-        let is_dynamic = self.schema.is_full()
-            || self.schema.count_members(scope.path) >= MAX_NAMED_MEMBERS
-            || key.iter().filter(|byte| byte.is_ascii_digit()).count() >= MIN_DYNAMIC_KEY_DIGITS
-                && !key.contains(&b'\\');
-        if is_dynamic {
-            self.cells.write_index(column, BlockColumn::PathCount, DYNAMIC_MEMBER);
-            let key_path = self.schema.get_or_add_child(&mut self.cells, scope.path, Role::Key);
-            self.encode_text(scope.enter_child(key_path), key);
-            return self.schema.get_or_add_child(&mut self.cells, scope.path, Role::Item);
-        }
-        self.cells.write_index(column, BlockColumn::PathCount, self.schema.get_path_count());
-        self.encode_name(key);
-        self.schema.add_member(&mut self.cells, scope.path, key)
     }
 
     pub(super) fn write_edits(&mut self, scope: Scope, base: Subtree, edits: &[(usize, Edit)]) {

@@ -1,6 +1,7 @@
 //! Turns log entries into cells.
 
 mod containers;
+mod keys;
 mod records;
 mod scalars;
 mod values;
@@ -81,6 +82,7 @@ pub struct Encoder<'a> {
 struct PathHints {
     recognizer: Recognizer,
     separator: Vec<u8>,
+    keys: keys::KeyStatistics,
 }
 
 impl<'a> Encoder<'a> {
@@ -134,7 +136,9 @@ impl<'a> Encoder<'a> {
     }
 
     fn get_hints(&mut self, path: PathId) -> &mut PathHints {
-        self.hints.resize_with(self.schema.get_path_count(), PathHints::default);
+        if self.hints.len() <= path.to_index() {
+            self.hints.resize_with(self.schema.get_path_count(), PathHints::default);
+        }
         &mut self.hints[path.to_index()]
     }
 }

@@ -4,7 +4,7 @@ use super::Encoder;
 use crate::block::schema::{
     BaseText, BlockColumn, IdentifierColumn, MAX_TEMPLATE_LENGTH, PathColumn, PathId, ScalarKind, Scope,
 };
-use crate::block::text::field::PLACEHOLDER_MARKER;
+use crate::block::text::field::find_placeholder;
 use crate::block::text::recognizer::{Field, SplitText};
 use crate::block::text::words::split_words;
 
@@ -76,7 +76,7 @@ impl Encoder<'_> {
             self.write_words(scope.path, &split.template);
         }
         // Only the first field's offset is the same in the template and in the base.
-        let mut base = base.and_then(|base| base.get(memchr::memchr(PLACEHOLDER_MARKER, &split.template)?..));
+        let mut base = base.and_then(|base| base.get(find_placeholder(&split.template)?..));
         for (field_index, field) in split.fields.iter().enumerate() {
             let (columns, base) =
                 (self.schema.get_or_add_field(scope.path, field_index, field.get_kind()), base.take());

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use super::sample::Sample;
 use super::{select_best, to_table_index};
 use crate::block::columns::model::Predictor;
-use crate::block::columns::plan::{Prediction, Scale, Source, Term, combine_hash};
+use crate::block::columns::plan::{FRACTION_BITS, Prediction, Scale, Source, Term, combine_hash};
 use crate::block::entropy::SlotBudget;
 
 /// Predictions are ranked on this many rows. Keyed ones use all rows, because keys must repeat.
@@ -26,12 +26,14 @@ pub fn rank_terms(sample: &Sample, sources: &[Source], base: &Prediction, count:
             true => find_unit_scale(median, estimate_median(source_values)),
             false => Some(Scale::Multiply(-1)),
         };
-        for scale in std::iter::once(Scale::Multiply(1)).chain(other_scale) {
+        for scale in std::iter::once(Scale::Multiply(1)).chain(other_scale).chain(fit_slope(residuals, source_values)) {
             remainders.clear();
             remainders.extend(
                 residuals.iter().zip(source_values).map(|(left, &right)| left.wrapping_sub(scale.apply(right))),
             );
-            scored.push((base_bits - estimate_bits(&remainders), Term { source, scale }));
+            // A fitted slope always looks a little better than the exact one that it approximates.
+            let penalty = if matches!(scale, Scale::Fraction(_)) { residuals.len() as f64 } else { 0.0 };
+            scored.push((base_bits - estimate_bits(&remainders) - penalty, Term { source, scale }));
         }
     }
     let extend = |term| Prediction { terms: base.terms.iter().copied().chain([term]).collect(), ..base.clone() };
@@ -101,6 +103,21 @@ fn find_unit_scale(target: i64, source: i64) -> Option<Scale> {
     let ratios = UNIT_RATIOS.into_iter().filter_map(NonZeroU64::new);
     let mut scales = ratios.flat_map(|ratio| [Scale::Multiply(ratio.get() as i64), Scale::Divide(ratio)]);
     scales.find(|scale| scale.apply(source).abs_diff(target) < target.unsigned_abs() / 8)
+}
+
+/// Returns the least-squares slope of `targets` over `sources`, if it explains nearly all of their variance.
+fn fit_slope(targets: &[i64], sources: &[i64]) -> Option<Scale> {
+    const MIN_EXPLAINED_VARIANCE: f64 = 0.9;
+    let [mut x_sum, mut y_sum, mut xx_sum, mut yy_sum, mut xy_sum] = [0.0; 5];
+    for (source, target) in sources.iter().zip(targets) {
+        let (x, y) = (source.wrapping_sub(sources[0]) as f64, target.wrapping_sub(targets[0]) as f64);
+        [x_sum, y_sum, xx_sum, yy_sum, xy_sum] = [x_sum + x, y_sum + y, xx_sum + x * x, yy_sum + y * y, xy_sum + x * y];
+    }
+    let count = targets.len() as f64;
+    let covariance = xy_sum - x_sum * y_sum / count;
+    let slope = covariance / (xx_sum - x_sum * x_sum / count);
+    (slope * covariance > MIN_EXPLAINED_VARIANCE * (yy_sum - y_sum * y_sum / count))
+        .then(|| Scale::Fraction((slope * (1u64 << FRACTION_BITS) as f64) as i64))
 }
 
 fn estimate_median(values: &[i64]) -> i64 {

@@ -11,6 +11,15 @@ pub const PLACEHOLDER_MARKER: u8 = 0xFF;
 /// The marker, the kind and two parameters.
 pub const PLACEHOLDER_SIZE: usize = 4;
 
+/// Returns the offset of the first placeholder in `template`. The commonest cases need no search.
+#[inline(always)]
+pub fn find_placeholder(template: &[u8]) -> Option<usize> {
+    match *template.first()? {
+        PLACEHOLDER_MARKER => Some(0),
+        _ => memchr::memchr(PLACEHOLDER_MARKER, template),
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FieldKind {
     /// The text of one integer.
