@@ -1,5 +1,6 @@
 //! Estimates the size and the coding speed of a trace as one segment. docs/formats/segment.md has the commands.
 
+mod batches;
 mod columns;
 mod sample;
 mod trace;
@@ -18,6 +19,8 @@ enum Command {
     Sample(sample::Options),
     /// Encodes the first block of each sample, verifies the round trip, and extrapolates to the whole trace.
     Measure(Options),
+    /// Compares compressors on short runs of a trace.
+    Batches(batches::Options),
 }
 
 #[derive(clap::Args)]
@@ -51,6 +54,7 @@ struct Measurement {
 fn main() -> Result<()> {
     match Command::parse() {
         Command::Sample(options) => sample::write_samples(&options),
+        Command::Batches(options) => batches::measure_batches(&options),
         Command::Measure(options) => measure_samples(&options),
     }
 }

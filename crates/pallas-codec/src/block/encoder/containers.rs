@@ -1,7 +1,7 @@
 //! Writes the cells of objects and arrays.
 
 use super::Encoder;
-use crate::block::columns::{CellCoder, ColumnId};
+use crate::block::columns::CellCoder;
 use crate::block::document::diff::Edit;
 use crate::block::document::{Children, Style, Subtree};
 use crate::block::schema::{
