@@ -117,7 +117,7 @@ fn fit_slope(targets: &[i64], sources: &[i64]) -> Option<Scale> {
     let covariance = xy_sum - x_sum * y_sum / count;
     let slope = covariance / (xx_sum - x_sum * x_sum / count);
     (slope * covariance > MIN_EXPLAINED_VARIANCE * (yy_sum - y_sum * y_sum / count))
-        .then(|| Scale::Fraction((slope * (1u64 << FRACTION_BITS) as f64) as i64))
+        .then_some(Scale::Fraction((slope * (1u64 << FRACTION_BITS) as f64) as i64))
 }
 
 fn estimate_median(values: &[i64]) -> i64 {
