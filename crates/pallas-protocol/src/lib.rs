@@ -11,8 +11,6 @@ pub mod holder;
 pub mod identity;
 pub mod ids;
 pub mod index;
-#[cfg(any(test, feature = "simulation"))]
-pub mod memory_storage;
 pub mod merge_policy;
 pub mod message;
 pub mod position_set;

@@ -3,6 +3,9 @@
 //! A fragment is one record in [`Table::FragmentStamps`] and a run of chunks in [`Table::Fragments`], so that reading
 //! a range does not load the whole fragment.
 
+#[cfg(test)]
+mod tests;
+
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::Format;

@@ -16,6 +16,12 @@ pub struct MemoryStorage {
     pub capacity_bytes: Option<u64>,
 }
 
+impl MemoryStorage {
+    pub fn sum_value_bytes(&self, table: Table) -> u64 {
+        self.entries.iter().filter(|(key, _)| key.0 == table).map(|(_, value)| value.len() as u64).sum()
+    }
+}
+
 impl Storage for MemoryStorage {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
         let key = (table, key.to_vec());

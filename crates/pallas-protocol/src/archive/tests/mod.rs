@@ -1,1 +1,8 @@
+//! Tests of the archive against real holders, over a simulated link and in virtual time.
 
+mod deletion;
+mod readiness;
+mod repair;
+mod restore;
+mod sealing;
+mod site;
