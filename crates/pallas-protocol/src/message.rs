@@ -26,6 +26,8 @@ pub enum ServerMessage {
     Probe(Probe),
     /// A device that has promised or seen a higher epoch refuses `body` (rule R4).
     Fenced { epoch: Epoch, body: ServerBody },
+    /// A standby's [`HolderRequest::Read`]. It carries no epoch and changes nothing (rule S9).
+    Prefetch(HolderRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +46,8 @@ pub enum DeviceMessage {
         epoch: Epoch,
         body: DeviceBody,
     },
+    /// The answer to [`ServerMessage::Prefetch`]. `None` declines it.
+    Prefetched(Option<HolderResponse>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,6 +61,7 @@ impl ServerMessage {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Probe(_) => Priority::Control,
+            Self::Prefetch(_) => Priority::Bulk,
             Self::Fenced { body: ServerBody::Acceptor(request), .. } => request.priority(),
             Self::Fenced { body: ServerBody::Holder(request), .. } => request.priority(),
             Self::Fenced { body: ServerBody::Client(reply), .. } => reply.priority(),
@@ -76,6 +81,7 @@ impl DeviceMessage {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Report(_) | Self::Refusal(_) => Priority::Control,
+            Self::Prefetched(_) => Priority::Bulk,
             Self::Fenced { body: DeviceBody::Acceptor(response), .. } => response.priority(),
             Self::Fenced { body: DeviceBody::Holder(response), .. } => response.priority(),
             Self::Fenced { body: DeviceBody::Client(request), .. } => request.priority(),

@@ -18,7 +18,7 @@ use self::message::{AcceptorRequest, AcceptorResponse, KnownEpochs, Refusal};
 use self::records::{MembershipRecord, PromiseRecord, Record, ValueRecord};
 use self::succession::QuorumContact;
 use self::tail_store::TailStore;
-use crate::archive::message::HolderRequest;
+use crate::archive::message::{HolderRequest, HolderResponse};
 use crate::client_message::ClientReply;
 use crate::epoch_certificate::Claim;
 use crate::identity::{Peer, Site};
@@ -35,11 +35,12 @@ pub struct AcceptorConfig {
     pub site: Site,
 }
 
-/// A message from the certified server for another part of the device.
+/// A message for another part of the device. All but [`Self::Prefetch`] come from the certified server.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Delivery {
     Holder(HolderRequest),
     Client(ClientReply),
+    Prefetch(ConnectionId, HolderRequest),
 }
 
 /// The connection on which the certificate of the device's highest epoch was shown last.
@@ -135,6 +136,10 @@ impl Acceptor {
         }
     }
 
+    pub fn answer_prefetch(&mut self, connection: ConnectionId, response: Option<HolderResponse>) {
+        self.messages.push_back((connection, DeviceMessage::Prefetched(response)));
+    }
+
     pub fn poll_message(&mut self) -> Option<(ConnectionId, DeviceMessage)> {
         self.messages.pop_front()
     }
@@ -160,6 +165,7 @@ impl Acceptor {
                 self.messages.push_back((connection, DeviceMessage::Report(report)));
                 Ok(None)
             }
+            ServerMessage::Prefetch(request) => Ok(Some(Delivery::Prefetch(connection, request))),
             ServerMessage::Fenced { epoch, body } => {
                 session.claim.epoch = session.claim.epoch.max(epoch);
                 let claim = Claim { epoch, ..session.claim };

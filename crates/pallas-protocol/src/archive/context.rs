@@ -32,7 +32,7 @@ pub(super) struct Context {
 }
 
 impl Context {
-    pub fn new(config: ArchiveConfig, seed: u64) -> Self {
+    pub fn new(config: ArchiveConfig, seed: u64, first_job: JobId) -> Self {
         Self {
             presence: Presence::new(config.presence_slot),
             config,
@@ -44,7 +44,7 @@ impl Context {
             last_error: None,
             tail: UnsealedTail::default(),
             quorum_needs: Vec::new(),
-            next_job: JobId::default(),
+            next_job: first_job,
             next_request_id: 0,
         }
     }

@@ -14,6 +14,7 @@ mod manifest;
 pub mod memory_workspace;
 pub mod message;
 mod placement;
+mod prefetch;
 mod pull;
 mod readiness;
 mod restore;
@@ -34,7 +35,8 @@ pub use self::effect::*;
 use self::maintenance::{Maintenance, UnsealedTail};
 pub use self::manifest::{Manifest, Segment};
 use self::message::{HolderRequest, HolderResponse};
-use self::restore::Restore;
+pub use self::prefetch::Prefetcher;
+use self::restore::{Restore, RestorePurpose};
 use self::status::HolderStatus;
 pub use self::status::{ArchiveStatus, RestoreStatus};
 pub use self::stripe::{FragmentId, FragmentLocation, HolderId, Stamp, Stripe, StripeContent};
@@ -73,12 +75,20 @@ pub struct Archive {
     /// The root of the value that this epoch adopted.
     adopted_root: ArchiveRoot,
     phase: Phase,
+    /// The bytes of fragments that the last complete restore pulled.
+    restored_bytes: Option<u64>,
 }
 
 impl Archive {
     pub fn new(config: ArchiveConfig, seed: u64) -> Self {
-        let context = Context::new(config, seed);
-        Self { context, epoch: Epoch::default(), adopted_root: ArchiveRoot::default(), phase: Phase::Idle }
+        let context = Context::new(config, seed, JobId::default());
+        Self {
+            context,
+            epoch: Epoch::default(),
+            adopted_root: ArchiveRoot::default(),
+            phase: Phase::Idle,
+            restored_bytes: None,
+        }
     }
 
     /// Starts to restore `root`, the archive of the adopted value (rule S7). No device is online afterwards.
@@ -111,6 +121,9 @@ impl Archive {
 
     /// Starts sealing and deletion. The epoch must have committed a value, and [`Self::is_restored`] must hold.
     pub fn on_serving(&mut self, now: Instant) {
+        if let Phase::Restoring(restore) = &self.phase {
+            self.restored_bytes = Some(restore.puller.received_bytes());
+        }
         let (epoch, root) = (self.epoch, self.adopted_root.clone());
         self.handle_input(now, |context, phase| {
             *phase = match std::mem::take(phase) {
@@ -297,7 +310,7 @@ impl Archive {
             status.stored_bytes = manifest.sum_stored_bytes(&manifest.segments);
             (status.segment_count, status.stripe_count) = (manifest.segments.len(), manifest.iter_stripes().len());
         }
-        ArchiveStatus { last_error: self.context.last_error.clone(), ..status }
+        ArchiveStatus { last_error: self.context.last_error.clone(), restored_bytes: self.restored_bytes, ..status }
     }
 
     /// Returns, for each stripe in log order, how many online devices it can lose. A negative number is a lack of fragments.
@@ -328,7 +341,7 @@ impl Archive {
     }
 
     fn start_restore(&mut self) {
-        let restore = Restore::start(&mut self.context, self.adopted_root.manifest.clone(), Workspace::Live);
+        let restore = Restore::start(&mut self.context, self.adopted_root.manifest.clone(), RestorePurpose::Rebuild);
         self.phase = Phase::Restoring(Box::new(restore));
     }
 

@@ -3,7 +3,7 @@
 //! Every stripe moves through pulling, decoding and ingestion on its own, so the three overlap. The driver writes a
 //! decoded stripe to disk, so slow ingestion neither idles the link nor fills the memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,10 +41,21 @@ enum Phase {
     Complete,
 }
 
+#[derive(PartialEq, Eq)]
+pub(super) enum RestorePurpose {
+    Rebuild,
+    Drill,
+    /// Installs no segment, and ignores the data stripes that an earlier pass verified.
+    Prefetch {
+        skipped_stripes: BTreeSet<Hash>,
+    },
+}
+
 pub(super) struct Restore {
     pub job: JobId,
     pub puller: Puller,
     pub manifest: Manifest,
+    purpose: RestorePurpose,
     workspace: Workspace,
     phase: Phase,
     root: Option<Arc<Stripe>>,
@@ -56,14 +67,16 @@ pub(super) struct Restore {
 }
 
 impl Restore {
-    pub fn start(context: &mut Context, root: Option<Stripe>, workspace: Workspace) -> Self {
+    pub fn start(context: &mut Context, root: Option<Stripe>, purpose: RestorePurpose) -> Self {
+        let workspace = if purpose == RestorePurpose::Drill { Workspace::Scratch } else { Workspace::Live };
         let job = context.allocate_job();
-        let urgency = if workspace == Workspace::Live { Urgency::Foreground } else { Urgency::Background };
+        let urgency = if purpose == RestorePurpose::Rebuild { Urgency::Foreground } else { Urgency::Background };
         context.start_work(job, workspace, Work::ListStripes);
         Self {
             job,
             puller: Puller::new(context.now, job, workspace, urgency),
             manifest: Manifest::default(),
+            purpose,
             workspace,
             phase: Phase::Listing,
             root: root.map(Arc::new),
@@ -127,8 +140,12 @@ impl Restore {
             Err(error) => return Err(error),
         }
         if self.phase == Phase::Fetching && self.unverified.values().all(|(_, kind)| *kind == StripeKind::Presence) {
-            self.phase = Phase::Installing;
-            context.start_work(self.job, self.workspace, Work::InstallSegments(self.manifest.list_segments()));
+            if matches!(self.purpose, RestorePurpose::Prefetch { .. }) {
+                self.phase = Phase::Complete;
+            } else {
+                self.phase = Phase::Installing;
+                context.start_work(self.job, self.workspace, Work::InstallSegments(self.manifest.list_segments()));
+            }
         }
         Ok(())
     }
@@ -153,7 +170,9 @@ impl Restore {
 
     fn acquire_stripe(&mut self, context: &mut Context, stripe: Arc<Stripe>, kind: StripeKind) {
         let hash = stripe.hash();
-        if self.unverified.insert(hash, (stripe.clone(), kind)).is_some() {
+        let is_skipped = kind == StripeKind::Data
+            && matches!(&self.purpose, RestorePurpose::Prefetch { skipped_stripes } if skipped_stripes.contains(&hash));
+        if is_skipped || self.unverified.insert(hash, (stripe.clone(), kind)).is_some() {
             return;
         }
         self.total_bytes += u64::from(stripe.content.size);

@@ -12,6 +12,8 @@ pub struct ArchiveStatus {
     pub stripe_count: usize,
     /// Present while the server restores.
     pub restore: Option<RestoreStatus>,
+    /// The bytes that the last complete restore had to pull from devices.
+    pub restored_bytes: Option<u64>,
     /// The result of the last periodic evaluation, while the server serves.
     pub readiness: Option<ReadinessReport>,
     /// The background jobs that are running.
@@ -37,6 +39,14 @@ pub struct RestoreStatus {
     pub blocked_stripes: Vec<String>,
     /// The devices whose return would unblock the restore, the most useful first.
     pub needed_devices: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefetchStatus {
+    /// The standby has the sealed history up to this position.
+    pub position: u64,
+    /// Present while it pulls newer stripes.
+    pub progress: Option<RestoreStatus>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

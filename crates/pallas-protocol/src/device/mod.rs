@@ -35,6 +35,8 @@ pub use self::request::{
 };
 pub use self::status::{DeviceStatus, SubscriptionStatus};
 use crate::acceptor::{Acceptor, AcceptorConfig, Delivery};
+use crate::archive::message::HolderRequest;
+use crate::client_message::SiteState;
 use crate::holder;
 use crate::identity::Peer;
 use crate::ids::{ConnectionId, StoreId};
@@ -194,6 +196,16 @@ impl Device {
     ) -> Result<(), StorageError> {
         match delivery {
             Delivery::Client(reply) => self.client.handle_reply(now, storage, reply),
+            Delivery::Prefetch(connection, request) => {
+                // Rule S9. While a server restores, it needs the whole link.
+                let is_allowed = matches!(
+                    (&request, self.client.get_status().site_state),
+                    (HolderRequest::Read { .. }, Some(SiteState::Serving))
+                );
+                let response = if is_allowed { holder::handle_request(storage, request)?.pop() } else { None };
+                self.acceptor.answer_prefetch(connection, response);
+                Ok(())
+            }
             Delivery::Holder(request) => {
                 let responses = holder::handle_request(storage, request)?;
                 responses.into_iter().for_each(|response| self.acceptor.send(DeviceBody::Holder(response)));

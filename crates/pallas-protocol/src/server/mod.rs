@@ -15,6 +15,7 @@ mod discovery;
 mod effect;
 mod election;
 mod service;
+mod standby;
 mod status;
 mod tail;
 mod term;
@@ -31,9 +32,11 @@ use self::context::{Context, Session};
 use self::discovery::Discovery;
 pub use self::effect::{Effect, Event, ReceiptLookup, StopReason, StoreEffect, StoreEvent};
 use self::election::Election;
+use self::standby::Standby;
 pub use self::status::{ForcedRecoveryStatus, MemberStatus, NeededDevices, ServerFault, ServerState, ServerStatus};
 use self::term::Term;
 use crate::acceptor::message::{AcceptorResponse, DeviceReport, Refusal};
+use crate::archive::{ArchiveEvent, Prefetcher};
 use crate::epoch_certificate::Promise;
 use crate::forced_recovery::RecoveryOrder;
 use crate::genesis::Genesis;
@@ -54,6 +57,7 @@ pub struct Server {
     bootstrap: Option<Bootstrap>,
     discovery: Discovery,
     election: Election,
+    standby: Standby,
     term: Option<Term>,
     /// An order whose forced recovery has not been committed yet.
     recovery_order: Option<RecoveryOrder>,
@@ -65,8 +69,10 @@ impl Server {
     pub fn new(now: Instant, config: ServerConfig) -> Self {
         let genesis = config.genesis.clone();
         let mut discovery = Discovery::default();
+        let mut context = Context::new(now, config);
         let mut server = Self {
-            context: Context::new(now, config),
+            standby: Standby::new(&mut context),
+            context,
             bootstrap: (genesis == GenesisState::Pending).then_some(Bootstrap::WaitingForDevices),
             election: Election::start_pre_vote(now, &mut discovery, false),
             discovery,
@@ -94,6 +100,7 @@ impl Server {
         }
         self.check_succession();
         self.advance_election();
+        self.advance_standby();
         self.update_term(Term::advance);
         self.forward_archive_effects();
     }
@@ -104,7 +111,11 @@ impl Server {
 
     /// The time at which the driver must pass [`Event::Timer`], unless another event comes first.
     pub fn next_deadline(&self) -> Instant {
-        let deadlines = [self.term.as_ref().and_then(Term::next_deadline), self.context.archive.next_deadline()];
+        let deadlines = [
+            self.term.as_ref().and_then(Term::next_deadline),
+            self.context.archive.next_deadline(),
+            self.standby.prefetcher.next_deadline(),
+        ];
         deadlines.into_iter().flatten().fold(self.next_tick, Instant::min)
     }
 
@@ -116,6 +127,7 @@ impl Server {
             }
             Event::Message { connection, message } => self.handle_message(connection, message),
             Event::Disconnected { connection } => {
+                self.standby.on_disconnected(&self.context, connection);
                 self.context.sessions.remove(&connection);
                 self.update_term(|term, context| term.on_disconnected(context, connection));
             }
@@ -132,6 +144,9 @@ impl Server {
                     term.on_store_event(&mut self.context, event);
                 }
             }
+            Event::Archive(ArchiveEvent::Finished { job, result }) if Prefetcher::owns_job(job) => {
+                self.standby.prefetcher.on_finished(self.context.now, job, result);
+            }
             Event::Archive(event) => self.context.archive.on_event(self.context.now, event),
             Event::DiskFailed(error) => self.record_fault(ServerFault::Disk(error)),
         }
@@ -140,6 +155,7 @@ impl Server {
     fn handle_message(&mut self, connection: ConnectionId, message: DeviceMessage) {
         match message {
             DeviceMessage::Report(report) => self.handle_report(connection, report),
+            DeviceMessage::Prefetched(response) => self.standby.on_response(&self.context, connection, response),
             DeviceMessage::Refusal(refusal) => self.handle_refusal(connection, refusal),
             DeviceMessage::Fenced { epoch, body: DeviceBody::Acceptor(AcceptorResponse::Promised(promise)) } => {
                 self.handle_promise(connection, epoch, promise);
@@ -160,6 +176,7 @@ impl Server {
         }
         let session = self.context.sessions.get(&connection);
         let Some(member) = session.and_then(|session| self.discovery.get_member(session)) else { return };
+        self.standby.on_report(&self.context, connection, member);
         if round == self.discovery.round {
             self.election.record_pre_vote(&mut self.context, member, is_granted);
         }
@@ -224,6 +241,15 @@ impl Server {
         self.discovery.is_genesis_pinned = true;
         self.discovery.epochs.certified = victory.certificate.claim.epoch;
         self.term = Some(Term::start(&mut self.context, victory));
+    }
+
+    fn advance_standby(&mut self) {
+        // A pass outlasts the grants of single voters that cannot reach the serving server.
+        let is_standby = self.election.is_standby()
+            || (self.standby.prefetcher.is_active() && self.election.claimed_epoch().is_none());
+        let may_prefetch = is_standby && self.term.is_none() && self.fault.is_none();
+        let value = self.discovery.value.as_ref().filter(|_| may_prefetch);
+        self.standby.advance(&mut self.context, value.map(|value| &value.archive));
     }
 
     fn record_fault(&mut self, fault: ServerFault) {

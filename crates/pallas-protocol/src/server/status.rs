@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Server;
 use crate::archive::ArchiveStatus;
+use crate::archive::status::PrefetchStatus;
 use crate::forced_recovery::LossReport;
 use crate::ids::Member;
 use crate::quorum::get_voter_quorum;
@@ -48,6 +49,8 @@ pub struct ServerStatus {
     pub epoch_history: Vec<EpochStart>,
     pub forced_recoveries: Vec<ForcedRecoveryStatus>,
     pub archive: ArchiveStatus,
+    /// Present while the server has no epoch.
+    pub prefetch: Option<PrefetchStatus>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +142,7 @@ impl Server {
             fault: self.fault.clone(),
             foreign_devices: foreign_sessions.map(|session| session.peer.name.clone()).collect(),
             archive: self.context.archive.get_status(now),
+            prefetch: self.term.is_none().then(|| self.standby.prefetcher.get_status(now)),
             ..ServerStatus::default()
         };
         let term_membership = self.term.as_ref().map(|term| &term.value().membership);

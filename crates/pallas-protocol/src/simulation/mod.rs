@@ -88,6 +88,7 @@ define_listed_enum! {
         ClaimAbandoned,
         JointValueAdopted,
         SteppedDown,
+        StripesPrefetched,
         ReelectedWhileServing,
         RegressedMember,
         ClosedExtentRecovered,

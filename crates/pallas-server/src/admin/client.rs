@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use pallas_codec::entry::WritePosition;
+use pallas_protocol::archive::status::{DrillReport, ReadinessReport};
 use pallas_protocol::write::AdmittedWrite;
 use serde::de::DeserializeOwned;
 
@@ -39,6 +40,16 @@ impl AdminClient {
     /// bytes will complete.
     pub fn commit_staged_writes(&mut self, remaining_raw_bytes: u64) -> Result<WritePosition> {
         self.send_request(&AdminRequest::CommitStagedWrites { remaining_raw_bytes })
+    }
+
+    /// Asks the connected devices for their fragments, and evaluates whether they could rebuild the site.
+    pub fn check_readiness(&mut self) -> Result<ReadinessReport> {
+        self.send_request(&AdminRequest::CheckReadiness)
+    }
+
+    /// Restores the sealed history from the devices into scratch space, and compares it with the server's own.
+    pub fn run_drill(&mut self) -> Result<DrillReport> {
+        self.send_request(&AdminRequest::RunDrill)
     }
 
     fn send_request<T: DeserializeOwned>(&mut self, request: &AdminRequest) -> Result<T> {

@@ -16,6 +16,8 @@ const FORMAT: Format = Format::new("an admin message", 1);
 pub(super) enum AdminRequest {
     StageWrites(Vec<AdmittedWrite>),
     CommitStagedWrites { remaining_raw_bytes: u64 },
+    CheckReadiness,
+    RunDrill,
 }
 
 /// Writes the length of the encoded `message` as 4 little-endian bytes, then the encoding.

@@ -18,11 +18,12 @@ use crate::store::RecordStore;
 #[derive(Clone)]
 pub(crate) struct AdminService {
     importer: Importer,
+    archive: ArchiveExecutor,
 }
 
 impl AdminService {
     pub fn new(store: Arc<RecordStore>, archive: ArchiveExecutor, merge_policy: MergePolicy) -> Self {
-        Self { importer: Importer::new(store, archive, merge_policy) }
+        Self { importer: Importer::new(store, archive.clone(), merge_policy), archive }
     }
 
     pub fn start_listener(self, data_directory: &Path) -> io::Result<()> {
@@ -51,6 +52,10 @@ impl AdminService {
                 AdminRequest::CommitStagedWrites { remaining_raw_bytes } => {
                     send_response(stream, self.importer.commit_staged_writes(bulk_load.take(), remaining_raw_bytes))
                 }
+                AdminRequest::CheckReadiness => {
+                    send_response(stream, self.archive.check_readiness().map_err(Into::into))
+                }
+                AdminRequest::RunDrill => send_response(stream, self.archive.run_drill().map_err(Into::into)),
             }?;
         }
     }

@@ -46,6 +46,7 @@ struct SharedState {
 impl ArchiveExecutor {
     pub fn new(
         data_directory: &Path,
+        seed_directory: Option<&Path>,
         data_key: DataKey,
         store: Arc<RecordStore>,
         on_event: impl Fn(ArchiveEvent) + Send + Sync + 'static,
@@ -55,7 +56,10 @@ impl ArchiveExecutor {
         Ok(Self(Arc::new(SharedState {
             data_key,
             scratch: Mutex::new(ScratchWorkspace::new(data_directory.join("drill"), store.clone())?),
-            live: DiskWorkspace::open(data_directory, store)?,
+            live: DiskWorkspace {
+                seed_directory: seed_directory.map(Arc::from),
+                ..DiskWorkspace::open(data_directory, store)?
+            },
             ordered_pool: Priority::Normal.create_pool("install", 1)?,
             coding_pool: Priority::Normal.create_pool("coding", CODING_THREAD_COUNT)?,
             ingest_pool: Priority::Normal.create_pool("ingest", ingest_thread_count)?,

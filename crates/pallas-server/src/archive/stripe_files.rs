@@ -4,13 +4,15 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use hex::FromHex;
 use pallas_codec::hash::Hash;
 use pallas_protocol::archive::{FragmentId, LocalInventory};
 use tempfile::NamedTempFile;
+
+const DIRECTORY_NAME: &str = "stripes";
 
 #[derive(Clone, Copy)]
 pub(super) enum FileId {
@@ -47,12 +49,24 @@ pub(super) struct StripeFiles {
 }
 
 impl StripeFiles {
-    /// Creates `directory`, and deletes the temporary files of an earlier process.
-    pub fn open(directory: PathBuf) -> io::Result<Self> {
+    /// Creates the stripe directory in `parent`, and deletes the temporary files of an earlier process.
+    pub fn open(parent: &Path) -> io::Result<Self> {
+        let directory = parent.join(DIRECTORY_NAME);
         std::fs::create_dir_all(&directory)?;
         let files = Self { directory };
         files.remove_files(|id| id.is_none())?;
         Ok(files)
+    }
+
+    /// Opens a copy of another server's data directory, or of only its stripe directory, without changing it.
+    pub fn open_seed(directory: &Path) -> Self {
+        let nested = directory.join(DIRECTORY_NAME);
+        Self { directory: if nested.is_dir() { nested } else { directory.to_owned() } }
+    }
+
+    /// Returns the stripe only if it has this hash.
+    pub fn read_verified_stripe(&self, hash: Hash) -> Option<Bytes> {
+        self.read_file(FileId::Stripe(hash)).filter(|stripe| Hash::compute(stripe) == hash)
     }
 
     pub fn list_inventory(&self) -> io::Result<LocalInventory> {
@@ -102,7 +116,7 @@ mod tests {
     #[test]
     fn lists_stripes_and_fragments_after_reopening_and_deletes_unlisted_ones() {
         let directory = tempfile::tempdir().unwrap();
-        let open_files = || StripeFiles::open(directory.path().to_owned()).unwrap();
+        let open_files = || StripeFiles::open(directory.path()).unwrap();
         let [listed, unlisted, partial] = [1, 2, 3].map(|byte| Hash([byte; 32]));
         let fragment = FileId::Fragment(FragmentId { stripe: partial, data_count: 24, index: 95 });
         for id in [FileId::Stripe(listed), FileId::Stripe(unlisted), fragment] {

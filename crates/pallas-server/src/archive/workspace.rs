@@ -14,28 +14,39 @@ use crate::store::{BuiltStripe, PositionRange, RecordStore, StoreError};
 
 #[derive(Clone)]
 pub(super) struct DiskWorkspace {
-    files: StripeFiles,
+    pub files: StripeFiles,
+    /// Resolved at each use, because its disk may be plugged in later.
+    pub seed_directory: Option<Arc<Path>>,
     pub store: Arc<RecordStore>,
 }
 
 impl DiskWorkspace {
     pub fn open(directory: &Path, store: Arc<RecordStore>) -> std::io::Result<Self> {
-        let files = StripeFiles::open(directory.join("stripes"))?;
+        let files = StripeFiles::open(directory)?;
         let source = files.clone();
-        store.set_stripe_source(move |hash| {
-            source.read_file(FileId::Stripe(hash)).filter(|stripe| Hash::compute(stripe) == hash)
-        });
-        Ok(Self { files, store })
+        store.set_stripe_source(move |hash| source.read_verified_stripe(hash));
+        Ok(Self { files, seed_directory: None, store })
     }
 }
 
 impl WorkspaceIo for DiskWorkspace {
     fn list_inventory(&self) -> WorkResult<LocalInventory> {
-        self.files.list_inventory().map_err(WorkError::from_cause)
+        let mut inventory = self.files.list_inventory().map_err(WorkError::from_cause)?;
+        if let Some(directory) = &self.seed_directory {
+            match StripeFiles::open_seed(directory).list_inventory() {
+                Ok(seed) => inventory.stripes.extend(seed.stripes),
+                Err(error) => tracing::warn!(path = %directory.display(), %error, "cannot read the seed directory"),
+            }
+        }
+        Ok(inventory)
     }
 
     fn read_stripe(&self, hash: Hash) -> Option<Bytes> {
-        self.files.read_file(FileId::Stripe(hash))
+        self.files.read_file(FileId::Stripe(hash)).or_else(|| {
+            let stripe = StripeFiles::open_seed(self.seed_directory.as_ref()?).read_verified_stripe(hash)?;
+            self.files.write_file(FileId::Stripe(hash), &stripe).ok()?;
+            Some(stripe)
+        })
     }
 
     fn write_stripe(&mut self, hash: Hash, stripe: Bytes) -> WorkResult<()> {

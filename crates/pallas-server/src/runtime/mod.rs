@@ -33,6 +33,8 @@ const DIRECTORY_FORMAT_VERSION: u32 = 1;
 pub struct ServerOptions {
     pub credential: Credential,
     pub data_directory: PathBuf,
+    /// Holds stripes of another server, which a restore takes instead of pulling them.
+    pub seed_directory: Option<PathBuf>,
     pub network: ServerNetworkOptions,
     pub http_address: SocketAddr,
     pub archive: ArchiveConfig,
@@ -68,7 +70,8 @@ pub fn initialize_site(credential_path: &Path, data_directory: &Path) -> Result<
 
 /// Runs a server until `shutdown` completes. The state machine runs in the calling task.
 pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = ()>) -> Result<()> {
-    let ServerOptions { credential, data_directory, network, http_address, archive: archive_config } = options;
+    let ServerOptions { credential, data_directory, seed_directory, network, http_address, archive: archive_config } =
+        options;
     let data_key = credential.data_key()?;
     let directory = DataDirectory::open(&data_directory, &credential, DIRECTORY_FORMAT_VERSION)?;
     let genesis_file = GenesisFile::new(directory.path(), data_key.clone());
@@ -88,7 +91,13 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
     let store_worker = StoreWorker::start(store.clone(), sender.clone())?;
     let batch_log = BatchLog::start(directory.join("batches"), sender.clone())?;
     let on_archive_event = move |event| sender.send(Event::Archive(event));
-    let archive = ArchiveExecutor::new(directory.path(), data_key.clone(), store.clone(), on_archive_event)?;
+    let archive = ArchiveExecutor::new(
+        directory.path(),
+        seed_directory.as_deref(),
+        data_key.clone(),
+        store.clone(),
+        on_archive_event,
+    )?;
 
     let (endpoint, network_events) = pallas_net::start_server(&credential, network)?;
     let (handle, calls) = ServerHandle::create();

@@ -1,6 +1,7 @@
 //! The subcommands, one module each.
 
 mod authority;
+mod check;
 mod credential;
 mod device;
 mod fleet;
@@ -22,6 +23,10 @@ pub enum Command {
     Serve(serve::ServeCommand),
     /// Load existing data into a running server
     Import(import::ImportCommand),
+    /// Check whether the site could rebuild now, and at its emptiest hour of the past week
+    Check(check::CheckArguments),
+    /// Restore the site from its devices into scratch space, and compare the result with the server's data
+    Drill(check::CheckArguments),
     /// Create a fleet, and see the state of its sites
     #[command(subcommand)]
     Fleet(fleet::FleetCommand),
@@ -55,6 +60,8 @@ impl Command {
             Self::Lab(command) => command.run(),
             Self::Serve(command) => command.run(),
             Self::Import(command) => command.run(),
+            Self::Check(arguments) => arguments.run_check(),
+            Self::Drill(arguments) => arguments.run_drill(),
             Self::Fleet(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Credential(command) => command.run(),

@@ -23,6 +23,9 @@ pub struct ServeCommand {
     /// Directory for the server's data. The server fetches whatever it lacks from the devices
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
+    /// Copy of a server's data directory, such as a USB disk. Stripes with the right hash are taken from it
+    #[arg(long, value_name = "DIR")]
+    seed_dir: Option<PathBuf>,
     /// TCP address of the status interface
     #[arg(long, value_name = "ADDR", default_value = DEFAULT_HTTP_ADDRESS)]
     http: SocketAddr,
@@ -45,6 +48,7 @@ impl ServeCommand {
         let options = ServerOptions {
             credential: Credential::load(&self.credential, Role::Server)?,
             data_directory: self.data_dir,
+            seed_directory: self.seed_dir,
             network: self.network.into(),
             http_address: self.http,
             archive,

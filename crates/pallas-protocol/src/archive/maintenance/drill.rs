@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::archive::ArchiveRoot;
 use crate::archive::context::Context;
 use crate::archive::effect::{RequestId, Work, WorkError, WorkOutput, Workspace};
-use crate::archive::restore::Restore;
+use crate::archive::restore::{Restore, RestorePurpose};
 use crate::archive::status::{DrillOutcome, DrillReport};
 use crate::time::Instant;
 
@@ -23,7 +23,7 @@ pub(super) struct Drill {
 impl Drill {
     pub fn start(context: &mut Context, root: &ArchiveRoot) -> Self {
         Self {
-            restore: Restore::start(context, root.manifest.clone(), Workspace::Scratch),
+            restore: Restore::start(context, root.manifest.clone(), RestorePurpose::Drill),
             waiting_requests: Vec::new(),
             sealed_position: root.sealed.write.0,
             last_active_at: context.now,

@@ -75,7 +75,7 @@ impl DeviceNode {
                 self.receipts.extend(receipts.into_iter().map(|receipt| (receipt.write_id, receipt)));
             }
             Some(Delivery::Client(ClientReply::Read { result, .. })) => self.read_results.push(result),
-            Some(Delivery::Client(_)) | None => {}
+            Some(Delivery::Client(_) | Delivery::Prefetch(..)) | None => {}
         }
         if self.acceptor.certified_server() != previous_server {
             self.acceptor.send(DeviceBody::Holder(holder::report_capacity(&self.storage, false)));

@@ -1,0 +1,114 @@
+//! `pallas check` and `pallas drill`: whether a running site could rebuild, in theory and in practice.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::Args;
+use pallas_protocol::archive::status::{Coverage, DrillOutcome, DrillReport, ReadinessReport, Verdict};
+use pallas_server::admin::AdminClient;
+use serde::Serialize;
+
+/// The exit codes that Nagios-style monitoring expects.
+const EXIT_OK: i32 = 0;
+const EXIT_WARNING: i32 = 1;
+const EXIT_CRITICAL: i32 = 2;
+const EXIT_UNKNOWN: i32 = 3;
+
+#[derive(Args, Debug)]
+#[command(after_help = "Exit codes: 0 ready or passed, 1 at risk, 2 blocked or failed, 3 no serving server.")]
+pub struct CheckArguments {
+    /// Data directory of the server that runs on this computer
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl CheckArguments {
+    pub fn run_check(self) -> ! {
+        self.run_request(AdminClient::check_readiness, print_readiness, |report| match report.verdict {
+            Verdict::Ready => EXIT_OK,
+            Verdict::AtRisk => EXIT_WARNING,
+            Verdict::Blocked => EXIT_CRITICAL,
+        })
+    }
+
+    pub fn run_drill(self) -> ! {
+        self.run_request(AdminClient::run_drill, print_drill, |report| match report.outcome {
+            DrillOutcome::Passed => EXIT_OK,
+            DrillOutcome::Blocked { .. } | DrillOutcome::Failed { .. } => EXIT_CRITICAL,
+        })
+    }
+
+    fn run_request<Report: Serialize>(
+        self,
+        send_request: fn(&mut AdminClient) -> anyhow::Result<Report>,
+        print_report: fn(&Report),
+        get_exit_code: fn(&Report) -> i32,
+    ) -> ! {
+        let fetch_and_print = || {
+            let report = send_request(&mut AdminClient::connect(&self.data_dir)?)?;
+            if self.json {
+                println!("{}", serde_json::to_string_pretty(&report)?);
+            } else {
+                print_report(&report);
+            }
+            anyhow::Ok(get_exit_code(&report))
+        };
+        std::process::exit(fetch_and_print().inspect_err(crate::print_error).unwrap_or(EXIT_UNKNOWN))
+    }
+}
+
+fn print_readiness(report: &ReadinessReport) {
+    println!(
+        "{}\n",
+        match report.verdict {
+            Verdict::Ready => "Ready: a spare could rebuild this site now.",
+            Verdict::AtRisk => "At risk: a spare could rebuild this site now, but the margin is too small.",
+            Verdict::Blocked => "Blocked: a spare would have to wait for absent devices.",
+        }
+    );
+    println!("Now            {}", describe_coverage(&report.now));
+    match &report.emptiest_hour {
+        Some(hour) => {
+            println!("Emptiest hour  {} ({} h ago)", describe_coverage(&hour.coverage), hour.seconds_ago / 3600)
+        }
+        None => println!("Emptiest hour  unknown until the site has run for two hours"),
+    }
+    println!(
+        "Rebuild time   about {}",
+        humantime::format_duration(Duration::from_secs(report.expected_rebuild_seconds))
+    );
+    println!("Stable devices {}", report.stable_device_count);
+    let [stored, capacity] = [report.stored_bytes, report.capacity_bytes].map(|size| ByteSize(size).display().si());
+    println!("Storage        {stored} of history; the devices offer {capacity}");
+    report.advice.iter().for_each(|advice| println!("\n{advice}"));
+}
+
+fn describe_coverage(coverage: &Coverage) -> String {
+    match coverage.margin {
+        ..0 => format!("{} devices, at least {} too few", coverage.device_count, -coverage.margin),
+        margin => format!("{} devices, of which any {margin} could fail", coverage.device_count),
+    }
+}
+
+fn print_drill(report: &DrillReport) {
+    match &report.outcome {
+        DrillOutcome::Passed => println!(
+            "Passed: restored {} writes ({}) from the devices in {:.1} s. They equal the server's own.",
+            report.sealed_position,
+            ByteSize(report.verified_bytes).display().si(),
+            Duration::from_millis(report.duration_ms).as_secs_f64()
+        ),
+        DrillOutcome::Blocked { stripe_count, needed_devices } => println!(
+            "Blocked: the connected devices lack {stripe_count} stripes. Bring back or switch on: {}.",
+            needed_devices.join(", ")
+        ),
+        DrillOutcome::Failed { reason } => println!("Failed: {reason}."),
+    }
+    if !report.faulty_devices.is_empty() {
+        println!("The server will repair the damaged fragments on: {}.", report.faulty_devices.join(", "));
+    }
+}
