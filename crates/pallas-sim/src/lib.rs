@@ -1,1 +1,16 @@
+//! Tests of the protocol that need no real I/O: a deterministic simulator, model checks and fuzzing.
+//!
+//! One seed of the simulator builds a `world` of production state machines with virtual time, network and disks. A
+//! `scenario` injects faults and then heals them, while the `checks` watch. docs/simulator.md is the manual.
+
+pub mod campaign;
+mod checks;
+mod environment;
 pub mod model;
+mod scenario;
+mod settings;
+mod world;
+
+pub use self::checks::{Check, Violation};
+pub use self::environment::Counter;
+pub use self::settings::{Bug, Options};

@@ -34,6 +34,8 @@ pub use self::effect::{Effect, Event, ReceiptLookup, StopReason, StoreEffect, St
 use self::election::Election;
 use self::standby::Standby;
 pub use self::status::{ForcedRecoveryStatus, MemberStatus, NeededDevices, ServerFault, ServerState, ServerStatus};
+#[cfg(feature = "simulation")]
+pub use self::tail::EncryptedBatch;
 use self::term::Term;
 use crate::acceptor::message::{AcceptorResponse, DeviceReport, Refusal};
 use crate::archive::{ArchiveEvent, Prefetcher};

@@ -21,6 +21,7 @@ thread_local! {
 }
 
 /// Defines a fieldless enum with a constant `ALL` that lists its variants.
+#[macro_export]
 macro_rules! define_listed_enum {
     ($(#[$attribute:meta])* $name:ident { $($(#[$variant_attribute:meta])* $variant:ident,)* }) => {
         $(#[$attribute])*
@@ -76,6 +77,8 @@ define_listed_enum! {
         ServeBeforeVerification,
         /// D2: tail fragments are deleted up to the saved position instead of the sealed one.
         TrimUnsealedTail,
+        /// D1: the deletion floor does not protect unfinished placements.
+        NoDeletionFloor,
     }
 }
 

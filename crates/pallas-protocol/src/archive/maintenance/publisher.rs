@@ -14,6 +14,7 @@ use crate::archive::manifest::{Manifest, PRESENCE_FORMAT};
 use crate::archive::status::JobKind;
 use crate::archive::stripe::{Stamp, Stripe};
 use crate::ids::LogPoint;
+use crate::simulation::Mutation;
 
 /// Edits, and the jobs whose placements they list.
 #[derive(Default)]
@@ -127,7 +128,8 @@ impl Maintenance {
         let publication = self.publisher.current.as_mut().filter(|publication| publication.step == Step::Ready)?;
         let mut still_unfinished = self.unfinished_jobs.keys().filter(|job| !publication.changes.jobs.contains(job));
         let oldest_job = still_unfinished.next().copied().unwrap_or(context.next_job());
-        let deletion_floor = Stamp { epoch: self.epoch, placement: oldest_job.0 };
+        let placement = if Mutation::NoDeletionFloor.is_enabled() { u64::MAX } else { oldest_job.0 };
+        let deletion_floor = Stamp { epoch: self.epoch, placement };
         publication.step = Step::Proposed { deletion_floor };
         Some(publication.create_root(deletion_floor))
     }

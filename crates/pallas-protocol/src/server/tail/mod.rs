@@ -6,6 +6,8 @@ mod recovery;
 mod replicator;
 mod rounds;
 
+#[cfg(feature = "simulation")]
+pub use self::batch::EncryptedBatch;
 pub(super) use self::batch::{Batch, Chunk, LogBuilder, LoggedBatch, encode_large_write};
 pub(super) use self::extent_reader::ExtentReader;
 pub(super) use self::recovery::{RecoveredTail, TailRecovery};

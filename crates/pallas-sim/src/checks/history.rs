@@ -1,0 +1,269 @@
+//! The five promises, judged from the writes that apps issue and from what they are told or could read.
+//!
+//! Each generation has one log. A forced recovery starts the next from a sealed prefix of an earlier one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pallas_codec::entry::{LogEntry, Outcome, RecordKey, WriteId, WritePosition};
+use pallas_protocol::client_message::ReadRefusal;
+use pallas_protocol::device::{ClientError, Consistency, Read, ReadOutput, ReadValue, RecordView, Source};
+use pallas_protocol::ids::Epoch;
+use pallas_protocol::query::Query;
+use pallas_protocol::register::RegisterValue;
+use pallas_protocol::write::{Change, Receipt};
+
+use super::Check;
+use crate::environment::{Environment, Situation};
+use crate::world::{Summary, replay_record};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Obligation {
+    /// The device has not accepted the write, so it may or may not appear.
+    Unaccepted,
+    /// The device accepted the write at this time, so it must appear.
+    Required(Duration),
+    /// A fault beyond the promises has taken the write from its outbox. If it was saved, it must still stay.
+    Waived,
+}
+
+struct IssuedWrite {
+    /// `None` for a bulk load.
+    device: Option<usize>,
+    /// The last write that the same app had had accepted.
+    predecessor: Option<WriteId>,
+    changes: Vec<Change>,
+    obligation: Obligation,
+}
+
+#[derive(Default)]
+struct Log {
+    entries: Vec<LogEntry>,
+    /// The first epoch that served each entry.
+    epochs: Vec<Epoch>,
+    first_indexes: BTreeMap<WriteId, usize>,
+    /// The highest position that any app has seen saved.
+    observed_position: WritePosition,
+}
+
+impl Log {
+    fn push_entry(&mut self, epoch: Epoch, entry: &LogEntry) -> usize {
+        self.entries.push(entry.clone());
+        self.epochs.push(epoch);
+        *self.first_indexes.entry(entry.write_id).or_insert(self.entries.len() - 1)
+    }
+}
+
+/// What an app knew when it started a read.
+pub(crate) struct PendingRead {
+    pub query: Query,
+    consistency: Consistency,
+    observed_positions: BTreeMap<u16, WritePosition>,
+    /// The accepted writes to the record of `query`.
+    accepted_count: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    writes: BTreeMap<WriteId, IssuedWrite>,
+    /// The writes that were issued after the revocation of their device had committed.
+    pub forbidden_writes: Vec<WriteId>,
+    logs: BTreeMap<u16, Log>,
+}
+
+impl History {
+    pub fn submit_write(
+        &mut self,
+        id: WriteId,
+        device: Option<usize>,
+        predecessor: Option<WriteId>,
+        changes: Vec<Change>,
+    ) {
+        let previous =
+            self.writes.insert(id, IssuedWrite { device, predecessor, changes, obligation: Obligation::Unaccepted });
+        assert!(previous.is_none(), "write id {id} is issued twice");
+    }
+
+    pub fn accept_write(&mut self, now: Duration, id: WriteId) {
+        self.writes.entry(id).and_modify(|write| write.obligation = Obligation::Required(now));
+    }
+
+    /// Waives the writes for which `is_lost` holds, given the id, the device and the time of acceptance.
+    pub fn waive_writes(&mut self, is_lost: impl Fn(WriteId, Option<usize>, Duration) -> bool) {
+        for (&id, write) in &mut self.writes {
+            if matches!(write.obligation, Obligation::Required(time) if is_lost(id, write.device, time)) {
+                write.obligation = Obligation::Waived;
+            }
+        }
+    }
+
+    /// Requires of `generation` only what `base` has sealed, and the `outbox_writes` that survive.
+    pub fn start_generation(&mut self, generation: u16, base: &RegisterValue, outbox_writes: &[WriteId]) {
+        let (mut log, epoch) = (Log::default(), base.version().epoch);
+        for entry in
+            self.logs.entry(epoch.generation).or_default().entries.iter().take(base.archive.sealed.write.0 as usize)
+        {
+            log.push_entry(epoch, entry);
+        }
+        self.waive_writes(|id, _, _| !log.first_indexes.contains_key(&id) && !outbox_writes.contains(&id));
+        self.logs.insert(generation, log);
+    }
+
+    /// Checks the entries from `start_index` of the log that the server of `epoch` shows to its clients.
+    pub fn publish_log(
+        &mut self,
+        environment: &mut Environment,
+        epoch: Epoch,
+        entries: &[LogEntry],
+        start_index: usize,
+    ) {
+        let log = self.logs.entry(epoch.generation).or_default();
+        let known_length = log.entries.len();
+        let description =
+            format_args!("epoch {} has {} of {known_length} saved entries", Summary(&epoch), entries.len());
+        environment.require(
+            Check::SavedExactlyOnce,
+            log.epochs.get(entries.len()).is_none_or(|&first| first > epoch),
+            description,
+        );
+        for (actual, expected) in entries.iter().zip(&log.entries).skip(start_index) {
+            let description =
+                format_args!("epoch {} has replaced the saved entry {}", Summary(&epoch), expected.position.0);
+            environment.require(Check::SavedExactlyOnce, actual == expected, description);
+        }
+        entries.iter().skip(known_length).for_each(|entry| self.append_entry(environment, epoch, entry));
+    }
+
+    fn append_entry(&mut self, environment: &mut Environment, epoch: Epoch, entry: &LogEntry) {
+        let (log, id) = (self.logs.entry(epoch.generation).or_default(), entry.write_id);
+        let offset = log.entries.len() - log.push_entry(epoch, entry);
+        let write = self.writes.get(&id);
+        let is_required = |write: &IssuedWrite| matches!(write.obligation, Obligation::Required(_));
+        if entry.outcome == Outcome::Lost && offset == 0 {
+            environment.record_situation(Situation::OutboxPlaceholderLogged);
+            let description = format_args!("the intact {id:?} is logged as lost");
+            return environment.require(Check::NoDroppedWrite, !write.is_some_and(is_required), description);
+        }
+        let change = write.and_then(|write| write.changes.get(offset));
+        let is_as_issued = change.is_some_and(|change| {
+            (&change.key, change.operation, &change.value) == (&entry.key, entry.operation, &entry.value)
+        });
+        environment.require(Check::SavedExactlyOnce, is_as_issued, format_args!("{id:?} is logged twice, or altered"));
+        // A forced recovery may lose a revocation, and salvages writes after their successors.
+        if epoch.generation == 0 {
+            let mut earlier =
+                std::iter::successors(write.and_then(|write| write.predecessor), |id| self.writes[id].predecessor);
+            let predecessor = earlier.find(|id| is_required(&self.writes[id]));
+            let is_in_order = predecessor.is_none_or(|predecessor| log.first_indexes.contains_key(&predecessor));
+            environment.require(
+                Check::OrderAndOwnWrites,
+                is_in_order,
+                format_args!("{id:?} is logged before {predecessor:?}"),
+            );
+            let description = format_args!("{id:?} of a revoked device is logged");
+            environment.require(Check::Rule("I4"), !self.forbidden_writes.contains(&id), description);
+        }
+    }
+
+    pub fn check_receipt(&mut self, environment: &mut Environment, epoch: Epoch, receipt: Receipt) {
+        let log = self.logs.entry(epoch.generation).or_default();
+        let entry = log.entries.get((receipt.position.0 as usize).wrapping_sub(1));
+        let is_logged = entry.is_some_and(|entry| {
+            (entry.write_id, entry.outcome.is_effective()) == (receipt.write_id, receipt.outcome.is_effective())
+        });
+        environment.require(Check::SavedExactlyOnce, is_logged, format_args!("the log does not match {receipt:?}"));
+        environment.record_situation(Situation::WriteSaved);
+        log.observed_position = log.observed_position.max(receipt.position);
+    }
+
+    pub fn start_read(&self, read: &Read) -> PendingRead {
+        let writes = if let Query::Get { key } = &read.query { Some(self.iter_obligations(key)) } else { None };
+        PendingRead {
+            query: read.query.clone(),
+            consistency: read.consistency,
+            observed_positions: self
+                .logs
+                .iter()
+                .map(|(&generation, log)| (generation, log.observed_position))
+                .collect(),
+            accepted_count: writes
+                .into_iter()
+                .flatten()
+                .filter(|&obligation| obligation != Obligation::Unaccepted)
+                .count(),
+        }
+    }
+
+    pub fn check_read(
+        &mut self,
+        environment: &mut Environment,
+        epoch: Epoch,
+        read: &PendingRead,
+        result: Result<ReadOutput, ClientError>,
+    ) {
+        if result == Err(ClientError::Refused(ReadRefusal::Restoring)) {
+            environment.record_situation(Situation::ReadRefusedWhileRestoring);
+        }
+        let Ok(ReadOutput { value, source, position }) = result else { return };
+        let log = self.logs.entry(epoch.generation).or_default();
+        if source == Source::Confirmed {
+            environment.record_situation(Situation::ConfirmedRead);
+            let observed = read.observed_positions.get(&epoch.generation).copied().unwrap_or_default();
+            let description =
+                format_args!("a confirmed read is at position {}, after an app saw {}", position.0, observed.0);
+            environment.require(Check::LinearizableReads, position >= observed, description);
+            log.observed_position = log.observed_position.max(position);
+        } else if source == Source::Local {
+            environment.record_situation(Situation::LocalReadOfOwnWrites);
+        }
+        let prefix = log.entries.get(..position.0 as usize);
+        let is_complete = match (&read.query, value) {
+            (Query::Get { key }, ReadValue::Record(record)) if read.consistency != Consistency::Confirmed => {
+                return self.check_counter(environment, read, key, record);
+            }
+            (Query::Get { key }, ReadValue::Record(record)) => prefix.is_some_and(|prefix| {
+                let expected = replay_record(prefix, key).map(|state| (state.value, Some(state.version)));
+                record.map(|record| (record.value, record.version)) == expected
+            }),
+            (Query::Changes { .. }, ReadValue::Entries(page)) => prefix == Some(&page.items),
+            _ => false,
+        };
+        let description = format_args!("{:?} does not return the log's state at position {}", read.query, position.0);
+        environment.require(Check::NoPartialData, is_complete, description);
+    }
+
+    /// Each write to a counter adds 1, and only the reader writes it.
+    fn check_counter(
+        &self,
+        environment: &mut Environment,
+        read: &PendingRead,
+        key: &RecordKey,
+        record: Option<RecordView>,
+    ) {
+        if self.iter_obligations(key).any(|obligation| obligation == Obligation::Waived) {
+            return;
+        }
+        let parse_count =
+            |record: RecordView| serde_json::from_slice::<serde_json::Value>(&record.value).ok()?["count"].as_u64();
+        let actual = record.and_then(parse_count).unwrap_or(0) as usize;
+        let expected = read.accepted_count..=self.iter_obligations(key).count();
+        let description = format_args!("counter {} reads {actual}, expected {expected:?}", key.id);
+        environment.require(Check::OrderAndOwnWrites, expected.contains(&actual), description);
+    }
+
+    /// Requires that the log of `generation` has every accepted write. All outboxes must have drained.
+    pub fn check_completeness(&self, environment: &mut Environment, generation: u16) {
+        for (id, write) in self.writes.iter().filter(|(_, write)| matches!(write.obligation, Obligation::Required(_))) {
+            let is_logged = self.logs.get(&generation).is_some_and(|log| log.first_indexes.contains_key(id));
+            environment.require(
+                Check::NoDroppedWrite,
+                is_logged,
+                format_args!("{id:?} of device {:?} is missing", write.device),
+            );
+        }
+    }
+
+    fn iter_obligations(&self, key: &RecordKey) -> impl Iterator<Item = Obligation> {
+        self.writes.values().filter(move |write| write.changes[0].key == *key).map(|write| write.obligation)
+    }
+}

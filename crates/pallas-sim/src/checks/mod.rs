@@ -1,0 +1,116 @@
+//! The judges of a seed. [`History`] sees what apps send and receive; [`Monitor`] sees every message.
+
+mod archive;
+mod history;
+mod register;
+mod tail;
+
+use std::time::Duration;
+
+use pallas_codec::hash::Hash;
+use pallas_protocol::acceptor::message::AcceptorRequest;
+use pallas_protocol::ids::{ConnectionId, Member};
+use pallas_protocol::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
+use pallas_protocol::server::Effect;
+
+use self::archive::ArchiveMonitor;
+pub(crate) use self::history::{History, PendingRead};
+use self::register::RegisterMonitor;
+pub(crate) use self::register::has_voter_quorum;
+pub(crate) use self::tail::FragmentState;
+use self::tail::TailMonitor;
+use crate::environment::Environment;
+use crate::world::DeviceNode;
+
+/// f. The checks state every quorum themselves, so that a wrong one in the protocol cannot pass them.
+const FAULT_BOUND: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Check {
+    /// Promise 1.
+    SavedExactlyOnce,
+    /// Promise 2.
+    OneServerPerEpoch,
+    /// Promise 3.
+    NoPartialData,
+    /// Promise 4.
+    OrderAndOwnWrites,
+    /// Promise 5.
+    NoDroppedWrite,
+    LinearizableReads,
+    Progress,
+    NoPanic,
+    /// An internal invariant, by its number in docs/protocol.md.
+    Rule(&'static str),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub check: Check,
+    pub time: Duration,
+    pub description: String,
+}
+
+impl std::fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.check {
+            Check::Rule(rule) => write!(formatter, "rule {rule}")?,
+            check => write!(formatter, "{check:?}")?,
+        }
+        write!(formatter, " at {:.3} s: {}", self.time.as_secs_f64(), self.description)
+    }
+}
+
+/// Knows what is really committed and stored, and checks the protocol's rules against that.
+#[derive(Default)]
+pub(crate) struct Monitor {
+    pub register: RegisterMonitor,
+    pub tail: TailMonitor,
+    pub archive: ArchiveMonitor,
+}
+
+impl Monitor {
+    pub fn observe_effect(&mut self, environment: &mut Environment, effect: &Effect) {
+        if let Effect::Send { message: ServerMessage::Fenced { body: ServerBody::Acceptor(request), .. }, .. } = effect
+        {
+            match request {
+                AcceptorRequest::Certify(Some(certificate)) => {
+                    self.register.record_certificate(environment, certificate)
+                }
+                AcceptorRequest::Accept(value) => {
+                    if let Some(parent) = self.register.record_proposal(environment, value) {
+                        self.tail.check_proposal(environment, &parent, value);
+                        self.archive.check_proposal(environment, &parent, value);
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.tail.observe_effect(environment, &self.register, effect);
+    }
+
+    /// Observes a message as it leaves `member`.
+    pub fn observe_device_message(&mut self, environment: &mut Environment, member: Member, message: &DeviceMessage) {
+        self.register.observe_device_message(environment, member, message);
+        if let DeviceMessage::Fenced { epoch, body: DeviceBody::Acceptor(response) } = message {
+            let is_forgetful = self.register.forgetful_keys.contains(&member.device_key);
+            self.tail.observe_response(environment, member, is_forgetful, *epoch, response);
+        }
+    }
+
+    /// Observes a message as it reaches a server.
+    pub fn observe_delivery(&mut self, member: Member, connection: ConnectionId, message: &DeviceMessage) {
+        self.tail.observe_delivery(member, connection, message);
+    }
+
+    pub fn get_committed_root(&self) -> Option<Hash> {
+        Some(self.register.get_committed_value()?.archive.manifest.as_ref()?.hash())
+    }
+
+    /// Requires that each undamaged one of `devices` holds what the committed manifest lists for it.
+    pub fn check_listed_fragments(&self, environment: &mut Environment, devices: &[DeviceNode]) {
+        if let Some(value) = self.register.get_committed_value() {
+            devices.iter().for_each(|device| self.archive.check_listed_fragments(environment, value, device));
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! The rules of the register and of elections.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use pallas_codec::signing::PublicKey;
+use pallas_protocol::acceptor::message::AcceptorResponse;
+use pallas_protocol::epoch_certificate::{EpochCertificate, Promise};
+use pallas_protocol::genesis::Genesis;
+use pallas_protocol::ids::{Epoch, Member};
+use pallas_protocol::message::{DeviceBody, DeviceMessage};
+use pallas_protocol::register::{Membership, RegisterValue, Version};
+
+use super::{Check, FAULT_BOUND};
+use crate::environment::{Environment, Situation};
+use crate::world::Summary;
+
+struct Proposal {
+    value: Arc<RegisterValue>,
+    /// `None` for the genesis value.
+    parent: Option<Version>,
+    acceptors: BTreeSet<Member>,
+}
+
+/// What a member has told any server.
+#[derive(Default)]
+struct Statements {
+    epoch: Epoch,
+    accepted: Version,
+    promise: Option<(Epoch, Promise)>,
+}
+
+#[derive(Default)]
+pub(crate) struct RegisterMonitor {
+    /// The keys of the devices that were rolled back or cloned.
+    pub forgetful_keys: BTreeSet<PublicKey>,
+    proposals: BTreeMap<Version, Proposal>,
+    /// The values that a quorum has accepted, whether or not their proposer learned of it.
+    committed: BTreeSet<Version>,
+    certificates: BTreeMap<Epoch, Arc<EpochCertificate>>,
+    statements: BTreeMap<Member, Statements>,
+}
+
+/// Returns whether `is_counted` holds for q members of each voter set of size V, where 2q - V > f.
+pub(crate) fn has_voter_quorum(membership: &Membership, is_counted: impl Fn(&Member) -> bool) -> bool {
+    let mut sets = membership.voter_sets.iter();
+    sets.all(|voters| 2 * voters.keys().filter(|member| is_counted(member)).count() > voters.len() + FAULT_BOUND)
+}
+
+impl RegisterMonitor {
+    pub fn get_committed_value(&self) -> Option<&RegisterValue> {
+        Some(&self.proposals[self.committed.last()?].value)
+    }
+
+    /// Returns whether a server has committed a value, after which the site no longer depends on its first server.
+    pub fn is_bootstrapped(&self) -> bool {
+        self.committed.len() > 1
+    }
+
+    /// Iterates over the values that a candidate may adopt: the newest committed one and all later ones.
+    pub fn iter_adoptable_values(&self) -> impl Iterator<Item = &RegisterValue> {
+        self.proposals.range(self.committed.last().copied().unwrap_or_default()..).map(|(_, proposal)| &*proposal.value)
+    }
+
+    pub fn get_last_proposal(&self, epoch: Epoch) -> Option<&RegisterValue> {
+        let versions = Version { epoch, counter: 0 }..Version { epoch, counter: u64::MAX };
+        Some(&self.proposals.range(versions).next_back()?.1.value)
+    }
+
+    pub fn get_highest_certified_epoch(&self) -> Option<Epoch> {
+        self.certificates.keys().next_back().copied()
+    }
+
+    pub fn record_genesis(&mut self, genesis: &Genesis) {
+        let value = Arc::new(RegisterValue::from_genesis(genesis.to_membership()));
+        self.committed.insert(value.version());
+        self.proposals.insert(value.version(), Proposal { value, parent: None, acceptors: BTreeSet::new() });
+    }
+
+    pub(super) fn record_certificate(&mut self, environment: &mut Environment, certificate: &Arc<EpochCertificate>) {
+        let epoch = certificate.claim.epoch;
+        if let Some(known) = self.certificates.insert(epoch, certificate.clone()) {
+            let description = format_args!("two servers hold a certificate of epoch {}", Summary(&epoch));
+            return environment.require(Check::OneServerPerEpoch, known.claim == certificate.claim, description);
+        }
+        environment.record_situation(Situation::EpochCertified);
+        if !self.committed.contains(&certificate.membership.version) {
+            environment.record_situation(Situation::UncommittedValueAdopted);
+        }
+        self.check_adoption(environment, certificate);
+    }
+
+    /// Returns the value that `value` succeeds, unless `value` was recorded before.
+    pub(super) fn record_proposal(
+        &mut self,
+        environment: &mut Environment,
+        value: &Arc<RegisterValue>,
+    ) -> Option<Arc<RegisterValue>> {
+        let version = Some(value.version()).filter(|version| !self.proposals.contains_key(version))?;
+        let parent_version = match version.counter {
+            1 => self.certificates.get(&version.epoch)?.membership.version,
+            counter => Version { counter: counter - 1, ..version },
+        };
+        let parent = self.proposals.get(&parent_version)?.value.clone();
+        let is_forced = parent_version.epoch.generation < version.epoch.generation;
+        let has_shared_set = value.membership.voter_sets.iter().any(|set| parent.membership.voter_sets.contains(set));
+        let description = format_args!("value {} shares no voter set with its predecessor", Summary(&version));
+        environment.require(Check::Rule("R3"), has_shared_set || is_forced, description);
+        let description = format_args!("value {} is proposed before its predecessor is committed", Summary(&version));
+        environment.require(
+            Check::Rule("R2"),
+            version.counter == 1 || self.committed.contains(&parent_version),
+            description,
+        );
+        self.proposals.insert(
+            version,
+            Proposal { value: value.clone(), parent: Some(parent_version), acceptors: BTreeSet::new() },
+        );
+        Some(parent)
+    }
+
+    pub(super) fn observe_device_message(
+        &mut self,
+        environment: &mut Environment,
+        member: Member,
+        message: &DeviceMessage,
+    ) {
+        if let DeviceMessage::Fenced { body: DeviceBody::Acceptor(AcceptorResponse::Accepted(version)), .. } = *message
+        {
+            self.record_acceptance(environment, member, version);
+        }
+        if !self.forgetful_keys.contains(&member.device_key) {
+            self.statements.entry(member).or_default().check_message(environment, member, message);
+        }
+    }
+
+    fn record_acceptance(&mut self, environment: &mut Environment, member: Member, version: Version) {
+        let Some(Proposal { value, acceptors, .. }) = self.proposals.get_mut(&version) else { return };
+        acceptors.insert(member);
+        if !self.committed.contains(&version) && has_voter_quorum(&value.membership, |voter| acceptors.contains(voter))
+        {
+            environment.print_trace(format_args!("committed: {}", Summary(&**value)));
+            self.committed.insert(version);
+            self.certificates.range(version.epoch..).for_each(|(_, later)| self.check_adoption(environment, later));
+        }
+    }
+
+    /// Requires that the adopted value descends from the last commit of the generation's earlier epochs.
+    fn check_adoption(&self, environment: &mut Environment, certificate: &EpochCertificate) {
+        let epoch = certificate.claim.epoch;
+        let last_commit = self.committed.range(..Version { epoch, counter: 0 }).next_back();
+        let Some(last_commit) = last_commit.filter(|version| version.epoch.generation == epoch.generation) else {
+            return;
+        };
+        let mut ancestors =
+            std::iter::successors(Some(certificate.membership.version), |version| self.proposals.get(version)?.parent);
+        let description =
+            format_args!("epoch {} ignores the committed value {}", Summary(&epoch), Summary(last_commit));
+        environment.require(Check::Rule("S3"), ancestors.any(|version| version == *last_commit), description);
+    }
+}
+
+impl Statements {
+    fn check_message(&mut self, environment: &mut Environment, member: Member, message: &DeviceMessage) {
+        let description = format_args!("store {:?} contradicts itself: {}", member.store_id, Summary(message));
+        if let DeviceMessage::Report(report) = message {
+            let is_monotonic = report.epochs.highest >= self.epoch && report.value_version >= self.accepted;
+            environment.require(Check::Rule("R1"), is_monotonic, description);
+        }
+        let DeviceMessage::Fenced { epoch, ref body } = *message else { return };
+        environment.require(Check::OneServerPerEpoch, epoch >= self.epoch, description);
+        self.epoch = epoch;
+        match *body {
+            DeviceBody::Acceptor(AcceptorResponse::Accepted(version)) => self.accepted = self.accepted.max(version),
+            // Signatures are deterministic, so two promises with one version differ only if their candidates do.
+            DeviceBody::Acceptor(AcceptorResponse::Promised(promise)) => {
+                let is_second = self.promise.replace((epoch, promise)).is_some_and(|(earlier_epoch, earlier)| {
+                    (earlier_epoch, earlier.value_version) == (epoch, promise.value_version) && earlier != promise
+                });
+                environment.require(Check::Rule("S3"), !is_second, description);
+            }
+            _ => {}
+        }
+    }
+}

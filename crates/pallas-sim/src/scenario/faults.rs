@@ -1,0 +1,235 @@
+//! The faults of processes and of the network, and the operator's commands.
+
+use std::time::Duration;
+
+use pallas_protocol::archive::AdminRequest;
+use pallas_protocol::define_listed_enum;
+use pallas_protocol::identity::Revocation;
+use pallas_protocol::quorum::GENESIS_VOTER_COUNT;
+use pallas_protocol::server::ServerState;
+use rand::Rng;
+use rand::seq::{IteratorRandom, index};
+
+use crate::environment::Counter;
+use crate::settings::{SERVER_COUNT, choose_value};
+use crate::world::{Cut, Phase, ServerDisk, Side, World};
+
+define_listed_enum! {
+    /// Something that happens to a site at a random time.
+    Fault {
+        ServerCrash,
+        /// The next server to reach a random phase dies in it.
+        PhaseDeath,
+        ServerPause,
+        /// The server is cut off with a few loyal devices while a spare starts, and comes back later.
+        Zombie,
+        RivalSpares,
+        ServerDiskFailure,
+        ServerFileDamage,
+        /// The server restarts on an earlier copy of its disk.
+        OldServerDisk,
+        ClockJump,
+        Partition,
+        OneWayPartition,
+        ConnectionLoss,
+        /// The server and all devices lose power together.
+        PowerCut,
+        DeviceCrash,
+        DevicePause,
+        DeviceFsyncFailure,
+        DeviceDiskFull,
+        BitFlip,
+        OutboxBitFlip,
+        StoreTruncation,
+        StoreWipe,
+        StoreRollback,
+        StoreClone,
+        DeviceRevocation,
+        ServerRevocation,
+        Import,
+        Drill,
+    }
+}
+
+impl World {
+    /// Injects `fault`, unless the site has nothing that it applies to.
+    pub(super) fn inject_fault(&mut self, fault: Fault) {
+        let max_seconds = choose_value(&mut self.environment.rng, &[1, 8, 8, 25]);
+        let duration = self.environment.draw_duration(Duration::from_secs(max_seconds));
+        self.environment.print_trace(format_args!("fault: {fault:?} ({duration:?})"));
+        if self.apply_fault(fault, duration).is_some() {
+            self.environment.increment_counter(Counter::Fault(fault));
+        }
+    }
+
+    fn apply_fault(&mut self, fault: Fault, duration: Duration) -> Option<()> {
+        let (now, server, devices) = (self.environment.now, self.choose_server(), self.choose_devices());
+        let (end_time, rng) = (now + duration, &mut self.environment.rng);
+        match fault {
+            Fault::ServerCrash => self.replace_server(server?),
+            Fault::PhaseDeath => self.add_fatal_phase(),
+            Fault::ServerPause => {
+                self.servers[server?].process.as_mut()?.clock.pause_process(now, duration, rng.random());
+                self.start_spare(duration / 2)?;
+            }
+            Fault::Zombie => self.create_zombie(server?, devices, end_time + duration)?,
+            Fault::RivalSpares => {
+                self.crash_server(server?);
+                (0..2).try_for_each(|_| self.start_spare(duration).map(drop))?;
+            }
+            Fault::ServerDiskFailure => self.servers[server?].disk_failure_end = now + duration / 4,
+            Fault::ServerFileDamage => self.servers[server?].disk.damage_files(rng),
+            Fault::OldServerDisk => self.restore_old_disk(server?)?,
+            Fault::ClockJump => {
+                self.devices[devices[0]].process.as_mut()?.clock.jump_forward(duration * 4);
+                self.servers[server?].process.as_mut()?.clock.jump_forward(duration * 4);
+            }
+            Fault::Partition | Fault::OneWayPartition => {
+                let servers = if rng.random() { vec![server?] } else { (0..SERVER_COUNT).collect() };
+                let reachable_side =
+                    (fault == Fault::OneWayPartition).then(|| choose_value(rng, &[Side::Server, Side::Device]));
+                self.add_cut(Cut { servers, devices, reachable_side, end_time });
+            }
+            Fault::ConnectionLoss => self.break_connections(&devices),
+            Fault::PowerCut => {
+                self.replace_server(server?);
+                (0..self.devices.len()).for_each(|device| self.restart_device(device, duration / 4));
+            }
+            Fault::DeviceCrash => devices.into_iter().for_each(|device| self.restart_device(device, duration)),
+            Fault::DevicePause => {
+                self.devices[devices[0]].process.as_mut()?.clock.pause_process(now, duration, rng.random())
+            }
+            Fault::DeviceFsyncFailure => self.devices[devices[0]].fsync_failure_end = end_time,
+            Fault::DeviceDiskFull => {
+                devices.into_iter().for_each(|device| self.devices[device].disk_full_end = end_time)
+            }
+            Fault::BitFlip | Fault::OutboxBitFlip | Fault::StoreTruncation | Fault::StoreWipe => {
+                self.damage_store(fault)?
+            }
+            Fault::StoreRollback => self.roll_back_store()?,
+            Fault::StoreClone => self.clone_store()?,
+            Fault::DeviceRevocation => self.revoke_device(server?, devices[0])?,
+            Fault::ServerRevocation => self.revoke_server(server?)?,
+            Fault::Import => self.send_admin_request(server?, AdminRequest::BeginImport),
+            Fault::Drill => {
+                self.send_admin_request(server?, AdminRequest::CheckReadiness);
+                self.send_admin_request(server?, AdminRequest::RunDrill);
+            }
+        }
+        Some(())
+    }
+
+    /// Ends a server. A random stopped one, maybe the same, soon starts, and often meets a second death.
+    pub fn replace_server(&mut self, index: usize) {
+        self.crash_server(index);
+        let delay = self.environment.draw_duration(Duration::from_secs(3));
+        self.start_spare(delay);
+        if self.environment.is_faulty && self.environment.rng.random() {
+            self.add_fatal_phase();
+        }
+    }
+
+    pub(super) fn add_fatal_phase(&mut self) {
+        self.fatal_phases.push(choose_value(&mut self.environment.rng, Phase::ALL));
+    }
+
+    /// Starts a stopped server after `delay`, on its own disk or an empty one.
+    pub(super) fn start_spare(&mut self, delay: Duration) -> Option<usize> {
+        let is_bootstrapped = self.monitor.register.is_bootstrapped();
+        let mut stopped = self.servers.iter_mut().enumerate().filter(|(_, node)| {
+            node.process.is_none() && node.start_time.is_none() && (self.environment.is_faulty || !node.is_revoked)
+        });
+        let (index, node) = if is_bootstrapped { stopped.choose(&mut self.environment.rng) } else { stopped.next() }?;
+        node.start_time = Some(self.environment.now + delay);
+        if is_bootstrapped && self.environment.rng.random() {
+            self.environment.print_trace(format_args!("s{index} gets an empty disk"));
+            node.disk = ServerDisk::default();
+        }
+        Some(index)
+    }
+
+    /// Prefers the servers that hold an epoch.
+    fn choose_server(&mut self) -> Option<usize> {
+        let holds_epoch = |&index: &usize| {
+            matches!(self.servers[index].get_state(), Some(ServerState::Serving | ServerState::Restoring))
+        };
+        let running = (0..SERVER_COUNT).filter(|&index| self.servers[index].process.is_some());
+        running
+            .clone()
+            .filter(holds_epoch)
+            .choose(&mut self.environment.rng)
+            .or_else(|| running.choose(&mut self.environment.rng))
+    }
+
+    fn choose_devices(&mut self) -> Vec<usize> {
+        let (rng, device_count) = (&mut self.environment.rng, self.devices.len());
+        let count = choose_value(rng, &[1, 1, 2, 2, 3, device_count / 2, device_count - 2]);
+        index::sample(rng, device_count, count).into_vec()
+    }
+
+    pub(super) fn add_cut(&mut self, cut: Cut) {
+        self.environment.print_trace(format_args!("{cut:?}"));
+        self.network.cuts.push(cut);
+    }
+
+    fn create_zombie(&mut self, zombie: usize, loyal_devices: Vec<usize>, end_time: Duration) -> Option<()> {
+        self.start_spare(Duration::ZERO)?;
+        let devices = (0..self.devices.len()).filter(|device| !loyal_devices.contains(device)).collect();
+        self.add_cut(Cut { servers: vec![zombie], devices, reachable_side: None, end_time });
+        let servers = (0..SERVER_COUNT).filter(|&server| server != zombie).collect();
+        self.add_cut(Cut { servers, devices: loyal_devices, reachable_side: None, end_time });
+        Some(())
+    }
+
+    /// The first call on a server only copies its disk.
+    fn restore_old_disk(&mut self, index: usize) -> Option<()> {
+        let node = Some(&mut self.servers[index]).filter(|_| self.monitor.register.is_bootstrapped())?;
+        let mut old_disk = node.old_disk.replace(node.disk.clone())?;
+        self.crash_server(index);
+        old_disk.lose_unsynced_writes(&mut self.environment);
+        self.servers[index].disk = old_disk;
+        self.start_server(index);
+        Some(())
+    }
+
+    fn break_connections(&mut self, devices: &[usize]) {
+        for connection in
+            Vec::from_iter(devices.iter().flat_map(|&device| self.network.list_connections(Side::Device, device)))
+        {
+            let side = choose_value(&mut self.environment.rng, &[Side::Server, Side::Device]);
+            self.close_connection(connection, side);
+        }
+    }
+
+    fn restart_device(&mut self, index: usize, max_downtime: Duration) {
+        let downtime = self.environment.draw_duration(max_downtime);
+        self.crash_device(index, Some(downtime));
+    }
+
+    /// Leaves enough devices for a whole voter set.
+    fn revoke_device(&mut self, server: usize, device: usize) -> Option<()> {
+        let originals = &self.devices[..self.environment.settings.device_count];
+        (originals.iter().filter(|node| !node.is_revoked).count() > GENESIS_VOTER_COUNT).then_some(())?;
+        let key = self.devices[device].member.device_key;
+        self.servers[server]
+            .process
+            .as_mut()?
+            .machine
+            .revoke_key(Revocation::sign(&self.site, key, None, &self.fleet_key))
+            .ok()?;
+        self.environment.print_trace(format_args!("s{server} revokes d{device}"));
+        self.devices.iter_mut().for_each(|node| node.is_revoked |= node.member.device_key == key);
+        Some(())
+    }
+
+    /// Revokes at most one server in a seed, which may be the one that gets the command.
+    fn revoke_server(&mut self, server: usize) -> Option<()> {
+        (self.monitor.register.is_bootstrapped() && self.servers.iter().all(|node| !node.is_revoked)).then_some(())?;
+        let revoked = self.environment.rng.random_range(0..SERVER_COUNT);
+        let revocation = Revocation::sign(&self.site, self.servers[revoked].credential.peer.key, None, &self.fleet_key);
+        self.servers[server].process.as_mut()?.machine.revoke_key(revocation).ok()?;
+        self.environment.print_trace(format_args!("s{server} revokes s{revoked}"));
+        self.servers[revoked].is_revoked = true;
+        Some(())
+    }
+}

@@ -1,0 +1,63 @@
+//! Decides from the true contents of the stores whether a set of devices suffices for a rebuild.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pallas_protocol::archive::HolderId;
+use pallas_protocol::ids::Member;
+use pallas_protocol::register::RegisterValue;
+
+use crate::checks::has_voter_quorum;
+use crate::world::World;
+
+/// The smallest ensemble.
+const MIN_WRITABLE_DEVICE_COUNT: usize = 5;
+
+impl World {
+    pub(super) fn list_surviving_devices(&self) -> Vec<usize> {
+        (0..self.devices.len()).filter(|&index| !self.devices[index].is_destroyed).collect()
+    }
+
+    /// Returns whether an empty spare must succeed with `devices` alone, whichever value it adopts.
+    pub(super) fn can_rebuild(&self, devices: &[usize]) -> bool {
+        let members: BTreeSet<Member> = devices.iter().map(|&index| self.devices[index].member).collect();
+        let is_present = |member: &Member| members.contains(member);
+        let Some(committed) = self.monitor.register.get_committed_value() else { return false };
+        // Once a device has promised a later generation, only an order leads on.
+        let mut epochs =
+            devices.iter().filter_map(|&index| Some(self.devices[index].machine()?.acceptor().known_epochs()));
+        epochs.all(|epochs| epochs.highest.generation <= committed.version().epoch.generation)
+            && self.can_form_ensemble(devices)
+            && self.monitor.register.iter_adoptable_values().all(|value| {
+                has_voter_quorum(&value.membership, is_present)
+                    && value.extents.iter().all(|extent| self.monitor.tail.can_recover(extent, is_present))
+                    && self.can_restore_archive(value, devices)
+            })
+    }
+
+    /// Returns the newest value on `devices`, if a forced recovery from it must succeed.
+    pub(super) fn find_forced_base(&self, devices: &[usize]) -> Option<RegisterValue> {
+        let values = devices.iter().filter_map(|&index| self.devices[index].machine()?.acceptor().accepted_value());
+        let newest = values.max_by_key(|value| value.version())?;
+        (self.can_form_ensemble(devices) && self.can_restore_archive(newest, devices)).then(|| newest.clone())
+    }
+
+    fn can_form_ensemble(&self, devices: &[usize]) -> bool {
+        let eligible = devices.iter().map(|&index| &self.devices[index]).filter(|node| !node.is_revoked);
+        BTreeSet::from_iter(eligible.map(|node| node.member.device_key)).len() >= MIN_WRITABLE_DEVICE_COUNT
+    }
+
+    /// A server talks to either one of two clones, so a fragment counts only if both have it.
+    fn can_restore_archive(&self, value: &RegisterValue, devices: &[usize]) -> bool {
+        let mut stores = BTreeMap::<HolderId, Vec<_>>::new();
+        for node in devices.iter().map(|&index| &self.devices[index]) {
+            stores.entry(node.member.into()).or_default().push(&node.storage);
+        }
+        self.monitor.archive.iter_required_stripes(value).all(|stripe| {
+            let available = stripe.locations.iter().filter(|location| {
+                let id = stripe.get_fragment_id(location.index);
+                stores.get(&location.holder).is_some_and(|copies| copies.iter().all(|storage| storage.has_fragment(id)))
+            });
+            available.take(stripe.data_count.into()).count() == usize::from(stripe.data_count)
+        })
+    }
+}

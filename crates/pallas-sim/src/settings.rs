@@ -1,0 +1,147 @@
+//! What the user chooses for a whole campaign, and what each seed draws for itself.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use pallas_protocol::archive::ArchiveConfig;
+use pallas_protocol::quorum::FAULT_BOUND;
+use pallas_protocol::simulation::Mutation;
+use rand::Rng;
+use rand::seq::{IndexedRandom, index};
+
+use crate::scenario::Fault;
+
+pub(crate) const SERVER_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    pub bug: Option<Bug>,
+    /// Prints every event to standard output.
+    pub is_tracing: bool,
+    /// Ignores violations of internal invariants, which shows whether a bug reaches the clients.
+    pub is_promises_only: bool,
+}
+
+/// A deliberate bug that the checks must catch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    Protocol(Mutation),
+    /// Rule R1: a device's driver sends its messages before the transaction is fsynced.
+    ReplyBeforeFsync,
+}
+
+impl Bug {
+    pub fn list_all() -> Vec<Self> {
+        Mutation::ALL.iter().copied().map(Self::Protocol).chain([Self::ReplyBeforeFsync]).collect()
+    }
+}
+
+impl std::fmt::Display for Bug {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Protocol(mutation) => formatter.pad(&format!("{mutation:?}")),
+            Self::ReplyBeforeFsync => formatter.pad("ReplyBeforeFsync"),
+        }
+    }
+}
+
+impl std::str::FromStr for Bug {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let bugs = Self::list_all();
+        let names: Vec<String> = bugs.iter().map(Self::to_string).collect();
+        let index = names.iter().position(|known| known.eq_ignore_ascii_case(name));
+        index.map(|index| bugs[index]).ok_or_else(|| format!("expected one of {}", names.join(", ")))
+    }
+}
+
+/// The parameters of one seed. Each seed omits a random part of the faults, so that the others go deeper.
+#[derive(Clone, Debug)]
+pub(crate) struct Settings {
+    pub device_count: usize,
+    pub archive: ArchiveConfig,
+    pub entries_per_stripe: usize,
+    /// The space for stripe fragments on each device while faults are injected.
+    pub fragment_capacity_bytes: Range<u64>,
+    pub has_beacons: bool,
+    pub has_clock_drift: bool,
+    pub max_network_latency: Duration,
+    pub max_disk_latency: Duration,
+    /// The probability that one message or disk operation takes up to seconds.
+    pub stall_probability: f64,
+    pub duplication_probability: f64,
+    /// How long a message is retransmitted before its connection closes.
+    pub connection_timeout: Duration,
+    pub request_interval: Duration,
+    pub large_write_count: usize,
+    pub fault_duration: Duration,
+    pub fault_interval: Duration,
+    /// A fault appears several times to be drawn more often.
+    pub faults: Vec<Fault>,
+    /// The devices that may be rolled back or cloned: at most f.
+    pub forgetful_devices: Vec<usize>,
+    /// The devices that may lose their register or fragments. With more than f, a rebuild may need an order.
+    pub destructible_devices: Vec<usize>,
+    /// Whether the last rebuild follows the loss of all voters and the ensemble, instead of f devices.
+    pub ends_with_flood: bool,
+}
+
+impl Settings {
+    pub fn generate(rng: &mut impl Rng) -> Self {
+        let ends_with_flood = rng.random_bool(0.06);
+        let device_count = if ends_with_flood { 20 } else { choose_value(rng, &[7, 7, 8, 8, 9, 9, 10, 11, 12, 15]) };
+        let destructible_count = if rng.random_bool(0.15) { device_count } else { FAULT_BOUND };
+        let mut faults = vec![Fault::ServerCrash];
+        for &fault in Fault::ALL {
+            faults.extend(std::iter::repeat_n(fault, choose_value(rng, &[0, 0, 1, 1, 4])));
+        }
+        Self {
+            device_count,
+            archive: generate_archive_config(rng, ends_with_flood),
+            entries_per_stripe: choose_value(rng, &[16, 32, 1_000]),
+            fragment_capacity_bytes: if rng.random_bool(0.2) { 4_000..40_000 } else { 1 << 29..1 << 30 },
+            has_beacons: rng.random(),
+            has_clock_drift: rng.random(),
+            max_network_latency: choose_duration(rng, &[2, 20, 20, 150]),
+            max_disk_latency: choose_duration(rng, &[1, 10, 10, 80]),
+            stall_probability: choose_value(rng, &[0.0, 0.002, 0.02, 0.08]),
+            duplication_probability: choose_value(rng, &[0.0, 0.0, 0.01, 0.1]),
+            connection_timeout: choose_duration(rng, &[4_500, 4_500, 30_000]),
+            request_interval: choose_duration(rng, &[150, 400, 1_000]),
+            large_write_count: if rng.random_bool(0.04) { 2 } else { 0 },
+            fault_duration: choose_duration(rng, &[20_000, 40_000, 70_000]),
+            fault_interval: choose_duration(rng, &[700, 2_000, 5_000]),
+            faults,
+            forgetful_devices: index::sample(rng, device_count, FAULT_BOUND).into_vec(),
+            destructible_devices: index::sample(rng, device_count, destructible_count).into_vec(),
+            ends_with_flood,
+        }
+    }
+}
+
+/// Shortens hours to seconds, so that one seed reaches merging, repair, audits and deletion.
+fn generate_archive_config(rng: &mut impl Rng, has_small_sets: bool) -> ArchiveConfig {
+    ArchiveConfig {
+        seal_interval: choose_duration(rng, &[2_000, 5_000, 15_000, 60_000]),
+        drain_period: choose_duration(rng, &[0, 3_000]),
+        scan_interval: choose_duration(rng, &[4_000, 15_000]),
+        audit_interval: choose_duration(rng, &[10_000, 30_000]),
+        drill_interval: None,
+        deletion_delay: choose_duration(rng, &[0, 5_000]),
+        presence_slot: choose_duration(rng, &[10_000, 3_600_000, 3_600_000]),
+        max_voter_count: if has_small_sets { 7 } else { choose_value(rng, &[7, 7, 9, 51]) },
+        max_ensemble_size: if has_small_sets { 7 } else { choose_value(rng, &[5, 7, 8, 12]) },
+        min_fragment_bytes: choose_value(rng, &[64, 64, 4_096]),
+        max_range_bytes: choose_value(rng, &[512, 32_768]),
+        ..ArchiveConfig::default()
+    }
+}
+
+pub(crate) fn choose_value<T: Copy>(rng: &mut impl Rng, values: &[T]) -> T {
+    *values.choose(rng).expect("`values` is not empty")
+}
+
+fn choose_duration(rng: &mut impl Rng, milliseconds: &[u64]) -> Duration {
+    Duration::from_millis(choose_value(rng, milliseconds))
+}

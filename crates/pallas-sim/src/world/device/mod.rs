@@ -1,0 +1,241 @@
+//! The driver of a simulated device. It holds back messages and results until their transaction is fsynced.
+
+mod storage;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pallas_codec::entry::WriteId;
+use pallas_protocol::acceptor::AcceptorConfig;
+use pallas_protocol::archive::message::HolderResponse;
+use pallas_protocol::device::{Device, DeviceStatus, Event, Input, ReadId};
+use pallas_protocol::identity::Role;
+use pallas_protocol::ids::{ConnectionId, Epoch, Member, StoreId};
+use pallas_protocol::message::{DeviceBody, DeviceMessage};
+use pallas_protocol::storage::StorageError;
+use pallas_protocol::time::Instant;
+use rand::Rng;
+
+pub(crate) use self::storage::SimulatedStorage;
+use super::process::ProcessClock;
+use super::trace::Abbreviated;
+use super::workload::App;
+use super::{Action, Credential, Side, World};
+use crate::checks::PendingRead;
+use crate::environment::{Environment, Situation};
+use crate::settings::Bug;
+
+#[derive(Clone, Copy)]
+pub(crate) enum DeviceTask {
+    Timer,
+    FinishFsync,
+}
+
+pub(super) enum Output {
+    Message(ConnectionId, DeviceMessage),
+    WriteAccepted(WriteId),
+    /// An event for the app, with the device's certified epoch at the time.
+    Event(Epoch, Event),
+}
+
+/// A copy of a device's files, for a later rollback.
+#[derive(Clone)]
+pub(crate) struct Backup {
+    pub storage: SimulatedStorage,
+    pub time: Duration,
+}
+
+pub(crate) struct DeviceNode {
+    pub credential: Credential,
+    /// The identity under which the store was last opened.
+    pub member: Member,
+    pub storage: SimulatedStorage,
+    pub backup: Option<Backup>,
+    pub process: Option<DeviceProcess>,
+    /// When the device starts, if it is stopped.
+    pub start_time: Option<Duration>,
+    pub disk_full_end: Duration,
+    pub fsync_failure_end: Duration,
+    pub app: App,
+    /// Whether a server was told to revoke the key. The revocation may never commit.
+    pub is_revoked: bool,
+    pub is_destroyed: bool,
+}
+
+pub(crate) struct DeviceProcess {
+    pub(super) machine: Device,
+    pub clock: ProcessClock,
+    pub(super) outputs: Vec<Output>,
+    pub(super) pending_reads: BTreeMap<ReadId, PendingRead>,
+    is_syncing: bool,
+}
+
+impl DeviceNode {
+    pub(super) fn new(environment: &mut Environment, index: usize) -> Self {
+        let capacity_bytes = environment.rng.random_range(environment.settings.fragment_capacity_bytes.clone());
+        let credential = Credential::generate(&mut environment.rng, format!("d{index}"), Role::Device);
+        Self::with_storage(credential, SimulatedStorage::new(capacity_bytes))
+    }
+
+    /// Returns a device that starts at the next tick.
+    pub fn with_storage(credential: Credential, storage: SimulatedStorage) -> Self {
+        Self {
+            member: Member { device_key: credential.peer.key, store_id: StoreId::default() },
+            credential,
+            storage,
+            backup: None,
+            process: None,
+            start_time: Some(Duration::ZERO),
+            disk_full_end: Duration::ZERO,
+            fsync_failure_end: Duration::ZERO,
+            app: App::default(),
+            is_revoked: false,
+            is_destroyed: false,
+        }
+    }
+
+    pub fn machine(&self) -> Option<&Device> {
+        self.process.as_ref().map(|process| &process.machine)
+    }
+
+    pub fn get_status(&self) -> DeviceStatus {
+        self.machine().expect("a healed device is running").get_status()
+    }
+
+    pub fn create_backup(&mut self, now: Duration) {
+        self.backup = Some(Backup { storage: self.storage.copy_synced_state(), time: now });
+    }
+}
+
+impl World {
+    pub fn start_device(&mut self, index: usize) {
+        let (node, environment) = (&mut self.devices[index], &mut self.environment);
+        node.start_time = None;
+        if node.process.is_some() {
+            return;
+        }
+        let config = AcceptorConfig { signing_key: node.credential.signing_key.clone(), site: self.site.clone() };
+        let machine = Device::load(config, &mut node.storage, &mut environment.rng)
+            .unwrap_or_else(|error| panic!("d{index} cannot open its store: {error}"));
+        node.storage.sync_changes();
+        node.member = machine.acceptor().member();
+        environment.print_trace(format_args!("d{index} starts with store id {:?}", node.member.store_id));
+        let clock = ProcessClock::start(environment);
+        node.process = Some(DeviceProcess {
+            machine,
+            clock,
+            outputs: Vec::new(),
+            pending_reads: BTreeMap::new(),
+            is_syncing: false,
+        });
+    }
+
+    /// Cuts the device's power. Its open transaction is lost or durable as a whole, and nobody learns which.
+    pub fn crash_device(&mut self, index: usize, downtime: Option<Duration>) {
+        let (node, environment) = (&mut self.devices[index], &mut self.environment);
+        node.start_time = downtime.map(|downtime| environment.now + downtime);
+        if node.process.take().is_none() {
+            return;
+        }
+        environment.print_trace(format_args!("d{index} crashes"));
+        if environment.rng.random_bool(0.3) {
+            node.storage.sync_changes();
+        } else if node.storage.needs_fsync() {
+            environment.record_situation(Situation::UnsyncedTransactionLost);
+        }
+        node.storage.discard_unsynced_changes();
+        self.close_all_connections(Side::Device, index);
+    }
+
+    pub(super) fn run_device_task(&mut self, index: usize, process_id: u64, task: DeviceTask) {
+        let (node, now) = (&mut self.devices[index], self.environment.now);
+        let Some(process) = node.process.as_mut().filter(|process| process.clock.process_id == process_id) else {
+            return;
+        };
+        if let Some(pause) = process.clock.get_remaining_pause(now) {
+            return self.environment.schedule_action(pause, Action::Device { index, process_id, task });
+        }
+        match task {
+            DeviceTask::Timer if !process.clock.take_expired_timer(now) => {}
+            DeviceTask::Timer => self.run_transaction(index, |_, _, _| Ok(())).unwrap_or_default(),
+            DeviceTask::FinishFsync if now < node.fsync_failure_end => self.crash_device(index, Some(Duration::ZERO)),
+            DeviceTask::FinishFsync => {
+                process.is_syncing = false;
+                node.storage.sync_changes();
+            }
+        }
+        self.release_outputs(index);
+    }
+
+    pub(super) fn pass_device_input(&mut self, index: usize, input: Input) {
+        self.run_transaction(index, |process, now, storage| process.machine.handle_input(now, storage, input));
+        self.release_outputs(index);
+    }
+
+    /// Runs `operation` in the open transaction. A storage error restarts the device, as its real driver does.
+    pub(super) fn run_transaction<T>(
+        &mut self,
+        index: usize,
+        operation: impl FnOnce(&mut DeviceProcess, Instant, &mut SimulatedStorage) -> Result<T, StorageError>,
+    ) -> Option<T> {
+        let (node, environment) = (&mut self.devices[index], &mut self.environment);
+        let (process, storage) = (node.process.as_mut()?, &mut node.storage);
+        let (now, process_id) = (process.clock.get_local_time(environment.now), process.clock.process_id);
+        storage.is_disk_full = environment.now < node.disk_full_end;
+        let result =
+            operation(process, now, storage).and_then(|value| process.machine.advance(now, storage).map(|()| value));
+        if let Err(error) = &result {
+            environment.print_trace(format_args!("d{index} discards a transaction: {error}"));
+            storage.discard_unsynced_changes();
+            self.crash_device(index, Some(Duration::ZERO));
+            return None;
+        }
+        let epoch = process.machine.acceptor().known_epochs().certified;
+        while let Some((connection, message)) = process.machine.poll_message() {
+            process.outputs.push(Output::Message(connection, message));
+        }
+        while let Some(event) = process.machine.poll_event() {
+            process.outputs.push(Output::Event(epoch, event));
+        }
+        if let Some(delay) =
+            process.machine.next_deadline().and_then(|time| process.clock.set_timer(environment.now, time))
+        {
+            environment.schedule_action(delay, Action::Device { index, process_id, task: DeviceTask::Timer });
+        }
+        if !process.is_syncing && storage.needs_fsync() {
+            process.is_syncing = true;
+            let latency = environment.draw_latency(environment.settings.max_disk_latency);
+            environment.schedule_action(latency, Action::Device { index, process_id, task: DeviceTask::FinishFsync });
+        }
+        result.ok()
+    }
+
+    /// Hands out the messages and results of the transaction, unless its fsync is still running (rule R1).
+    pub(super) fn release_outputs(&mut self, index: usize) {
+        let Some(process) = &mut self.devices[index].process else { return };
+        if process.is_syncing && self.environment.options.bug != Some(Bug::ReplyBeforeFsync) {
+            return;
+        }
+        for output in std::mem::take(&mut process.outputs) {
+            match output {
+                Output::Message(connection, message) => self.send_device_message(index, connection, &message),
+                Output::WriteAccepted(write_id) => self.record_accepted_write(index, write_id),
+                Output::Event(epoch, event) => {
+                    self.environment.print_trace(format_args!("d{index} tells its app {}", Abbreviated(&event)));
+                    self.handle_app_event(index, epoch, event);
+                }
+            }
+        }
+    }
+
+    fn send_device_message(&mut self, index: usize, connection: ConnectionId, message: &DeviceMessage) {
+        let previous_root = self.monitor.get_committed_root();
+        self.monitor.observe_device_message(&mut self.environment, self.devices[index].member, message);
+        if self.monitor.get_committed_root() != previous_root {
+            self.monitor.check_listed_fragments(&mut self.environment, &self.devices);
+        } else if let DeviceMessage::Fenced { body: DeviceBody::Holder(HolderResponse::Deleted { .. }), .. } = message {
+            self.monitor.check_listed_fragments(&mut self.environment, &self.devices[index..=index]);
+        }
+        self.send_message(connection, Side::Server, message.encode());
+    }
+}

@@ -1,0 +1,150 @@
+//! One simulated site: servers and devices that run the production state machines, and the network between them.
+
+mod device;
+mod network;
+mod process;
+mod server;
+mod trace;
+mod workload;
+
+use std::time::Duration;
+
+use pallas_codec::cipher::DataKey;
+use pallas_codec::signing::SigningKey;
+use pallas_protocol::identity::{Peer, Role, Site, SiteId};
+use pallas_protocol::server::ServerState;
+use rand::Rng;
+
+pub(crate) use self::device::{DeviceNode, DeviceTask, SimulatedStorage};
+pub(crate) use self::network::{Cut, Network, NetworkAction, Side};
+pub use self::server::Phase;
+pub(crate) use self::server::{ServerDisk, ServerNode, ServerTask, replay_record};
+pub(crate) use self::trace::Summary;
+use crate::checks::{Check, History, Monitor, Violation};
+use crate::environment::{Environment, Situation};
+use crate::settings::{Options, SERVER_COUNT};
+
+pub(crate) const DATA_KEY: DataKey = DataKey([7; 32]);
+/// The period of discovery and of restarts.
+const TICK_INTERVAL: Duration = Duration::from_millis(400);
+/// About fifty times the steps of an average seed.
+const MAX_STEP_COUNT: u64 = 2_000_000;
+
+pub(crate) enum Action {
+    /// A task is dropped if the process with `process_id` has ended.
+    Server {
+        index: usize,
+        process_id: u64,
+        task: Box<ServerTask>,
+    },
+    Device {
+        index: usize,
+        process_id: u64,
+        task: DeviceTask,
+    },
+    Network(NetworkAction),
+    ClientRequest,
+    Tick,
+}
+
+#[derive(Clone)]
+pub(crate) struct Credential {
+    pub signing_key: SigningKey,
+    pub peer: Peer,
+}
+
+impl Credential {
+    fn generate(rng: &mut impl Rng, name: String, role: Role) -> Self {
+        let signing_key = SigningKey::from_seed(&rng.random());
+        Self { peer: Peer::new(signing_key.public_key(), name, role), signing_key }
+    }
+}
+
+pub(crate) struct World {
+    pub environment: Environment,
+    pub network: Network,
+    pub servers: Vec<ServerNode>,
+    /// The site's devices, followed by their clones.
+    pub devices: Vec<DeviceNode>,
+    pub history: History,
+    pub monitor: Monitor,
+    pub fleet_key: SigningKey,
+    pub site: Site,
+    /// The next server to enter one of these phases dies within a few effects.
+    pub fatal_phases: Vec<Phase>,
+    pub has_workload: bool,
+    pub step_count: u64,
+    /// A digest of all messages and their times, by which two runs of one seed are compared.
+    pub fingerprint: u64,
+}
+
+impl World {
+    /// Returns a site whose devices and first server start at time 0.
+    pub fn new(seed: u64, options: Options) -> Self {
+        let mut environment = Environment::new(seed, options);
+        environment.print_trace(format_args!("{:?}", environment.settings));
+        environment.schedule_action(Duration::ZERO, Action::Tick);
+        environment.schedule_action(Duration::ZERO, Action::ClientRequest);
+        let fleet_key = SigningKey::from_seed(&environment.rng.random());
+        Self {
+            network: Network::default(),
+            servers: (0..SERVER_COUNT).map(|index| ServerNode::new(&mut environment, index)).collect(),
+            devices: (0..environment.settings.device_count)
+                .map(|index| DeviceNode::new(&mut environment, index))
+                .collect(),
+            history: History::default(),
+            monitor: Monitor::default(),
+            site: Site { fleet_key: fleet_key.public_key(), id: SiteId([1; 16]), name: "simulated".into() },
+            fleet_key,
+            fatal_phases: Vec::new(),
+            has_workload: true,
+            step_count: 0,
+            fingerprint: 0,
+            environment,
+        }
+    }
+
+    /// Runs every action of the next `duration`, and one more.
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        let end = self.environment.now + duration;
+        while self.environment.now < end && self.environment.violation.is_none() {
+            self.step_count += 1;
+            self.environment.require(
+                Check::Progress,
+                self.step_count < MAX_STEP_COUNT,
+                format_args!("the seed exceeds {MAX_STEP_COUNT} steps, which indicates a livelock"),
+            );
+            match self.environment.pop_action() {
+                Action::Server { index, process_id, task } => self.run_server_task(index, process_id, task),
+                Action::Device { index, process_id, task } => self.run_device_task(index, process_id, task),
+                Action::Network(action) => self.run_network_action(action),
+                Action::ClientRequest => self.issue_random_request(),
+                Action::Tick => self.run_tick(),
+            }
+        }
+        self.environment.violation.clone().map_or(Ok(()), Err)
+    }
+
+    fn run_tick(&mut self) {
+        let is_due = |start_time: Option<Duration>, now| start_time.is_some_and(|start_time| start_time <= now);
+        for index in 0..self.servers.len() {
+            if is_due(self.servers[index].start_time, self.environment.now) {
+                self.start_server(index);
+            }
+        }
+        for index in 0..self.devices.len() {
+            if is_due(self.devices[index].start_time, self.environment.now) {
+                self.start_device(index);
+            }
+        }
+        if self.count_serving_servers() > 1 {
+            self.environment.record_situation(Situation::TwoServersServing);
+        }
+        self.discover_servers(TICK_INTERVAL);
+        self.environment.schedule_action(TICK_INTERVAL, Action::Tick);
+    }
+
+    pub fn count_serving_servers(&self) -> usize {
+        self.servers.iter().filter(|server| server.get_state() == Some(ServerState::Serving)).count()
+    }
+}

@@ -1,0 +1,266 @@
+//! Connections between servers and devices, with the transport's guarantees and no others.
+//!
+//! Messages travel in their wire format, each with its own latency. One that cannot be delivered is retransmitted
+//! until its connection times out. The two ends of a connection close at different times.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pallas_protocol::device::Input;
+use pallas_protocol::ids::{ConnectionId, Member};
+use pallas_protocol::message::{DeviceMessage, ServerMessage};
+use pallas_protocol::server::Event;
+use pallas_protocol::transport::DiscoveryMode;
+use rand::Rng;
+
+use super::process::ProcessClock;
+use super::trace::Summary;
+use super::{Action, World};
+use crate::environment::Situation;
+
+const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(1_500);
+/// An idle end learns from its keep-alive that the other end has closed.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(25);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Side {
+    Server,
+    Device,
+}
+
+impl Side {
+    fn opposite(self) -> Self {
+        if self == Self::Server { Self::Device } else { Self::Server }
+    }
+}
+
+/// A partition between some servers and some devices.
+#[derive(Clone, Debug)]
+pub(crate) struct Cut {
+    pub servers: Vec<usize>,
+    pub devices: Vec<usize>,
+    /// The side that still receives messages, if the partition is one-way.
+    pub reachable_side: Option<Side>,
+    pub end_time: Duration,
+}
+
+#[derive(Clone)]
+pub(crate) struct Packet {
+    connection: ConnectionId,
+    receiver: Side,
+    payload: Bytes,
+    sent_at: Duration,
+}
+
+pub(crate) enum NetworkAction {
+    Connect { server: usize, device: usize },
+    Deliver(Packet),
+    Close(ConnectionId, Side),
+}
+
+#[derive(Clone, Copy)]
+struct Connection {
+    server: usize,
+    device: usize,
+    member: Member,
+    /// Indexed by [`Side`].
+    is_open: [bool; 2],
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    pub cuts: Vec<Cut>,
+    /// Indexed by [`ConnectionId`].
+    connections: Vec<Connection>,
+    /// The connections of which at least one end is open.
+    open_connections: Vec<ConnectionId>,
+}
+
+impl Network {
+    fn is_cut(&self, now: Duration, server: usize, device: usize, receiver: Side) -> bool {
+        self.cuts.iter().any(|cut| {
+            now < cut.end_time
+                && cut.reachable_side != Some(receiver)
+                && cut.servers.contains(&server)
+                && cut.devices.contains(&device)
+        })
+    }
+
+    fn get_connection(&self, id: ConnectionId) -> Connection {
+        self.connections[id.0 as usize]
+    }
+
+    /// Lists the connections that are open at the node with `index` on `side`.
+    pub fn list_connections(&self, side: Side, index: usize) -> Vec<ConnectionId> {
+        let is_selected = |&id: &ConnectionId| {
+            let Connection { server, device, is_open, .. } = self.get_connection(id);
+            is_open[side as usize] && index == if side == Side::Server { server } else { device }
+        };
+        self.open_connections.iter().copied().filter(is_selected).collect()
+    }
+
+    fn find_device_end(&self, server: usize, device: usize) -> Option<ConnectionId> {
+        self.open_connections.iter().copied().find(|&id| {
+            let connection = self.get_connection(id);
+            (connection.server, connection.device) == (server, device) && connection.is_open[Side::Device as usize]
+        })
+    }
+}
+
+impl World {
+    pub(super) fn run_network_action(&mut self, action: NetworkAction) {
+        match action {
+            NetworkAction::Connect { server, device } => self.open_connection(server, device),
+            NetworkAction::Deliver(packet) => self.receive_packet(packet),
+            NetworkAction::Close(id, side) => self.close_connection(id, side),
+        }
+    }
+
+    /// Lets each device find each server within `interval`, with a probability that depends on its discovery mode.
+    pub(super) fn discover_servers(&mut self, interval: Duration) {
+        self.network.cuts.retain(|cut| cut.end_time > self.environment.now);
+        for (device, node) in self.devices.iter().enumerate() {
+            let probability = match node.machine().map(|machine| machine.discovery_mode()) {
+                None => continue,
+                Some(DiscoveryMode::Searching) => 0.8,
+                Some(_) if self.environment.settings.has_beacons => 0.3,
+                Some(DiscoveryMode::Voter) => 0.04,
+                Some(DiscoveryMode::Settled) => continue,
+            };
+            for server in (0..self.servers.len()).filter(|&server| self.servers[server].process.is_some()) {
+                let action = match self.network.find_device_end(server, device) {
+                    None => NetworkAction::Connect { server, device },
+                    Some(id) if self.network.get_connection(id).is_open[Side::Server as usize] => continue,
+                    Some(id) => NetworkAction::Close(id, Side::Device),
+                };
+                if self.can_handshake(server, device) && self.environment.rng.random_bool(probability) {
+                    let delay = self.environment.draw_duration(interval);
+                    self.environment.schedule_action(delay, Action::Network(action));
+                }
+            }
+        }
+    }
+
+    fn can_handshake(&self, server: usize, device: usize) -> bool {
+        [Side::Server, Side::Device].into_iter().all(|side| self.can_receive(server, device, side))
+    }
+
+    fn can_receive(&self, server: usize, device: usize, receiver: Side) -> bool {
+        let now = self.environment.now;
+        self.get_clock(server, device, receiver).is_some_and(|clock| clock.get_remaining_pause(now).is_none())
+            && !self.network.is_cut(now, server, device, receiver)
+    }
+
+    fn get_clock(&self, server: usize, device: usize, side: Side) -> Option<&ProcessClock> {
+        match side {
+            Side::Server => self.servers[server].process.as_ref().map(|process| &process.clock),
+            Side::Device => self.devices[device].process.as_ref().map(|process| &process.clock),
+        }
+    }
+
+    fn open_connection(&mut self, server: usize, device: usize) {
+        if !self.can_handshake(server, device) || self.network.find_device_end(server, device).is_some() {
+            return;
+        }
+        let connection = ConnectionId(self.network.connections.len() as u64);
+        self.network.connections.push(Connection {
+            server,
+            device,
+            member: self.devices[device].member,
+            is_open: [true; 2],
+        });
+        self.network.open_connections.push(connection);
+        self.environment.print_trace(format_args!("d{device} connects to s{server}"));
+        let (server_peer, peer) =
+            (self.servers[server].credential.peer.clone(), self.devices[device].credential.peer.clone());
+        self.pass_device_input(device, Input::Connected { connection, server: server_peer });
+        self.pass_server_event(server, Event::Connected { connection, peer });
+    }
+
+    pub(super) fn send_message(&mut self, connection: ConnectionId, receiver: Side, payload: Vec<u8>) {
+        if !self.network.get_connection(connection).is_open[receiver.opposite() as usize] {
+            return;
+        }
+        let environment = &mut self.environment;
+        let seed = self.fingerprint ^ environment.now.as_nanos() as u64;
+        self.fingerprint = xxhash_rust::xxh3::xxh3_64_with_seed(&payload, seed);
+        let packet = Packet { connection, receiver, payload: payload.into(), sent_at: environment.now };
+        let is_duplicated =
+            environment.is_faulty && environment.rng.random_bool(environment.settings.duplication_probability);
+        if is_duplicated {
+            environment.record_situation(Situation::MessageDuplicated);
+        }
+        for packet in std::iter::repeat_n(packet, 1 + usize::from(is_duplicated)) {
+            let latency = environment.draw_latency(environment.settings.max_network_latency);
+            environment.schedule_action(latency, Action::Network(NetworkAction::Deliver(packet)));
+        }
+    }
+
+    fn receive_packet(&mut self, packet: Packet) {
+        let Packet { connection, receiver, sent_at, .. } = packet;
+        let Connection { server, device, is_open, .. } = self.network.get_connection(connection);
+        if is_open[receiver as usize] && self.can_receive(server, device, receiver) {
+            return self.deliver_message(connection, receiver, &packet.payload);
+        }
+        let environment = &mut self.environment;
+        let remaining_time = (sent_at + environment.settings.connection_timeout).saturating_sub(environment.now);
+        if is_open == [true; 2] && !remaining_time.is_zero() {
+            let delay = environment.draw_duration(MAX_RETRANSMISSION_INTERVAL);
+            environment.schedule_action(delay, Action::Network(NetworkAction::Deliver(packet)));
+        } else {
+            environment.record_situation(Situation::MessageLost);
+            let delay = environment.draw_duration(remaining_time);
+            environment.schedule_action(delay, Action::Network(NetworkAction::Close(connection, receiver.opposite())));
+        }
+    }
+
+    /// Like a real driver, the receiver closes the connection if it cannot decode `payload`.
+    pub fn deliver_message(&mut self, connection: ConnectionId, receiver: Side, payload: &[u8]) {
+        let Connection { server, device, member, .. } = self.network.get_connection(connection);
+        let result = match receiver {
+            Side::Server => DeviceMessage::decode(payload).map(|message| {
+                self.environment.print_trace(format_args!("d{device} -> s{server} {}", Summary(&message)));
+                self.monitor.observe_delivery(member, connection, &message);
+                self.pass_server_event(server, Event::Message { connection, message });
+            }),
+            Side::Device => ServerMessage::decode(payload).map(|message| {
+                self.environment.print_trace(format_args!("s{server} -> d{device} {}", Summary(&message)));
+                self.pass_device_input(device, Input::Message { connection, message });
+            }),
+        };
+        if result.is_err() {
+            self.close_connection(connection, receiver);
+        }
+    }
+
+    /// Closes the end on `side`. The other end learns of it at once, or only when it next sends.
+    pub fn close_connection(&mut self, connection: ConnectionId, side: Side) {
+        let Connection { server, device, is_open, .. } = self.network.get_connection(connection);
+        if !is_open[side as usize] {
+            return;
+        }
+        let clock = self.get_clock(server, device, side);
+        if let Some(pause) = clock.and_then(|clock| clock.get_remaining_pause(self.environment.now)) {
+            return self.environment.schedule_action(pause, Action::Network(NetworkAction::Close(connection, side)));
+        }
+        self.network.connections[connection.0 as usize].is_open[side as usize] = false;
+        let environment = &mut self.environment;
+        if is_open[side.opposite() as usize] {
+            let is_notified = environment.rng.random_bool(0.3);
+            let max_delay = if is_notified { environment.settings.max_network_latency } else { KEEP_ALIVE_INTERVAL };
+            let delay = environment.draw_duration(max_delay);
+            environment.schedule_action(delay, Action::Network(NetworkAction::Close(connection, side.opposite())));
+        } else {
+            self.network.open_connections.retain(|&other| other != connection);
+        }
+        environment.print_trace(format_args!("the connection of s{server} and d{device} closes at the {side:?}"));
+        match side {
+            Side::Server => self.pass_server_event(server, Event::Disconnected { connection }),
+            Side::Device => self.pass_device_input(device, Input::Disconnected { connection }),
+        }
+    }
+
+    pub(super) fn close_all_connections(&mut self, side: Side, index: usize) {
+        self.network.list_connections(side, index).into_iter().for_each(|id| self.close_connection(id, side));
+    }
+}

@@ -1,0 +1,69 @@
+//! The operator's requests to a server's archive: bulk loads, checks and drills.
+
+use std::time::Duration;
+
+use pallas_codec::entry::{Operation, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_protocol::archive::status::DrillOutcome;
+use pallas_protocol::archive::{AdminError, AdminReply, AdminRequest, ArchiveEvent, RequestId};
+use pallas_protocol::record::evaluate_write;
+use pallas_protocol::server::Event;
+use pallas_protocol::write::{AdmittedWrite, Change, Write};
+use rand::Rng;
+
+use super::ServerTask;
+use crate::environment::Situation;
+use crate::world::World;
+
+const IMPORT_SESSION: RequestId = RequestId(1);
+const IMPORT_SEGMENT: RequestId = RequestId(2);
+const OTHER_REQUEST: RequestId = RequestId(3);
+
+impl World {
+    pub fn send_admin_request(&mut self, index: usize, body: AdminRequest) {
+        let request = match body {
+            AdminRequest::BeginImport => IMPORT_SESSION,
+            AdminRequest::ImportSegment { .. } => IMPORT_SEGMENT,
+            _ => OTHER_REQUEST,
+        };
+        let event = Event::Archive(ArchiveEvent::Requested { request, body });
+        self.schedule_server_task(index, Duration::ZERO, ServerTask::Complete(event));
+    }
+
+    pub(super) fn handle_admin_reply(
+        &mut self,
+        index: usize,
+        request: RequestId,
+        result: Result<AdminReply, AdminError>,
+    ) {
+        match (request, result) {
+            (IMPORT_SESSION, Ok(AdminReply::Sealed(sealed))) => self.import_record(index, WritePosition(sealed.0 + 1)),
+            (IMPORT_SEGMENT, result) => {
+                if let (Ok(_), Some(process)) = (result, &self.servers[index].process) {
+                    self.environment.record_situation(Situation::ImportCommitted);
+                    self.history.accept_write(self.environment.now, process.workers.staged_entries[0].write_id);
+                }
+                self.send_admin_request(index, AdminRequest::EndImport { session: IMPORT_SESSION });
+            }
+            (_, Ok(AdminReply::Drill(report))) if report.outcome == DrillOutcome::Passed => {
+                self.environment.record_situation(Situation::DrillPassed);
+            }
+            _ => {}
+        }
+    }
+
+    fn import_record(&mut self, index: usize, position: WritePosition) {
+        let Some(process) = &mut self.servers[index].process else { return };
+        let id = WriteId { producer: ProducerId(self.environment.rng.random()), sequence: 1 };
+        let changes =
+            vec![Change::new(RecordKey { collection: "imported".into(), id: id.to_string() }, Operation::Put, "{}")];
+        self.history.submit_write(id, None, None, changes.clone());
+        let write = Write { id, previous_producer_write: None, time_ms: 0, changes };
+        let admitted = AdmittedWrite { write, device: "import".into(), is_refused: false };
+        let Ok(evaluated) = evaluate_write(&admitted, position, |_| Ok::<_, std::convert::Infallible>(None));
+        process.workers.staged_entries = evaluated.entries;
+        self.send_admin_request(
+            index,
+            AdminRequest::ImportSegment { session: IMPORT_SESSION, positions: position..=position },
+        );
+    }
+}

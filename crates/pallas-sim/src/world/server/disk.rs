@@ -1,0 +1,250 @@
+//! A server's disk, and the workers that run effects on it with random latencies.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pallas_codec::entry::LogEntry;
+use pallas_codec::hash::Hash;
+use pallas_protocol::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
+use pallas_protocol::archive::worker::{WorkResult, run_work};
+use pallas_protocol::archive::{ArchiveEffect, ArchiveEvent, Work, WorkError, WorkOutput, Workspace};
+use pallas_protocol::ids::{BatchPosition, Epoch};
+use pallas_protocol::server::{Effect, Event, GenesisState, StoreEffect};
+use rand::Rng;
+
+use super::ServerTask;
+use super::record_store::run_store_effect;
+use crate::checks::{Check, History};
+use crate::environment::{Environment, Situation};
+use crate::world::trace::Abbreviated;
+use crate::world::{DATA_KEY, World};
+
+const FAILURE_MESSAGE: &str = "the disk is full or an fsync failed";
+
+#[derive(Clone)]
+struct StoredBatch {
+    position: BatchPosition,
+    hash: Hash,
+    ciphertext: Bytes,
+    is_synced: bool,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct ServerDisk {
+    pub(super) genesis: GenesisState,
+    batches: Vec<StoredBatch>,
+    files: MemoryFiles,
+}
+
+impl ServerDisk {
+    pub(super) fn new(genesis: GenesisState) -> Self {
+        Self { genesis, ..Self::default() }
+    }
+
+    /// Each unsynced batch survives, is torn or is lost. Stripe files are never fsynced.
+    pub fn lose_unsynced_writes(&mut self, environment: &mut Environment) {
+        self.batches.retain_mut(|batch| {
+            if std::mem::replace(&mut batch.is_synced, true) || environment.rng.random_bool(0.3) {
+                return true;
+            }
+            let is_torn = environment.rng.random();
+            environment.record_situation(if is_torn {
+                Situation::UnsyncedBatchTorn
+            } else {
+                Situation::UnsyncedBatchLost
+            });
+            damage_bytes(&mut environment.rng, &mut batch.ciphertext);
+            is_torn
+        });
+        if environment.rng.random_bool(0.2) {
+            self.damage_files(&mut environment.rng);
+        }
+    }
+
+    /// Truncates a random part of the files, or flips a bit in them.
+    pub fn damage_files(&mut self, rng: &mut impl Rng) {
+        let batches = self.batches.iter_mut().map(|batch| &mut batch.ciphertext);
+        for contents in batches.chain(self.files.stripes.values_mut()).chain(self.files.fragments.values_mut()) {
+            if rng.random_bool(0.3) {
+                damage_bytes(rng, contents);
+            }
+        }
+    }
+}
+
+fn damage_bytes(rng: &mut impl Rng, contents: &mut Bytes) {
+    let mut damaged = contents.to_vec();
+    let offset = rng.random_range(0..damaged.len().max(1));
+    match damaged.get_mut(offset) {
+        Some(byte) if rng.random() => *byte ^= 1 << rng.random_range(0..8),
+        _ => damaged.truncate(offset),
+    }
+    *contents = damaged.into();
+}
+
+/// The effects of one queue run in order. All others may overtake each other.
+#[derive(Clone, Copy)]
+enum Queue {
+    BatchLog,
+    RecordStore,
+    OrderedWork,
+}
+
+/// The state of the driver that a crash loses.
+pub(super) struct Workers {
+    /// Its files are on the [`ServerDisk`], except while work runs.
+    pub live: MemoryWorkspace<LogEntry>,
+    scratch: MemoryWorkspace<LogEntry>,
+    /// The entries of a bulk load, which no read sees before their segment is installed.
+    pub staged_entries: Vec<LogEntry>,
+    /// When the last effect of each [`Queue`] runs.
+    queue_end_times: [Duration; 3],
+    failed_epoch: Option<Epoch>,
+    /// The length of the prefix of the log that the history has seen.
+    published_length: usize,
+}
+
+impl Workers {
+    pub fn new(entries_per_stripe: usize) -> Self {
+        let live = MemoryWorkspace::new(MemoryFiles::default(), entries_per_stripe);
+        Self {
+            scratch: live.clone(),
+            live,
+            staged_entries: Vec::new(),
+            queue_end_times: [Duration::ZERO; 3],
+            failed_epoch: None,
+            published_length: 0,
+        }
+    }
+
+    fn run_work(&mut self, files: &mut MemoryFiles, workspace: Workspace, work: Work) -> WorkResult {
+        match work {
+            Work::CompareScratch if self.live.log.starts_with(&self.scratch.log) => Ok(WorkOutput::Done),
+            Work::CompareScratch => Err(WorkError::from_cause("the drill restored another history")),
+            Work::DiscardScratch => {
+                self.scratch = MemoryWorkspace::new(MemoryFiles::default(), 1);
+                Ok(WorkOutput::Done)
+            }
+            work if workspace == Workspace::Scratch => run_work(&mut self.scratch, &DATA_KEY, work),
+            work => {
+                let saved_length = self.live.log.len();
+                let is_import =
+                    matches!(&work, Work::BuildSegment(positions) if positions.start().0 > saved_length as u64);
+                self.live.log.extend(self.staged_entries.iter().filter(|_| is_import).cloned());
+                std::mem::swap(files, &mut self.live.files);
+                let result = run_work(&mut self.live, &DATA_KEY, work);
+                std::mem::swap(files, &mut self.live.files);
+                self.live.log.truncate(if is_import { saved_length } else { usize::MAX });
+                result
+            }
+        }
+    }
+
+    /// Shows the history whatever the store holds afterwards, because any client could read it.
+    fn run_store_effect(
+        &mut self,
+        environment: &mut Environment,
+        history: &mut History,
+        epoch: Epoch,
+        effect: StoreEffect,
+    ) -> Option<Event> {
+        let log = &mut self.live.log;
+        if let StoreEffect::RestoreTail { sealed, .. } = effect {
+            let description = format_args!("a server resumes with {} of {} sealed writes", log.len(), sealed.0);
+            environment.require(Check::NoPartialData, log.len() as u64 >= sealed.0, description);
+            self.published_length = 0;
+        }
+        let event = run_store_effect(log, effect)?;
+        history.publish_log(environment, epoch, log, std::mem::replace(&mut self.published_length, log.len()));
+        Some(Event::Store { epoch, event })
+    }
+}
+
+impl World {
+    pub(super) fn queue_disk_effect(&mut self, index: usize, effect: Effect) {
+        let (node, environment) = (&mut self.servers[index], &mut self.environment);
+        let Some(process) = &mut node.process else { return };
+        let queue = match &effect {
+            Effect::Archive(ArchiveEffect::Run { work, .. }) => work.is_ordered().then_some(Queue::OrderedWork),
+            Effect::Store { .. } => Some(Queue::RecordStore),
+            _ => Some(Queue::BatchLog),
+        };
+        if let Effect::AppendBatch { position, hash, ref ciphertext } = effect {
+            node.disk.batches.push(StoredBatch { position, hash, ciphertext: ciphertext.clone(), is_synced: false });
+        }
+        let mut end_time = environment.now + environment.draw_latency(environment.settings.max_disk_latency);
+        if let Some(queue) = queue {
+            end_time = end_time.max(process.workers.queue_end_times[queue as usize]);
+            process.workers.queue_end_times[queue as usize] = end_time;
+        }
+        self.schedule_server_task(index, end_time - self.environment.now, ServerTask::Execute(effect));
+    }
+
+    pub(super) fn execute_disk_effect(&mut self, index: usize, effect: Effect) {
+        self.environment.print_trace(format_args!("s{index} runs {}", Abbreviated(&effect)));
+        let is_read =
+            matches!(effect, Effect::Store { effect: StoreEffect::Answer { .. } | StoreEffect::FindReceipts(_), .. });
+        match self.run_disk_effect(index, effect) {
+            Some(event) if is_read => {
+                let latency = self.environment.draw_latency(self.environment.settings.max_disk_latency);
+                self.schedule_server_task(index, latency, ServerTask::Complete(event));
+            }
+            Some(event) => {
+                if matches!(event, Event::DiskFailed(_) | Event::Archive(ArchiveEvent::Finished { result: Err(_), .. }))
+                {
+                    self.environment.print_trace(format_args!("s{index} gets {event:?}"));
+                }
+                self.pass_server_event(index, event);
+            }
+            None => {}
+        }
+    }
+
+    fn run_disk_effect(&mut self, index: usize, effect: Effect) -> Option<Event> {
+        let (node, environment) = (&mut self.servers[index], &mut self.environment);
+        let (disk, workers) = (&mut node.disk, &mut node.process.as_mut()?.workers);
+        let has_failed = environment.now < node.disk_failure_end && environment.rng.random();
+        let create_failure = || Event::DiskFailed(FAILURE_MESSAGE.into());
+        Some(match effect {
+            Effect::Archive(ArchiveEffect::Run { job, .. }) if has_failed => {
+                Event::Archive(ArchiveEvent::Finished { job, result: Err(WorkError::from_cause(FAILURE_MESSAGE)) })
+            }
+            Effect::Archive(ArchiveEffect::Run { job, workspace, work }) => {
+                let payloads = if let Work::BuildMetadata(payloads) = &work { payloads.clone() } else { Vec::new() };
+                let result = workers.run_work(&mut disk.files, workspace, work);
+                if let Ok(WorkOutput::Built { stripes, .. }) = &result {
+                    self.monitor.archive.record_metadata(stripes, payloads);
+                }
+                Event::Archive(ArchiveEvent::Finished { job, result })
+            }
+            Effect::Store { epoch, .. } if workers.failed_epoch == Some(epoch) => return None,
+            Effect::Store { epoch, effect } => {
+                let event =
+                    (!has_failed).then(|| workers.run_store_effect(environment, &mut self.history, epoch, effect));
+                event.flatten().unwrap_or_else(|| {
+                    workers.failed_epoch = Some(epoch);
+                    create_failure()
+                })
+            }
+            _ if has_failed => create_failure(),
+            Effect::StoreGenesis(genesis) => {
+                self.monitor.register.record_genesis(&genesis);
+                disk.genesis = GenesisState::Stored(genesis);
+                Event::GenesisStored
+            }
+            Effect::AppendBatch { hash, .. } => {
+                disk.batches.iter_mut().filter(|batch| batch.hash == hash).for_each(|batch| batch.is_synced = true);
+                Event::BatchDurable(hash)
+            }
+            Effect::TrimBatches(last) => {
+                disk.batches.retain(|batch| batch.position > last || !batch.is_synced);
+                return None;
+            }
+            Effect::LoadBatches => {
+                let synced = disk.batches.iter().filter(|batch| batch.is_synced);
+                Event::BatchesLoaded(synced.map(|batch| batch.ciphertext.clone()).collect())
+            }
+            effect => panic!("the simulated disk does not implement {effect:?}"),
+        })
+    }
+}

@@ -1,0 +1,183 @@
+//! The driver of a simulated server.
+
+mod administration;
+mod disk;
+mod phase;
+mod record_store;
+
+use std::time::Duration;
+
+use pallas_protocol::archive::ArchiveEffect;
+use pallas_protocol::identity::Role;
+use pallas_protocol::server::{Effect, Event, GenesisState, Server, ServerConfig, ServerState};
+use rand::Rng;
+
+pub(crate) use self::disk::ServerDisk;
+use self::disk::Workers;
+pub use self::phase::Phase;
+pub(crate) use self::record_store::replay_record;
+use super::process::ProcessClock;
+use super::{Action, Credential, DATA_KEY, Side, World};
+use crate::checks::Check;
+use crate::environment::{Counter, Environment};
+
+/// A server that enters a fatal phase dies after fewer effects than this, which covers a message to each member.
+const MAX_EFFECTS_BEFORE_DEATH: u32 = 16;
+
+pub(crate) enum ServerTask {
+    Timer,
+    /// Runs an effect on the disk or the record store.
+    Execute(Effect),
+    Complete(Event),
+}
+
+pub(crate) struct ServerNode {
+    pub credential: Credential,
+    pub disk: ServerDisk,
+    pub old_disk: Option<ServerDisk>,
+    /// Until this time, disk operations may fail.
+    pub disk_failure_end: Duration,
+    pub process: Option<ServerProcess>,
+    /// When the server starts, if it is stopped.
+    pub start_time: Option<Duration>,
+    pub is_revoked: bool,
+}
+
+pub(crate) struct ServerProcess {
+    pub machine: Server,
+    pub clock: ProcessClock,
+    workers: Workers,
+    /// The fatal phase that the server has entered, and the number of effects that it still performs.
+    pending_death: Option<(Phase, u32)>,
+}
+
+impl ServerNode {
+    pub(super) fn new(environment: &mut Environment, index: usize) -> Self {
+        let genesis = if index == 0 { GenesisState::Pending } else { GenesisState::Absent };
+        Self {
+            credential: Credential::generate(&mut environment.rng, format!("s{index}"), Role::Server),
+            disk: ServerDisk::new(genesis),
+            old_disk: None,
+            disk_failure_end: Duration::ZERO,
+            process: None,
+            start_time: (index == 0).then_some(Duration::ZERO),
+            is_revoked: false,
+        }
+    }
+
+    pub fn get_process_id(&self) -> Option<u64> {
+        self.process.as_ref().map(|process| process.clock.process_id)
+    }
+
+    pub fn get_state(&self) -> Option<ServerState> {
+        self.process.as_ref().map(|process| process.machine.get_state())
+    }
+}
+
+impl World {
+    pub fn start_server(&mut self, index: usize) {
+        let (node, environment) = (&mut self.servers[index], &mut self.environment);
+        node.start_time = None;
+        if node.process.is_some() {
+            return;
+        }
+        environment.print_trace(format_args!("s{index} starts"));
+        let config = ServerConfig {
+            site: self.site.clone(),
+            signing_key: node.credential.signing_key.clone(),
+            data_key: DATA_KEY,
+            genesis: node.disk.genesis.clone(),
+            archive: environment.settings.archive.clone(),
+            random_seed: environment.rng.random(),
+        };
+        let clock = ProcessClock::start(environment);
+        let machine = Server::new(clock.get_local_time(environment.now), config);
+        let workers = Workers::new(environment.settings.entries_per_stripe);
+        node.process = Some(ServerProcess { machine, clock, workers, pending_death: None });
+        self.pass_server_event(index, Event::Timer);
+    }
+
+    /// Cuts the server's power. It stays stopped until it gets a start time.
+    pub fn crash_server(&mut self, index: usize) {
+        let node = &mut self.servers[index];
+        node.start_time = None;
+        if node.process.take().is_some() {
+            self.environment.print_trace(format_args!("s{index} crashes"));
+            node.disk.lose_unsynced_writes(&mut self.environment);
+            self.close_all_connections(Side::Server, index);
+        }
+    }
+
+    pub(super) fn run_server_task(&mut self, index: usize, process_id: u64, task: Box<ServerTask>) {
+        let process = self.servers[index].process.as_mut();
+        let Some(process) = process.filter(|process| process.clock.process_id == process_id) else { return };
+        if let Some(pause) = process.clock.get_remaining_pause(self.environment.now) {
+            return self.environment.schedule_action(pause, Action::Server { index, process_id, task });
+        }
+        match *task {
+            ServerTask::Timer if !process.clock.take_expired_timer(self.environment.now) => {}
+            ServerTask::Timer => self.pass_server_event(index, Event::Timer),
+            ServerTask::Execute(effect) => self.execute_disk_effect(index, effect),
+            ServerTask::Complete(event) => self.pass_server_event(index, event),
+        }
+    }
+
+    pub fn schedule_server_task(&mut self, index: usize, delay: Duration, task: ServerTask) {
+        if let Some(process) = &self.servers[index].process {
+            let (process_id, task) = (process.clock.process_id, Box::new(task));
+            self.environment.schedule_action(delay, Action::Server { index, process_id, task });
+        }
+    }
+
+    pub(super) fn pass_server_event(&mut self, index: usize, event: Event) {
+        let Some(process) = &mut self.servers[index].process else { return };
+        let (now, previous_state) = (self.environment.now, process.machine.get_state());
+        process.machine.handle(process.clock.get_local_time(now), event);
+        if process.machine.get_state() != previous_state {
+            self.environment.print_trace(format_args!("s{index} is {:?}", process.machine.get_state()));
+        }
+        if let Some(delay) = process.clock.set_timer(now, process.machine.next_deadline()) {
+            self.schedule_server_task(index, delay, ServerTask::Timer);
+        }
+        while let Some(effect) = self.servers[index].process.as_mut().and_then(|process| process.machine.poll_effect())
+        {
+            if let Some(phase) = self.poll_death(index, &effect) {
+                self.environment.print_trace(format_args!("fault: s{index} dies in phase {phase:?}"));
+                self.environment.increment_counter(Counter::DeathIn(phase));
+                return self.replace_server(index);
+            }
+            self.start_effect(index, effect);
+        }
+    }
+
+    /// Returns the fatal phase if the server dies instead of performing `effect`.
+    fn poll_death(&mut self, index: usize, effect: &Effect) -> Option<Phase> {
+        let pending_death = &mut self.servers[index].process.as_mut()?.pending_death;
+        if pending_death.is_none() && !self.fatal_phases.is_empty() {
+            let phase = Phase::classify_effect(effect, &self.monitor)?;
+            self.fatal_phases.remove(self.fatal_phases.iter().position(|&fatal| fatal == phase)?);
+            *pending_death = Some((phase, self.environment.rng.random_range(0..MAX_EFFECTS_BEFORE_DEATH)));
+        }
+        let (phase, remaining_count) = pending_death.take()?;
+        *pending_death = remaining_count.checked_sub(1).map(|count| (phase, count));
+        pending_death.is_none().then_some(phase)
+    }
+
+    fn start_effect(&mut self, index: usize, effect: Effect) {
+        self.monitor.observe_effect(&mut self.environment, &effect);
+        match effect {
+            Effect::Send { connection, message } => self.send_message(connection, Side::Device, message.encode()),
+            Effect::Close(connection) => {
+                let action = super::NetworkAction::Close(connection, Side::Server);
+                self.environment.schedule_action(Duration::ZERO, Action::Network(action));
+            }
+            Effect::Stop(reason) => {
+                self.environment.require(Check::Progress, false, format_args!("s{index} stops: {reason}"))
+            }
+            Effect::Archive(ArchiveEffect::Reply { request, result }) => {
+                self.handle_admin_reply(index, request, result)
+            }
+            effect => self.queue_disk_effect(index, effect),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The phases of a server's work, as its effects show them.
+
+use pallas_protocol::acceptor::message::AcceptorRequest;
+use pallas_protocol::archive::message::HolderRequest;
+use pallas_protocol::archive::{ArchiveEffect, Work};
+use pallas_protocol::define_listed_enum;
+use pallas_protocol::message::{ServerBody, ServerMessage};
+use pallas_protocol::register::RegisterValue;
+use pallas_protocol::server::{Effect, StoreEffect};
+
+use crate::checks::Monitor;
+
+define_listed_enum! {
+    /// A phase in which the simulator can end a server, between any two of its effects.
+    Phase {
+        Genesis,
+        PreVote,
+        Claim,
+        Certification,
+        TailListing,
+        TailFetch,
+        TailRewrite,
+        RestorePointCommit,
+        StripePull,
+        StripeIngestion,
+        TailReplay,
+        BatchAppend,
+        BatchApplication,
+        SealBuild,
+        MergeBuild,
+        StripePlacement,
+        ManifestBuild,
+        ManifestCommit,
+        SegmentInstallation,
+        TailDeletion,
+        FragmentDeletion,
+        Audit,
+        EnsembleCommit,
+        JointVoterCommit,
+        FinalVoterCommit,
+        RevocationCommit,
+    }
+}
+
+impl Phase {
+    pub(super) fn classify_effect(effect: &Effect, monitor: &Monitor) -> Option<Self> {
+        let committed = monitor.register.get_committed_value();
+        Some(match effect {
+            Effect::StoreGenesis(_) => Self::Genesis,
+            Effect::AppendBatch { .. } => Self::BatchAppend,
+            Effect::Store { effect: StoreEffect::RestoreTail { .. }, .. } => Self::TailReplay,
+            Effect::Store { effect: StoreEffect::Apply { .. }, .. } => Self::BatchApplication,
+            Effect::Archive(ArchiveEffect::Run { work, .. }) => match work {
+                Work::IngestStripe(_) => Self::StripeIngestion,
+                Work::InstallSegments(_) => Self::SegmentInstallation,
+                Work::BuildSegment(positions) if *positions.end() > committed?.archive.sealed.write => Self::SealBuild,
+                Work::BuildSegment(_) => Self::MergeBuild,
+                Work::BuildMetadata(_) => Self::ManifestBuild,
+                _ => return None,
+            },
+            Effect::Send { message: ServerMessage::Probe(_), .. } => Self::PreVote,
+            Effect::Send { message: ServerMessage::Fenced { epoch, body }, .. } => match body {
+                ServerBody::Acceptor(request) => match request {
+                    AcceptorRequest::Claim { .. } => Self::Claim,
+                    AcceptorRequest::Certify(_) => Self::Certification,
+                    AcceptorRequest::ListTail(_) => Self::TailListing,
+                    AcceptorRequest::FetchTail { .. } => Self::TailFetch,
+                    AcceptorRequest::Append { .. } if committed?.version().epoch < *epoch => Self::TailRewrite,
+                    AcceptorRequest::TrimTail(_) => Self::TailDeletion,
+                    AcceptorRequest::Accept(value) => Self::classify_proposal(value, committed?),
+                    _ => return None,
+                },
+                ServerBody::Holder(HolderRequest::Read { .. }) => Self::StripePull,
+                ServerBody::Holder(HolderRequest::Store { .. }) => Self::StripePlacement,
+                ServerBody::Holder(HolderRequest::Delete { .. }) => Self::FragmentDeletion,
+                ServerBody::Holder(HolderRequest::List { .. }) => Self::Audit,
+                _ => return None,
+            },
+            _ => return None,
+        })
+    }
+
+    fn classify_proposal(value: &RegisterValue, committed: &RegisterValue) -> Self {
+        let get_open_extent = |value: &RegisterValue| value.extents.last().map(|extent| extent.id);
+        if value.version().counter == 1 {
+            Self::RestorePointCommit
+        } else if value.membership.voter_sets.len() > 1 {
+            Self::JointVoterCommit
+        } else if committed.membership.voter_sets.len() > 1 {
+            Self::FinalVoterCommit
+        } else if value.membership.revocations != committed.membership.revocations {
+            Self::RevocationCommit
+        } else if get_open_extent(value) != get_open_extent(committed) {
+            Self::EnsembleCommit
+        } else {
+            Self::ManifestCommit
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! The apps on the devices.
+//!
+//! All apps edit a few shared records. Each also increments a counter of its own, whose right value it always knows.
+
+use pallas_codec::entry::{Operation, RecordKey, WriteId, WritePosition};
+use pallas_protocol::device::{ClientError, Consistency, Event, Read, WriteRequest};
+use pallas_protocol::ids::Epoch;
+use pallas_protocol::query::{ChangeFilter, MAX_PAGE_ITEMS, Query, Selection};
+use pallas_protocol::write::Change;
+use rand::Rng;
+use rand::distr::{Alphanumeric, SampleString};
+
+use super::device::Output;
+use super::trace::Abbreviated;
+use super::{Action, World};
+use crate::settings::choose_value;
+
+const COUNTER_COLLECTION: &str = "counters";
+const SHARED_RECORD_COUNT: u32 = 3;
+
+#[derive(Default)]
+pub(crate) struct App {
+    /// The record that only this app writes. `None` makes the app start another.
+    pub counter_key: Option<RecordKey>,
+    /// The write that creates `counter_key`, until the device has accepted it.
+    unaccepted_creation: Option<WriteId>,
+    last_accepted_write: Option<WriteId>,
+    /// The number of times that the app has read the whole log.
+    pub log_read_count: u64,
+}
+
+impl World {
+    pub(super) fn issue_random_request(&mut self) {
+        let environment = &mut self.environment;
+        // Bursts put several batches in flight at once.
+        let is_burst = self.has_workload && environment.rng.random();
+        let settings = &environment.settings;
+        let delay = environment.draw_duration(if is_burst {
+            settings.max_network_latency
+        } else {
+            4 * settings.request_interval
+        });
+        environment.schedule_action(delay, Action::ClientRequest);
+        // A few devices are far busier than the rest.
+        let bound = choose_value(&mut environment.rng, &[2, self.devices.len()]);
+        let index = environment.rng.random_range(0..bound);
+        let process = self.devices[index].process.as_ref().filter(|_| self.has_workload);
+        if process.is_none_or(|process| process.clock.get_remaining_pause(environment.now).is_some()) {
+            return;
+        }
+        let rng = &mut environment.rng;
+        match rng.random_range(0..100) {
+            0..30 => self.increment_counter(index),
+            30..35 if environment.settings.large_write_count > 0 => {
+                environment.settings.large_write_count -= 1;
+                let value =
+                    format!(r#"{{"photo":"{}{}"}}"#, Alphanumeric.sample_string(rng, 40_000), " ".repeat(30_000));
+                let key = RecordKey { collection: "photos".into(), id: index.to_string() };
+                self.submit_write(index, vec![Change::new(key, Operation::Put, value)]);
+            }
+            30..50 => {
+                let changes = (0..choose_value(rng, &[1, 1, 1, 3])).map(|_| generate_shared_change(rng)).collect();
+                self.submit_write(index, changes);
+            }
+            50..75 => {
+                let consistency =
+                    choose_value(rng, &[Consistency::Available, Consistency::Available, Consistency::Stale]);
+                if let Some(key) = self.devices[index].app.counter_key.clone() {
+                    self.start_read(index, Query::Get { key }, consistency);
+                }
+            }
+            75..97 => {
+                let key = generate_shared_key(rng);
+                self.start_read(index, Query::Get { key }, Consistency::Confirmed);
+            }
+            97..99 => self.read_log(index),
+            _ => self.subscribe_to_counter(index),
+        }
+        self.release_outputs(index);
+    }
+
+    /// Increments the app's counter, or creates one if it has none.
+    pub fn increment_counter(&mut self, index: usize) {
+        let app = &self.devices[index].app;
+        if let (Some(key), None) = (app.counter_key.clone(), app.unaccepted_creation) {
+            self.submit_write(index, vec![Change::new(key, Operation::Increment, r#"{"count":1}"#)]);
+            return;
+        }
+        let id = format!("d{index}-{:08x}", self.environment.rng.random::<u32>());
+        let key = RecordKey { collection: COUNTER_COLLECTION.into(), id };
+        let creation = self.submit_write(index, vec![Change::new(key.clone(), Operation::Put, r#"{"count":1}"#)]);
+        let app = &mut self.devices[index].app;
+        (app.counter_key, app.unaccepted_creation) = (creation.map(|_| key), creation);
+    }
+
+    pub fn read_log(&mut self, index: usize) {
+        let query = Query::Changes { filter: ChangeFilter::default(), after: WritePosition(0), limit: MAX_PAGE_ITEMS };
+        self.start_read(index, query, Consistency::Confirmed);
+    }
+
+    fn submit_write(&mut self, index: usize, changes: Vec<Change>) -> Option<WriteId> {
+        // The wall clock is in 1970, about right, or decades ahead.
+        let time_ms = choose_value(&mut self.environment.rng, &[0, 1_800_000_000_000, 4_000_000_000_000]);
+        let request = WriteRequest { changes: changes.clone(), time_ms, ..WriteRequest::default() };
+        let write_id =
+            self.run_transaction(index, |process, _, storage| match process.machine.submit_write(storage, request) {
+                Err(ClientError::Storage(error)) => Err(error),
+                result => Ok(result.ok().inspect(|&write_id| process.outputs.push(Output::WriteAccepted(write_id)))),
+            })??;
+        let WriteId { producer, sequence } = write_id;
+        self.environment.print_trace(format_args!("d{index} writes {producer:?}-{sequence} {}", Abbreviated(&changes)));
+        self.history.submit_write(write_id, Some(index), self.devices[index].app.last_accepted_write, changes);
+        let key = self.devices[index].member.device_key;
+        let committed = self.monitor.register.get_committed_value();
+        let is_revoked = committed.is_some_and(|value| value.membership.revocations.contains(key));
+        self.history.forbidden_writes.extend(is_revoked.then_some(write_id));
+        Some(write_id)
+    }
+
+    fn start_read(&mut self, index: usize, query: Query, consistency: Consistency) {
+        self.environment.print_trace(format_args!("d{index} reads {query:?} with consistency {consistency:?}"));
+        let read = Read::new(query, consistency);
+        let pending_read = self.history.start_read(&read);
+        self.run_transaction(index, |process, now, storage| {
+            let read_id = process.machine.start_read(now, storage, read)?;
+            Ok(process.pending_reads.insert(read_id, pending_read))
+        });
+        self.release_outputs(index);
+    }
+
+    fn subscribe_to_counter(&mut self, index: usize) {
+        self.environment.print_trace(format_args!("d{index} subscribes to its counters"));
+        let selection = Selection::Prefix { collection: COUNTER_COLLECTION.into(), prefix: format!("d{index}-") };
+        self.run_transaction(index, |process, _, storage| {
+            match process.machine.set_subscription(storage, "own", Some(selection)) {
+                Err(ClientError::Storage(error)) => Err(error),
+                _ => Ok(()),
+            }
+        });
+    }
+
+    pub(super) fn record_accepted_write(&mut self, index: usize, write_id: WriteId) {
+        let app = &mut self.devices[index].app;
+        app.last_accepted_write = Some(write_id);
+        app.unaccepted_creation.take_if(|creation| *creation == write_id);
+        self.history.accept_write(self.environment.now, write_id);
+    }
+
+    pub(super) fn handle_app_event(&mut self, index: usize, epoch: Epoch, event: Event) {
+        let node = &mut self.devices[index];
+        if let Event::Saved(receipt) = event {
+            self.history.check_receipt(&mut self.environment, epoch, receipt);
+        } else if let (Event::ReadFinished { read_id, result }, Some(process)) = (event, &mut node.process) {
+            let read = process.pending_reads.remove(&read_id).expect("each read finishes once");
+            node.app.log_read_count += u64::from(matches!(read.query, Query::Changes { .. }) && result.is_ok());
+            self.history.check_read(&mut self.environment, epoch, &read, result);
+        }
+    }
+}
+
+fn generate_shared_key(rng: &mut impl Rng) -> RecordKey {
+    RecordKey { collection: "stock".into(), id: rng.random_range(0..SHARED_RECORD_COUNT).to_string() }
+}
+
+fn generate_shared_change(rng: &mut impl Rng) -> Change {
+    let operation =
+        choose_value(rng, &[Operation::Put, Operation::Put, Operation::Patch, Operation::Increment, Operation::Delete]);
+    let value =
+        if operation == Operation::Delete { String::new() } else { format!(r#"{{"units":{}}}"#, rng.random::<u16>()) };
+    Change {
+        if_version: rng.random_bool(0.1).then_some(WritePosition(0)),
+        ..Change::new(generate_shared_key(rng), operation, value)
+    }
+}
