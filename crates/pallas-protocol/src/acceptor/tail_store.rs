@@ -69,7 +69,11 @@ impl TailStore {
         if Mutation::DamagedFragmentIsAbsent.is_enabled() {
             acknowledged = present.clone();
         }
-        TailInventory { present, acknowledged, deleted_through: self.last_trim.get_last_deleted(extent) }
+        // `last_trim` says nothing about what an earlier generation has deleted.
+        let is_quarantined = extent.epoch.generation < self.last_trim.min_generation;
+        let deleted_through =
+            if is_quarantined { BatchPosition(u64::MAX) } else { self.last_trim.get_last_deleted(extent) };
+        TailInventory { present, acknowledged, deleted_through }
     }
 
     /// Deletes the fragments that `trim` names (rule D2).
@@ -115,4 +119,27 @@ fn read_fragment(storage: &dyn Storage, extent: ExtentId, position: BatchPositio
 /// Big-endian, so that consecutive fragments share pages of the store.
 fn encode_key(extent: ExtentId, position: BatchPosition) -> Vec<u8> {
     [extent.epoch.into(), extent.counter, position.0].map(u64::to_be_bytes).concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::simulation::MemoryStorage;
+
+    #[test]
+    fn a_deleted_fragment_is_not_absent_after_a_forced_recovery() {
+        let (mut tail, mut storage, extent) = (TailStore::default(), MemoryStorage::default(), ExtentId::default());
+        let fragments = [1, 2].map(|position| TailFragment {
+            position: BatchPosition(position),
+            batch_hash: Default::default(),
+            data: "fragment".into(),
+        });
+        tail.append_fragments(&mut storage, extent, &fragments).unwrap();
+        tail.trim_fragments(&mut storage, TailTrim { sealed: BatchPosition(1), ..TailTrim::default() }).unwrap();
+        tail.trim_fragments(&mut storage, TailTrim { min_generation: 1, ..TailTrim::default() }).unwrap();
+
+        let inventory = tail.create_inventory(&storage, extent);
+        assert!(!inventory.is_absent(BatchPosition(1)));
+        assert!(inventory.present.contains(BatchPosition(2)));
+    }
 }
