@@ -39,6 +39,8 @@ define_listed_enum! {
         RebuiltAfterTwoLosses,
         RebuiltAfterFlood,
         BlockedBeyondFaultBound,
+        MessageFuzzed,
+        StoredRowFuzzed,
     }
 }
 
@@ -67,6 +69,8 @@ pub(crate) struct Environment {
     pub settings: Settings,
     /// Once false, nothing stalls and no new fault is drawn.
     pub is_faulty: bool,
+    /// The share of messages that are altered. No promise holds then, so only panics count.
+    pub fuzzing_probability: Option<f64>,
     pub counts: BTreeMap<Counter, u64>,
     /// The first violation, which ends the seed.
     pub violation: Option<Violation>,
@@ -84,6 +88,7 @@ impl Environment {
             rng,
             options,
             is_faulty: true,
+            fuzzing_probability: None,
             counts: BTreeMap::new(),
             violation: None,
             queue: BTreeMap::new(),
@@ -130,7 +135,8 @@ impl Environment {
 
     /// Records a violation of `check` unless `condition` holds.
     pub fn require(&mut self, check: Check, condition: bool, description: Arguments<'_>) {
-        let is_ignored = self.options.is_promises_only && matches!(check, Check::Rule(_));
+        let is_ignored = (self.options.is_promises_only && matches!(check, Check::Rule(_)))
+            || (self.fuzzing_probability.is_some() && check != Check::NoLivelock);
         if !condition && !is_ignored && self.violation.is_none() {
             self.violation = Some(Violation { check, time: self.now, description: description.to_string() });
         }

@@ -6,11 +6,12 @@
 pub mod campaign;
 mod checks;
 mod environment;
+pub mod fuzzing;
 pub mod model;
 mod scenario;
 mod settings;
 mod world;
 
 pub use self::checks::{Check, Violation};
-pub use self::environment::Counter;
+pub use self::environment::{Counter, Situation};
 pub use self::settings::{Bug, Options};

@@ -7,6 +7,7 @@ use std::time::Instant;
 use clap::{Parser, Subcommand};
 use pallas_protocol::simulation::SUPPORTS_MUTATIONS;
 use pallas_sim::campaign::{CURRENT_SEED, Report, find_violation, run_seed, run_seeds};
+use pallas_sim::fuzzing::run_fuzz_seed;
 use pallas_sim::model::{ModelReport, RegisterModel, TailModel, check_model};
 use pallas_sim::{Bug, Counter, Options};
 
@@ -36,6 +37,8 @@ struct Arguments {
 enum Command {
     /// Enable each deliberate bug in turn, and fail unless one of the seeds catches it.
     Mutations,
+    /// Alter messages and stored rows during the seeds, and fail on any panic.
+    Fuzz,
     /// Explore every state of the abstract models of the register and of tail recovery.
     ModelCheck,
 }
@@ -67,6 +70,7 @@ fn main() -> ExitCode {
     let options = Options { bug: mutation, is_tracing: trace, is_promises_only: promises_only };
     let is_success = match command {
         None => run_campaign(seeds, |seed| run_seed(seed, options)),
+        Some(Command::Fuzz) => run_campaign(seeds, |seed| run_fuzz_seed(seed, options)),
         Some(Command::Mutations) => check_mutations(seeds, options),
         Some(Command::ModelCheck) => check_models(),
     };

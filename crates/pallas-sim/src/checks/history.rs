@@ -36,6 +36,12 @@ struct IssuedWrite {
     obligation: Obligation,
 }
 
+impl IssuedWrite {
+    fn is_required(&self) -> bool {
+        matches!(self.obligation, Obligation::Required(_))
+    }
+}
+
 #[derive(Default)]
 struct Log {
     entries: Vec<LogEntry>,
@@ -82,6 +88,10 @@ impl History {
         let previous =
             self.writes.insert(id, IssuedWrite { device, predecessor, changes, obligation: Obligation::Unaccepted });
         assert!(previous.is_none(), "write id {id} is issued twice");
+    }
+
+    pub fn is_required(&self, id: WriteId) -> bool {
+        self.writes.get(&id).is_some_and(IssuedWrite::is_required)
     }
 
     pub fn accept_write(&mut self, now: Duration, id: WriteId) {
@@ -138,11 +148,14 @@ impl History {
         let (log, id) = (self.logs.entry(epoch.generation).or_default(), entry.write_id);
         let offset = log.entries.len() - log.push_entry(epoch, entry);
         let write = self.writes.get(&id);
-        let is_required = |write: &IssuedWrite| matches!(write.obligation, Obligation::Required(_));
         if entry.outcome == Outcome::Lost && offset == 0 {
             environment.record_situation(Situation::OutboxPlaceholderLogged);
             let description = format_args!("the intact {id:?} is logged as lost");
-            return environment.require(Check::NoDroppedWrite, !write.is_some_and(is_required), description);
+            return environment.require(
+                Check::NoDroppedWrite,
+                !write.is_some_and(IssuedWrite::is_required),
+                description,
+            );
         }
         let change = write.and_then(|write| write.changes.get(offset));
         let is_as_issued = change.is_some_and(|change| {
@@ -153,7 +166,7 @@ impl History {
         if epoch.generation == 0 {
             let mut earlier =
                 std::iter::successors(write.and_then(|write| write.predecessor), |id| self.writes[id].predecessor);
-            let predecessor = earlier.find(|id| is_required(&self.writes[id]));
+            let predecessor = earlier.find(|id| self.writes[id].is_required());
             let is_in_order = predecessor.is_none_or(|predecessor| log.first_indexes.contains_key(&predecessor));
             environment.require(
                 Check::OrderAndOwnWrites,
@@ -253,7 +266,7 @@ impl History {
 
     /// Requires that the log of `generation` has every accepted write. All outboxes must have drained.
     pub fn check_completeness(&self, environment: &mut Environment, generation: u16) {
-        for (id, write) in self.writes.iter().filter(|(_, write)| matches!(write.obligation, Obligation::Required(_))) {
+        for (id, write) in self.writes.iter().filter(|(_, write)| write.is_required()) {
             let is_logged = self.logs.get(&generation).is_some_and(|log| log.first_indexes.contains_key(id));
             environment.require(
                 Check::NoDroppedWrite,

@@ -39,6 +39,7 @@ pub enum Check {
     NoDroppedWrite,
     LinearizableReads,
     Progress,
+    NoLivelock,
     NoPanic,
     /// An internal invariant, by its number in docs/protocol.md.
     Rule(&'static str),
@@ -78,7 +79,9 @@ impl Monitor {
                     self.register.record_certificate(environment, certificate)
                 }
                 AcceptorRequest::Accept(value) => {
-                    if let Some(parent) = self.register.record_proposal(environment, value) {
+                    if let Some(parent) = self.register.record_proposal(environment, value)
+                        && environment.fuzzing_probability.is_none()
+                    {
                         self.tail.check_proposal(environment, &parent, value);
                         self.archive.check_proposal(environment, &parent, value);
                     }

@@ -130,7 +130,10 @@ impl RegisterMonitor {
             self.record_acceptance(environment, member, version);
         }
         if !self.forgetful_keys.contains(&member.device_key) {
-            self.statements.entry(member).or_default().check_message(environment, member, message);
+            let statements = self.statements.entry(member).or_default();
+            // A certificate overrides a promise to a loser of its epoch (rule S4).
+            statements.promise.take_if(|(epoch, _)| self.certificates.contains_key(epoch));
+            statements.check_message(environment, member, message);
         }
     }
 

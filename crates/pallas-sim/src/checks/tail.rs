@@ -86,9 +86,9 @@ impl TailMonitor {
         epoch: Epoch,
         response: &AcceptorResponse,
     ) {
+        let state = if is_forgetful { FragmentState::MaybeForgotten } else { FragmentState::Intact };
         match response {
             AcceptorResponse::Appended { extent, positions, .. } => {
-                let state = if is_forgetful { FragmentState::MaybeForgotten } else { FragmentState::Intact };
                 for &position in positions {
                     self.holders.entry((*extent, position)).or_default().entry(member).or_insert(state);
                 }
@@ -99,6 +99,10 @@ impl TailMonitor {
                     .any(|(position, holders)| holders.contains_key(&member) && inventory.is_absent(position));
                 let description = format_args!("store {:?} calls a batch absent that it acknowledged", member.store_id);
                 environment.require(Check::Rule("S5"), is_forgetful || !is_wrong, description);
+                // A crash may have come between a fragment's fsync and its acknowledgement.
+                for position in inventory.present.iter_from(BatchPosition(0)) {
+                    self.holders.entry((*extent, position)).or_default().entry(member).or_insert(state);
+                }
                 self.inventories.entry((epoch, *extent, member)).or_default().push(inventory.clone());
             }
             _ => {}

@@ -8,8 +8,9 @@ use pallas_protocol::identity::Revocation;
 use pallas_protocol::quorum::GENESIS_VOTER_COUNT;
 use pallas_protocol::server::ServerState;
 use rand::Rng;
-use rand::seq::{IteratorRandom, index};
+use rand::seq::{IteratorRandom, SliceRandom, index};
 
+use crate::checks::has_voter_quorum;
 use crate::environment::Counter;
 use crate::settings::{SERVER_COUNT, choose_value};
 use crate::world::{Cut, Phase, ServerDisk, Side, World};
@@ -53,7 +54,7 @@ define_listed_enum! {
 
 impl World {
     /// Injects `fault`, unless the site has nothing that it applies to.
-    pub(super) fn inject_fault(&mut self, fault: Fault) {
+    pub fn inject_fault(&mut self, fault: Fault) {
         let max_seconds = choose_value(&mut self.environment.rng, &[1, 8, 8, 25]);
         let duration = self.environment.draw_duration(Duration::from_secs(max_seconds));
         self.environment.print_trace(format_args!("fault: {fault:?} ({duration:?})"));
@@ -121,6 +122,7 @@ impl World {
 
     /// Ends a server. A random stopped one, maybe the same, soon starts, and often meets a second death.
     pub fn replace_server(&mut self, index: usize) {
+        self.last_death_time = self.environment.now;
         self.crash_server(index);
         let delay = self.environment.draw_duration(Duration::from_secs(3));
         self.start_spare(delay);
@@ -130,7 +132,7 @@ impl World {
     }
 
     pub(super) fn add_fatal_phase(&mut self) {
-        self.fatal_phases.push(choose_value(&mut self.environment.rng, Phase::ALL));
+        self.phase_faults.push((choose_value(&mut self.environment.rng, Phase::ALL), Fault::ServerCrash));
     }
 
     /// Starts a stopped server after `delay`, on its own disk or an empty one.
@@ -172,8 +174,20 @@ impl World {
         self.network.cuts.push(cut);
     }
 
-    fn create_zombie(&mut self, zombie: usize, loyal_devices: Vec<usize>, end_time: Duration) -> Option<()> {
+    fn create_zombie(&mut self, zombie: usize, mut loyal_devices: Vec<usize>, end_time: Duration) -> Option<()> {
         self.start_spare(Duration::ZERO)?;
+        if self.environment.rng.random() {
+            // The zombie keeps every device that its successor's election can do without.
+            let membership = &self.monitor.register.get_committed_value()?.membership;
+            loyal_devices = (0..self.devices.len()).collect();
+            loyal_devices.shuffle(&mut self.environment.rng);
+            loyal_devices.sort_by_key(|&device| membership.is_voter(&self.devices[device].member));
+            while !has_voter_quorum(membership, |voter| {
+                loyal_devices.iter().all(|&device| self.devices[device].member != *voter)
+            }) {
+                loyal_devices.pop()?;
+            }
+        }
         let devices = (0..self.devices.len()).filter(|device| !loyal_devices.contains(device)).collect();
         self.add_cut(Cut { servers: vec![zombie], devices, reachable_side: None, end_time });
         let servers = (0..SERVER_COUNT).filter(|&server| server != zombie).collect();

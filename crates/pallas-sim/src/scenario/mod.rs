@@ -19,7 +19,7 @@ pub use self::faults::Fault;
 use crate::checks::{Check, Violation};
 use crate::environment::Situation;
 use crate::settings::{SERVER_COUNT, choose_value};
-use crate::world::{Cut, ServerDisk, World};
+use crate::world::{Cut, Phase, ServerDisk, World};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers the longest pause, a keep-alive timeout, a server's fault backoff, and a seal that is retried.
@@ -71,7 +71,7 @@ impl World {
         Ok(())
     }
 
-    fn inject_faults(&mut self) -> StageResult {
+    pub fn inject_faults(&mut self) -> Result<(), Violation> {
         if self.environment.rng.random_bool(0.2) {
             self.add_fatal_phase();
         } else {
@@ -83,13 +83,20 @@ impl World {
             let gap = self.environment.draw_duration(self.environment.settings.fault_interval * factor);
             self.run_for(gap)?;
             let fault = choose_value(&mut self.environment.rng, &self.environment.settings.faults);
-            self.inject_fault(fault);
+            if self.environment.rng.random_bool(0.3) {
+                let phase = choose_value(&mut self.environment.rng, Phase::ALL);
+                self.phase_faults.push((phase, fault));
+            } else {
+                self.inject_fault(fault);
+            }
         }
         Ok(())
     }
 
     fn end_faults(&mut self) {
         self.environment.is_faulty = false;
+        // Deaths still strike in the phases that only a healed site reaches.
+        self.phase_faults.retain(|&(_, fault)| fault == Fault::ServerCrash);
         for node in &mut self.servers {
             node.disk_failure_end = Duration::ZERO;
             node.process.iter_mut().for_each(|process| process.clock.end_drift(self.environment.now));
@@ -214,7 +221,7 @@ impl World {
     fn force_recovery(&mut self, devices: &[usize]) -> StageResult {
         loop {
             self.environment.print_trace(format_args!("stage: forced recovery"));
-            self.fatal_phases.clear();
+            self.phase_faults.clear();
             let spare = self.replace_all_servers();
             self.run_for(Duration::from_secs(35))?;
             let base = self.find_forced_base(devices);
@@ -270,7 +277,7 @@ impl World {
     }
 
     fn poll_before(&mut self, deadline: Duration, description: &str) -> StageResult {
-        if self.environment.now >= deadline {
+        if self.environment.now >= deadline.max(self.last_death_time + PROGRESS_TIMEOUT) {
             for process in self.servers.iter().filter_map(|node| node.process.as_ref()) {
                 let status = process.machine.get_status(process.clock.get_local_time(self.environment.now));
                 self.environment.print_trace(format_args!("{status:?}"));

@@ -22,12 +22,13 @@ pub(crate) use self::server::{ServerDisk, ServerNode, ServerTask, replay_record}
 pub(crate) use self::trace::Summary;
 use crate::checks::{Check, History, Monitor, Violation};
 use crate::environment::{Environment, Situation};
+use crate::scenario::Fault;
 use crate::settings::{Options, SERVER_COUNT};
 
 pub(crate) const DATA_KEY: DataKey = DataKey([7; 32]);
 /// The period of discovery and of restarts.
 const TICK_INTERVAL: Duration = Duration::from_millis(400);
-/// About fifty times the steps of an average seed.
+/// About 200 times the steps of an average seed.
 const MAX_STEP_COUNT: u64 = 2_000_000;
 
 pub(crate) enum Action {
@@ -70,8 +71,9 @@ pub(crate) struct World {
     pub monitor: Monitor,
     pub fleet_key: SigningKey,
     pub site: Site,
-    /// The next server to enter one of these phases dies within a few effects.
-    pub fatal_phases: Vec<Phase>,
+    /// Each fault strikes within a few effects after the next server enters its phase.
+    pub phase_faults: Vec<(Phase, Fault)>,
+    pub last_death_time: Duration,
     pub has_workload: bool,
     pub step_count: u64,
     /// A digest of all messages and their times, by which two runs of one seed are compared.
@@ -96,7 +98,8 @@ impl World {
             monitor: Monitor::default(),
             site: Site { fleet_key: fleet_key.public_key(), id: SiteId([1; 16]), name: "simulated".into() },
             fleet_key,
-            fatal_phases: Vec::new(),
+            phase_faults: Vec::new(),
+            last_death_time: Duration::ZERO,
             has_workload: true,
             step_count: 0,
             fingerprint: 0,
@@ -110,7 +113,7 @@ impl World {
         while self.environment.now < end && self.environment.violation.is_none() {
             self.step_count += 1;
             self.environment.require(
-                Check::Progress,
+                Check::NoLivelock,
                 self.step_count < MAX_STEP_COUNT,
                 format_args!("the seed exceeds {MAX_STEP_COUNT} steps, which indicates a livelock"),
             );

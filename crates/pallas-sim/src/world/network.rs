@@ -177,10 +177,11 @@ impl World {
         self.pass_server_event(server, Event::Connected { connection, peer });
     }
 
-    pub(super) fn send_message(&mut self, connection: ConnectionId, receiver: Side, payload: Vec<u8>) {
+    pub(super) fn send_message(&mut self, connection: ConnectionId, receiver: Side, mut payload: Vec<u8>) {
         if !self.network.get_connection(connection).is_open[receiver.opposite() as usize] {
             return;
         }
+        self.fuzz_message(receiver, &mut payload);
         let environment = &mut self.environment;
         let seed = self.fingerprint ^ environment.now.as_nanos() as u64;
         self.fingerprint = xxhash_rust::xxh3::xxh3_64_with_seed(&payload, seed);
@@ -215,7 +216,7 @@ impl World {
     }
 
     /// Like a real driver, the receiver closes the connection if it cannot decode `payload`.
-    pub fn deliver_message(&mut self, connection: ConnectionId, receiver: Side, payload: &[u8]) {
+    fn deliver_message(&mut self, connection: ConnectionId, receiver: Side, payload: &[u8]) {
         let Connection { server, device, member, .. } = self.network.get_connection(connection);
         let result = match receiver {
             Side::Server => DeviceMessage::decode(payload).map(|message| {

@@ -19,7 +19,8 @@ pub(super) struct Abbreviated<'a, T>(pub &'a T);
 
 impl<T: Debug> Display for Abbreviated<'_, T> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
-        write!(formatter, "{:.MAX_DEBUG_CHARACTERS$}", format!("{:?}", self.0))
+        let text = format!("{:?}", self.0);
+        write!(formatter, "{:.MAX_DEBUG_CHARACTERS$}", text.split(", ciphertext").next().unwrap_or_default())
     }
 }
 

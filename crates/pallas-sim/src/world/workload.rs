@@ -150,6 +150,18 @@ impl World {
         let node = &mut self.devices[index];
         if let Event::Saved(receipt) = event {
             self.history.check_receipt(&mut self.environment, epoch, receipt);
+            let committed = self.monitor.register.get_committed_value();
+            let is_unsealed = committed.is_some_and(|value| {
+                value.version().epoch.generation == epoch.generation && value.archive.sealed.write < receipt.position
+            });
+            if is_unsealed && self.history.is_required(receipt.write_id) {
+                let description = format_args!("d{index} has released the unsealed {:?}", receipt.write_id);
+                self.environment.require(
+                    Check::Rule("W3"),
+                    node.storage.list_outbox().contains(&receipt.write_id),
+                    description,
+                );
+            }
         } else if let (Event::ReadFinished { read_id, result }, Some(process)) = (event, &mut node.process) {
             let read = process.pending_reads.remove(&read_id).expect("each read finishes once");
             node.app.log_read_count += u64::from(matches!(read.query, Query::Changes { .. }) && result.is_ok());

@@ -21,7 +21,7 @@ use super::process::ProcessClock;
 use super::trace::Abbreviated;
 use super::workload::App;
 use super::{Action, Credential, Side, World};
-use crate::checks::PendingRead;
+use crate::checks::{Check, PendingRead};
 use crate::environment::{Environment, Situation};
 use crate::settings::Bug;
 
@@ -109,14 +109,23 @@ impl DeviceNode {
 
 impl World {
     pub fn start_device(&mut self, index: usize) {
-        let (node, environment) = (&mut self.devices[index], &mut self.environment);
-        node.start_time = None;
-        if node.process.is_some() {
+        self.devices[index].start_time = None;
+        if self.devices[index].process.is_some() {
             return;
         }
+        self.fuzz_store(index);
+        let (node, environment) = (&mut self.devices[index], &mut self.environment);
         let config = AcceptorConfig { signing_key: node.credential.signing_key.clone(), site: self.site.clone() };
-        let machine = Device::load(config, &mut node.storage, &mut environment.rng)
-            .unwrap_or_else(|error| panic!("d{index} cannot open its store: {error}"));
+        let machine = match Device::load(config, &mut node.storage, &mut environment.rng) {
+            Ok(machine) => machine,
+            Err(error) => {
+                return environment.require(
+                    Check::Progress,
+                    false,
+                    format_args!("d{index} cannot open its store: {error}"),
+                );
+            }
+        };
         node.storage.sync_changes();
         node.member = machine.acceptor().member();
         environment.print_trace(format_args!("d{index} starts with store id {:?}", node.member.store_id));

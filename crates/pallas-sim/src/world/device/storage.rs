@@ -70,7 +70,7 @@ impl SimulatedStorage {
     /// Lists the readable writes of the outbox. Each row starts with a version byte and the write id.
     pub fn list_outbox(&self) -> Vec<WriteId> {
         let rows = self.tables[Table::Outbox as usize].rows.values().filter(|row| !row.is_corrupt);
-        rows.map(|row| postcard::from_bytes(&row.value[1..]).expect("an outbox row starts with a write id")).collect()
+        rows.filter_map(|row| postcard::from_bytes(row.value.get(1..)?).ok()).collect()
     }
 
     /// Returns whether the fragment's stamp and data are intact. No simulated fragment has a second chunk.

@@ -20,9 +20,11 @@ use super::process::ProcessClock;
 use super::{Action, Credential, DATA_KEY, Side, World};
 use crate::checks::Check;
 use crate::environment::{Counter, Environment};
+use crate::scenario::Fault;
+use crate::settings::choose_value;
 
-/// A server that enters a fatal phase dies after fewer effects than this, which covers a message to each member.
-const MAX_EFFECTS_BEFORE_DEATH: u32 = 16;
+/// A phase's fault strikes after fewer effects than this, which covers one message to each member.
+const MAX_EFFECTS_BEFORE_FAULT: u32 = 16;
 
 pub(crate) enum ServerTask {
     Timer,
@@ -47,8 +49,8 @@ pub(crate) struct ServerProcess {
     pub machine: Server,
     pub clock: ProcessClock,
     workers: Workers,
-    /// The fatal phase that the server has entered, and the number of effects that it still performs.
-    pending_death: Option<(Phase, u32)>,
+    /// The fault of a phase that the server has entered, and the number of effects before it strikes.
+    pending_fault: Option<((Phase, Fault), u32)>,
 }
 
 impl ServerNode {
@@ -93,7 +95,7 @@ impl World {
         let clock = ProcessClock::start(environment);
         let machine = Server::new(clock.get_local_time(environment.now), config);
         let workers = Workers::new(environment.settings.entries_per_stripe);
-        node.process = Some(ServerProcess { machine, clock, workers, pending_death: None });
+        node.process = Some(ServerProcess { machine, clock, workers, pending_fault: None });
         self.pass_server_event(index, Event::Timer);
     }
 
@@ -141,30 +143,36 @@ impl World {
         }
         while let Some(effect) = self.servers[index].process.as_mut().and_then(|process| process.machine.poll_effect())
         {
-            if let Some(phase) = self.poll_death(index, &effect) {
+            let fault = self.poll_phase_fault(index, &effect);
+            if let Some((phase, Fault::ServerCrash)) = fault {
                 self.environment.print_trace(format_args!("fault: s{index} dies in phase {phase:?}"));
                 self.environment.increment_counter(Counter::DeathIn(phase));
                 return self.replace_server(index);
             }
             self.start_effect(index, effect);
+            if let Some((_, fault)) = fault.filter(|_| self.environment.is_faulty) {
+                self.inject_fault(fault);
+            }
         }
     }
 
-    /// Returns the fatal phase if the server dies instead of performing `effect`.
-    fn poll_death(&mut self, index: usize, effect: &Effect) -> Option<Phase> {
-        let pending_death = &mut self.servers[index].process.as_mut()?.pending_death;
-        if pending_death.is_none() && !self.fatal_phases.is_empty() {
+    /// Returns the fault that strikes at `effect`, and the phase that has triggered it.
+    fn poll_phase_fault(&mut self, index: usize, effect: &Effect) -> Option<(Phase, Fault)> {
+        let pending_fault = &mut self.servers[index].process.as_mut()?.pending_fault;
+        if pending_fault.is_none() && !self.phase_faults.is_empty() {
             let phase = Phase::classify_effect(effect, &self.monitor)?;
-            self.fatal_phases.remove(self.fatal_phases.iter().position(|&fatal| fatal == phase)?);
-            *pending_death = Some((phase, self.environment.rng.random_range(0..MAX_EFFECTS_BEFORE_DEATH)));
+            let fault = self.phase_faults.remove(self.phase_faults.iter().position(|&(other, _)| other == phase)?);
+            let max_count = choose_value(&mut self.environment.rng, &[2, MAX_EFFECTS_BEFORE_FAULT]);
+            *pending_fault = Some((fault, self.environment.rng.random_range(0..max_count)));
         }
-        let (phase, remaining_count) = pending_death.take()?;
-        *pending_death = remaining_count.checked_sub(1).map(|count| (phase, count));
-        pending_death.is_none().then_some(phase)
+        let (fault, remaining_count) = pending_fault.take()?;
+        *pending_fault = remaining_count.checked_sub(1).map(|count| (fault, count));
+        pending_fault.is_none().then_some(fault)
     }
 
     fn start_effect(&mut self, index: usize, effect: Effect) {
         self.monitor.observe_effect(&mut self.environment, &effect);
+        self.fuzz_stored_formats(&effect);
         match effect {
             Effect::Send { connection, message } => self.send_message(connection, Side::Device, message.encode()),
             Effect::Close(connection) => {

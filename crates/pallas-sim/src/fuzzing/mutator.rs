@@ -1,0 +1,66 @@
+//! Random changes to encoded bytes and to typed values.
+
+use ciborium::Value;
+use rand::Rng;
+use rand::seq::{IndexedMutRandom, IndexedRandom};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::settings::choose_value;
+
+const BOUNDARY_VALUES: [u64; 11] =
+    [0, 1, 2, 255, 1_025, u16::MAX as u64, 1 << 31, u32::MAX as u64, 1 << 47, u64::MAX - 1, u64::MAX];
+const MAX_ATTEMPTS: usize = 8;
+
+/// Flips a bit, truncates, repeats a part, or overwrites one byte with the varint of a boundary value.
+pub(super) fn mutate_bytes(rng: &mut impl Rng, encoded: &[u8]) -> Vec<u8> {
+    let (head, tail) = encoded.split_at(rng.random_range(0..=encoded.len()));
+    let Some((&byte, rest)) = tail.split_first() else { return [head, &[rng.random()]].concat() };
+    let replacement = match rng.random_range(0..6) {
+        0 => return head.to_vec(),
+        1 => vec![byte ^ 1 << rng.random_range(0..8)],
+        2 => encoded[rng.random_range(0..=head.len())..=head.len()].to_vec(),
+        _ => postcard::to_stdvec(&choose_value(rng, &BOUNDARY_VALUES)).expect("postcard supports integers"),
+    };
+    [head, &replacement, rest].concat()
+}
+
+/// Changes one number, flag, byte string or list somewhere in `value`, if it has any.
+pub(super) fn mutate_value<T: Serialize + DeserializeOwned + PartialEq>(rng: &mut impl Rng, value: T) -> T {
+    let tree = Value::serialized(&value).expect("CBOR supports every type of a message");
+    let mut attempts = (0..MAX_ATTEMPTS).filter_map(|_| {
+        let mut tree = tree.clone();
+        mutate_node(rng, &mut tree);
+        tree.deserialized().ok()
+    });
+    attempts.find(|mutated| *mutated != value).unwrap_or(value)
+}
+
+fn mutate_node(rng: &mut impl Rng, node: &mut Value) {
+    match node {
+        Value::Integer(integer) if rng.random_bool(0.3) => {
+            *integer = (i128::from(*integer) as u64).wrapping_add_signed(rng.random_range(-3..=3)).into();
+        }
+        Value::Integer(integer) => *integer = choose_value(rng, &BOUNDARY_VALUES).into(),
+        Value::Bool(flag) => *flag = !*flag,
+        Value::Bytes(bytes) => *bytes = mutate_bytes(rng, bytes),
+        Value::Text(text) => *text = text.repeat(choose_value(rng, &[0, 2, 200])),
+        _ if rng.random_bool(0.05) => *node = Value::Null,
+        Value::Array(items) => mutate_list(rng, items, |item| item),
+        Value::Map(entries) => mutate_list(rng, entries, |(_, value)| value),
+        _ => {}
+    }
+}
+
+fn mutate_list<Item: Clone>(rng: &mut impl Rng, items: &mut Vec<Item>, get_value: fn(&mut Item) -> &mut Value) {
+    match rng.random_range(0..24) {
+        0 => items.clear(),
+        1 => items.truncate(rng.random_range(0..=items.len())),
+        2 => items.reverse(),
+        3 => {
+            let repeated = items.choose(rng).cloned().into_iter().cycle();
+            items.extend(repeated.take(choose_value(rng, &[1, 1, 300])));
+        }
+        _ => items.choose_mut(rng).into_iter().for_each(|item| mutate_node(rng, get_value(item))),
+    }
+}

@@ -1,0 +1,27 @@
+//! The fixed quick set of seeds.
+
+use pallas_sim::Options;
+use pallas_sim::campaign::{run_seed, run_seeds};
+
+#[test]
+fn the_quick_set_has_no_violation() {
+    assert_eq!(run_seeds(0..200, |seed| run_seed(seed, Options::default())).violations, [].into());
+}
+
+#[test]
+fn a_seed_replays_exactly_and_differs_from_the_next() {
+    let run_range = |seeds| run_seeds(seeds, |seed| run_seed(seed, Options::default()));
+    assert_eq!(run_range(0..10), run_range(0..10));
+    assert_ne!(run_range(0..1).fingerprint, run_range(1..2).fingerprint);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn each_mutation_fails_a_seed_that_passes_without_it() {
+    for bug in pallas_sim::Bug::list_all() {
+        let violation =
+            pallas_sim::campaign::find_violation(0..2_000, Options { bug: Some(bug), ..Options::default() });
+        let (seed, _) = violation.unwrap_or_else(|| panic!("no seed catches {bug}"));
+        assert_eq!(run_seed(seed, Options::default()).violations, [].into(), "{bug}");
+    }
+}
