@@ -15,9 +15,10 @@ impl Producers {
     }
 
     pub fn find_write_id(&self, index: u64) -> Option<WriteId> {
-        let (first_index, last) = self.0.range(..=index).next_back()?;
-        let sequence = index - first_index + 1;
-        (sequence <= last.sequence).then_some(WriteId { sequence, ..*last })
+        self.0.range(..=index).rev().find_map(|(first_index, last)| {
+            let sequence = index - first_index + 1;
+            (sequence <= last.sequence).then_some(WriteId { sequence, ..*last })
+        })
     }
 
     pub fn find_index(&self, id: WriteId) -> Option<u64> {

@@ -8,6 +8,9 @@ use crate::device::rows::load_row;
 use crate::simulation::RareState;
 use crate::storage::{Storage, StorageError, Table};
 
+/// More entries than fit into a store of 1 GB.
+const MAX_ENTRY_COUNT: u64 = 1 << 24;
+
 impl Outbox {
     /// Loads the outbox under a new, random producer id (rule W1).
     pub fn load(storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
@@ -69,7 +72,8 @@ impl Outbox {
 }
 
 fn is_possible_head(head: &Head) -> bool {
-    head.end_index.checked_sub(head.first_index).is_some_and(|entry_count| u32::try_from(entry_count).is_ok())
+    head.end_index.checked_sub(head.first_index).is_some_and(|entry_count| entry_count <= MAX_ENTRY_COUNT)
+        && head.end_index < u64::MAX / 2
         && head.last_write_id.is_none_or(|id| head.end_index > 0 && is_possible_id(head.end_index - 1, id))
 }
 
