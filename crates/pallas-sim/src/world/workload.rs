@@ -13,6 +13,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use super::device::Output;
 use super::trace::Abbreviated;
 use super::{Action, World};
+use crate::checks::Check;
 use crate::settings::choose_value;
 
 const COUNTER_COLLECTION: &str = "counters";
