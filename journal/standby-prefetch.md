@@ -1,0 +1,36 @@
+# Where a standby gets its stripes
+
+## Problem
+
+A standby must take over within 15 s, so it needs the sealed history before it has an epoch. The original rule S4 let a
+device send fragments only to a certified candidate.
+
+## Options
+
+| Option | Link traffic | Cost |
+|---|---|---|
+| A. The serving server sends its stripe files | stored bytes | Servers would have to discover and dial each other: a second kind of connection, with its own scheduler. |
+| B. The standby reads fragments from devices, without an epoch | stored bytes | An exception to S4. |
+| C. As B, with a permit signed by the serving server | stored bytes | As B, plus a relayed permit. The server would sign for any unrevoked server credential, which is the check that the device already makes. |
+
+Only B was built. It reuses the pull scheduler and the restore unchanged, and it keeps exercising the devices' copies.
+
+## Why the exception (rule S9) is safe
+
+- The device executes only `Read`, so a prefetch changes no promise, value, fragment or outbox.
+- It reaches only fragments of sealed stripes: no tail fragment and no unsaved write.
+- The standby installs nothing. After it wins an epoch it runs S7 as any server with an old disk does, and a local stripe
+  counts only if the adopted manifest lists its hash.
+- A revoked server is refused before the request is looked at.
+
+The simulator's rival spares and zombies run this code; `StripesPrefetched` counts their complete passes.
+
+The price is confidentiality against a stolen spare that has not been revoked: on the site's network it can copy the
+history while the real server runs. Without S9 it would first have to silence that server for 6 s.
+
+## What was wrong at first
+
+- A pass was abandoned whenever the candidate left the standby state. One voter that cannot reach the serving server
+  grants a pre-vote every second, which would have restarted the pass for ever. A pass now ends only with a claim.
+- The loser of two rival spares would have competed with the winner's rebuild for the link. A device now declines unless
+  its server is serving.
