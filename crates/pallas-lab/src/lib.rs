@@ -22,3 +22,5 @@ mod shard;
 mod site;
 mod statistics;
 pub mod workload;
+
+pub use host::{DiskFault, Shim};

@@ -112,7 +112,9 @@ impl StoreFiles {
         let (path, free_bytes) = (self.directory.join(DISK_RESERVE_FILE), self.measure_free_disk()?);
         if free_bytes < reserve_bytes {
             remove_file_if_present(&path)?;
-        } else if free_bytes > MIN_FREE_DISK_BYTES && !path.exists() {
+        } else if free_bytes > MIN_FREE_DISK_BYTES
+            && !path.metadata().is_ok_and(|metadata| metadata.len() == reserve_bytes)
+        {
             fs::write(&path, vec![u8::MAX; reserve_bytes as usize]).or_else(|_| remove_file_if_present(&path))?;
         }
         Ok(())

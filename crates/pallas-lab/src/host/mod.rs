@@ -22,7 +22,7 @@ use crate::scenario::Scenario;
 pub use directories::SiteDirectories;
 use process::ProcessGroup;
 pub use resources::HostLoad;
-use shim::Shim;
+pub use shim::{DiskFault, Shim};
 pub use step::{DEVICE_NAME_PREFIX, HostEvent, HttpEndpoint, Launch, NodeAction, NodeAddresses, NodeId, Step};
 use supervisor::Supervisor;
 

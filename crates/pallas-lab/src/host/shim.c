@@ -1,7 +1,8 @@
 /* Fault injection through LD_PRELOAD. shim.rs sets the variables and reads the undo logs.
  *
  * PALLAS_SHIM_DIRECTORY       Holds one undo log per written file, named by its inode number. While it contains a file
- *                             named "disk-full", no file can grow.
+ *                             named "disk-full", no file can grow; "fsync-fails" and "fsync-stalls" do as they
+ *                             say. Each disk operation shortens "kill-countdown"; at length 0 the process is killed.
  * PALLAS_SHIM_CLOCK_OFFSET_S  Seconds that are added to the wall clock.
  *
  * An undo log is a `struct undo_header` followed by records. A record is a `struct undo_record` followed by the bytes
@@ -13,6 +14,7 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -53,7 +55,6 @@ struct locked_file {
 };
 
 static const char *shim_directory;
-static char disk_full_path[PATH_MAX];
 static time_t clock_offset_s;
 static pthread_mutex_t locks[LOCK_COUNT] = {[0 ... LOCK_COUNT - 1] = PTHREAD_MUTEX_INITIALIZER};
 
@@ -61,7 +62,6 @@ __attribute__((constructor)) static void read_environment(void) {
     const char *offset = getenv("PALLAS_SHIM_CLOCK_OFFSET_S");
     clock_offset_s = offset ? atoll(offset) : 0;
     shim_directory = getenv("PALLAS_SHIM_DIRECTORY");
-    if (shim_directory) snprintf(disk_full_path, sizeof disk_full_path, "%s/disk-full", shim_directory);
 }
 
 /* Aborts on a failure of the shim itself, because an incomplete undo log could discard synced data. */
@@ -69,6 +69,21 @@ static void require_success(bool has_succeeded) {
     if (has_succeeded) return;
     perror("the lab's fault shim cannot update its undo log");
     abort();
+}
+
+static bool has_fault(const char *name) {
+    char path[PATH_MAX];
+    return shim_directory && snprintf(path, sizeof path, "%s/%s", shim_directory, name) > 0 && access(path, F_OK) == 0;
+}
+
+static void count_disk_operation(void) {
+    char path[PATH_MAX];
+    struct stat64 status;
+    if (!shim_directory) return;
+    snprintf(path, sizeof path, "%s/kill-countdown", shim_directory);
+    if (stat64(path, &status) != 0) return;
+    if (status.st_size == 0) raise(SIGKILL);
+    require_success(truncate64(path, status.st_size - 1) == 0);
 }
 
 static struct locked_file lock_file(int descriptor) {
@@ -122,8 +137,9 @@ static void append_records(const struct locked_file *file, int log, struct undo_
 /* Logs how to undo a change of the bytes in start..end. Returns false, with errno set, if the change must fail. */
 static bool prepare_change(const struct locked_file *file, uint64_t start, uint64_t end) {
     if (!file->lock) return true;
+    count_disk_operation();
     uint64_t size = file->status.st_size;
-    if (end > size && access(disk_full_path, F_OK) == 0) {
+    if (end > size && has_fault("disk-full")) {
         errno = ENOSPC;
         return false;
     }
@@ -159,8 +175,14 @@ static bool prepare_write(const struct locked_file *file, off64_t offset, size_t
     return true;
 }
 
-static int finish_sync(int descriptor, int result) {
-    if (result != 0) return result;
+static int sync_file(int descriptor, int (*real_sync)(int)) {
+    count_disk_operation();
+    while (has_fault("fsync-stalls")) usleep(10000);
+    if (has_fault("fsync-fails")) {
+        errno = EIO;
+        return -1;
+    }
+    if (real_sync(descriptor) != 0) return -1;
     LOCK_FILE(descriptor);
     clear_undo_log(&file);
     return 0;
@@ -195,9 +217,9 @@ int ftruncate64(int descriptor, off64_t size) {
 
 int ftruncate(int descriptor, off_t size) { return ftruncate64(descriptor, size); }
 
-int fsync(int descriptor) { return finish_sync(descriptor, REAL(fsync)(descriptor)); }
+int fsync(int descriptor) { return sync_file(descriptor, REAL(fsync)); }
 
-int fdatasync(int descriptor) { return finish_sync(descriptor, REAL(fdatasync)(descriptor)); }
+int fdatasync(int descriptor) { return sync_file(descriptor, REAL(fdatasync)); }
 
 int clock_gettime(clockid_t clock, struct timespec *now) {
     int result = REAL(clock_gettime)(clock, now);

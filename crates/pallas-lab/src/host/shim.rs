@@ -12,8 +12,14 @@ use crate::files;
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 const LIBRARY_FILE: &str = "shim.so";
-const DISK_FULL_FILE: &str = "disk-full";
 const UNDO_HEADER_BYTES: usize = 16;
+
+#[derive(Clone, Copy, Debug)]
+pub enum DiskFault {
+    Full,
+    FailingFsync,
+    StalledFsync,
+}
 
 /// The shim's state for one node.
 pub struct Shim {
@@ -43,9 +49,18 @@ impl Shim {
         Ok(())
     }
 
-    pub fn set_disk_full(&self, is_full: bool) -> Result<()> {
-        let path = self.directory.join(DISK_FULL_FILE);
-        if is_full {
+    /// Makes the node kill itself after `operation_count` more writes, truncations and fsyncs.
+    pub fn schedule_kill(&self, operation_count: usize) -> Result<()> {
+        Ok(fs::write(self.directory.join("kill-countdown"), vec![0; operation_count])?)
+    }
+
+    pub fn set_disk_fault(&self, fault: DiskFault, is_active: bool) -> Result<()> {
+        let path = self.directory.join(match fault {
+            DiskFault::Full => "disk-full",
+            DiskFault::FailingFsync => "fsync-fails",
+            DiskFault::StalledFsync => "fsync-stalls",
+        });
+        if is_active {
             files::create_directory(&self.directory)?;
             File::create(path)?;
         } else if path.exists() {
@@ -140,7 +155,7 @@ mod tests {
         let directory = run_until_power_loss(0, |directory, shim| {
             let mut file = File::create(directory.join("file")).unwrap();
             file.write_all(b"old").unwrap();
-            shim.set_disk_full(true).unwrap();
+            shim.set_disk_fault(DiskFault::Full, true).unwrap();
             assert_eq!(file.write_all(b"more").unwrap_err().kind(), ErrorKind::StorageFull);
             file.write_all_at(b"new", 0).unwrap();
             file.sync_all().unwrap();

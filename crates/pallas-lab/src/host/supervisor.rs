@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::resources::{LoadSampler, read_process_memory};
+use super::shim::DiskFault;
 use super::{
     HostConfig, HostEvent, HttpEndpoint, Launch, NodeAction, NodeAddresses, NodeId, Step, TOKEN_FILE, corruption,
     process,
@@ -100,7 +101,7 @@ impl Supervisor {
             NodeAction::Corrupt { seed } => corruption::flip_bits(&data_directory, seed),
             NodeAction::Snapshot => self.copy_data_directory(node, &snapshot_directory),
             NodeAction::CopyTo(clone) => self.copy_data_directory(node, &self.config.get_data_directory(clone)),
-            NodeAction::SetDiskFull(is_full) => shim.set_disk_full(is_full),
+            NodeAction::SetDiskFull(is_full) => shim.set_disk_fault(DiskFault::Full, is_full),
         }
     }
 

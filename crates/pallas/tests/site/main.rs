@@ -1,6 +1,8 @@
 //! Tests that run whole sites of real `pallas` processes, through the command line and the HTTP APIs.
 
 mod bad_input;
+mod device_faults;
+mod device_library;
 mod harness;
 mod readiness;
 mod rebuild;

@@ -1,0 +1,187 @@
+//! Faults of a device's storage.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use pallas_lab::{DiskFault, Shim};
+use serde_json::{Value, json};
+
+use crate::device_library::list_members;
+use crate::harness::{Node, Site, wait_for_value, wait_until};
+
+fn copy_directory(source: &Path, destination: &Path) {
+    let _ = fs::remove_dir_all(destination);
+    fs::create_dir(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
+    }
+}
+
+fn restart_under_shim(site: &Site, device: &mut Node, clock_offset_s: i64) -> Shim {
+    device.kill();
+    let shim = Shim::new(site.get_path("shim-state"));
+    shim.configure_command(&mut device.command, clock_offset_s).unwrap();
+    device.command.current_dir(site.get_path("")).env("LD_PRELOAD", "./shim.so");
+    device.start();
+    shim
+}
+
+fn send_write(device: &Node) -> (u16, Value) {
+    device.send_request("PUT", "/v1/records/forms/f", &json!({"text": "x".repeat(20_000)}))
+}
+
+/// Returns the id of the first write that the device accepts.
+fn retry_write(device: &Node) -> Value {
+    wait_for_value("the device accepts a write", || send_write(device).1.get("write_id").cloned())
+}
+
+/// Asserts that the log holds each of `write_ids` once, in this order.
+fn assert_saved_in_order(author: &Node, write_ids: &[Value]) {
+    author.wait_until_saved(write_ids.last().unwrap().as_str().unwrap());
+    let mut logged_ids = list_members(author, "/v1/changes?collection=forms", "write_id");
+    logged_ids.retain(|write_id| write_ids.contains(write_id));
+    assert_eq!(logged_ids, write_ids);
+}
+
+#[test]
+fn rolled_back_and_cloned_stores_lose_and_repeat_no_write() {
+    let (mut site, _primary, mut devices) = Site::start(8);
+    let mut device = devices.pop().unwrap();
+    let increment_stock = |device: &Node| device.enqueue_write("POST", "stock/ors/increment", &json!({"count": 1}));
+    device.save_write("PUT", "stock/ors", &json!({"count": 0}));
+    device.send_request("POST", "/v1/host", &json!({"suspended": true}));
+    increment_stock(&device);
+    device.kill();
+    copy_directory(&device.data_directory, &site.get_path("clone"));
+    device.start();
+    device.wait_until_saved(&increment_stock(&device));
+
+    device.kill();
+    copy_directory(&site.get_path("clone"), &device.data_directory);
+    device.start();
+    device.wait_until_saved(&increment_stock(&device));
+    assert_eq!(device.send_get("/v1/records/stock/ors").1["value"], json!({"count": 3}));
+
+    fs::copy(site.get_path("device-7.credential"), site.get_path("clone.credential")).unwrap();
+    let mut clone = site.create_device("clone", "");
+    clone.start();
+    for (author, write_id) in [&clone, &device, &clone, &device].map(|author| (author, increment_stock(author))) {
+        author.wait_until_saved(&write_id);
+    }
+    assert_eq!(devices[0].read_confirmed("stock/ors"), json!({"count": 7}));
+}
+
+#[test]
+fn a_damaged_database_is_repaired_and_its_outbox_is_saved() {
+    let (_site, _primary, mut devices) = Site::start(8);
+    let mut device = devices.pop().unwrap();
+    device.send_request("POST", "/v1/host", &json!({"suspended": true}));
+    let write_ids: Vec<_> = (0..200).map(|_| retry_write(&device)).collect();
+    device.kill();
+    let path = device.data_directory.join("store.sqlite");
+    let mut contents = fs::read(&path).unwrap();
+    // The header, the schema, and the root pages of the tables up to the outbox.
+    contents[..12 * 4096].fill(0xAA);
+    fs::write(&path, contents).unwrap();
+    device.start();
+    assert_eq!(device.get_status()["storage"]["repair_count"], 1);
+    assert_saved_in_order(&device, &write_ids);
+}
+
+#[test]
+fn a_full_store_refuses_writes_until_the_outbox_drains() {
+    let (mut site, _primary, _devices) = Site::start(7);
+    let device = site.start_device("--storage-cap 2MB");
+    device.send_request("POST", "/v1/host", &json!({"suspended": true}));
+    let mut write_ids: Vec<_> = std::iter::from_fn(|| send_write(&device).1.get("write_id").cloned()).collect();
+    assert!(write_ids.len() > 50, "only {} writes fit", write_ids.len());
+    assert_eq!(send_write(&device).0, 507);
+    let entries = fs::read_dir(&device.data_directory).unwrap();
+    assert!(entries.map(|entry| entry.unwrap().metadata().unwrap().len()).sum::<u64>() <= 2_000_000);
+    device.send_request("POST", "/v1/host", &json!({"suspended": false}));
+    write_ids.push(retry_write(&device));
+    assert_saved_in_order(&device, &write_ids);
+}
+
+#[test]
+fn a_failing_or_full_disk_gives_a_clear_error_and_keeps_the_outbox() {
+    let (site, _primary, mut devices) = Site::start(8);
+    let mut device = devices.pop().unwrap();
+    let shim = restart_under_shim(&site, &mut device, 0);
+    device.send_request("POST", "/v1/host", &json!({"suspended": true}));
+    let mut write_ids = vec![retry_write(&device)];
+
+    shim.set_disk_fault(DiskFault::FailingFsync, true).unwrap();
+    (0..3).for_each(|_| assert_eq!(send_write(&device).1["error"], "storage_failed"));
+    assert!(device.get_status()["storage"]["error"].is_string());
+    shim.set_disk_fault(DiskFault::FailingFsync, false).unwrap();
+    write_ids.push(retry_write(&device));
+
+    shim.set_disk_fault(DiskFault::Full, true).unwrap();
+    wait_until("the device reports the full disk", || {
+        let (code, body) = send_write(&device);
+        write_ids.extend(body.get("write_id").cloned());
+        code == 507
+    });
+    wait_until("the device reads on a full disk", || device.send_get("/v1/records/forms/f").0 == 200);
+    shim.set_disk_fault(DiskFault::Full, false).unwrap();
+    write_ids.push(retry_write(&device));
+
+    device.kill();
+    shim.discard_unsynced_writes(&device.data_directory).unwrap();
+    device.start();
+    assert_saved_in_order(&device, &write_ids);
+}
+
+#[test]
+fn a_stalled_disk_fails_writes_while_the_status_answers() {
+    let mut site = Site::create();
+    let mut device = site.start_device("");
+    let shim = restart_under_shim(&site, &mut device, 0);
+    shim.set_disk_fault(DiskFault::StalledFsync, true).unwrap();
+    assert_eq!(send_write(&device).1["error"], "storage_failed");
+    assert_eq!(device.get_status()["pending_writes"], 0);
+    shim.set_disk_fault(DiskFault::StalledFsync, false).unwrap();
+    retry_write(&device);
+}
+
+#[test]
+fn power_loss_at_any_disk_operation_keeps_every_accepted_write() {
+    let mut site = Site::create();
+    // At this cap, every few writes cause a checkpoint.
+    let mut device = site.start_device("--storage-cap 2MB");
+    let shim = restart_under_shim(&site, &mut device, 0);
+    let mut write_ids = Vec::new();
+    for operation_count in 0..50 {
+        shim.schedule_kill(operation_count).unwrap();
+        while let Ok(response) = device.build_request("PUT", "/v1/records/forms/f").body("{}").send() {
+            write_ids.push(response.json::<Value>().unwrap()["write_id"].as_str().unwrap().to_owned());
+        }
+        device.kill();
+        shim.discard_unsynced_writes(&device.data_directory).unwrap();
+        restart_under_shim(&site, &mut device, 0);
+        let mut pending_ids = list_members(&device, "/v1/writes?limit=1000", "write_id");
+        pending_ids.retain(|pending_id| write_ids.iter().any(|write_id| pending_id == write_id));
+        assert_eq!(pending_ids, write_ids, "after {operation_count} operations");
+        let status = device.get_status();
+        assert_eq!([&status["storage"]["repair_count"], &status["unreadable_writes"]], [0, 0]);
+    }
+    assert!(write_ids.len() > 50);
+    assert_eq!(BTreeSet::from_iter(&write_ids).len(), write_ids.len());
+}
+
+#[test]
+fn wrong_clocks_do_not_change_the_order_of_writes() {
+    let (site, _primary, mut devices) = Site::start(8);
+    let (mut device, mut write_ids) = (devices.pop().unwrap(), Vec::new());
+    for clock_offset_s in [1_000_000_000, -10_000_000_000] {
+        device.send_request("POST", "/v1/host", &json!({"suspended": true}));
+        write_ids.push(retry_write(&device));
+        restart_under_shim(&site, &mut device, clock_offset_s);
+    }
+    write_ids.push(retry_write(&device));
+    assert_saved_in_order(&device, &write_ids);
+    devices[0].save_write("PUT", "forms/f", &json!({"clock": "correct"}));
+    assert_eq!(device.read_confirmed("forms/f"), json!({"clock": "correct"}));
+}
