@@ -24,6 +24,8 @@ use tokio::net::TcpListener;
 pub use self::access::AccessArguments;
 use self::error::ApiError;
 
+const OPENAPI_DESCRIPTION: &str = include_str!("../../../../docs/openapi.yaml");
+
 type ApiResult<T = axum::response::Response> = Result<T, ApiError>;
 
 pub fn create_router(device: Device, data_directory: &Path, access: AccessArguments) -> anyhow::Result<Router> {
@@ -53,7 +55,7 @@ pub fn create_router(device: Device, data_directory: &Path, access: AccessArgume
         .route("/v1/status", get(host::get_status))
         .route("/v1/status/stream", get(events::stream_status))
         .route("/v1/host", post(host::update_host));
-    let public_routes = Router::new().fallback(report_unknown_path);
+    let public_routes = Router::new().route("/v1/openapi.yaml", get(OPENAPI_DESCRIPTION)).fallback(report_unknown_path);
     let authenticated_routes = authenticated_routes.method_not_allowed_fallback(report_unknown_method);
     Ok(access.guard_routes(data_directory, authenticated_routes, public_routes)?.with_state(device))
 }
@@ -78,7 +80,7 @@ async fn report_unknown_path(uri: Uri) -> ApiError {
     ApiError::new(
         StatusCode::NOT_FOUND,
         "not_found",
-        format!("the API has no path {}; see /v1/openapi.json", uri.path()),
+        format!("the API has no path {}; see /v1/openapi.yaml", uri.path()),
     )
 }
 

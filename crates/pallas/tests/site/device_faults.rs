@@ -130,7 +130,7 @@ fn a_failing_or_full_disk_gives_a_clear_error_and_keeps_the_outbox() {
 
     device.kill();
     shim.discard_unsynced_writes(&device.data_directory).unwrap();
-    device.start();
+    restart_under_shim(&site, &mut device, 0);
     assert_saved_in_order(&device, &write_ids);
 }
 

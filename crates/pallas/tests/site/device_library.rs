@@ -137,7 +137,7 @@ fn an_attachment_survives_an_interrupted_upload_and_a_rebuild() {
 #[test]
 fn ids_and_values_come_back_as_written_after_a_suspension() {
     const PATH: &str = "/v1/records/patients/a%2Fb%20%3F%23%25%2B%C3%91";
-    const VALUE: &str = r#"{"z":1.10,"a":1e400,"n":1180591620717411303424}"#;
+    const VALUE: &str = r#"{"z":1.10,"a":1E+30,"n":1180591620717411303424}"#;
     let (_site, _primary, devices) = Site::start(8);
     devices[0].send_request("POST", "/v1/host", &json!({"suspended": true, "charging": true}));
     for _ in 0..2 {

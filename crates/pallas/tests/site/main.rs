@@ -3,6 +3,7 @@
 mod bad_input;
 mod device_faults;
 mod device_library;
+mod device_openapi;
 mod harness;
 mod readiness;
 mod rebuild;
