@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::message::{HolderRequest, HolderResponse};
 use crate::archive::{FragmentId, Stamp};
+use crate::simulation::RareState;
 use crate::storage::{Storage, StorageError, Table};
 
 /// The longest range that one request may read.
@@ -50,8 +51,10 @@ pub fn handle_request(storage: &mut dyn Storage, request: HolderRequest) -> Resu
         }
         HolderRequest::Delete { floor, ids } => {
             for id in ids {
-                if read_record(storage, id)?.is_some_and(|record| record.stamp < floor) {
-                    delete_fragment(storage, id)?;
+                match read_record(storage, id)? {
+                    Some(record) if record.stamp < floor => delete_fragment(storage, id)?,
+                    Some(_) => RareState::DeletionAboveFloorRefused.record(),
+                    None => {}
                 }
             }
             HolderResponse::Deleted { free_bytes: get_free_bytes(storage) }

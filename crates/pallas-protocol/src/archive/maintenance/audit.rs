@@ -13,6 +13,7 @@ use crate::archive::manifest::Manifest;
 use crate::archive::message::HolderRequest;
 use crate::archive::stripe::{FragmentId, FragmentLocation, HolderId, Stamp};
 use crate::ids::Epoch;
+use crate::simulation::RareState;
 use crate::time::Instant;
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -120,6 +121,7 @@ impl Auditor {
         }
         audit.unseen.retain(|&id| manifest.is_listed(holder, id));
         if !audit.unseen.is_empty() {
+            RareState::AuditFoundLoss.record();
             let (device, missing_count) = (context.presence.get_name(holder), audit.unseen.len());
             tracing::warn!(device, missing_count, "an audit found missing or damaged fragments");
         }

@@ -9,6 +9,7 @@ use pallas_codec::hash::Hash;
 use crate::archive::manifest::{Manifest, Segment};
 use crate::archive::stripe::{FragmentLocation, Stripe};
 use crate::ids::LogPoint;
+use crate::simulation::RareState;
 
 /// A built and placed segment. Those of its stripes that are not in `new_stripes` were already listed.
 #[derive(Clone, Debug)]
@@ -93,6 +94,7 @@ fn promote_segment(manifest: &mut Manifest, positions: &RangeInclusive<WritePosi
     let merged = take_staged_segment(manifest, positions)?;
     let first_index = manifest.segments.iter().position(|input| input.positions.start() == positions.start())?;
     let last_index = manifest.segments.iter().position(|input| input.positions.end() == positions.end())?;
+    RareState::SegmentsMerged.record();
     manifest.segments.splice(first_index..=last_index, [merged]);
     Some(())
 }
@@ -106,6 +108,7 @@ fn relocate_fragments(
     stripe.locations.retain(|location| !removed.contains(location));
     for &location in added {
         if stripe.locations.iter().all(|listed| listed.index != location.index) {
+            RareState::FragmentRepaired.record();
             stripe.locations.push(location);
         }
     }

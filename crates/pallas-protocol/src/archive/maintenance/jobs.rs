@@ -16,6 +16,7 @@ use crate::archive::placement::{Placement, PlacementOutcome, Planner, Redundancy
 use crate::archive::status::JobKind;
 use crate::archive::stripe::{Stripe, StripeContent};
 use crate::ids::LogPoint;
+use crate::simulation::RareState;
 
 pub(super) enum Purpose {
     Seal {
@@ -150,6 +151,7 @@ impl Maintenance {
         if let Some(outcome) = self.placer.remove_job(id) {
             self.garbage.add_stripes(context, &outcome.stripes);
         }
+        RareState::JobAbandoned.record();
         context.record_error(&format!("{kind:?} job"), &reason);
         let failure_count = self.backoffs.get(&kind).map_or(0, |&(_, count)| count);
         let doublings = failure_count.min(if kind == JobKind::Merge { MAX_MERGE_DOUBLINGS } else { MAX_DOUBLINGS });

@@ -9,6 +9,7 @@ use crate::archive::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
 use crate::archive::manifest::Manifest;
 use crate::archive::pull::Puller;
 use crate::archive::window::Urgency;
+use crate::simulation::RareState;
 use crate::time::Instant;
 
 pub(super) struct LocalFiles {
@@ -66,6 +67,7 @@ impl LocalFiles {
         if let Some(stripe) = manifest.get_stripe(hash)
             && self.damaged.insert(hash)
         {
+            RareState::LocalStripeReplaced.record();
             tracing::warn!(stripe = %hash, "replacing a damaged local stripe from the devices");
             self.puller.add_stripe(stripe.clone(), Vec::new());
         }

@@ -18,6 +18,7 @@ use crate::archive::placement::{Planner, Redundancy};
 use crate::archive::status::JobKind;
 use crate::archive::stripe::Stripe;
 use crate::quorum::FAULT_BOUND;
+use crate::simulation::RareState;
 
 /// A merge starts only if its fragments take at most this share of the free space, so that seals still fit.
 const MAX_FREE_SPACE_SHARE: f64 = 0.75;
@@ -90,6 +91,7 @@ impl Maintenance {
         if self.is_as_durable_as_inputs(context, &planner, &placed.segment, placed.new_stripes.iter()) {
             return vec![Edit::Stage(placed), Edit::Promote(positions)];
         }
+        RareState::MergeStaged.record();
         self.staged_at.insert(*positions.start(), context.now);
         vec![Edit::Stage(placed)]
     }

@@ -7,6 +7,7 @@ use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
 use crate::archive::stripe::{FragmentLocation, HolderId, Stripe};
 use crate::quorum::FAULT_BOUND;
+use crate::simulation::RareState;
 
 /// A rebuild needs every stripe, so the fewer distinct holder sets there are, the less likely it is to wait.
 const HOLDER_GROUP_COUNT: u8 = 8;
@@ -252,6 +253,7 @@ impl Planner {
                 narrowed.locations.push(location);
             } else {
                 self.devices[self.device_indexes[&location.holder]].free_bytes += stripe.fragment_size();
+                RareState::StripeNarrowed.record();
                 removed.push(location);
             }
         }

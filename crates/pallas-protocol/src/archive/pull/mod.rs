@@ -22,6 +22,7 @@ use super::manifest::Manifest;
 use super::stripe::{HolderId, Stripe};
 use super::window::Urgency;
 use crate::presence::Presence;
+use crate::simulation::RareState;
 use crate::time::Instant;
 
 /// The limit on the size of the open and submitted stripes, which are in memory.
@@ -130,6 +131,7 @@ impl Puller {
     pub fn on_incomplete(&mut self, hash: Hash, kept_indexes: Vec<u8>) {
         let Some(mut transfer) = self.submitted.remove(&hash) else { return };
         transfer.tried_indexes.retain(|index| !kept_indexes.contains(index));
+        RareState::StripeIncomplete.record();
         transfer.kept_indexes = kept_indexes;
         for location in &transfer.stripe.locations {
             if transfer.tried_indexes.contains(&location.index) {
