@@ -81,6 +81,7 @@ impl Display for Summary<'_, ServerMessage> {
         let (epoch, body) = match self.0 {
             ServerMessage::Probe(probe) => return write!(formatter, "Probe round {}", probe.round),
             ServerMessage::Fenced { epoch, body } => (epoch, body),
+            other => return Abbreviated(other).fmt(formatter),
         };
         write!(formatter, "{} ", Summary(epoch))?;
         match body {
@@ -116,6 +117,7 @@ impl Display for Summary<'_, DeviceMessage> {
             }
             DeviceMessage::Refusal(refusal) => return write!(formatter, "Refusal: {refusal}"),
             DeviceMessage::Fenced { epoch, body } => (epoch, body),
+            other => return Abbreviated(other).fmt(formatter),
         };
         write!(formatter, "{} ", Summary(epoch))?;
         match body {
