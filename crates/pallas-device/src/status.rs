@@ -33,6 +33,8 @@ pub struct Status {
     pub outbox_writes: u64,
     /// The outbox entries that were found damaged. Unless already saved, each is logged with the outcome `lost`.
     pub unreadable_writes: u64,
+    /// Whether the server refuses this device because it is revoked or its invitation is void. It keeps its outbox.
+    pub is_revoked: bool,
     pub is_voter: bool,
     pub is_charging: bool,
     pub is_suspended: bool,
@@ -84,6 +86,7 @@ impl Status {
         self.pending_writes = machine.pending_write_count;
         self.outbox_writes = machine.outbox_write_count;
         self.unreadable_writes = machine.unreadable_write_count;
+        self.is_revoked = machine.is_revoked;
         self.is_voter = machine.is_voter;
     }
 
@@ -98,6 +101,7 @@ impl Status {
                 status.has_quorum,
                 status.restore,
                 status.is_suspended,
+                status.is_revoked,
                 errors,
             )
         };

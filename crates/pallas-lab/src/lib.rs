@@ -24,3 +24,9 @@ mod statistics;
 pub mod workload;
 
 pub use host::{DiskFault, Shim};
+/// The link emulator on its own, for benchmarks of the transport.
+pub mod emulator {
+    pub use crate::host::{NodeAddresses, NodeId};
+    pub use crate::link::Link;
+    pub use crate::scenario::LinkConfig;
+}

@@ -1,6 +1,7 @@
 //! The data directory of a server or device.
 
 use std::fs::{self, File, Permissions, TryLockError};
+use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -13,6 +14,7 @@ use crate::document::{Document, DocumentError};
 use crate::files::{self, FileError};
 
 const BINDING_FILE: &str = "site-binding";
+const HTTP_ADDRESS_FILE: &str = "http-address";
 
 #[derive(Debug, thiserror::Error)]
 pub enum DataDirectoryError {
@@ -87,6 +89,21 @@ impl DataDirectory {
     /// Atomically and durably replaces the owner-only file `name`.
     pub fn replace_file(&self, name: impl AsRef<Path>, contents: &[u8]) -> Result<(), FileError> {
         files::replace_file(&self.join(name), contents)
+    }
+
+    /// Records where the process that has locked `path` serves HTTP. A failure, such as a full disk, is only logged.
+    pub fn record_http_address(path: &Path, address: SocketAddr) {
+        let address = address.to_string();
+        if !Self::read_http_address(path).is_ok_and(|recorded| recorded == address)
+            && let Err(error) = files::replace_file(&path.join(HTTP_ADDRESS_FILE), address.as_bytes())
+        {
+            tracing::warn!(%error, "`pallas status` will need --http");
+        }
+    }
+
+    pub fn read_http_address(path: &Path) -> Result<String, FileError> {
+        let path = path.join(HTTP_ADDRESS_FILE);
+        fs::read_to_string(&path).map_err(FileError::wrap("read", &path))
     }
 
     fn create_binding(&self, binding: &Binding) -> Result<(), DataDirectoryError> {

@@ -5,7 +5,6 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pallas_protocol::identity::Role;
 use pallas_protocol::transport::DiscoveryMode;
 use tokio::net::UdpSocket;
 use tokio::sync::{Notify, mpsc, watch};
@@ -23,6 +22,9 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The probe interval is the length of the search so far divided by this value, so it adds little to any outage.
 const PROBE_BACKOFF_DIVISOR: u32 = 64;
 const VOTER_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// A broadcast beacon reaches a whole site at once. 600 handshakes take this long on a 50 Mbit/s link, and overflow its
+/// queue unless they are spread over it.
+const MAX_DIAL_DELAY: Duration = Duration::from_millis(500);
 /// The limit on the addresses that are remembered from connections, and again on those from DNS-SD.
 const MAX_RECENT_ADDRESSES: usize = 6;
 /// A longer datagram is truncated, which loses only fields that this version does not know.
@@ -75,7 +77,6 @@ pub fn start_device(
     credential: &Credential,
     options: DeviceNetworkOptions,
 ) -> Result<(Endpoint, Discovery, mpsc::Receiver<Event>), NetworkError> {
-    credential.require_role(Role::Device)?;
     let mut bound = bind_endpoint(options.listen, credential, None)?;
     let config = quic::build_client_config(credential, PROTOCOL_VERSIONS, options.listen.is_ipv4());
     bound.quic.set_default_client_config(config);
@@ -94,6 +95,7 @@ pub fn start_device(
         connected_addresses: RecentAddresses::default(),
         resolved_addresses: RecentAddresses::default(),
         mode: DiscoveryMode::Searching,
+        was_voter: false,
         mode_start_time: Instant::now(),
         next_probe_time: Instant::now(),
         options,
@@ -132,6 +134,8 @@ struct Dialer {
     connected_addresses: RecentAddresses,
     resolved_addresses: RecentAddresses,
     mode: DiscoveryMode,
+    /// Whether the device voted for its last server. The election waits for such devices, so they dial first.
+    was_voter: bool,
     mode_start_time: Instant,
     next_probe_time: Instant,
 }
@@ -151,7 +155,7 @@ impl Dialer {
                 }
                 () = tokio::time::sleep_until(self.next_probe_time.into()), if is_probing => self.send_probes(),
                 Some(reply) = self.bound.packets.recv() => self.handle_probe_reply(reply.source, &reply.packet),
-                Some((source, packet)) = receive_packet(self.beacon_socket.as_ref()) => self.handle_beacon(source, &packet),
+                Some((source, packet)) = receive_packet(self.beacon_socket.as_ref()) => self.handle_broadcast(source, &packet),
                 Some(addresses) = resolve_server(self.browser.as_ref()) => self.handle_resolution(addresses),
                 Some(Ok((address, progress))) = self.tasks.join_next() => self.handle_progress(address, progress),
             }
@@ -161,6 +165,7 @@ impl Dialer {
     fn enter_mode(&mut self, mode: DiscoveryMode) {
         (self.mode, self.mode_start_time, self.browser) = (mode, Instant::now(), None);
         if mode != DiscoveryMode::Searching {
+            self.was_voter = mode == DiscoveryMode::Voter;
             return self.schedule_probes();
         }
         self.send_probes();
@@ -205,10 +210,15 @@ impl Dialer {
         if packet.site_id != self.probe.site_id {
             self.table.record_refusal(source, Refusal::OtherSite);
         }
-        self.handle_beacon(source, packet);
+        self.handle_beacon(source, packet, Duration::ZERO);
     }
 
-    fn handle_beacon(&mut self, source: SocketAddr, packet: &Packet) {
+    fn handle_broadcast(&mut self, source: SocketAddr, packet: &Packet) {
+        let dial_delay = if self.was_voter { Duration::ZERO } else { MAX_DIAL_DELAY.mul_f64(rand::random()) };
+        self.handle_beacon(source, packet, dial_delay);
+    }
+
+    fn handle_beacon(&mut self, source: SocketAddr, packet: &Packet, dial_delay: Duration) {
         if packet.kind != PacketKind::Beacon || packet.site_id != self.probe.site_id {
             return;
         }
@@ -217,7 +227,7 @@ impl Dialer {
             BeaconAction::Ignore => {}
             BeaconAction::SendKeepAlive => self.table.send_keep_alives(|peer| canonicalize_address(peer) == address),
             BeaconAction::Dial { timeout } => match Refusal::check_versions(&packet.versions) {
-                Ok(()) => self.start_handshake(address, timeout),
+                Ok(()) => self.start_handshake(address, dial_delay, timeout),
                 Err(refusal) => {
                     self.table.record_refusal(address, refusal);
                     self.handle_progress(address, Progress::Ended(DialOutcome::REFUSED));
@@ -226,11 +236,14 @@ impl Dialer {
         }
     }
 
-    fn start_handshake(&mut self, address: SocketAddr, timeout: Duration) {
-        // The certificate chain identifies the server, so the name is neither sent nor checked.
-        let (connecting, table) = (self.bound.quic.connect(address, "pallas"), self.table.clone());
+    fn start_handshake(&mut self, address: SocketAddr, delay: Duration, timeout: Duration) {
+        let (quic, table) = (self.bound.quic.clone(), self.table.clone());
         self.tasks.spawn(async move {
-            let Ok(connecting) = connecting else { return (address, Progress::Ended(DialOutcome::REFUSED)) };
+            tokio::time::sleep(delay).await;
+            // The certificate chain identifies the server, so the name is neither sent nor checked.
+            let Ok(connecting) = quic.connect(address, "pallas") else {
+                return (address, Progress::Ended(DialOutcome::REFUSED));
+            };
             let progress = match tokio::time::timeout(timeout, connecting).await {
                 Ok(Ok(connection)) => Progress::Established(connection),
                 Ok(Err(error)) => {

@@ -1,5 +1,6 @@
 //! One-line text files that survive email, copy and paste, and QR codes: `pallas-LABEL:BASE64`.
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
@@ -10,6 +11,8 @@ use serde::de::DeserializeOwned;
 
 use crate::files::{self, FileError};
 
+/// Far above any document, so that a wrong path fails quickly.
+const MAX_FILE_BYTES: u64 = 1 << 20;
 const CHECKSUM_BYTES: usize = 4;
 const BYTE_ORDER_MARK: char = '\u{feff}';
 
@@ -47,7 +50,9 @@ pub trait Document: Serialize + DeserializeOwned {
     }
 
     fn read_from(path: &Path) -> Result<Self, DocumentError> {
-        let bytes = std::fs::read(path).map_err(FileError::wrap("read", path))?;
+        let mut bytes = Vec::new();
+        let result = std::fs::File::open(path).and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes));
+        result.map_err(FileError::wrap("read", path))?;
         Self::from_text(&String::from_utf8_lossy(&bytes))
             .map_err(|cause| DocumentError::Decode { path: path.to_owned(), cause })
     }

@@ -4,9 +4,9 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use pallas_codec::cipher::DataKey;
-use pallas_codec::signing::SigningKey;
+use pallas_codec::signing::{PublicKey, SigningKey};
 use pallas_codec::versioned::Format;
-use pallas_protocol::identity::{Access, Role, Site, SiteId, Subject};
+use pallas_protocol::identity::{Access, Revocation, Role, Site, SiteId, Subject};
 use serde::{Deserialize, Serialize};
 
 use crate::credential::Issuer;
@@ -15,6 +15,8 @@ use crate::files::{self, FileError};
 use crate::{Credential, CredentialError, validate_name};
 
 const FLEET_KEY_FILE: &str = "fleet-key";
+const PUBLIC_KEY_FILE: &str = "fleet-public-key";
+const REVOKED_DIRECTORY: &str = "revoked";
 const SITES_DIRECTORY: &str = "sites";
 const SITE_KEY_FILE: &str = "site-key";
 const FIRST_SERVER_FILE: &str = "first-server";
@@ -63,6 +65,22 @@ impl Document for Subject {
     const FORMAT: Format = Format::new("issued subject", 1);
 }
 
+impl Document for Revocation {
+    const FORMAT: Format = Format::new("revocation", 1);
+}
+
+#[derive(Serialize, Deserialize)]
+struct PublicKeyFile(PublicKey);
+
+impl Document for PublicKeyFile {
+    const FORMAT: Format = Format::new("fleet public key", 1);
+}
+
+/// Reads a copy of the one file of a fleet directory that may be published.
+pub fn read_public_key(path: &Path) -> Result<PublicKey, DocumentError> {
+    Ok(PublicKeyFile::read_from(path)?.0)
+}
+
 #[derive(Debug)]
 pub struct FleetDirectory {
     path: PathBuf,
@@ -77,7 +95,9 @@ impl FleetDirectory {
         if !is_created(key_file.write_new(&path.join(FLEET_KEY_FILE)))? {
             return Err(FleetError::FleetExists(path.to_owned()));
         }
-        Self::open(path)
+        let fleet = Self::open(path)?;
+        PublicKeyFile(fleet.signing_key.public_key()).write_to(&path.join(PUBLIC_KEY_FILE))?;
+        Ok(fleet)
     }
 
     pub fn open(path: &Path) -> Result<Self, FleetError> {
@@ -140,6 +160,20 @@ impl FleetDirectory {
         self.get_site(site_name)?;
         let paths = files::list_directory(&self.get_site_directory(site_name)?.join(ISSUED_DIRECTORY))?;
         Ok(paths.iter().map(|path| Subject::read_from(path)).collect::<Result<_, _>>()?)
+    }
+
+    /// Signs and records the revocation of `key`. It has no effect until the site's server commits it.
+    pub fn sign_revocation(&self, site: &Site, key: PublicKey) -> Result<Revocation, FleetError> {
+        let (revocation, directory) =
+            (Revocation::sign(site, key, None, &self.signing_key), self.path.join(REVOKED_DIRECTORY));
+        files::create_private_directory(&directory)?;
+        revocation.write_to(&directory.join(key.to_string()))?;
+        Ok(revocation)
+    }
+
+    /// Returns whether this directory has signed a revocation of `key`.
+    pub fn is_revoked(&self, key: PublicKey) -> bool {
+        self.path.join(REVOKED_DIRECTORY).join(key.to_string()).exists()
     }
 
     fn read_site_key(&self, name: &str) -> Result<SiteKeyFile, FleetError> {

@@ -19,4 +19,4 @@ pub use data_directory::{DataDirectory, DataDirectoryError};
 pub use device::{DeviceNetworkOptions, Discovery, start_device};
 pub use discovery::{BEACON_PORT, DEFAULT_SERVER_PORT};
 pub use server::{ServerNetworkOptions, start_server};
-pub use transport::{Endpoint, Event, NetworkError, NetworkStatistics, PROTOCOL_VERSIONS, Refusal};
+pub use transport::{Endpoint, Event, NetworkError, NetworkStatistics, PROTOCOL_VERSIONS, Refusal, StatusQuery};

@@ -4,7 +4,6 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pallas_protocol::identity::Role;
 use parking_lot::Mutex;
 use quinn::Incoming;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -32,12 +31,11 @@ pub struct ServerNetworkOptions {
     pub beacon_targets: Vec<SocketAddr>,
 }
 
-/// Starts a server endpoint on the current tokio runtime.
+/// Starts a server endpoint on the current tokio runtime. Devices refuse it unless `credential` is a server's.
 pub fn start_server(
     credential: &Credential,
     options: ServerNetworkOptions,
 ) -> Result<(Endpoint, mpsc::Receiver<Event>), NetworkError> {
-    credential.require_role(Role::Server)?;
     let config = quic::build_server_config(credential, PROTOCOL_VERSIONS, options.listen.is_ipv4());
     let BoundEndpoint { quic, socket, packets } = bind_endpoint(options.listen, credential, Some(config))?;
     let address = quic.local_addr().map_err(|cause| NetworkError::Bind { address: options.listen, cause })?;
@@ -114,5 +112,47 @@ impl Listener {
             Ok(Err(error)) => self.table.record_handshake_error(address, &error),
             Err(_) => tracing::debug!(%address, "the handshake timed out"),
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use pallas_protocol::identity::{Access, Role};
+
+    use super::*;
+    use crate::fleet::FleetDirectory;
+
+    #[tokio::test]
+    async fn failing_handshakes_are_rate_limited_without_locking_out_another_host() {
+        let directory = tempfile::tempdir().unwrap();
+        let fleet = FleetDirectory::create(directory.path()).unwrap();
+        fleet.create_site("north").unwrap();
+        let issue_credential = |role| fleet.issue_credential("north", role, "node", Access::default()).unwrap();
+        let options =
+            ServerNetworkOptions { listen: ([127, 0, 0, 1], 0).into(), multicast: false, beacon_targets: vec![] };
+        let (server, mut events) = start_server(&issue_credential(Role::Server), options).unwrap();
+        let [refused_client, device] = [(1, Role::Administrator), (2, Role::Device)].map(|(host_number, role)| {
+            let mut client = quinn::Endpoint::client(([127, 0, 0, host_number], 0).into()).unwrap();
+            client.set_default_client_config(quic::build_client_config(
+                &issue_credential(role),
+                PROTOCOL_VERSIONS,
+                true,
+            ));
+            client
+        });
+        let start_handshake = |client: &quinn::Endpoint| client.connect(server.local_address(), "pallas").unwrap();
+
+        let mut attempt_count = 0;
+        while server.get_statistics().rate_limited_handshakes == 0 {
+            attempt_count += 1;
+            assert!(attempt_count < 10 * HANDSHAKE_BURST);
+            if let Ok(connection) = start_handshake(&refused_client).await {
+                connection.closed().await;
+            }
+        }
+
+        assert!(attempt_count > HANDSHAKE_BURST && events.is_empty());
+        let _connection = start_handshake(&device).await.unwrap();
+        assert!(matches!(events.recv().await, Some(Event::Connected { .. })));
     }
 }

@@ -81,6 +81,8 @@ pub enum ClientReply {
         read_id: u64,
         result: Result<ReadAnswer, ReadRefusal>,
     },
+    /// The device is revoked, or its invitation is void. The server ignores its offers and refuses its reads.
+    Revoked,
 }
 
 impl ClientReply {

@@ -47,6 +47,7 @@ impl Genesis {
             version: Version::default(),
             voter_sets: vec![self.voters.clone()],
             revocations: RevocationList::default(),
+            format_version: 0,
         }
     }
 }

@@ -31,6 +31,8 @@ pub struct Membership {
     /// One set, or the old and the new set during a change (rule R3).
     pub voter_sets: Vec<VoterSet>,
     pub revocations: RevocationList,
+    /// The history format version of the last server that committed a restore point. An older server claims no epoch.
+    pub format_version: u32,
 }
 
 impl Membership {

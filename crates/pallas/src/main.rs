@@ -1,16 +1,18 @@
 //! The `pallas` command-line program.
 
 mod commands;
+mod configuration;
 mod device_api;
 mod enrolment;
 mod import;
 mod logging;
+mod reports;
 mod shutdown;
 mod spreadsheet;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -21,10 +23,15 @@ struct Arguments {
     logging: logging::LoggingArguments,
 }
 
-fn main() -> ExitCode {
-    let arguments = Arguments::parse();
+fn run_command() -> anyhow::Result<()> {
+    let arguments =
+        Arguments::parse_from(configuration::expand_arguments(Arguments::command(), std::env::args_os().collect())?);
     arguments.logging.install_subscriber();
-    match arguments.command.run() {
+    arguments.command.run()
+}
+
+fn main() -> ExitCode {
+    match run_command() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             print_error(&error);

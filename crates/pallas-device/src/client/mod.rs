@@ -56,6 +56,14 @@ impl Device {
         Status { network: self.network.get_status(), ..self.status.borrow().clone() }
     }
 
+    /// Asks each connected server, certified or not, for the JSON behind its status page. Omits those that do not answer.
+    pub async fn query_server_statuses(&self) -> Vec<Vec<u8>> {
+        match self.send_command(STORAGE_TIMEOUT, Command::GetEndpoint).await {
+            Ok(Some(endpoint)) => endpoint.query_statuses().await,
+            Ok(None) | Err(_) => Vec::new(),
+        }
+    }
+
     /// Waits until the status differs visibly from `previous`, and returns it.
     pub async fn wait_status_change(&self, previous: &Status) -> Result<Status, ClientError> {
         self.wait_for_status(|status| status.differs_visibly(previous)).await

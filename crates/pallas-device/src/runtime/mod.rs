@@ -39,6 +39,7 @@ pub enum Command {
     Call(Call),
     Read(Read, Responder<ReadOutput>),
     Host(HostEvent, Responder<()>),
+    GetEndpoint(Responder<Option<pallas_net::Endpoint>>),
 }
 
 #[derive(Clone, Copy)]
@@ -221,6 +222,10 @@ impl<'a> Driver<'a> {
             (Command::Read(read, responder), Ok(engine)) => engine.start_read(now, read, responder),
             (Command::Read(_, responder), Err(error)) => {
                 let _ = responder.send(Err(error.into()));
+                Ok(())
+            }
+            (Command::GetEndpoint(responder), _) => {
+                let _ = responder.send(Ok(self.network.get_endpoint()));
                 Ok(())
             }
             (Command::Host(event, responder), _) => {

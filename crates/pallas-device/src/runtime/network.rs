@@ -143,6 +143,10 @@ impl Network {
         self.active.iter().for_each(|active| active.discovery.set_mode(mode));
     }
 
+    pub fn get_endpoint(&self) -> Option<Endpoint> {
+        self.active.as_ref().map(|active| active.endpoint.clone())
+    }
+
     pub fn notify_change(&self) {
         self.active.iter().for_each(|active| active.discovery.notify_network_change());
     }

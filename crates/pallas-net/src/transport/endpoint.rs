@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
+use futures_util::future::join_all;
 use pallas_protocol::identity::{Peer, Role, Site};
 use pallas_protocol::ids::ConnectionId;
 use pallas_protocol::transport::Priority;
@@ -19,6 +20,7 @@ use tokio::task::AbortHandle;
 use super::Refusal;
 use super::connection::{self, ConnectionFailure, MAX_QUEUED_BYTES, SendQueue};
 use super::liveness::{self, Liveness, PacketCounts, Verdict};
+use super::status_query::{self, StatusQuery};
 
 /// While the channel is full, connections stop reading and QUIC's flow control stops the senders.
 const EVENT_CHANNEL_CAPACITY: usize = 1024;
@@ -65,12 +67,14 @@ pub struct ConnectionTable {
     events: mpsc::Sender<Event>,
     connections: Mutex<HashMap<ConnectionId, OpenConnection>>,
     statistics: Mutex<NetworkStatistics>,
+    status_handler: Mutex<Option<mpsc::Sender<StatusQuery>>>,
 }
 
 impl ConnectionTable {
     pub fn new(site: Site) -> (Arc<Self>, mpsc::Receiver<Event>) {
         let (events, receiver) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
-        (Arc::new(Self { site, events, connections: Mutex::default(), statistics: Mutex::default() }), receiver)
+        let (connections, statistics, status_handler) = Default::default();
+        (Arc::new(Self { site, events, connections, statistics, status_handler }), receiver)
     }
 
     /// Carries the messages of an established `connection` until it ends.
@@ -88,6 +92,7 @@ impl ConnectionTable {
         let result = tokio::select! {
             result = transmitter.transmit_messages(&connection) => result,
             result = self.deliver_messages(id, &connection, close_request) => result,
+            result = status_query::answer_queries(&connection, || self.status_handler.lock().clone()) => result,
             failure = self.monitor_liveness(&connection, sends_keep_alives) => Err(failure),
         };
         tracing::debug!(connection = id.0, ?result, "disconnected");
@@ -233,6 +238,22 @@ impl Endpoint {
     pub async fn shutdown(&self) {
         self.0.stop();
         let _ = tokio::time::timeout(CLOSE_TIMEOUT, self.0.quic.wait_idle()).await;
+    }
+
+    /// On a device, returns the status of each connected server that answers within a short timeout.
+    pub async fn query_statuses(self) -> Vec<Vec<u8>> {
+        let connections: Vec<_> =
+            self.0.table.connections.lock().values().map(|open| open.connection.clone()).collect();
+        // A pending query must not keep a suspended device's endpoint alive.
+        drop(self);
+        join_all(connections.into_iter().map(status_query::query_status)).await.into_iter().flatten().collect()
+    }
+
+    /// On a server, returns the channel of the queries that [`Self::query_statuses`] sends.
+    pub fn receive_status_queries(&self) -> mpsc::Receiver<StatusQuery> {
+        let (sender, receiver) = mpsc::channel(1);
+        *self.0.table.status_handler.lock() = Some(sender);
+        receiver
     }
 
     pub fn local_address(&self) -> SocketAddr {

@@ -6,6 +6,7 @@ mod endpoint;
 mod liveness;
 pub mod quic;
 mod refusal;
+mod status_query;
 mod tls;
 
 use std::net::SocketAddr;
@@ -13,8 +14,7 @@ use std::ops::RangeInclusive;
 
 pub use endpoint::{ConnectionTable, Endpoint, Event, NetworkStatistics};
 pub use refusal::Refusal;
-
-use crate::CredentialError;
+pub use status_query::StatusQuery;
 
 /// The protocol versions that this build speaks. A handshake selects the highest one that both peers support.
 pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 1..=1;
@@ -22,8 +22,6 @@ pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 1..=1;
 /// Why an endpoint could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum NetworkError {
-    #[error(transparent)]
-    Credential(#[from] CredentialError),
     #[error("cannot listen on UDP address {address}: {cause}; choose another address or stop the process that uses it")]
     Bind { address: SocketAddr, cause: std::io::Error },
 }

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn::{AckFrequencyConfig, EndpointConfig, MtuDiscoveryConfig, TransportConfig, VarInt};
+use quinn::{AckFrequencyConfig, EndpointConfig, MtuDiscoveryConfig, TransportConfig};
 use quinn_proto::RandomConnectionIdGenerator;
 use ring::hmac;
 
 use super::congestion::LossTolerantCubicFactory;
 use super::connection::{MAX_QUEUED_BYTES, MAX_STREAMS};
-use super::{liveness, tls};
+use super::{liveness, status_query, tls};
 use crate::Credential;
 
 /// The UDP payload of a 1,500-byte IPv4 packet.
@@ -84,7 +84,7 @@ fn build_transport_config(is_ipv4: bool) -> Arc<TransportConfig> {
         .ack_frequency_config(Some(ack_frequency))
         .congestion_controller_factory(Arc::new(LossTolerantCubicFactory))
         .max_idle_timeout(Some(liveness::IDLE_TIMEOUT.try_into().expect("the idle timeout fits in 62 bits")))
-        .max_concurrent_bidi_streams(VarInt::from_u32(0))
+        .max_concurrent_bidi_streams(status_query::MAX_CONCURRENT_QUERIES.into())
         .max_concurrent_uni_streams(MAX_STREAMS.into())
         .send_fairness(false)
         .send_window(MAX_QUEUED_BYTES as u64)

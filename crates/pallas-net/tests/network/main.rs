@@ -2,4 +2,5 @@
 
 mod connections;
 mod credentials;
+mod decoders;
 mod harness;

@@ -13,6 +13,7 @@ pub(super) struct Session {
     pub notice: Option<SiteNotice>,
     /// The highest position in any notice, receipt or answer.
     pub saved_position: WritePosition,
+    pub is_revoked: bool,
     is_watching_saved: bool,
     is_watching_sealed: bool,
 }
@@ -24,6 +25,7 @@ impl Session {
             requests: Vec::new(),
             notice: None,
             saved_position: WritePosition::default(),
+            is_revoked: false,
             is_watching_saved: false,
             is_watching_sealed: false,
         }

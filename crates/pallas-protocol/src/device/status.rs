@@ -20,6 +20,8 @@ pub struct DeviceStatus {
     pub outbox_write_count: u64,
     /// The outbox entries that were unreadable when the store was opened (rule W3).
     pub unreadable_write_count: u64,
+    /// Whether the current server refuses this device's reads and writes (rule I4).
+    pub is_revoked: bool,
     pub is_voter: bool,
     pub is_charging: bool,
 }

@@ -9,7 +9,8 @@ use super::{Certificate, CertificateError, Peer, Role, Site};
 
 const SIGNATURE_DOMAIN: &str = "pallas revocation 1";
 
-/// Permanently revokes `key`, and every credential whose chain contains it.
+/// Permanently revokes `key`. Revoking an invitation also revokes its device. Revoking an administrator voids only their
+/// unused invitations: if it revoked their devices too, it could leave the site with no device at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocation {
     pub key: PublicKey,
@@ -66,9 +67,9 @@ impl RevocationList {
         self.0.iter().any(|group| group.signatures.contains_key(&key))
     }
 
-    /// Returns whether the list contains any key in the certificate chain of `peer`.
+    /// Returns whether the list contains the key of `peer` or of its invitation.
     pub fn is_revoked(&self, peer: &Peer) -> bool {
-        [Some(peer.key), peer.invitation, peer.administrator].into_iter().flatten().any(|key| self.contains(key))
+        self.contains(peer.key) || peer.invitation.is_some_and(|key| self.contains(key))
     }
 
     pub fn keys(&self) -> impl Iterator<Item = PublicKey> {

@@ -63,13 +63,13 @@ fn device_cannot_change_the_name_or_access_of_its_invitation() {
 }
 
 #[test]
-fn revoking_any_key_of_a_chain_revokes_the_peer() {
+fn device_is_revoked_through_its_key_or_its_invitation() {
     let chain = create_chain(&[Role::Administrator, Role::Invitation, Role::Device]);
     let peer = create_site(1).verify_chain(&chain).unwrap();
     for revoked_key in 1..=4 {
         let mut list = RevocationList::default();
         assert!(list.insert(sign_revocation(revoked_key, Role::Administrator)));
-        assert_eq!(list.is_revoked(&peer), revoked_key <= chain.len());
+        assert_eq!(list.is_revoked(&peer), matches!(revoked_key, 2 | 3));
     }
 }
 

@@ -17,6 +17,8 @@ pub enum AdministrationError {
     InvalidRevocation(#[from] CertificateError),
     #[error("the administrator who signed the revocation is revoked")]
     RevokedSigner,
+    #[error("a server cannot revoke itself; switch it off, and send the command to the spare that takes over")]
+    OwnKey,
     #[error("no connected device holds a register value; bring more of the site's devices online first")]
     NoValue,
     #[error("this server is serving, so the site needs no forced recovery")]
@@ -32,6 +34,9 @@ impl Server {
     /// Blocks the revoked key at once. It appears in the status's `revoked_keys` once the register holds it.
     pub fn revoke_key(&mut self, revocation: Revocation) -> Result<(), AdministrationError> {
         revocation.verify(&self.context.config.site)?;
+        if revocation.key == self.context.config.signing_key.public_key() {
+            return Err(AdministrationError::OwnKey);
+        }
         let term = self.term.as_mut().ok_or(AdministrationError::NoEpoch)?;
         term.add_revocation(&mut self.context, revocation).then_some(()).ok_or(AdministrationError::RevokedSigner)
     }

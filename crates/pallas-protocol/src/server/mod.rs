@@ -232,6 +232,9 @@ impl Server {
         if self.bootstrap.is_some() {
             return;
         }
+        if let Some(fault) = self.check_format_version() {
+            return self.record_fault(fault);
+        }
         self.discard_spent_order();
         let victory = self.election.advance(&mut self.context, &mut self.discovery, self.recovery_order.as_ref());
         if self.election.claimed_epoch().is_some() {
@@ -252,6 +255,12 @@ impl Server {
         let may_prefetch = is_standby && self.term.is_none() && self.fault.is_none();
         let value = self.discovery.value.as_ref().filter(|_| may_prefetch);
         self.standby.advance(&mut self.context, value.map(|value| &value.archive));
+    }
+
+    fn check_format_version(&self) -> Option<ServerFault> {
+        let required = self.discovery.membership.as_ref()?.format_version;
+        let supported = self.context.config.archive.format_version;
+        (required > supported).then_some(ServerFault::TooOld { required, supported })
     }
 
     fn record_fault(&mut self, fault: ServerFault) {

@@ -7,8 +7,8 @@ use pallas_codec::entry::WritePosition;
 use serde::{Deserialize, Serialize};
 
 use super::Server;
-use crate::archive::ArchiveStatus;
 use crate::archive::status::PrefetchStatus;
+use crate::archive::{Archive, ArchiveStatus};
 use crate::forced_recovery::LossReport;
 use crate::ids::Member;
 use crate::quorum::get_voter_quorum;
@@ -77,6 +77,10 @@ pub enum ServerFault {
     Disk(String),
     #[error("the server's credential is revoked")]
     Revoked,
+    #[error(
+        "the site's history has format version {required}, but this build supports up to {supported}; upgrade pallas"
+    )]
+    TooOld { required: u32, supported: u32 },
 }
 
 /// The server needs at least `count` of the devices in `names`.
@@ -119,6 +123,11 @@ impl From<&LossReport> for ForcedRecoveryStatus {
 }
 
 impl Server {
+    /// Gives read access to the lists of devices and stripes, which are too large for [`ServerStatus`].
+    pub fn archive(&self) -> &Archive {
+        &self.context.archive
+    }
+
     pub fn get_state(&self) -> ServerState {
         match &self.term {
             Some(term) => term.get_state(),

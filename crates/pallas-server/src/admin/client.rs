@@ -5,7 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use pallas_codec::entry::WritePosition;
-use pallas_protocol::archive::status::{DrillReport, ReadinessReport};
+use pallas_protocol::archive::status::{DrillReport, HolderStatus, ReadinessReport};
+use pallas_protocol::identity::Revocation;
 use pallas_protocol::write::AdmittedWrite;
 use serde::de::DeserializeOwned;
 
@@ -24,6 +25,16 @@ impl AdminClient {
                 data_directory.display()
             )
         })
+    }
+
+    /// Returns the devices called `name`. It omits revoked ones, unless all are revoked.
+    pub fn find_devices(&mut self, name: &str) -> Result<Vec<HolderStatus>> {
+        self.send_request(&AdminRequest::FindDevices { name: name.to_owned() })
+    }
+
+    /// Returns once the register holds `revocation`.
+    pub fn revoke_key(&mut self, revocation: Revocation) -> Result<()> {
+        self.send_request(&AdminRequest::RevokeKey(Box::new(revocation)))
     }
 
     /// Stages `writes` for a bulk load, skipping those whose ids are in the log.

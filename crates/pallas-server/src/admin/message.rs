@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 
 use anyhow::{Result, ensure};
 use pallas_codec::versioned::Format;
+use pallas_protocol::identity::Revocation;
 use pallas_protocol::transport::MAX_MESSAGE_BYTES;
 use pallas_protocol::write::AdmittedWrite;
 use serde::de::DeserializeOwned;
@@ -14,6 +15,8 @@ const FORMAT: Format = Format::new("an admin message", 1);
 /// The response to each request is a `Result<T, String>`, with the `T` that the client's method for it returns.
 #[derive(Serialize, Deserialize)]
 pub(super) enum AdminRequest {
+    FindDevices { name: String },
+    RevokeKey(Box<Revocation>),
     StageWrites(Vec<AdmittedWrite>),
     CommitStagedWrites { remaining_raw_bytes: u64 },
     CheckReadiness,

@@ -3,6 +3,7 @@
 mod client;
 mod import;
 mod message;
+mod revocation;
 mod service;
 mod socket;
 

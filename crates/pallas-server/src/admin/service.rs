@@ -11,19 +11,33 @@ use serde::Serialize;
 
 use super::import::{IDLE_TIMEOUT, Importer};
 use super::message::{AdminRequest, read_message, write_message};
+use super::revocation;
 use super::socket::bind_socket;
 use crate::archive::ArchiveExecutor;
+use crate::runtime::ServerHandle;
 use crate::store::RecordStore;
 
 #[derive(Clone)]
 pub(crate) struct AdminService {
     importer: Importer,
     archive: ArchiveExecutor,
+    server: ServerHandle,
+    runtime: tokio::runtime::Handle,
 }
 
 impl AdminService {
-    pub fn new(store: Arc<RecordStore>, archive: ArchiveExecutor, merge_policy: MergePolicy) -> Self {
-        Self { importer: Importer::new(store, archive.clone(), merge_policy), archive }
+    pub fn new(
+        store: Arc<RecordStore>,
+        archive: ArchiveExecutor,
+        merge_policy: MergePolicy,
+        server: ServerHandle,
+    ) -> Self {
+        Self {
+            importer: Importer::new(store, archive.clone(), merge_policy),
+            archive,
+            server,
+            runtime: tokio::runtime::Handle::current(),
+        }
     }
 
     pub fn start_listener(self, data_directory: &Path) -> io::Result<()> {
@@ -46,6 +60,12 @@ impl AdminService {
             // An open bulk load blocks live writes, so a stalled client must not keep it.
             stream.set_read_timeout(bulk_load.is_some().then_some(IDLE_TIMEOUT))?;
             match read_message(stream)? {
+                AdminRequest::FindDevices { name } => {
+                    send_response(stream, self.runtime.block_on(revocation::find_devices(&self.server, &name)))
+                }
+                AdminRequest::RevokeKey(revocation) => {
+                    send_response(stream, self.runtime.block_on(revocation::revoke_key(&self.server, *revocation)))
+                }
                 AdminRequest::StageWrites(writes) => {
                     send_response(stream, self.importer.stage_writes(&mut bulk_load, writes))
                 }

@@ -25,6 +25,7 @@ pub use self::handle::{ServerHandle, ServerStopped};
 use self::store_worker::StoreWorker;
 use crate::admin::AdminService;
 use crate::archive::ArchiveExecutor;
+use crate::http::StatusSource;
 use crate::store::RecordStore;
 
 /// The version of the layout of a server's data directory.
@@ -37,6 +38,8 @@ pub struct ServerOptions {
     pub seed_directory: Option<PathBuf>,
     pub network: ServerNetworkOptions,
     pub http_address: SocketAddr,
+    /// Where to send signed site reports.
+    pub report_url: Option<reqwest::Url>,
     pub archive: ArchiveConfig,
 }
 
@@ -70,8 +73,15 @@ pub fn initialize_site(credential_path: &Path, data_directory: &Path) -> Result<
 
 /// Runs a server until `shutdown` completes. The state machine runs in the calling task.
 pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = ()>) -> Result<()> {
-    let ServerOptions { credential, data_directory, seed_directory, network, http_address, archive: archive_config } =
-        options;
+    let ServerOptions {
+        credential,
+        data_directory,
+        seed_directory,
+        network,
+        http_address,
+        report_url,
+        archive: archive_config,
+    } = options;
     let data_key = credential.data_key()?;
     let directory = DataDirectory::open(&data_directory, &credential, DIRECTORY_FORMAT_VERSION)?;
     let genesis_file = GenesisFile::new(directory.path(), data_key.clone());
@@ -101,8 +111,11 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
 
     let (endpoint, network_events) = pallas_net::start_server(&credential, network)?;
     let (handle, calls) = ServerHandle::create();
-    crate::http::start_listener(http_address, handle).await?;
-    AdminService::new(store, archive.clone(), merge_policy)
+    let source =
+        StatusSource { handle: handle.clone(), endpoint: endpoint.clone(), credential: credential.clone().into() };
+    let http_address = crate::http::start_services(source, http_address, report_url).await?;
+    DataDirectory::record_http_address(directory.path(), http_address);
+    AdminService::new(store, archive.clone(), merge_policy, handle)
         .start_listener(directory.path())
         .with_context(|| format!("cannot create the admin socket in {}", data_directory.display()))?;
     tracing::info!(site = %credential.site().name, name = credential.name(), %http_address, "server started");

@@ -2,15 +2,17 @@
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use clap::Args;
+use pallas_codec::signing::PublicKey;
 use pallas_net::Credential;
 use pallas_net::fleet::FleetDirectory;
-use pallas_protocol::identity::{Access, Role, Site};
+use pallas_protocol::identity::{Access, Revocation, Role, Site};
 
 #[derive(Args, Debug)]
 pub struct AuthorityArguments {
     /// Sign with this site administrator's credential
-    #[arg(long, value_name = "FILE", required_unless_present = "fleet_dir", conflicts_with_all = ["fleet_dir", "site"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["fleet_dir", "site"])]
     credential: Option<PathBuf>,
     /// Sign with the fleet key in this directory
     #[arg(long, value_name = "DIR", requires = "site")]
@@ -30,7 +32,8 @@ impl AuthorityArguments {
         if let Some(path) = self.credential {
             return Ok(Authority::Administrator(Box::new(Credential::load(&path, Role::Administrator)?)));
         }
-        let (path, site_name) = self.fleet_dir.zip(self.site).expect("clap requires both without --credential");
+        let (path, site_name) =
+            self.fleet_dir.zip(self.site).context("pass an administrator's --credential, or --fleet-dir and --site")?;
         let fleet = FleetDirectory::open(&path)?;
         Ok(Authority::Fleet { site: fleet.get_site(&site_name)?, fleet })
     }
@@ -42,6 +45,13 @@ impl Authority {
             Self::Fleet { site, .. } => site,
             Self::Administrator(credential) => credential.site(),
         }
+    }
+
+    pub fn sign_revocation(&self, key: PublicKey) -> anyhow::Result<Revocation> {
+        Ok(match self {
+            Self::Fleet { fleet, site } => fleet.sign_revocation(site, key)?,
+            Self::Administrator(credential) => credential.sign_revocation(key)?,
+        })
     }
 
     pub fn create_invitation(&self, name: &str, access: Access) -> anyhow::Result<Credential> {

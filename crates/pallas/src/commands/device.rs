@@ -58,6 +58,7 @@ impl DeviceArguments {
         let listener = TcpListener::bind(self.http)
             .await
             .with_context(|| format!("cannot listen on TCP address {}; choose another with --http", self.http))?;
+        pallas_net::DataDirectory::record_http_address(&self.data_dir, listener.local_addr()?);
         tracing::info!(address = %listener.local_addr()?, "the HTTP API is listening");
         tokio::select! {
             result = device_api::serve_requests(listener, router) => result?,

@@ -27,7 +27,7 @@ pub struct InviteArguments {
     roles: Option<PathBuf>,
     #[command(flatten)]
     access: AccessArguments,
-    /// Also print each name and invitation as JSON, for device management tools
+    /// Also print each name, key and invitation as JSON, for device management tools
     #[arg(long)]
     json: bool,
 }
@@ -44,7 +44,8 @@ impl InviteArguments {
         files::create_new_file(&self.output, render_sheet(&authority.site().name, &invitations)?.as_bytes())?;
         if self.json {
             let entries = invitations.iter().map(|Invitation { credential, role }| {
-                serde_json::json!({"name": credential.name(), "role": role, "invitation": credential.to_text()})
+                let (name, key) = (credential.name(), credential.peer().key.to_string());
+                serde_json::json!({"name": name, "role": role, "key": key, "invitation": credential.to_text()})
             });
             println!("{:#}", serde_json::Value::from_iter(entries));
         } else {

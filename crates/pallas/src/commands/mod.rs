@@ -8,8 +8,10 @@ mod fleet;
 mod import;
 mod invite;
 mod network_options;
+mod revoke;
 mod serve;
 mod site;
+mod status;
 
 use std::io::Write;
 
@@ -21,6 +23,8 @@ pub enum Command {
     Demo,
     /// Run a server. With an empty or old disk, it first rebuilds the site from the devices
     Serve(serve::ServeCommand),
+    /// Show whether work is being saved, and whether the site could rebuild
+    Status(status::StatusArguments),
     /// Load existing data into a running server
     Import(import::ImportCommand),
     /// Check whether the site could rebuild now, and at its emptiest hour of the past week
@@ -43,6 +47,8 @@ pub enum Command {
     /// Turn an invitation into a device credential with a new key
     #[command(alias = "enroll")]
     Enrol(invite::EnrolArguments),
+    /// Block a lost device, server, invitation or administrator for good
+    Revoke(revoke::RevokeArguments),
     /// Print the completion script for a shell
     Completions {
         /// Shell that will load the script
@@ -68,6 +74,8 @@ impl Command {
             Self::Device(arguments) => arguments.run(),
             Self::Invite(arguments) => arguments.run(),
             Self::Enrol(arguments) => arguments.run(),
+            Self::Revoke(arguments) => arguments.run(),
+            Self::Status(arguments) => arguments.run(),
             Self::Completions { shell } => print_completions(shell),
         }
     }

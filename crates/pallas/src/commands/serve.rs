@@ -11,6 +11,7 @@ use pallas_protocol::merge_policy::MergePolicy;
 use pallas_server::runtime::{ServerOptions, run_server};
 
 use super::network_options::ServerNetworkArguments;
+use crate::configuration::ConfigurationArguments;
 use crate::shutdown::wait_for_shutdown_signal;
 
 pub const DEFAULT_HTTP_ADDRESS: &str = "127.0.0.1:7480";
@@ -29,6 +30,11 @@ pub struct ServeCommand {
     /// TCP address of the status interface
     #[arg(long, value_name = "ADDR", default_value = DEFAULT_HTTP_ADDRESS)]
     http: SocketAddr,
+    /// Send signed site reports to `pallas fleet collect` at this URL
+    #[arg(long, value_name = "URL")]
+    report_url: Option<reqwest::Url>,
+    #[command(flatten)]
+    configuration: ConfigurationArguments,
     #[command(flatten)]
     network: ServerNetworkArguments,
     /// Longest time from saving a write to sealing it [default: 1m]
@@ -51,6 +57,7 @@ impl ServeCommand {
             seed_directory: self.seed_dir,
             network: self.network.into(),
             http_address: self.http,
+            report_url: self.report_url,
             archive,
         };
         tokio::runtime::Runtime::new()?.block_on(async { run_server(options, wait_for_shutdown_signal()?).await })

@@ -20,7 +20,7 @@ use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
 use super::{ApiError, ApiResult};
 
-const TOKEN_FILE: &str = "http-token";
+pub const TOKEN_FILE: &str = "http-token";
 const TOKEN_BYTES: usize = 32;
 /// The limit on each client address's requests with a missing or wrong token, per second.
 const MAX_UNAUTHORIZED_RATE: NonZeroU32 = NonZeroU32::new(50).unwrap();

@@ -9,6 +9,7 @@ mod host;
 mod indexes;
 mod reads;
 mod representation;
+pub mod status_page;
 mod writes;
 
 use std::net::SocketAddr;
@@ -21,7 +22,7 @@ use axum::serve::ListenerExt;
 use pallas_device::Device;
 use tokio::net::TcpListener;
 
-pub use self::access::AccessArguments;
+pub use self::access::{AccessArguments, TOKEN_FILE};
 use self::error::ApiError;
 
 const OPENAPI_DESCRIPTION: &str = include_str!("../../../../docs/openapi.yaml");
@@ -55,7 +56,10 @@ pub fn create_router(device: Device, data_directory: &Path, access: AccessArgume
         .route("/v1/status", get(host::get_status))
         .route("/v1/status/stream", get(events::stream_status))
         .route("/v1/host", post(host::update_host));
-    let public_routes = Router::new().route("/v1/openapi.yaml", get(OPENAPI_DESCRIPTION)).fallback(report_unknown_path);
+    let public_routes = Router::new()
+        .route("/", get(status_page::get_status_page))
+        .route("/v1/openapi.yaml", get(OPENAPI_DESCRIPTION))
+        .fallback(report_unknown_path);
     let authenticated_routes = authenticated_routes.method_not_allowed_fallback(report_unknown_method);
     Ok(access.guard_routes(data_directory, authenticated_routes, public_routes)?.with_state(device))
 }

@@ -62,6 +62,7 @@ impl Client {
             pending_write_count: pending_indexes.end - pending_indexes.start,
             outbox_write_count: indexes.end - indexes.start,
             unreadable_write_count: self.outbox.unreadable_count,
+            is_revoked: self.session.as_ref().is_some_and(|session| session.is_revoked),
             ..DeviceStatus::default()
         }
     }
@@ -96,6 +97,7 @@ impl Client {
         let mut saved_receipts = Vec::new();
         match reply {
             ClientReply::Notice(notice) => session.handle_notice(notice),
+            ClientReply::Revoked => session.is_revoked = true,
             ClientReply::Credit { .. } => session.upload.handle_grant(),
             ClientReply::Logged { receipts } => {
                 saved_receipts = session.upload.handle_receipts(storage, &mut self.outbox, receipts)?;

@@ -40,7 +40,7 @@ struct LargeWrite {
 
 #[derive(Debug)]
 pub struct Admission {
-    producers: ProducerTable,
+    pub producers: ProducerTable,
     queues: OfferQueues,
     pub grants: Grants,
     large_write: Option<LargeWrite>,

@@ -5,6 +5,7 @@
 
 mod admission;
 mod credit;
+mod enrolment;
 mod offer_queue;
 mod producer_table;
 mod reads;
@@ -16,6 +17,7 @@ use pallas_codec::entry::{WriteId, WritePosition};
 
 use self::admission::{Admission, Selection};
 pub(super) use self::credit::INITIAL_CREDIT_BYTES;
+use self::enrolment::Enrolments;
 pub(super) use self::offer_queue::Source;
 use self::reads::Reads;
 use self::salvage::Salvage;
@@ -25,6 +27,7 @@ use super::tail::{Batch, LogBuilder, LoggedBatch, Replicator};
 use super::term::Roster;
 use super::{Effect, ReceiptLookup, StoreEffect};
 use crate::client_message::{ClientReply, ClientRequest};
+use crate::identity::{Peer, RevocationList};
 use crate::ids::{ConnectionId, LogPoint};
 use crate::merge_policy;
 use crate::register::RegisterValue;
@@ -51,6 +54,7 @@ struct UnappliedBatch {
 #[derive(Debug)]
 pub(super) struct Service {
     admission: Admission,
+    enrolments: Enrolments,
     pub reads: Reads,
     pub salvage: Salvage,
     log: LogBuilder,
@@ -74,6 +78,7 @@ impl Service {
     ) -> Self {
         Self {
             admission: Admission::new(last_writes, !value.loss_reports.is_empty()),
+            enrolments: Enrolments::default(),
             reads: Reads::default(),
             salvage: Salvage::start(context, roster, value),
             log: LogBuilder::new(restore_point),
@@ -113,6 +118,17 @@ impl Service {
                 self.reads.push_read(context, roster, replicator.rounds().last_started() + 1, connection, request);
             }
             ClientRequest::WatchSaved(_) | ClientRequest::WatchSealed(_) => {}
+        }
+    }
+
+    pub fn is_enrolment_refused(&self, revocations: &RevocationList, peer: &Peer) -> bool {
+        self.enrolments.is_refused(&self.admission.producers, revocations, peer)
+    }
+
+    /// Logs that `peer` has used its invitation, unless the log says so already.
+    pub fn record_enrolment(&mut self, peer: &Peer) {
+        if let Some(writes) = self.enrolments.claim_invitation(&self.admission.producers, peer) {
+            self.admission.push_recovered(Source::Enrolment, writes.into());
         }
     }
 

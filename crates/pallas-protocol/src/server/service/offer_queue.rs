@@ -14,6 +14,8 @@ pub enum Source {
     Device(ConnectionId),
     /// Batches that a forced recovery had given up.
     Salvage,
+    /// The server's own record of a used invitation.
+    Enrolment,
 }
 
 #[derive(Debug)]

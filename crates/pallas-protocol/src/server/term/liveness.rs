@@ -31,9 +31,7 @@ impl Term {
             self.proposer.forget_member(&member);
             context.archive.on_member_failed(context.now, member);
         }
-        if self.is_revoked(context, connection) {
-            context.archive.on_member_revoked(context.now, member);
-        }
+        self.authorize_device(context, connection, member);
         let membership = &self.value().membership;
         let known_version = report.membership_version.max(self.certificate.membership.version);
         let update = (known_version < self.reconfiguration.last_membership_change)

@@ -6,6 +6,7 @@ use super::proposer::Change;
 use super::roster::Roster;
 use super::{Phase, Term};
 use crate::acceptor::message::{AcceptorRequest, TailTrim};
+use crate::client_message::ClientReply;
 use crate::identity::{Revocation, RevocationList};
 use crate::ids::{ConnectionId, LogPoint, Member};
 use crate::message::ServerBody;
@@ -229,21 +230,35 @@ impl Term {
     pub fn add_revocation(&mut self, context: &mut Context, revocation: Revocation) -> bool {
         let key = revocation.key;
         self.reconfiguration.has_new_revocations |= self.reconfiguration.revocations.insert(revocation);
-        for (connection, member) in self.roster.iter_connections() {
-            if self.is_revoked(context, connection) {
-                context.archive.on_member_revoked(context.now, member);
-                if let Phase::Serving(service) = &mut self.phase {
-                    service.remove_connection(connection);
-                }
-            }
-        }
+        self.authorize_devices(context);
         self.reconfiguration.revocations.contains(key)
     }
 
+    pub(super) fn authorize_devices(&mut self, context: &mut Context) {
+        for (connection, member) in self.roster.iter_connections().collect::<Vec<_>>() {
+            self.authorize_device(context, connection, member);
+        }
+    }
+
+    /// Blocks and notifies the device on `connection` if it is revoked, and otherwise marks its invitation as used.
+    pub(super) fn authorize_device(&mut self, context: &mut Context, connection: ConnectionId, member: Member) {
+        let is_revoked = self.is_revoked(context, connection);
+        if is_revoked {
+            context.archive.on_member_revoked(context.now, member);
+            self.roster.send_reply(context, connection, ClientReply::Revoked);
+        }
+        match (&mut self.phase, context.sessions.get(&connection)) {
+            (Phase::Serving(service), _) if is_revoked => service.remove_connection(connection),
+            (Phase::Serving(service), Some(session)) => service.record_enrolment(&session.peer),
+            _ => {}
+        }
+    }
+
+    /// A device whose enrolment is refused counts as revoked.
     pub(super) fn is_revoked(&self, context: &Context, connection: ConnectionId) -> bool {
-        context
-            .sessions
-            .get(&connection)
-            .is_some_and(|session| self.reconfiguration.revocations.is_revoked(&session.peer))
+        let Some(session) = context.sessions.get(&connection) else { return false };
+        let revocations = &self.reconfiguration.revocations;
+        revocations.is_revoked(&session.peer)
+            || matches!(&self.phase, Phase::Serving(service) if service.is_enrolment_refused(revocations, &session.peer))
     }
 }

@@ -81,8 +81,10 @@ impl Term {
             restore_point: start.restore_point,
             quarantined_extents: tail.abandoned_extents.clone(),
         });
+        let format_version = context.config.archive.format_version;
         self.proposer.propose(context, &self.roster, Change::RestorePoint, |value| {
             value.membership.voter_sets = voter_sets;
+            value.membership.format_version = format_version;
             value.open_extent(tail.placed_end, extent);
             value.epoch_history.push(start);
             value.epoch_history.drain(..value.epoch_history.len().saturating_sub(MAX_EPOCH_HISTORY));
@@ -125,6 +127,7 @@ impl Term {
             service.record_sealable(context, restore_point, raw_bytes);
         }
         self.phase = Phase::Serving(Box::new(service));
+        self.authorize_devices(context);
         self.update_site_state(context);
     }
 }

@@ -83,6 +83,15 @@ impl Node {
         wait_until(&format!("{} is {state}", self.name), || self.get_status()["state"] == state);
     }
 
+    pub fn get_text(&self, path: &str) -> String {
+        self.build_request("GET", path).send().unwrap().error_for_status().unwrap().text().unwrap()
+    }
+
+    #[track_caller]
+    pub fn wait_for_page_text(&self, expected: &str) {
+        wait_until(&format!("the page of {} shows {expected:?}", self.name), || self.get_text("/").contains(expected));
+    }
+
     /// Waits until this server has sealed every write that is saved now.
     pub fn wait_until_sealed(&self) {
         let position = self.get_status()["saved_position"].as_u64();

@@ -1,0 +1,36 @@
+//! The admin requests of `pallas revoke` (rule I4).
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use pallas_protocol::archive::status::HolderStatus;
+use pallas_protocol::identity::Revocation;
+
+use crate::runtime::ServerHandle;
+
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(super) async fn find_devices(handle: &ServerHandle, name: &str) -> Result<Vec<HolderStatus>> {
+    let revoked_keys = handle.get_status().await?.revoked_keys;
+    let devices = handle.call(|server, _| server.archive().list_holders()).await?;
+    let (revoked, unrevoked): (Vec<_>, Vec<_>) =
+        devices.into_iter().filter(|device| device.name == name).partition(|device| revoked_keys.contains(&device.key));
+    Ok(if unrevoked.is_empty() { revoked } else { unrevoked })
+}
+
+pub(super) async fn revoke_key(handle: &ServerHandle, revocation: Revocation) -> Result<()> {
+    let key = revocation.key.to_string();
+    handle.call(move |server, _| server.revoke_key(revocation)).await??;
+    let wait_for_commit = async {
+        while !handle.get_status().await?.revoked_keys.contains(&key) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        tracing::info!(key, "revoked a key");
+        Ok(())
+    };
+    tokio::time::timeout(COMMIT_TIMEOUT, wait_for_commit).await.ok().context(
+        "the server blocks the key, but too few devices are online to make that survive a restart; repeat the command \
+         when the server is serving",
+    )?
+}

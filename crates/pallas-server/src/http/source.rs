@@ -1,0 +1,55 @@
+//! Collects the server's status for its pages, for its reports and for devices.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use pallas_net::{Credential, Endpoint};
+use pallas_status::report::{SignedReport, SiteReport};
+use pallas_status::server::{DEFAULT_DEVICE_ROWS, ServerOverview, ServerSnapshot};
+
+use crate::runtime::{ServerHandle, ServerStopped};
+
+/// However many devices ask, the event loop builds one snapshot for them in this time.
+const SNAPSHOT_CACHE_DURATION: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub(crate) struct StatusSource {
+    pub handle: ServerHandle,
+    pub endpoint: Endpoint,
+    pub credential: Arc<Credential>,
+}
+
+impl StatusSource {
+    pub async fn get_overview(&self) -> Result<ServerOverview, ServerStopped> {
+        let (status, refusal) = (self.handle.get_status().await?, self.endpoint.get_statistics().last_refusal);
+        Ok(ServerOverview::new(&self.credential.site().name, self.credential.name(), status, refusal))
+    }
+
+    pub async fn get_snapshot(&self, max_device_rows: usize) -> Result<ServerSnapshot, ServerStopped> {
+        let lists =
+            self.handle.call(|server, _| (server.archive().list_holders(), server.archive().list_stripe_margins()));
+        let (devices, stripe_margins) = lists.await?;
+        Ok(ServerSnapshot::new(self.get_overview().await?, devices, &stripe_margins, max_device_rows))
+    }
+
+    pub async fn create_report(&self) -> Result<SignedReport, ServerStopped> {
+        Ok(SignedReport::sign(SiteReport::new(&self.get_overview().await?, SystemTime::now()), &self.credential))
+    }
+
+    /// Answers the queries of the devices' status pages until the server stops.
+    pub async fn answer_device_queries(self) -> Result<(), ServerStopped> {
+        let mut queries = self.endpoint.receive_status_queries();
+        let (mut answer, mut expiry_time) = (Bytes::new(), Instant::now());
+        while let Some(query) = queries.recv().await {
+            if Instant::now() >= expiry_time {
+                let snapshot = self.get_snapshot(DEFAULT_DEVICE_ROWS).await?;
+                answer = serde_json::to_vec(&snapshot).expect("a snapshot has only string keys").into();
+                expiry_time = Instant::now() + SNAPSHOT_CACHE_DURATION;
+            }
+            // The connection may have ended meanwhile.
+            let _ = query.send(answer.clone());
+        }
+        Ok(())
+    }
+}

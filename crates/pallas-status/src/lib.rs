@@ -1,0 +1,8 @@
+//! Status in plain words, status pages, metrics and signed site reports. The crate opens no socket.
+
+pub mod finding;
+pub mod fleet;
+pub mod metrics;
+pub mod page;
+pub mod report;
+pub mod server;

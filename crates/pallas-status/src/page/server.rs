@@ -1,0 +1,98 @@
+//! The server's page: findings for staff, then details for an engineer.
+
+use maud::{Markup, html};
+use pallas_protocol::archive::status::HolderStatus;
+use pallas_protocol::quorum::FAULT_BOUND;
+use pallas_protocol::server::ServerStatus;
+
+use super::{render_figures, render_page, render_table};
+use crate::finding::{Level, format_bytes, format_count, format_duration};
+use crate::server::ServerSnapshot;
+
+const MAX_EPOCH_ROWS: usize = 10;
+
+pub fn render_server_page(snapshot: &ServerSnapshot) -> String {
+    let overview = &snapshot.overview;
+    let content = html! {
+        @for finding in &overview.findings { (finding) }
+        h2 { "For the engineer" }
+        (render_server_details(snapshot))
+        @if snapshot.devices.len() < snapshot.device_count { p { a href="/devices" { "Show all devices" } } }
+        p { a href="/v1/report" { "Download a report for headquarters" } }
+    };
+    render_page(&format!("Site {}, server {}", overview.site, overview.name), content)
+}
+
+pub(super) fn render_server_details(snapshot: &ServerSnapshot) -> Markup {
+    html! {
+        (render_figures(&snapshot.overview.list_figures()))
+        h3 { "Coverage" }
+        (render_coverage(snapshot))
+        h3 { "Background jobs" }
+        (render_jobs(&snapshot.overview.status))
+        h3 { "Epochs" }
+        (render_epochs(&snapshot.overview.status))
+        h3 { "Devices (" (snapshot.devices.len()) " of " (snapshot.device_count) ")" }
+        (render_devices(snapshot))
+    }
+}
+
+fn render_coverage(ServerSnapshot { coverage_cells, stripes_per_cell, .. }: &ServerSnapshot) -> Markup {
+    let classify_margin = |margin| match usize::try_from(margin) {
+        Err(_) => Level::Critical,
+        Ok(margin) if margin < FAULT_BOUND => Level::Warning,
+        Ok(_) => Level::Ok,
+    };
+    html! {
+        @if coverage_cells.is_empty() {
+            p { "This server knows of no sealed history." }
+        } @else {
+            p {
+                "How many online devices could fail, oldest history first, "
+                (format_count(*stripes_per_cell as u64, "stripe")) " per cell. Below 0, a rebuild waits."
+            }
+            .coverage { @for &margin in coverage_cells { span.(classify_margin(margin)) { (margin) } } }
+        }
+    }
+}
+
+fn render_jobs(status: &ServerStatus) -> Markup {
+    let rows = status.archive.jobs.iter().map(|job| {
+        let remaining = job.remaining_stripe_count.map_or("building".to_owned(), |count| count.to_string());
+        (None, [format!("{:?}", job.kind), remaining])
+    });
+    html! {
+        @if status.archive.jobs.is_empty() { p { "None." } } @else { (render_table(["Job", "Stripes left"], rows)) }
+        @if let Some(error) = &status.archive.last_error { p { "Last error: " (error) } }
+    }
+}
+
+fn render_epochs(status: &ServerStatus) -> Markup {
+    let rows = status.epoch_history.iter().rev().take(MAX_EPOCH_ROWS).map(|start| {
+        let epoch = u64::from(start.epoch);
+        let is_forced = status.forced_recoveries.iter().any(|recovery| recovery.epoch == epoch);
+        let method = if is_forced { "forced recovery" } else { "election" };
+        (is_forced.then_some(Level::Warning), [epoch.to_string(), start.restore_point.0.to_string(), method.to_owned()])
+    });
+    render_table(["Epoch", "Restore point", "Started by"], rows)
+}
+
+fn render_devices(ServerSnapshot { overview, devices, .. }: &ServerSnapshot) -> Markup {
+    let rows = devices.iter().map(|device| {
+        let (level, presence) = describe_presence(&overview.status, device);
+        let (duties, availability) =
+            (overview.list_duties(device).join(", "), format!("{:.0}%", 100.0 * device.availability));
+        (level, [device.name.clone(), presence, duties, availability, format_bytes(device.fragment_bytes)])
+    });
+    render_table(["Name", "Now", "Duties", "Week", "Holds"], rows)
+}
+
+fn describe_presence(status: &ServerStatus, device: &HolderStatus) -> (Option<Level>, String) {
+    if status.revoked_keys.contains(&device.key) {
+        (Some(Level::Critical), "revoked".to_owned())
+    } else if device.is_online {
+        (None, "online".to_owned())
+    } else {
+        (device.is_lost.then_some(Level::Warning), format!("away {}", format_duration(device.absent_seconds)))
+    }
+}

@@ -1,0 +1,101 @@
+//! The signed report that a server sends to headquarters. It contains no record data and no device name.
+
+use std::time::SystemTime;
+
+use pallas_codec::signing::{PublicKey, Signature};
+use pallas_codec::versioned::Format;
+use pallas_net::Credential;
+use pallas_net::document::Document;
+use pallas_protocol::identity::{Certificate, CertificateError, Peer, Role, Site};
+use pallas_protocol::server::ServerState;
+use serde::{Deserialize, Serialize};
+
+use crate::finding::Level;
+use crate::server::ServerOverview;
+
+const SIGNATURE_DOMAIN: &str = "pallas site report 1";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteReport {
+    /// Seconds since 1970, by the server's clock.
+    pub unix_time: u64,
+    /// The level and headline of the server's worst finding.
+    pub level: Level,
+    pub headline: String,
+    pub state: ServerState,
+    pub epoch: u64,
+    pub saved_position: u64,
+    pub stored_bytes: u64,
+    pub connected_device_count: usize,
+    /// How many devices could fail before a rebuild would wait.
+    pub margin: Option<i32>,
+    pub software_version: String,
+}
+
+impl SiteReport {
+    pub fn new(ServerOverview { findings, status, .. }: &ServerOverview, time: SystemTime) -> Self {
+        let worst = findings.iter().rev().max_by_key(|finding| finding.level).expect("the state is always a finding");
+        Self {
+            unix_time: convert_to_unix_time(time),
+            level: worst.level,
+            headline: worst.headline.clone(),
+            state: status.state,
+            epoch: status.epoch,
+            saved_position: status.saved_position.0,
+            stored_bytes: status.archive.stored_bytes,
+            connected_device_count: status.connected_device_count,
+            margin: status.archive.readiness.as_ref().map(|readiness| readiness.now.margin),
+            software_version: env!("CARGO_PKG_VERSION").to_owned(),
+        }
+    }
+
+    /// Orders the reports of one site from oldest to newest. Clocks decide only within an epoch.
+    pub fn get_recency(&self) -> (u64, u64) {
+        (self.epoch, self.unix_time)
+    }
+}
+
+pub(crate) fn convert_to_unix_time(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignedReport {
+    site: Site,
+    chain: Vec<Certificate>,
+    report: SiteReport,
+    signature: Signature,
+}
+
+impl Document for SignedReport {
+    const FORMAT: Format = Format::new("site report", 1);
+}
+
+#[derive(Clone, Debug)]
+pub struct VerifiedReport {
+    pub site: Site,
+    pub server: Peer,
+    pub report: SiteReport,
+}
+
+impl SignedReport {
+    pub fn sign(report: SiteReport, credential: &Credential) -> Self {
+        let signature = credential.signing_key().sign(SIGNATURE_DOMAIN, &Self::FORMAT.encode(&report));
+        Self { site: credential.site().clone(), chain: credential.chain().to_vec(), report, signature }
+    }
+
+    /// The contents, which only [`Self::verify`] authenticates.
+    pub fn report(&self) -> &SiteReport {
+        &self.report
+    }
+
+    /// Checks that a server of a site of the fleet signed the report.
+    pub fn verify(self, fleet_key: PublicKey) -> Result<VerifiedReport, CertificateError> {
+        let site = Site { fleet_key, ..self.site };
+        let server = site.verify_role(&self.chain, Role::Server)?;
+        if !server.key.verify(SIGNATURE_DOMAIN, &Self::FORMAT.encode(&self.report), &self.signature) {
+            return Err(CertificateError::InvalidSignature);
+        }
+        Ok(VerifiedReport { site, server, report: self.report })
+    }
+}

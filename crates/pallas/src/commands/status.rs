@@ -1,0 +1,98 @@
+//! `pallas status`: the status of a running server or device.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use pallas_net::{DataDirectory, files};
+use pallas_status::finding::Finding;
+use pallas_status::server::ServerOverview;
+use reqwest::{Client, StatusCode};
+use serde::Deserialize;
+
+use super::serve::DEFAULT_HTTP_ADDRESS;
+use crate::device_api::{TOKEN_FILE, status_page};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Args, Debug)]
+pub struct StatusArguments {
+    /// Data directory of a server or device that runs on this computer
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Host and port of a server's status interface [default: 127.0.0.1:7480]
+    #[arg(long, value_name = "ADDR")]
+    http: Option<String>,
+    /// Also write the server's signed report, for `pallas fleet status`
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum NodeStatus {
+    Server(Box<ServerOverview>),
+    Device(Box<pallas_device::Status>),
+}
+
+impl StatusArguments {
+    #[tokio::main(flavor = "current_thread")]
+    pub async fn run(self) -> anyhow::Result<()> {
+        let body = self.fetch_body("/v1/status").await?;
+        if let Some(path) = &self.report {
+            let report = self.fetch_body("/v1/report").await.context("only a server writes a --report")?;
+            files::replace_file(path, report.as_bytes())?;
+        }
+        if self.json {
+            println!("{:#}", body.parse::<serde_json::Value>()?);
+            return Ok(());
+        }
+        match serde_json::from_str(&body).ok().context("the status is from another version of pallas; use --json")? {
+            NodeStatus::Server(overview) => {
+                println!("Site {}, server {}", overview.site, overview.name);
+                print_status(&overview.findings, &overview.list_figures());
+            }
+            NodeStatus::Device(status) => {
+                println!("Site {}, device {}", status.site, status.device);
+                let findings = status_page::add_device_findings(&status, vec![status_page::describe_site(&status)]);
+                print_status(&findings, &status_page::list_figures(&status));
+            }
+        }
+        Ok(())
+    }
+
+    fn resolve_address(&self) -> anyhow::Result<String> {
+        Ok(match (&self.http, &self.data_dir) {
+            (Some(address), _) => address.trim_start_matches("http://").trim_end_matches('/').to_owned(),
+            (None, Some(directory)) => DataDirectory::read_http_address(directory)
+                .context("check --data-dir, and run this command as the user of `pallas serve` or `pallas device`")?,
+            (None, None) => DEFAULT_HTTP_ADDRESS.to_owned(),
+        })
+    }
+
+    async fn fetch_body(&self, path: &str) -> anyhow::Result<String> {
+        let address = self.resolve_address()?;
+        let mut request =
+            Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?.get(format!("http://{address}{path}"));
+        if let Some(Ok(token)) = self.data_dir.as_ref().map(|directory| fs::read_to_string(directory.join(TOKEN_FILE)))
+        {
+            request = request.bearer_auth(token.trim());
+        }
+        let response = request.send().await.ok().with_context(|| {
+            format!("no server or device answers at {address}; start it, or pass its --data-dir or --http address")
+        })?;
+        ensure!(response.status() != StatusCode::UNAUTHORIZED, "{address} is a device; pass its --data-dir");
+        Ok(response.error_for_status()?.text().await?)
+    }
+}
+
+fn print_status(findings: &[Finding], figures: &[(&str, String)]) {
+    findings.iter().for_each(|finding| println!("\n{finding}"));
+    println!();
+    figures.iter().for_each(|(label, value)| println!("{label:18} {value}"));
+}

@@ -1,0 +1,97 @@
+//! The device's status page. It needs no token, and shows no record.
+
+use axum::extract::State;
+use axum::response::IntoResponse;
+use pallas_device::{ConnectionState, Device, Status};
+use pallas_protocol::server::ServerState;
+use pallas_status::finding::{Finding, Level, format_bytes, format_count};
+use pallas_status::page::{HEADERS, render_device_page};
+use pallas_status::server::ServerSnapshot;
+
+pub async fn get_status_page(State(device): State<Device>) -> impl IntoResponse {
+    let answers = device.query_server_statuses().await;
+    let status = device.get_status();
+    let snapshot = select_snapshot(&answers, status.epoch).filter(|_| !status.is_revoked);
+    let site_findings = match &snapshot {
+        // A server may be serving others before this device has a session with it.
+        Some(ServerSnapshot { overview, .. }) if status.has_quorum || overview.status.state != ServerState::Serving => {
+            overview.findings.clone()
+        }
+        None if status.has_quorum && answers.is_empty() => {
+            vec![Finding::describe_outage("The server does not answer.")]
+        }
+        _ => vec![describe_site(&status)],
+    };
+    let title = format!("Site {}, device {}", status.site, status.device);
+    let findings = add_device_findings(&status, site_findings);
+    (HEADERS, render_device_page(&title, &findings, &list_figures(&status), snapshot.as_ref()))
+}
+
+/// Selects the server that is in charge or trying to be. One of an epoch before `min_epoch` never counts (rule R4).
+fn select_snapshot(answers: &[Vec<u8>], min_epoch: u64) -> Option<ServerSnapshot> {
+    let is_active = |snapshot: &ServerSnapshot| snapshot.overview.status.state != ServerState::Standby;
+    answers
+        .iter()
+        .filter_map(|answer| serde_json::from_slice::<ServerSnapshot>(answer).ok())
+        .filter(|snapshot| snapshot.overview.status.epoch >= min_epoch)
+        .filter(|snapshot| is_active(snapshot) || snapshot.overview.status.fault.is_some())
+        .max_by_key(|snapshot| {
+            let status = &snapshot.overview.status;
+            (status.epoch, matches!(status.state, ServerState::Serving | ServerState::Restoring), is_active(snapshot))
+        })
+}
+
+/// Describes the site from the last notice that the device received.
+pub fn describe_site(status: &Status) -> Finding {
+    match (status.state, status.restore) {
+        (_, Some(restore)) => {
+            let remaining_seconds = restore.remaining_seconds.map(u64::from);
+            Finding::describe_rebuild(restore.verified_bytes, restore.total_bytes, remaining_seconds)
+        }
+        _ if status.has_quorum => Finding::describe_saving(),
+        (ConnectionState::Online, _) => Finding::describe_outage("Too few devices are connected to the server."),
+        _ => Finding::describe_outage(
+            "This device finds no server. Check its Wi-Fi. If other devices say the same, switch on the spare.",
+        )
+        .with_details(status.network.error.iter().map(|error| format!("Last error: {error}."))),
+    }
+}
+
+/// The first of `findings` says whether work is being saved. A fault of the device replaces it.
+pub fn add_device_findings(status: &Status, mut findings: Vec<Finding>) -> Vec<Finding> {
+    if let Some(first) = findings.first_mut() {
+        if let Some(error) = &status.storage.error {
+            *first = Finding::new(Level::Critical, "This device cannot store work.")
+                .with_details([&format!("Cause: {error}."), "Free some space on it, or use another device."]);
+        } else if status.is_revoked {
+            *first = Finding::new(Level::Critical, "This device is blocked, so its work is not being saved.")
+                .with_details([
+                    "It is revoked, or its invitation is void.",
+                    "Ask for a new invitation. The device keeps its unsent work.",
+                ]);
+        }
+        if status.pending_writes > 0 {
+            first.details.push(format!("Waiting on this device: {}.", format_count(status.pending_writes, "change")));
+        }
+    }
+    if status.unreadable_writes > 0 {
+        let headline =
+            format!("This device could not read {}.", format_count(status.unreadable_writes, "stored change"));
+        findings.push(Finding::new(Level::Warning, headline).with_details(["Check its latest entries."]));
+    }
+    findings
+}
+
+/// Returns the labelled figures that an engineer looks at first.
+pub fn list_figures(status: &Status) -> Vec<(&'static str, String)> {
+    let storage = &status.storage;
+    vec![
+        ("State", format!("{:?}", status.state).to_lowercase()),
+        ("Epoch", status.epoch.to_string()),
+        ("Pending writes", status.pending_writes.to_string()),
+        ("Outbox writes", status.outbox_writes.to_string()),
+        ("Voter", if status.is_voter { "yes" } else { "no" }.to_owned()),
+        ("Storage used", format!("{} of {}", format_bytes(storage.used_bytes), format_bytes(storage.cap_bytes))),
+        ("Fragments", format_bytes(storage.fragment_bytes)),
+    ]
+}

@@ -1,0 +1,118 @@
+//! Real multicast and broadcast discovery. Each node has a network namespace, on a bridge that leads nowhere else.
+
+use std::process::Command;
+
+use serde_json::json;
+
+use crate::harness::{Node, Site, wait_until};
+
+const ISOLATION_VARIABLE: &str = "PALLAS_TEST_IS_ISOLATED";
+const MULTICAST_MATCH: &str = "ip daddr 224.0.0.0/4";
+const BROADCAST_MATCH: &str = "ip daddr 10.74.0.255";
+
+/// Runs the calling test again in new user, network and mount namespaces, and runs `body` only there.
+fn run_isolated(body: impl FnOnce()) {
+    if std::env::var_os(ISOLATION_VARIABLE).is_some() {
+        run_script(
+            "mount -t tmpfs tmpfs /run
+             ip link set lo up
+             ip link add site type bridge mcast_snooping 0
+             ip address add 10.74.0.254/24 dev site
+             ip link set site up
+             nft 'table bridge site { chain forward { type filter hook forward priority 0; }; }'",
+        );
+        return body();
+    }
+    let output = Command::new("unshare")
+        .args(["--map-root-user", "--net", "--mount"])
+        .arg(std::env::current_exe().unwrap())
+        .args(["--ignored", "--exact", std::thread::current().name().unwrap()])
+        .env(ISOLATION_VARIABLE, "1")
+        .output()
+        .unwrap();
+    let text = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
+    assert!(text.contains("ok. 1 passed"), "{text}");
+}
+
+#[track_caller]
+fn run_script(script: &str) -> String {
+    let output = Command::new("sh").args(["-ec", script]).output().unwrap();
+    assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn block_packets(packet_match: &str) {
+    run_script(&format!("nft add rule bridge site forward {packet_match} counter drop"));
+}
+
+/// Starts `node` with the default network flags, on a new host with the address 10.74.0.`host_number`.
+fn start_on_host(site: &Site, mut node: Node, host_number: u8, arguments: &str) -> Node {
+    let name = &node.name;
+    run_script(&format!(
+        "ip netns add {name}
+         ip link add {name} master site up type veth peer name eth0 netns {name}
+         ip -n {name} link set lo up
+         ip -n {name} link set eth0 up
+         ip -n {name} address add 10.74.0.{host_number}/24 dev eth0"
+    ));
+    let arguments = format!("{arguments} --credential {name}.credential --data-dir {name} --http 0.0.0.0:80");
+    node.http_address = ([10, 74, 0, host_number], 80).into();
+    node.command = Command::new("ip");
+    node.command.args(["netns", "exec", name, env!("CARGO_BIN_EXE_pallas")]);
+    node.command.args(arguments.split_whitespace()).current_dir(site.get_path(""));
+    node.start();
+    node
+}
+
+/// Replaces the server at 10.74.0.1 with an empty spare at 10.74.0.2, while the bridge drops `blocked_packets`.
+fn rebuild_site(blocked_packets: &[&str], device_arguments: &str) -> (Site, Node, Vec<Node>) {
+    blocked_packets.iter().copied().for_each(block_packets);
+    let mut site = Site::create();
+    let (primary, spare) = (site.create_server("primary", ""), site.create_server("spare", ""));
+    site.run_command("site init --credential primary.credential --data-dir primary");
+    let primary = start_on_host(&site, primary, 1, "serve");
+    let mut devices = Vec::new();
+    // The last device is no voter, so it looks for no other server until it has lost this one.
+    for host_number in 10..18 {
+        let device = site.create_device(&format!("device-{host_number}"), "");
+        site.issue_credential("device", &device.name);
+        devices.push(start_on_host(&site, device, host_number, &format!("device {device_arguments}")));
+    }
+    devices.iter().for_each(|device| drop(device.save_write("PUT", &format!("notes/{}", device.name), &json!({}))));
+
+    drop(primary);
+    let spare = start_on_host(&site, spare, 2, "serve");
+    assert_notes_exist(&devices);
+    let has_idle_rule = || run_script("nft list ruleset").contains("packets 0 ");
+    wait_until("each rule has dropped a packet", || !has_idle_rule());
+    (site, spare, devices)
+}
+
+fn assert_notes_exist(devices: &[Node]) {
+    devices.iter().for_each(|device| assert_eq!(device.read_confirmed(&format!("notes/{}", device.name)), json!({})));
+}
+
+/// Also gives the running spare another address, as a late or changed DHCP lease does.
+fn rebuild_and_renumber(blocked_packets: &str) {
+    let (_site, _spare, devices) = rebuild_site(&[blocked_packets], "");
+    run_script("ip -n spare address flush dev eth0; ip -n spare address add 10.74.0.3/24 dev eth0");
+    assert_notes_exist(&devices);
+}
+
+#[test]
+#[ignore = "needs user namespaces, iproute2 and nftables"]
+fn beacon_finds_a_spare_while_multicast_is_blocked() {
+    run_isolated(|| rebuild_and_renumber(MULTICAST_MATCH));
+}
+
+#[test]
+#[ignore = "needs user namespaces, iproute2 and nftables"]
+fn dns_sd_finds_a_spare_while_broadcast_is_blocked() {
+    run_isolated(|| rebuild_and_renumber(BROADCAST_MATCH));
+}
+
+#[test]
+#[ignore = "needs user namespaces, iproute2 and nftables"]
+fn probe_finds_a_spare_while_both_are_blocked() {
+    run_isolated(|| drop(rebuild_site(&[MULTICAST_MATCH, BROADCAST_MATCH], "--probe 10.74.0.1:7420,10.74.0.2:7420")));
+}

@@ -1,0 +1,6 @@
+//! Tests that need programs besides Rust. They are ignored by default, and `.ci/steps/system` runs them.
+
+mod browser;
+mod clock;
+mod discovery;
+mod status_page;
