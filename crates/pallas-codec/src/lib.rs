@@ -5,6 +5,8 @@ pub mod cipher;
 pub mod compression;
 pub mod entry;
 pub mod erasure;
+#[cfg(test)]
+mod fuzzing;
 pub mod hash;
 #[cfg(test)]
 mod property_testing;

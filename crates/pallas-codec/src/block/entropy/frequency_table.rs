@@ -5,6 +5,8 @@ use smallvec::SmallVec;
 
 /// The weight that each repetition adds to a symbol.
 const REPETITION_WEIGHT: u32 = 4;
+/// Repetitions stop counting here, so that the total cannot overflow.
+const MAX_TOTAL_WEIGHT: u32 = 1 << 30;
 /// Tables up to this size are searched linearly.
 const MAX_UNINDEXED_SLOTS: usize = 8;
 
@@ -99,6 +101,9 @@ impl FrequencyTable {
     pub fn count_repetition(&mut self, mut slot: usize, initial_weight: u32) -> i64 {
         let slots = self.slots.as_mut_slice();
         let Slot { symbol, weight, .. } = slots[slot];
+        if self.total_weight >= MAX_TOTAL_WEIGHT {
+            return symbol;
+        }
         self.singleton_count -= u32::from(weight == initial_weight);
         self.occurrence_count += 1;
         self.total_weight += REPETITION_WEIGHT;

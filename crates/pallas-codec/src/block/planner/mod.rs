@@ -14,6 +14,10 @@ use super::columns::{CellWriter, ColumnId, RecordedColumn};
 
 /// The number of preceding columns that are considered as sources, beside those that always are.
 const MAX_PRECEDING_SOURCES: usize = 40;
+/// In a section with more varying columns, those with few cells consider fewer. Irregular data has thousands.
+const MAX_FULLY_SEARCHED_COLUMNS: usize = 3_000;
+const MIN_FULLY_SEARCHED_CELLS: usize = 1_000;
+const REDUCED_PRECEDING_SOURCES: usize = 3;
 /// Candidates are ranked on one cell in this many, within `RANKING_ROWS`.
 const RANKING_INTERVAL: usize = 16;
 const RANKING_ROWS: (usize, usize) = (512, 16_384);
@@ -27,6 +31,7 @@ pub struct Planner<'a> {
     writer: &'a CellWriter,
     cache: SectionCache<'a>,
     is_varying: Vec<bool>,
+    varying_count: usize,
     /// The sources that are considered for every column.
     common_columns: Vec<ColumnId>,
 }
@@ -39,8 +44,15 @@ impl<'a> Planner<'a> {
     ) -> Self {
         let is_varying = |column: &RecordedColumn| column.values.iter().any(|&value| value != column.values[0]);
         let is_varying: Vec<bool> = writer.get_columns().iter().map(is_varying).collect();
+        let varying_count = is_varying.iter().filter(|&&is_varying| is_varying).count();
         let is_useful = |column: &ColumnId| is_varying.get(column.to_index()) == Some(&true);
-        Self { writer, cache, common_columns: common_columns.into_iter().filter(is_useful).collect(), is_varying }
+        Self {
+            writer,
+            cache,
+            varying_count,
+            common_columns: common_columns.into_iter().filter(is_useful).collect(),
+            is_varying,
+        }
     }
 
     /// Chooses the plan of `column`, which has at least one cell.
@@ -93,7 +105,8 @@ impl<'a> Planner<'a> {
     fn find_sources(&self, column: ColumnId, cells: &[u32]) -> Vec<Source> {
         let mut preceding = find_preceding_columns(self.writer, &self.is_varying, column, cells);
         preceding.retain(|other| !self.common_columns.contains(other));
-        preceding.truncate(MAX_PRECEDING_SOURCES);
+        let is_reduced = self.varying_count > MAX_FULLY_SEARCHED_COLUMNS && cells.len() < MIN_FULLY_SEARCHED_CELLS;
+        preceding.truncate(if is_reduced { REDUCED_PRECEDING_SOURCES } else { MAX_PRECEDING_SOURCES });
         let others = preceding.iter().chain(&self.common_columns).copied().filter(|&other| other != column);
         [Source::Previous, Source::SecondPrevious].into_iter().chain(others.map(Source::Column)).collect()
     }

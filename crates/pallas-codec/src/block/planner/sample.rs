@@ -117,6 +117,13 @@ fn count_smaller(sorted: &[u32], bound: u32) -> usize {
         Some(head @ [.., last]) if *last >= bound => {
             head.iter().map(|&item| u32::from(item < bound)).sum::<u32>() as usize
         }
-        _ => sorted.partition_point(|&item| item < bound),
+        _ => {
+            // An exponential search stays near the start, and misses the processor's cache less often.
+            let mut end = 32;
+            while sorted.get(end).is_some_and(|&item| item < bound) {
+                end *= 4;
+            }
+            sorted[..end.min(sorted.len())].partition_point(|&item| item < bound)
+        }
     }
 }

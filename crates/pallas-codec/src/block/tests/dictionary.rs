@@ -40,3 +40,13 @@ fn switches_language_within_a_text() {
     assert_eq!(Vec::from_iter(runs.map(<[_]>::len)), [10, 10]);
     assert!(words.iter().all(|word| word.class_index.is_some()));
 }
+
+#[test]
+fn reuses_no_divisor_of_an_earlier_block() {
+    let dictionary = Dictionary::default();
+    for factor in [100, 1] {
+        let create_record =
+            |position| create_entry(position, position, format!("[{}]", factor * (position * position % 31)));
+        assert_round_trip(&dictionary, &Vec::from_iter((1..300).map(create_record)));
+    }
+}

@@ -115,3 +115,23 @@ fn stores_a_million_versions_of_a_counter_in_a_byte_each() {
 fn compresses_a_few_tiny_writes() {
     assert_smaller_than_rows(&create_records(50, |rng| format!(r#"{{"n":{}}}"#, rng.random::<u8>())));
 }
+
+/// Splitting such a run into numbers would rescan it for each of them.
+#[test]
+fn stores_a_long_run_of_digits_unsplit() {
+    let entries = create_records(1, |_| format!("[{}]", "1234567890".repeat(10_000)));
+    measure_layouts(&entries);
+    assert!(Dictionary::default().report_columns(&entries).iter().all(|column| column.cell_count < 100));
+}
+
+#[test]
+fn predicts_a_serial_number_from_the_position() {
+    let create_record =
+        |position| create_entry(position, create_uuid(position), format!(r#"["No-{:08}"]"#, position * 3 / 7));
+    let mut entries = Vec::from_iter((1..=5_000).map(create_record));
+    entries.sort_by(|left, right| left.key.cmp(&right.key));
+    let columns = Dictionary::default().report_columns(&entries);
+    let serial_bytes: f64 =
+        columns.iter().filter(|column| column.path == "records[Item]").map(|column| column.bytes).sum();
+    assert!((1.0..1_000.0).contains(&serial_bytes), "{serial_bytes} bytes");
+}

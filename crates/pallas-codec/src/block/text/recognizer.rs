@@ -13,6 +13,8 @@ const MIN_CERTAIN_HEX_LENGTH: usize = 12;
 const MIN_BASE64_LENGTH: usize = 20;
 /// A word that alternates more often between letters and digits is a random code, and is not split into numbers.
 const MAX_DIGIT_TRANSITIONS: usize = 3;
+/// A longer word is not split either, because each of its numbers would scan the rest again.
+const MAX_SPLIT_RUN_LENGTH: usize = 128;
 /// Later fields of a text share one hint.
 const HINT_COUNT: usize = 4;
 
@@ -171,7 +173,7 @@ fn recognize_in_run(text: &[u8], run: &[u8], hint: &mut FormatHint) -> (Option<(
         };
         return (field, run.len());
     }
-    if transition_count > MAX_DIGIT_TRANSITIONS {
+    if transition_count > MAX_DIGIT_TRANSITIONS || run.len() > MAX_SPLIT_RUN_LENGTH {
         return (None, run.len());
     }
     if letter_count > 0 {
