@@ -2,6 +2,7 @@
 
 mod corruption;
 mod dictionary;
+mod golden;
 mod history;
 mod round_trip;
 mod shapes;

@@ -13,7 +13,7 @@ const MAX_WORD_COUNT: usize = 1 << 19;
 /// Bounds the decoder's linear search.
 const MAX_CONTEXT_SIZE: usize = 255;
 /// The bits that a successor must save in the sample, apart from its first occurrence.
-const MIN_SUCCESSOR_GAIN: f32 = 12.0;
+const MIN_SUCCESSOR_GAIN: f32 = 9.0;
 const UNKNOWN_WORD_INDEX: u32 = 0;
 
 pub fn train_model(mut texts: Vec<Vec<u8>>) -> StoredLanguageModel {
