@@ -117,7 +117,9 @@ impl StoredLanguageModel {
         for (prefix_length, suffix_length) in prefix_lengths.zip(self.suffix_lengths.unpack(MAX_SLOT_COUNT)?) {
             text.truncate(prefix_length as usize);
             text.extend_from_slice(suffixes.split_off(..suffix_length as usize)?);
-            let length = u8::try_from(text.len()).ok().filter(|&length| length > 0)?;
+            // The encoder finds a word by its text, which must therefore be unique and not empty.
+            (text[..] > vocabulary[words.last()?.get_range()]).then_some(())?;
+            let length = u8::try_from(text.len()).ok()?;
             words.push(Word((vocabulary.len() as u32) << u8::BITS | u32::from(length)));
             vocabulary.extend_from_slice(&text);
             (vocabulary.len() <= MAX_VOCABULARY_SIZE).then_some(())?;
