@@ -49,7 +49,9 @@ impl Standby {
             }
             _ => {
                 self.prefetcher.on_offline(context.now, member);
-                self.declined.push_back((context.now + context.config.archive.drain_period, connection));
+                let config = &context.config.archive;
+                self.declined.retain(|&(_, other)| other != connection);
+                self.declined.push_back((context.now + config.drain_period.max(config.retry_delay), connection));
             }
         }
     }
