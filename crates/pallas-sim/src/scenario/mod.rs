@@ -226,9 +226,12 @@ impl World {
             self.run_for(Duration::from_secs(35))?;
             let base = self.find_forced_base(devices);
             let machine = &mut self.servers[spare].process.as_mut().ok_or(Interruption::Blocked)?.machine;
-            let Ok(request) = machine.create_recovery_request() else {
+            let Ok(mut request) = machine.create_recovery_request() else {
                 return if self.count_serving_servers() > 0 { Ok(()) } else { Err(Interruption::Blocked) };
             };
+            // Headquarters never signs one generation twice.
+            request.generation = request.generation.max(self.signed_generation + 1);
+            self.signed_generation = request.generation;
             let surviving_nodes = self.devices.iter().filter(|node| !node.is_destroyed);
             let outbox_writes = Vec::from_iter(surviving_nodes.flat_map(|node| node.storage.list_outbox()));
             self.history.start_generation(request.generation, &base.ok_or(Interruption::Blocked)?, &outbox_writes);
