@@ -84,3 +84,36 @@ fn register_network_metrics(registry: &mut Registry, network: &NetworkStatistics
         registry.register(name, help, ConstCounter::new(value));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn example_alerts_and_the_manual_name_only_exported_metrics() {
+        let coverage = json!({"device_count": 0, "margin": 0, "blocked_stripe_count": 0, "needed_devices": []});
+        let readiness = json!({
+            "verdict": "ready", "now": coverage, "emptiest_hour": {"seconds_ago": 0, "coverage": coverage},
+            "expected_rebuild_seconds": 0, "stable_device_count": 0, "stored_bytes": 0, "capacity_bytes": 0,
+            "expansion": 0, "advice": [],
+        });
+        let drill = json!({"outcome": "passed", "sealed_position": 0, "verified_bytes": 0, "duration_ms": 0, "faulty_devices": []});
+        let archive = ArchiveStatus {
+            restore: Some(Default::default()),
+            readiness: serde_json::from_value(readiness).unwrap(),
+            last_drill: serde_json::from_value(drill).unwrap(),
+            ..ArchiveStatus::default()
+        };
+        let metrics =
+            encode_metrics(&ServerStatus { archive, ..ServerStatus::default() }, &NetworkStatistics::default());
+
+        for text in [include_str!("../../../packaging/alerts.yml"), include_str!("../../../docs/monitoring.md")] {
+            let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
+            for name in words.filter(|word| word.starts_with("pallas_") && *word != "pallas_net") {
+                assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name}");
+            }
+        }
+    }
+}

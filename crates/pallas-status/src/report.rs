@@ -99,3 +99,38 @@ impl SignedReport {
         Ok(VerifiedReport { site, server, report: self.report })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pallas_net::fleet::FleetDirectory;
+    use pallas_protocol::identity::Access;
+
+    use super::*;
+
+    #[test]
+    fn only_an_unaltered_report_of_a_server_verifies() {
+        let directory = tempfile::tempdir().unwrap();
+        let fleet = FleetDirectory::create(directory.path()).unwrap();
+        let fleet_key = fleet.create_site("north").unwrap().fleet_key;
+        let report = SiteReport::new(&ServerOverview::new("", "", Default::default(), None), SystemTime::UNIX_EPOCH);
+        let sign_as = |role| {
+            SignedReport::sign(
+                report.clone(),
+                &fleet.issue_credential("north", role, "node", Access::default()).unwrap(),
+            )
+        };
+        assert!(sign_as(Role::Device).verify(fleet_key).is_err());
+        let signed = sign_as(Role::Server);
+        let (encoded, expected) = (SignedReport::FORMAT.encode(&signed), signed.verify(fleet_key).unwrap());
+
+        for bit_index in 0..8 * encoded.len() {
+            let mut mutated = encoded.clone();
+            mutated[bit_index / 8] ^= 1 << (bit_index % 8);
+            if let Ok(Ok(actual)) =
+                SignedReport::FORMAT.decode(&mutated).map(|signed: SignedReport| signed.verify(fleet_key))
+            {
+                assert_eq!((&actual.site, &actual.server, &actual.report), (&expected.site, &expected.server, &report));
+            }
+        }
+    }
+}

@@ -1,6 +1,6 @@
 //! A server's status, and what it means.
 
-use pallas_protocol::archive::status::{DrillOutcome, HolderStatus, ReadinessReport};
+use pallas_protocol::archive::status::{DrillOutcome, HolderStatus, PrefetchStatus, ReadinessReport};
 use pallas_protocol::server::{MemberStatus, ServerState, ServerStatus};
 use serde::{Deserialize, Serialize};
 
@@ -109,7 +109,8 @@ fn describe_state(status: &ServerStatus) -> Finding {
                 .with_details([format!("It needs 7, and has found {connected_devices}.")])
         }
         (None, ServerState::Standby) => Finding::new(Level::Ok, "This server is a spare.")
-            .with_details(["Another server is in charge. This one takes over if the other one stops."]),
+            .with_details(["Another server is in charge. This one takes over if the other one stops."])
+            .with_details(status.prefetch.as_ref().and_then(describe_prefetch)),
         (None, ServerState::Restoring) => {
             if let (None, Some(error)) = (&status.archive.restore, &status.archive.last_error) {
                 return Finding::describe_outage(&format!("The rebuild failed, and the server will retry: {error}."));
@@ -117,6 +118,13 @@ fn describe_state(status: &ServerStatus) -> Finding {
             let restore = status.archive.restore.clone().unwrap_or_default();
             Finding::describe_rebuild(restore.verified_bytes, restore.total_bytes, restore.remaining_seconds)
         }
+    }
+}
+
+fn describe_prefetch(prefetch: &PrefetchStatus) -> Option<&'static str> {
+    match prefetch.progress {
+        Some(_) => Some("It is copying the history, so that it can take over sooner."),
+        None => (prefetch.position > 0).then_some("It has a copy of the history."),
     }
 }
 

@@ -36,6 +36,9 @@ fn status_metrics_and_logs_describe_the_site_and_reveal_no_record() {
     }
 
     primary.kill();
+    let search =
+        std::process::Command::new("grep").args(["-r", "secret-"]).arg(&primary.data_directory).status().unwrap();
+    assert_eq!(search.code(), Some(1), "the server's data directory contains plaintext");
     assert!(devices[0].get_text("/").contains("Work is not being saved."));
     site.assert_command_fails("status --data-dir primary", "no server or device answers");
 }

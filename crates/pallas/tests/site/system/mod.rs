@@ -3,4 +3,5 @@
 mod browser;
 mod clock;
 mod discovery;
+mod invitation_sheet;
 mod status_page;
