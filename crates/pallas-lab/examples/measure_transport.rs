@@ -54,6 +54,7 @@ struct Benchmark {
 #[tokio::main]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
+    tracing_subscriber::fmt::init();
     let directory = tempfile::tempdir()?;
     let fleet = FleetDirectory::create(directory.path())?;
     fleet.create_site("site")?;
@@ -143,16 +144,20 @@ impl Benchmark {
         request.resize(REQUEST_BYTES, 0);
         let request = Bytes::from(request);
         let (start_time, start_counters) = (Instant::now(), self.link.get_counters());
-        let (mut request_count, mut response_count) = (0, 0);
-        while start_time.elapsed() < *transfer_duration || response_count < request_count {
-            while request_count - response_count < window && start_time.elapsed() < *transfer_duration {
+        let (mut request_count, mut response_count, mut outstanding) = (0, 0, Vec::new());
+        while start_time.elapsed() < *transfer_duration || !outstanding.is_empty() {
+            while outstanding.len() < window && start_time.elapsed() < *transfer_duration {
                 let connection = self.connections[request_count % senders.min(self.connections.len())];
                 self.server.send(connection, Priority::Control, request.clone());
+                outstanding.push(connection);
                 request_count += 1;
             }
             match self.receive_event().await? {
-                Event::Message { .. } => response_count += 1,
-                event => anyhow::bail!("unexpected event {event:?}"),
+                Event::Message { id, .. } => {
+                    response_count += outstanding.extract_if(.., |other| *other == id).take(1).count()
+                }
+                Event::Disconnected { id } => outstanding.retain(|&other| other != id),
+                Event::Connected { .. } => {}
             }
         }
         let (seconds, counters) = (start_time.elapsed().as_secs_f64(), self.link.get_counters() - start_counters);
@@ -179,11 +184,13 @@ impl Benchmark {
         let start_counts: Vec<_> = (0..self.arguments.devices).map(count_packets).collect();
         let start_counters = self.link.get_counters();
         tokio::time::sleep(*duration).await;
-        let max_packet_count = start_counts.iter().enumerate().map(|(index, start)| count_packets(index) - start).max();
+        let counts: Vec<_> =
+            start_counts.iter().enumerate().map(|(index, start)| count_packets(index) - start).collect();
         let link_share = (self.link.get_counters() - start_counters).airtime_s / duration.as_secs_f64();
         println!(
-            "idle for {duration}: at most {} packets per device, {:.3}% of the link",
-            max_packet_count.unwrap_or(0),
+            "idle for {duration}: {:.2} packets per device, at most {}, {:.3}% of the link",
+            counts.iter().sum::<u64>() as f64 / counts.len() as f64,
+            counts.iter().max().unwrap_or(&0),
             100.0 * link_share
         );
     }

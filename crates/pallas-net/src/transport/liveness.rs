@@ -8,9 +8,10 @@ use std::time::Duration;
 /// How often [`Liveness::check`] is called. Time is counted in calls, so a paused process does not blame its peers.
 pub const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Exceeds the longest keep-alive interval, which is that of a device with [`MAX_KEEP_ALIVE_FACTOR`] connections.
-pub const IDLE_TIMEOUT: Duration = Duration::from_secs(70);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(80);
 
-const KEEP_ALIVE_CHECKS: usize = 21;
+/// With its retransmissions on a lossy link, an idle device still averages less than one packet in 20 s.
+const KEEP_ALIVE_CHECKS: usize = 25;
 /// A device multiplies the keep-alive interval by its connection count, up to this factor, so that a standby server
 /// adds no traffic.
 const MAX_KEEP_ALIVE_FACTOR: usize = 3;
