@@ -4,6 +4,7 @@ mod commands;
 mod configuration;
 mod device_api;
 mod enrolment;
+mod export;
 mod import;
 mod logging;
 mod reports;

@@ -45,6 +45,7 @@ pub struct Row {
 /// An iterator over the data rows of a CSV file.
 pub struct SpreadsheetReader<'a> {
     reader: csv::Reader<Box<dyn Read + Send + 'a>>,
+    separator: u8,
     columns: Vec<String>,
     is_first_row: bool,
 }
@@ -52,15 +53,41 @@ pub struct SpreadsheetReader<'a> {
 impl<'a> SpreadsheetReader<'a> {
     /// Reads `input` up to its header, which is recognized by containing one of `key_column_names`.
     pub fn new(input: impl Read + Send + 'a, key_column_names: &[&str]) -> Result<Self, SpreadsheetError> {
+        Self::open(input, key_column_names[0], |text| find_header(text, key_column_names))
+    }
+
+    /// As [`Self::new`], but the header is recognized by the shape of the table, so it need not contain a key column.
+    pub fn with_optional_key(
+        input: impl Read + Send + 'a,
+        key_column_names: &[&str],
+    ) -> Result<Self, SpreadsheetError> {
+        Self::open(input, key_column_names[0], |text| {
+            let headers =
+                list_dialects(text).filter_map(|dialect| Some((dialect, dialect.find_table(text, key_column_names)?)));
+            let (dialect, (_, header)) = headers.min_by_key(|(_, (score, _))| std::cmp::Reverse(*score))?;
+            Some((dialect, header))
+        })
+    }
+
+    fn open(
+        input: impl Read + Send + 'a,
+        key_column_name: &str,
+        find_header: impl FnOnce(&[u8]) -> Option<(Dialect, Vec<String>)>,
+    ) -> Result<Self, SpreadsheetError> {
         let mut text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
         let mut prefix = Vec::new();
         text.by_ref().take(HEADER_SEARCH_BYTES).read_to_end(&mut prefix)?;
-        let report_missing_column = || SpreadsheetError::MissingColumn(key_column_names[0].to_owned());
-        let (dialect, header) = find_header(&prefix, key_column_names).ok_or_else(report_missing_column)?;
+        let report_missing_column = || SpreadsheetError::MissingColumn(key_column_name.to_owned());
+        let (dialect, header) = find_header(&prefix).ok_or_else(report_missing_column)?;
 
         let suffix = format!("{0}{END_MARKER}{0}", dialect.terminator as char);
         let text: Box<dyn Read + Send> = Box::new(Cursor::new(prefix).chain(text).chain(Cursor::new(suffix)));
-        let mut reader = Self { reader: dialect.create_reader(text), columns: header, is_first_row: true };
+        let mut reader = Self {
+            reader: dialect.create_reader(text),
+            separator: dialect.separator,
+            columns: header,
+            is_first_row: true,
+        };
         loop {
             let row = reader.read_any_row()?.ok_or_else(report_missing_column)?;
             if reader.is_header(&row) {
@@ -73,6 +100,10 @@ impl<'a> SpreadsheetReader<'a> {
     /// The names in the header, without surrounding white space. A name may be empty.
     pub fn columns(&self) -> &[String] {
         &self.columns
+    }
+
+    pub fn separator(&self) -> u8 {
+        self.separator
     }
 
     /// Returns the index of the first of `names` that is a column, ignoring case, spaces, hyphens and underscores.
@@ -153,20 +184,50 @@ impl Dialect {
         builder.has_headers(false).flexible(true).from_reader(input)
     }
 
+    /// Returns the first rows of `text` that are not empty.
+    fn read_first_rows(self, text: &[u8]) -> impl Iterator<Item = Vec<String>> {
+        let records = self.create_reader(text).into_byte_records().flatten();
+        let rows =
+            records.map(|record| record.iter().map(|cell| String::from_utf8_lossy(cell).trim().to_owned()).collect());
+        rows.filter(|cells: &Vec<_>| count_filled_cells(cells) > 0).take(HEADER_SEARCH_ROWS)
+    }
+
     /// Returns the first row of `text` that contains one of `key_column_names`.
     fn find_header(self, text: &[u8], key_column_names: &[&str]) -> Option<Vec<String>> {
-        let records = self.create_reader(text).into_byte_records().flatten().take(HEADER_SEARCH_ROWS);
-        records
-            .map(|record| record.iter().map(|cell| String::from_utf8_lossy(cell).trim().to_owned()).collect())
-            .find(|cells: &Vec<_>| find_column(cells, key_column_names).is_some())
+        self.read_first_rows(text).find(|cells| find_column(cells, key_column_names).is_some())
     }
+
+    /// Returns how well `text` forms a table, and its header: the first row that contains one of `key_column_names`, or
+    /// has more than half as many filled cells as the fullest row.
+    fn find_table(self, text: &[u8], key_column_names: &[&str]) -> Option<((bool, usize, usize), Vec<String>)> {
+        let rows: Vec<_> = self.read_first_rows(text).collect();
+        let max_filled_count = rows.iter().map(|cells| count_filled_cells(cells)).max()?;
+        let has_key = |cells: &[String]| find_column(cells, key_column_names).is_some();
+        let wide_index = rows.iter().position(|cells| 2 * count_filled_cells(cells) > max_filled_count)?;
+        // A later row with a key column is data, such as the country code ID, unless the wide row is only a title.
+        let is_header = |&index: &usize| {
+            index <= wide_index || count_filled_cells(&rows[index]) > count_filled_cells(&rows[wide_index])
+        };
+        let index = rows.iter().position(|cells| has_key(cells)).filter(is_header).unwrap_or(wide_index);
+        let header = &rows[index];
+        let regular_row_count =
+            rows[index..].iter().filter(|cells| cells.len() == header.len() && cells.len() > 1).count();
+        Some(((has_key(header), regular_row_count, header.len()), header.clone()))
+    }
+}
+
+fn count_filled_cells(cells: &[String]) -> usize {
+    cells.iter().filter(|cell| !cell.is_empty()).count()
+}
+
+fn list_dialects(text: &[u8]) -> impl Iterator<Item = Dialect> {
+    let terminator = if text.contains(&b'\n') { b'\n' } else { b'\r' };
+    SEPARATORS.iter().map(move |&separator| Dialect { separator, terminator })
 }
 
 /// Returns the dialect that gives the header with the most columns.
 fn find_header(text: &[u8], key_column_names: &[&str]) -> Option<(Dialect, Vec<String>)> {
-    let terminator = if text.contains(&b'\n') { b'\n' } else { b'\r' };
-    let dialects = SEPARATORS.iter().map(|&separator| Dialect { separator, terminator });
-    dialects
+    list_dialects(text)
         .filter_map(|dialect| Some((dialect, dialect.find_header(text, key_column_names)?)))
         .min_by_key(|(_, header)| std::cmp::Reverse(header.len()))
 }

@@ -4,12 +4,15 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use pallas_codec::entry::WritePosition;
 use pallas_protocol::archive::status::{DrillReport, HolderStatus, ReadinessReport};
 use pallas_protocol::identity::Revocation;
+use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_codec::hash::Hash;
+use pallas_protocol::query::{Query, QueryAnswer};
 use pallas_protocol::write::AdmittedWrite;
 use serde::de::DeserializeOwned;
 
+use super::SegmentLayout;
 use super::message::{AdminRequest, read_message, write_message};
 use super::socket::connect_socket;
 
@@ -46,11 +49,18 @@ impl AdminClient {
     }
 
     /// Seals the staged writes, places them on the devices, and returns the new sealed position.
-    ///
-    /// If `remaining_raw_bytes` is not zero, the load stays open for a later client, and so do the segments that those
-    /// bytes will complete.
-    pub fn commit_staged_writes(&mut self, remaining_raw_bytes: u64) -> Result<WritePosition> {
-        self.send_request(&AdminRequest::CommitStagedWrites { remaining_raw_bytes })
+    pub fn commit_staged_writes(&mut self, layout: SegmentLayout) -> Result<WritePosition> {
+        self.send_request(&AdminRequest::CommitStagedWrites(layout))
+    }
+
+    /// Answers `query` from the saved state. It fails unless the server is serving.
+    pub fn run_query(&mut self, query: Query) -> Result<QueryAnswer> {
+        self.send_request(&AdminRequest::RunQuery(query))
+    }
+
+    /// Returns the hash of each record's saved value, or `None` for a missing record.
+    pub fn hash_records(&mut self, keys: Vec<RecordKey>) -> Result<Vec<Option<Hash>>> {
+        self.send_request(&AdminRequest::HashRecords(keys))
     }
 
     /// Asks the connected devices for their fragments, and evaluates whether they could rebuild the site.

@@ -10,7 +10,7 @@ use pallas_protocol::write::AdmittedWrite;
 use parking_lot::Mutex;
 
 use crate::archive::{ArchiveExecutor, ImportSession};
-use crate::store::RecordStore;
+use crate::store::{RecordStore, SegmentLayout};
 
 /// How long a bulk load waits for its next request before the server discards it and admits live writes again.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -57,17 +57,13 @@ impl Importer {
         Ok(())
     }
 
-    pub fn commit_staged_writes(
-        &self,
-        current_load: Option<BulkLoad>,
-        remaining_raw_bytes: u64,
-    ) -> Result<WritePosition> {
+    pub fn commit_staged_writes(&self, current_load: Option<BulkLoad>, layout: SegmentLayout) -> Result<WritePosition> {
         let mut load = self.open_load(current_load)?;
-        for positions in self.store.plan_staged_segments(&self.merge_policy, remaining_raw_bytes)? {
+        for positions in self.store.plan_staged_segments(&self.merge_policy, layout)? {
             load.session.commit_segment(positions)?;
         }
         let sealed_position = load.session.sealed_position();
-        if remaining_raw_bytes > 0 {
+        if matches!(layout, SegmentLayout::Merged { remaining_raw_bytes: 1.. }) {
             self.suspend_load(load);
         }
         Ok(sealed_position)

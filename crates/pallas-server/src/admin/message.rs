@@ -3,12 +3,16 @@
 use std::io::{Read, Write};
 
 use anyhow::{Result, ensure};
+use pallas_codec::entry::RecordKey;
 use pallas_codec::versioned::Format;
 use pallas_protocol::identity::Revocation;
+use pallas_protocol::query::Query;
 use pallas_protocol::transport::MAX_MESSAGE_BYTES;
 use pallas_protocol::write::AdmittedWrite;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use super::SegmentLayout;
 
 const FORMAT: Format = Format::new("an admin message", 1);
 
@@ -18,9 +22,11 @@ pub(super) enum AdminRequest {
     FindDevices { name: String },
     RevokeKey(Box<Revocation>),
     StageWrites(Vec<AdmittedWrite>),
-    CommitStagedWrites { remaining_raw_bytes: u64 },
     CheckReadiness,
     RunDrill,
+    CommitStagedWrites(SegmentLayout),
+    RunQuery(Query),
+    HashRecords(Vec<RecordKey>),
 }
 
 /// Writes the length of the encoded `message` as 4 little-endian bytes, then the encoding.

@@ -4,8 +4,10 @@ mod client;
 mod import;
 mod message;
 mod revocation;
+mod reads;
 mod service;
 mod socket;
 
+pub use crate::store::SegmentLayout;
 pub use client::AdminClient;
 pub(crate) use service::AdminService;

@@ -12,6 +12,7 @@ use serde::Serialize;
 use super::import::{IDLE_TIMEOUT, Importer};
 use super::message::{AdminRequest, read_message, write_message};
 use super::revocation;
+use super::reads::StoreReader;
 use super::socket::bind_socket;
 use crate::archive::ArchiveExecutor;
 use crate::runtime::ServerHandle;
@@ -23,6 +24,7 @@ pub(crate) struct AdminService {
     archive: ArchiveExecutor,
     server: ServerHandle,
     runtime: tokio::runtime::Handle,
+    reader: StoreReader,
 }
 
 impl AdminService {
@@ -33,6 +35,7 @@ impl AdminService {
         server: ServerHandle,
     ) -> Self {
         Self {
+            reader: StoreReader::new(store.clone(), server.clone()),
             importer: Importer::new(store, archive.clone(), merge_policy),
             archive,
             server,
@@ -69,8 +72,14 @@ impl AdminService {
                 AdminRequest::StageWrites(writes) => {
                     send_response(stream, self.importer.stage_writes(&mut bulk_load, writes))
                 }
-                AdminRequest::CommitStagedWrites { remaining_raw_bytes } => {
-                    send_response(stream, self.importer.commit_staged_writes(bulk_load.take(), remaining_raw_bytes))
+                AdminRequest::CommitStagedWrites(layout) => {
+                    send_response(stream, self.importer.commit_staged_writes(bulk_load.take(), layout))
+                }
+                AdminRequest::RunQuery(query) => {
+                    send_response(stream, self.reader.read_while_serving(|store| store.run_query(&query, &[])))
+                }
+                AdminRequest::HashRecords(keys) => {
+                    send_response(stream, self.reader.read_while_serving(|store| store.hash_records(&keys)))
                 }
                 AdminRequest::CheckReadiness => {
                     send_response(stream, self.archive.check_readiness().map_err(Into::into))

@@ -1,13 +1,26 @@
 //! The calls of a bulk load: stage writes, plan segments, then build and install each of them.
 
-use pallas_codec::entry::ProducerId;
+use pallas_codec::entry::RecordKey;
+use pallas_codec::hash::Hash;
 use pallas_protocol::merge_policy::MergePolicy;
 use pallas_protocol::write::AdmittedWrite;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::error::Result;
 use super::files::FileKind;
 use super::staging::Staging;
-use super::{PositionRange, RecordStore};
+use super::{PositionRange, RecordStore, get_next_position};
+
+/// How staged writes are split into segments.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum SegmentLayout {
+    /// One segment, so that the writes are committed all at once.
+    Single,
+    /// The segments that live writes leave just before a full merge. `remaining_raw_bytes` is what later calls will
+    /// stage. The load stays open for them, and a segment that only they complete stays staged.
+    Merged { remaining_raw_bytes: u64 },
+}
 
 impl RecordStore {
     /// Gives `writes` the positions after the sealed log, whose tail must be empty. They stay invisible to reads and are
@@ -29,21 +42,24 @@ impl RecordStore {
         Ok(())
     }
 
-    /// Returns the segments to build now, so that the load ends in the layout that live writes leave just before a
-    /// full merge.
-    ///
-    /// `remaining_raw_bytes` is what later calls will stage. A segment that only they complete stays staged.
-    pub fn plan_staged_segments(&self, policy: &MergePolicy, remaining_raw_bytes: u64) -> Result<Vec<PositionRange>> {
+    /// Returns the segments to build now.
+    pub fn plan_staged_segments(&self, policy: &MergePolicy, layout: SegmentLayout) -> Result<Vec<PositionRange>> {
         self.release_sealed_staging()?;
         let Some(staging) = &mut *self.staging.lock() else { return Ok(Vec::new()) };
         self.shared.run_with_repair(|| staging.flush_buffer(&self.shared.files))?;
-        Ok(staging.plan_segments(policy, &self.shared.get_view(), remaining_raw_bytes))
+        Ok(match layout {
+            SegmentLayout::Single => vec![get_next_position(self.get_sealed_position())..=staging.get_position()],
+            SegmentLayout::Merged { remaining_raw_bytes } => {
+                staging.plan_segments(policy, &self.shared.get_view(), remaining_raw_bytes)
+            }
+        })
     }
 
-    /// Returns the last sequence of `producer` that is saved or staged, or 0.
-    pub fn get_staged_sequence(&self, producer: ProducerId) -> u64 {
-        let staged = self.staging.lock().as_ref().and_then(|staging| staging.get_last_sequence(producer));
-        staged.or_else(|| Some(self.shared.get_view().find_last_write(producer)?.sequence)).unwrap_or(0)
+    /// Returns the hash of each record's saved value, or `None` for a missing record.
+    pub fn hash_records(&self, keys: &[RecordKey]) -> Result<Vec<Option<Hash>>> {
+        let view = self.shared.get_view();
+        let hash_record = |key| Ok(view.read_state(key)?.map(|state| Hash::compute(&state.value)));
+        self.shared.run_with_repair(|| keys.par_iter().map(hash_record).collect())
     }
 
     /// Forgets the staged writes that are not sealed.

@@ -46,6 +46,7 @@ use pallas_protocol::write::{AdmittedWrite, Receipt};
 use parking_lot::Mutex;
 
 pub use builder::{BuiltSegment, BuiltStripe, StripeSink};
+pub use bulk_load::SegmentLayout;
 use error::Result;
 pub use error::StoreError;
 use files::FileSet;

@@ -4,6 +4,7 @@ mod authority;
 mod check;
 mod credential;
 mod device;
+mod export;
 mod fleet;
 mod import;
 mod invite;
@@ -26,11 +27,14 @@ pub enum Command {
     /// Show whether work is being saved, and whether the site could rebuild
     Status(status::StatusArguments),
     /// Load existing data into a running server
+    /// Load NDJSON, FHIR bulk or CSV files into a running server
     Import(import::ImportCommand),
     /// Check whether the site could rebuild now, and at its emptiest hour of the past week
     Check(check::CheckArguments),
     /// Restore the site from its devices into scratch space, and compare the result with the server's data
     Drill(check::CheckArguments),
+    /// Write the records or the history of a running server as NDJSON or CSV
+    Export(export::ExportCommand),
     /// Create a fleet, and see the state of its sites
     #[command(subcommand)]
     Fleet(fleet::FleetCommand),
@@ -68,6 +72,7 @@ impl Command {
             Self::Import(command) => command.run(),
             Self::Check(arguments) => arguments.run_check(),
             Self::Drill(arguments) => arguments.run_drill(),
+            Self::Export(command) => command.run(),
             Self::Fleet(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Credential(command) => command.run(),

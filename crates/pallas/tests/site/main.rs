@@ -7,6 +7,7 @@ mod device_openapi;
 mod enrolment;
 mod harness;
 mod readiness;
+mod import_export;
 mod rebuild;
 mod status;
 mod system;

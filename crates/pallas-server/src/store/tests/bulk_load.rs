@@ -6,7 +6,7 @@ use pallas_protocol::write::AdmittedWrite;
 
 use super::fixture::Fixture;
 use super::writes::generate_change;
-use crate::store::StoreError;
+use crate::store::{SegmentLayout, StoreError};
 
 fn admit_random_writes(fixture: &mut Fixture, write_count: usize) -> Vec<AdmittedWrite> {
     let changes: Vec<_> = (0..write_count).map(|_| generate_change(&mut fixture.rng)).collect();
@@ -18,9 +18,13 @@ fn load_writes(fixture: &mut Fixture, writes: &[AdmittedWrite], call_size: usize
     let mut raw_sizes = Vec::new();
     for (call_index, call_writes) in writes.chunks(call_size).enumerate() {
         let remaining = writes.iter().skip((call_index + 1) * call_size).map(|admitted| &admitted.write.changes[0]);
-        let remaining_bytes = remaining.map(|change| measure_raw_bytes(&change.key, &change.value)).sum();
+        let remaining_raw_bytes = remaining.map(|change| measure_raw_bytes(&change.key, &change.value)).sum();
         fixture.store.stage_writes(call_writes.to_vec()).unwrap();
-        for positions in fixture.store.plan_staged_segments(&MergePolicy::default(), remaining_bytes).unwrap() {
+        for positions in fixture
+            .store
+            .plan_staged_segments(&MergePolicy::default(), SegmentLayout::Merged { remaining_raw_bytes })
+            .unwrap()
+        {
             raw_sizes.push(fixture.commit_segment(positions).raw_bytes);
         }
     }
@@ -61,13 +65,10 @@ fn continues_a_live_log_and_skips_writes_that_it_already_has() {
 fn never_overlaps_with_unsealed_live_writes() {
     let mut fixture = Fixture::new(0);
     let writes = admit_random_writes(&mut Fixture::new(1), 1);
-    let write_id = writes[0].write.id;
     fixture.store.stage_writes(writes.clone()).unwrap();
-    assert_eq!(fixture.store.get_staged_sequence(write_id.producer), 1);
     assert!(matches!(fixture.store.apply(WritePosition(1), &writes), Err(StoreError::BulkLoadOverlap)));
 
     fixture.store.discard_staged().unwrap();
-    assert_eq!(fixture.store.get_staged_sequence(write_id.producer), 0);
     fixture.apply_random_writes(5);
     assert!(matches!(fixture.store.stage_writes(writes), Err(StoreError::BulkLoadOverlap)));
     fixture.assert_store_matches_model();

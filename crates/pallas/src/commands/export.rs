@@ -1,0 +1,156 @@
+//! `pallas export`: writing the records or the history of a running server to a file.
+
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_protocol::query::ChangeFilter;
+use pallas_protocol::record::{CHUNK_COLLECTION, is_reserved_collection};
+use pallas_server::admin::AdminClient;
+
+use crate::export::Format;
+use crate::export::line::ExportLine;
+use crate::export::snapshot::{Scope, Snapshot};
+use crate::export::table::{Columns, HISTORY_COLUMNS, MAX_COLUMN_COUNT, format_history_row};
+
+const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Args, Debug)]
+pub struct ExportCommand {
+    /// Data directory of the running server
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// File to write. It appears only when it is complete [default: standard output]
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// [default: by the extension of --output, or else ndjson]
+    #[arg(long)]
+    format: Option<Format>,
+    /// Export only this collection. Repeatable
+    #[arg(long = "collection", value_name = "NAME")]
+    collections: Vec<String>,
+    /// Export the state after the write at this position [default: the last saved write]
+    #[arg(long, value_name = "POSITION")]
+    as_of: Option<u64>,
+    /// Export every write, in commit order, instead of the records
+    #[arg(long)]
+    history: bool,
+    /// Start the history after this position
+    #[arg(long, value_name = "POSITION", requires = "history")]
+    after: Option<u64>,
+}
+
+impl ExportCommand {
+    pub fn run(self) -> Result<()> {
+        let mut snapshot = Snapshot::open(AdminClient::connect(&self.data_dir)?, self.as_of)?;
+        let mut write_content = |output: &mut dyn Write| self.write_export(&mut snapshot, output);
+        let result = match self.output.as_deref().filter(|path| *path != "-") {
+            Some(path) => {
+                write_file(path, write_content).with_context(|| format!("cannot export to {}", path.display()))
+            }
+            None => write_content(&mut io::stdout().lock()),
+        };
+        match result {
+            // The reader, such as `head`, has seen enough.
+            Err(error) if is_broken_pipe(&error) => {}
+            result => {
+                let unit = if self.history { "writes up to" } else { "records as of" };
+                eprintln!("Exported {} {unit} position {}.", result?, snapshot.position.0);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the number of rows.
+    fn write_export(&self, snapshot: &mut Snapshot, output: &mut dyn Write) -> Result<u64> {
+        let format = self.format.or_else(|| Format::from_path(self.output.as_ref()?)).unwrap_or(Format::Ndjson);
+        let mut scopes = snapshot.list_scopes(&self.collections)?;
+        scopes.retain(|(collection, _)| format == Format::Ndjson || !is_reserved_collection(collection));
+        let style = ProgressStyle::with_template("{spinner} {human_pos} rows in {elapsed}")?;
+        let progress = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
+        let mut output = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, output);
+        if format == Format::Csv {
+            self.write_table(snapshot, &scopes, &mut output, &progress)?;
+        } else {
+            let mut write_line = |line: ExportLine<'_>| Ok(line.write_to(&mut output).map(|()| progress.inc(1))?);
+            if self.history {
+                self.visit_history(snapshot, &scopes, |entry| write_line(ExportLine::from_entry(entry)))?;
+            } else {
+                snapshot.visit_records(&scopes, |name, record| write_line(ExportLine::from_record(name, record)))?;
+            }
+        }
+        output.flush()?;
+        Ok(progress.position())
+    }
+
+    fn write_table(
+        &self,
+        snapshot: &mut Snapshot,
+        scopes: &[Scope],
+        output: impl Write,
+        progress: &ProgressBar,
+    ) -> Result<()> {
+        let mut writer = csv::Writer::from_writer(output);
+        if self.history {
+            writer.write_record(HISTORY_COLUMNS)?;
+            self.visit_history(snapshot, scopes, |entry| {
+                progress.inc(1);
+                Ok(writer.write_record(format_history_row(entry))?)
+            })?;
+        } else {
+            let mut columns = Columns::default();
+            snapshot.visit_records(scopes, |_, record| {
+                ensure!(
+                    columns.member_names.len() < MAX_COLUMN_COUNT,
+                    "the records need over {MAX_COLUMN_COUNT} columns; use --format ndjson"
+                );
+                columns.add_record(record)
+            })?;
+            writer.write_record(columns.format_header())?;
+            snapshot.visit_records(scopes, |collection, record| {
+                progress.inc(1);
+                Ok(writer.write_record(columns.format_row(collection, record)?)?)
+            })?;
+        }
+        Ok(writer.flush()?)
+    }
+
+    fn visit_history(
+        &self,
+        snapshot: &mut Snapshot,
+        scopes: &[Scope],
+        mut visit: impl FnMut(&LogEntry) -> Result<()>,
+    ) -> Result<()> {
+        // The default filter passes all but the chunks of attachments.
+        let is_whole_site = self.collections.is_empty();
+        let scopes = scopes.iter().filter(|(collection, _)| !is_whole_site || collection == CHUNK_COLLECTION).cloned();
+        let filters = scopes.map(|(collection, id_prefix)| ChangeFilter { collection: Some(collection), id_prefix });
+        for filter in is_whole_site.then(ChangeFilter::default).into_iter().chain(filters) {
+            snapshot.visit_entries(&filter, WritePosition(self.after.unwrap_or(0)), &mut visit)?;
+        }
+        Ok(())
+    }
+}
+
+/// Replaces the file at `path` with an owner-only file, unless `write_content` fails. A device or pipe is written as is.
+fn write_file<T>(path: &Path, write_content: impl FnOnce(&mut dyn Write) -> Result<T>) -> Result<T> {
+    if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        return write_content(&mut std::fs::File::create(path)?);
+    }
+    let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+    let output = write_content(&mut file)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    Ok(output)
+}
+
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    let io_error = match error.downcast_ref().map(csv::Error::kind) {
+        Some(csv::ErrorKind::Io(error)) => Some(error),
+        _ => error.downcast_ref::<io::Error>(),
+    };
+    io_error.is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}

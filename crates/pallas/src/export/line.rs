@@ -1,0 +1,97 @@
+//! One line of an NDJSON export: a record, or a write of the history.
+
+use std::borrow::Cow;
+use std::io::Write;
+
+use anyhow::{Context, Result};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use pallas_codec::entry::{LogEntry, Operation, Outcome, WritePosition};
+use pallas_protocol::query::Record;
+use pallas_protocol::record::CHUNK_COLLECTION;
+use pallas_protocol::write::Change;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct ExportLine<'a> {
+    pub collection: Cow<'a, str>,
+    pub id: Cow<'a, str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<WritePosition>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    position: Option<WritePosition>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    write_id: Option<String>,
+    /// A name, or a number in a trace.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub device: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time_ms: Option<i64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub op: Option<Operation>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub outcome: Option<Outcome>,
+    #[serde(borrow, skip_serializing_if = "Option::is_none")]
+    value: Option<&'a RawValue>,
+    /// Replaces `value` for bytes that are not JSON.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value_base64: Option<String>,
+}
+
+impl<'a> ExportLine<'a> {
+    pub fn from_record(collection: &'a str, record: &'a Record) -> Self {
+        Self { version: Some(record.version), ..Self::from_value(collection, &record.id, &record.value) }
+    }
+
+    pub fn from_change(change: &'a Change) -> Self {
+        Self { op: Some(change.operation), ..Self::from_value(&change.key.collection, &change.key.id, &change.value) }
+    }
+
+    pub fn from_entry(entry: &'a LogEntry) -> Self {
+        Self {
+            position: Some(entry.position),
+            write_id: Some(entry.write_id.to_string()),
+            device: Some((*entry.device).into()),
+            time_ms: Some(entry.time_ms),
+            op: Some(entry.operation),
+            outcome: Some(entry.outcome),
+            ..Self::from_value(&entry.key.collection, &entry.key.id, &entry.value)
+        }
+    }
+
+    fn from_value(collection: &'a str, id: &'a str, bytes: &'a [u8]) -> Self {
+        let value = serde_json::from_slice(bytes).ok().filter(|_| collection != CHUNK_COLLECTION);
+        let value_base64 = (value.is_none() && !bytes.is_empty()).then(|| BASE64_STANDARD.encode(bytes));
+        Self { collection: collection.into(), id: id.into(), value, value_base64, ..Self::default() }
+    }
+
+    /// Returns whether an object with the distinct member `names` is such a line, and not a record itself.
+    pub fn matches_members<'n>(names: impl Iterator<Item = &'n String>) -> bool {
+        let (mut key_member_count, mut has_content) = (0, false);
+        for name in names {
+            match name.as_str() {
+                "collection" | "id" => key_member_count += 1,
+                "value" | "value_base64" | "op" | "version" => has_content = true,
+                "position" | "write_id" | "device" | "time_ms" | "outcome" => {}
+                _ => return false,
+            }
+        }
+        key_member_count == 2 && has_content
+    }
+
+    pub fn decode_value(&self) -> Result<Vec<u8>> {
+        match (self.value, &self.value_base64) {
+            (None, Some(encoded)) => BASE64_STANDARD.decode(encoded).context("member \"value_base64\" is invalid"),
+            (value, _) => Ok(value.map_or("", RawValue::get).into()),
+        }
+    }
+
+    pub fn write_to(&self, output: &mut impl Write) -> std::io::Result<()> {
+        let mut line = serde_json::to_vec(self)?;
+        // A value keeps the white space that it was written with. JSON has no raw line break within a string.
+        line.iter_mut().for_each(|byte| *byte = if matches!(byte, b'\n' | b'\r') { b' ' } else { *byte });
+        line.push(b'\n');
+        output.write_all(&line)
+    }
+}

@@ -1,0 +1,104 @@
+//! Reads the records or the history of a running server, as they were at one position.
+
+use anyhow::{Result, bail, ensure};
+use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_protocol::query::{ChangeFilter, MAX_PAGE_ITEMS, Page, Query, QueryResult, Record};
+use pallas_protocol::record::{
+    ATTACHMENT_COLLECTION, CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, is_reserved_collection,
+};
+use pallas_server::admin::AdminClient;
+
+/// A collection and an id prefix.
+pub type Scope = (String, String);
+
+pub struct Snapshot {
+    client: AdminClient,
+    pub position: WritePosition,
+}
+
+/// Passes each item of all pages of `$query`, an expression of the cursor `$after`, to `$visit_item`.
+macro_rules! visit_pages {
+    ($client:expr, $variant:ident, |$after:ident| $query:expr, |$item:ident| $visit_item:expr) => {{
+        let mut $after = None;
+        loop {
+            let QueryResult::$variant(Page { items, next }) = $client.run_query($query)?.result? else {
+                bail!("the server's answer does not match the query");
+            };
+            for $item in items {
+                $visit_item;
+            }
+            $after = next;
+            if $after.is_none() {
+                break;
+            }
+        }
+    }};
+}
+
+impl Snapshot {
+    /// Fixes the position at `as_of`, or else at the last saved write.
+    pub fn open(mut client: AdminClient, as_of: Option<u64>) -> Result<Self> {
+        let WritePosition(saved) = client.run_query(Query::Position)?.position;
+        let position = as_of.unwrap_or(saved);
+        ensure!(position <= saved, "--as-of {position} is beyond the last saved position, {saved}");
+        Ok(Self { client, position: WritePosition(position) })
+    }
+
+    /// Returns the scopes of `collections` and their attachments, or of the whole site if `collections` is empty.
+    pub fn list_scopes(&mut self, collections: &[String]) -> Result<Vec<Scope>> {
+        let mut existing = Vec::new();
+        visit_pages!(self.client, Collections, |after| Query::Collections { after, limit: MAX_PAGE_ITEMS }, |name| {
+            existing.push(name)
+        });
+        if collections.is_empty() {
+            existing.retain(|name| name != RESOLVED_CONFLICT_COLLECTION);
+            return Ok(existing.into_iter().map(|name| (name, String::new())).collect());
+        }
+        let mut scopes = Vec::new();
+        for collection in collections {
+            if !existing.contains(collection) {
+                existing.retain(|name| !is_reserved_collection(name));
+                bail!("the site has no collection {collection:?}; its collections are {existing:?}");
+            }
+            scopes.push((collection.clone(), String::new()));
+            let attachments =
+                existing.iter().filter(|name| [ATTACHMENT_COLLECTION, CHUNK_COLLECTION].contains(&&***name));
+            scopes.extend(attachments.map(|name| (name.clone(), format!("{collection}\0"))));
+        }
+        Ok(scopes)
+    }
+
+    /// Visits the records of each scope in id order.
+    pub fn visit_records(
+        &mut self,
+        scopes: &[Scope],
+        mut visit: impl FnMut(&str, &Record) -> Result<()>,
+    ) -> Result<()> {
+        let (limit, as_of) = (MAX_PAGE_ITEMS, Some(self.position));
+        for (collection, prefix) in scopes {
+            visit_pages!(
+                self.client,
+                Records,
+                |after| Query::List { collection: collection.clone(), prefix: prefix.clone(), after, limit, as_of },
+                |record| visit(collection, &record)?
+            );
+        }
+        Ok(())
+    }
+
+    /// Visits the entries after position `start` that `filter` matches, in commit order.
+    pub fn visit_entries(
+        &mut self,
+        filter: &ChangeFilter,
+        start: WritePosition,
+        mut visit: impl FnMut(&LogEntry) -> Result<()>,
+    ) -> Result<()> {
+        visit_pages!(
+            self.client,
+            Entries,
+            |after| Query::Changes { filter: filter.clone(), after: after.unwrap_or(start), limit: MAX_PAGE_ITEMS },
+            |entry| if entry.position > self.position { return Ok(()) } else { visit(&entry)? }
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,150 @@
+//! Records as CSV rows, and back.
+//!
+//! A cell holds a string as it is, and any other value as JSON. The last column lists the strings of its row that would
+//! otherwise be read back as JSON or as a missing member.
+
+use std::borrow::Cow;
+
+use anyhow::{Context, Result};
+use csv::StringRecord;
+use indexmap::{IndexMap, IndexSet};
+use pallas_codec::entry::{LogEntry, RecordKey};
+use pallas_protocol::query::Record;
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
+
+const KEY_COLUMNS: [&str; 2] = ["_collection", "_id"];
+const TEXT_COLUMN: &str = "_text";
+
+pub const HISTORY_COLUMNS: [&str; 9] =
+    ["position", "write_id", "device", "time_ms", "collection", "id", "op", "outcome", "value"];
+
+/// The limit of common spreadsheets.
+pub const MAX_COLUMN_COUNT: usize = 16_384;
+
+/// A spreadsheet evaluates a cell that starts with one of these.
+const FORMULA_STARTS: [char; 6] = ['=', '+', '-', '@', '\t', '\r'];
+
+/// The columns that a set of records needs.
+#[derive(Default)]
+pub struct Columns {
+    pub member_names: IndexSet<String>,
+    has_text_column: bool,
+}
+
+/// The cell of each member, and the names of the members that belong in [`TEXT_COLUMN`].
+struct Cells {
+    by_member: IndexMap<String, String>,
+    text_members: Vec<String>,
+}
+
+impl Cells {
+    fn from_record(record: &Record) -> Result<Self> {
+        let mut cells = Self { by_member: IndexMap::new(), text_members: Vec::new() };
+        for (name, json) in serde_json::from_slice::<IndexMap<String, &RawValue>>(&record.value)? {
+            let text = json.get().starts_with('"').then(|| serde_json::from_str::<String>(json.get()).ok()).flatten();
+            if text.as_ref().is_some_and(|text| text.is_empty() || is_json(text)) {
+                cells.text_members.push(name.clone());
+            }
+            cells.by_member.insert(name, text.map_or_else(|| json.get().to_owned(), |text| guard_text(&text)));
+        }
+        Ok(cells)
+    }
+}
+
+impl Columns {
+    pub fn add_record(&mut self, record: &Record) -> Result<()> {
+        let cells = Cells::from_record(record)?;
+        self.has_text_column |= !cells.text_members.is_empty();
+        self.member_names.extend(cells.by_member.into_keys());
+        Ok(())
+    }
+
+    pub fn format_header(&self) -> Vec<String> {
+        let format_name = |name: &String| if is_own_column(name) { format!("_{name}") } else { guard_text(name) };
+        let names = KEY_COLUMNS.map(String::from).into_iter().chain(self.member_names.iter().map(format_name));
+        names.chain(self.has_text_column.then(|| TEXT_COLUMN.to_owned())).collect()
+    }
+
+    /// `record` must have been added.
+    pub fn format_row(&self, collection: &str, record: &Record) -> Result<Vec<String>> {
+        let Cells { mut by_member, text_members } = Cells::from_record(record)?;
+        let mut row = vec![guard_text(collection), guard_text(&record.id)];
+        row.extend(self.member_names.iter().map(|name| by_member.swap_remove(name).unwrap_or_default()));
+        if self.has_text_column {
+            row.push(if text_members.is_empty() { String::new() } else { serde_json::to_string(&text_members)? });
+        }
+        Ok(row)
+    }
+}
+
+/// Returns the cells of [`HISTORY_COLUMNS`].
+pub fn format_history_row(entry: &LogEntry) -> [String; 9] {
+    [
+        entry.position.0.to_string(),
+        entry.write_id.to_string(),
+        guard_text(&entry.device),
+        entry.time_ms.to_string(),
+        guard_text(&entry.key.collection),
+        guard_text(&entry.key.id),
+        format!("{:?}", entry.operation).to_lowercase(),
+        format!("{:?}", entry.outcome).to_lowercase(),
+        guard_text(&String::from_utf8_lossy(&entry.value)),
+    ]
+}
+
+pub fn is_export_header(header: &[String]) -> bool {
+    header.first_chunk::<2>().is_some_and(|names| *names == KEY_COLUMNS)
+}
+
+/// The inverse of [`Columns::format_row`]. Returns the key and the JSON text.
+pub fn parse_export_row(header: &[String], cells: &StringRecord) -> Result<(RecordKey, String)> {
+    let named_cells = || header.iter().zip(cells).skip(KEY_COLUMNS.len());
+    let text_members: IndexSet<String> = match named_cells().find(|(name, _)| *name == TEXT_COLUMN) {
+        None | Some((_, "")) => IndexSet::new(),
+        Some((_, cell)) => serde_json::from_str(cell).context("column \"_text\" is not a JSON array of names")?,
+    };
+    let members = named_cells().filter(|(name, _)| *name != TEXT_COLUMN).filter_map(|(name, cell)| {
+        let name = if is_own_column(name) { &name[1..] } else { unguard_text(name) };
+        match cell {
+            "" if !text_members.contains(name) => None,
+            _ if !text_members.contains(name) && is_json(cell) => Some((name, Cow::from(cell))),
+            _ => Some((name, quote_string(unguard_text(cell)).into())),
+        }
+    });
+    let key = RecordKey { collection: unguard_text(&cells[0]).to_owned(), id: unguard_text(&cells[1]).to_owned() };
+    Ok((key, join_members(members)))
+}
+
+/// A member with such a name gets one more underscore in the header.
+fn is_own_column(name: &str) -> bool {
+    let mut prefixes = KEY_COLUMNS.iter().chain([&TEXT_COLUMN]).filter_map(|column| name.strip_suffix(column));
+    prefixes.any(|prefix| prefix.bytes().all(|byte| byte == b'_'))
+}
+
+fn needs_guard(text: &str) -> bool {
+    text.trim_start_matches(['\'', ' ']).starts_with(FORMULA_STARTS)
+}
+
+/// Prefixes an apostrophe to text that a spreadsheet would evaluate.
+fn guard_text(text: &str) -> String {
+    if needs_guard(text) { format!("'{text}") } else { text.to_owned() }
+}
+
+fn unguard_text(cell: &str) -> &str {
+    cell.strip_prefix('\'').filter(|text| needs_guard(text)).unwrap_or(cell)
+}
+
+pub fn is_json(text: &str) -> bool {
+    serde_json::from_str::<IgnoredAny>(text).is_ok()
+}
+
+pub fn quote_string(text: &str) -> String {
+    serde_json::to_string(text).expect("a string is serializable")
+}
+
+/// Returns the object of `members`, whose values are JSON text.
+pub fn join_members<'a>(members: impl IntoIterator<Item = (&'a str, Cow<'a, str>)>) -> String {
+    let members: Vec<_> = members.into_iter().map(|(name, json)| quote_string(name) + ":" + &json).collect();
+    format!("{{{}}}", members.join(","))
+}

@@ -1,0 +1,98 @@
+//! The ways in which spreadsheets spell numbers, dates and booleans.
+
+use std::borrow::Cow;
+
+use clap::ValueEnum;
+use jiff::civil::Date;
+
+use crate::export::table::{is_json, quote_string};
+
+/// A longer integer does not survive the doubles of spreadsheets and JavaScript, so it must be an identifier.
+const MAX_INTEGER_DIGITS: usize = 15;
+
+/// The separators of thousands besides the point or comma.
+const GROUP_SEPARATORS: [char; 4] = ['\u{a0}', '\u{202f}', '\'', '’'];
+
+const UNAMBIGUOUS_DATE_FORMATS: [&str; 5] = ["%Y-%m-%d", "%d-%b-%Y", "%d-%B-%Y", "%b-%d-%Y", "%B-%d-%Y"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum DecimalSeparator {
+    Point,
+    Comma,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum DateOrder {
+    /// Day, month, year
+    Dmy,
+    /// Month, day, year
+    Mdy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CellType {
+    Text,
+    Boolean,
+    Number(DecimalSeparator),
+    Date(DateOrder),
+}
+
+impl std::fmt::Display for CellType {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::Text => "text",
+            Self::Boolean => "booleans",
+            Self::Number(_) => "numbers",
+            Self::Date(_) => "dates",
+        })
+    }
+}
+
+impl CellType {
+    /// Returns the JSON text of `cell`, or `None` if it is not of this type.
+    pub fn convert_cell(self, cell: &str) -> Option<Cow<'_, str>> {
+        match self {
+            Self::Text => Some(quote_string(cell).into()),
+            Self::Boolean => {
+                ["true", "false"].into_iter().find(|text| cell.trim().eq_ignore_ascii_case(text)).map(Cow::from)
+            }
+            Self::Number(separator) => convert_number(cell.trim(), separator).map(Cow::from),
+            Self::Date(order) => Some(format!("\"{}\"", parse_date(cell.trim(), order)?).into()),
+        }
+    }
+}
+
+/// Keeps every digit. A leading zero or plus sign marks a code or a phone number, which is not a number.
+fn convert_number(cell: &str, separator: DecimalSeparator) -> Option<String> {
+    let (decimal_mark, group_mark) = if separator == DecimalSeparator::Point { ('.', ',') } else { (',', '.') };
+    let (sign, unsigned) = cell.strip_prefix(['-', '−']).map_or(("", cell), |unsigned| ("-", unsigned));
+    let exponent_start = unsigned.find(['e', 'E']).filter(|_| is_scientific_notation(unsigned));
+    let (mantissa, exponent) = unsigned.split_at(exponent_start.unwrap_or(unsigned.len()));
+    let (integer, fraction) = mantissa.split_at(mantissa.find(decimal_mark).unwrap_or(mantissa.len()));
+    let groups: Vec<_> = integer.split(|mark| mark == group_mark || GROUP_SEPARATORS.contains(&mark)).collect();
+    let is_grouped = (1..=3).contains(&groups[0].len()) && groups[1..].iter().all(|group| group.len() == 3);
+    let digits = groups.concat();
+    let number = format!("{sign}{digits}{}{exponent}", fraction.replace(decimal_mark, "."));
+    let has_only_digits = digits.bytes().chain(fraction.bytes().skip(1)).all(|byte| byte.is_ascii_digit());
+    let is_valid = has_only_digits && (groups.len() == 1 || is_grouped) && digits.len() <= MAX_INTEGER_DIGITS;
+    (is_valid && is_json(&number)).then_some(number)
+}
+
+/// Recognizes `1.23457E+17`, but not a code such as `12E3`.
+pub fn is_scientific_notation(text: &str) -> bool {
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    text.split_once(['e', 'E']).is_some_and(|(mantissa, exponent)| {
+        let (integer, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, "0"));
+        let exponent = exponent.strip_prefix(['+', '-']).unwrap_or_default();
+        integer.len() == 1 && exponent.len() >= 2 && [integer, fraction, exponent].into_iter().all(is_digits)
+    })
+}
+
+/// A date needs a year of four digits, because no century can be assumed.
+fn parse_date(cell: &str, order: DateOrder) -> Option<Date> {
+    let fields: Vec<_> = cell.split(['-', '/', '.', ' ', ',']).filter(|field| !field.is_empty()).collect();
+    let text = fields.join("-");
+    let ordered_format = if order == DateOrder::Dmy { "%d-%m-%Y" } else { "%m-%d-%Y" };
+    let formats = UNAMBIGUOUS_DATE_FORMATS.into_iter().chain([ordered_format]);
+    formats.filter_map(|format| Date::strptime(format, &text).ok()).find(|date| (1800..2200).contains(&date.year()))
+}

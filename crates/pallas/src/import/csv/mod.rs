@@ -1,0 +1,133 @@
+//! CSV: each row becomes a record, with one member for each cell that is not empty.
+
+mod cell_type;
+mod inference;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use indicatif::ProgressBar;
+use pallas_codec::entry::RecordKey;
+
+use self::cell_type::{CellType, DateOrder, DecimalSeparator, is_scientific_notation};
+use self::inference::TypeInference;
+use super::input::{Input, Text};
+use super::{BadRow, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions};
+use crate::export::table::{is_export_header, join_members, parse_export_row};
+use crate::spreadsheet::{SpreadsheetError, SpreadsheetReader};
+
+#[derive(Args, Debug, Default)]
+pub struct CsvOptions {
+    /// Keep the cells of this column as text, even if all are numbers, dates or booleans. Repeatable; '*' is all
+    #[arg(long = "text", value_name = "COLUMN", help_heading = "CSV")]
+    text_columns: Vec<String>,
+    /// Settles whether 1,234 is a fraction
+    #[arg(long, value_name = "SEPARATOR", help_heading = "CSV")]
+    decimal_separator: Option<DecimalSeparator>,
+    /// Settles whether 01/02/2026 is in February
+    #[arg(long, value_name = "ORDER", help_heading = "CSV")]
+    date_order: Option<DateOrder>,
+}
+
+/// How the rows of one file become records.
+pub enum Table {
+    /// A file that `pallas export` wrote. It states its keys and types.
+    Export,
+    Spreadsheet {
+        collection: String,
+        id_indexes: Vec<usize>,
+        columns: Vec<(String, CellType)>,
+    },
+}
+
+fn open_reader(text: Text, options: &RowOptions) -> Result<SpreadsheetReader<'static>> {
+    let id_field = options.id_fields.first().map(|name| [name.as_str()]);
+    Ok(SpreadsheetReader::with_optional_key(text, id_field.as_ref().map_or(&DEFAULT_ID_FIELDS[..], |names| names))?)
+}
+
+impl Table {
+    pub fn analyze(input: &Input, options: &RowOptions) -> Result<Self> {
+        let reader = open_reader(input.open_text(&ProgressBar::hidden())?, options)?;
+        if is_export_header(reader.columns()) {
+            return Ok(Self::Export);
+        }
+        let collection = options.collection.clone().map_or_else(|| input.derive_collection(), Ok)?;
+        let id_indexes = find_id_columns(&reader, options)?;
+        let text_indexes = if options.csv.text_columns.iter().any(|name| name == "*") {
+            (0..reader.columns().len()).collect()
+        } else {
+            [find_columns(&reader, &options.csv.text_columns)?, id_indexes.clone()].concat()
+        };
+        let create_inference = |(index, name): (usize, &String)| {
+            let name = if name.is_empty() { format!("column_{}", index + 1) } else { name.clone() };
+            TypeInference::new(name, text_indexes.contains(&index), &options.csv)
+        };
+        let mut inferences: Vec<_> = reader.columns().iter().enumerate().map(create_inference).collect();
+        let separator = reader.separator();
+        // The next pass reports the bad rows.
+        for row in reader.take_while(|row| !matches!(row, Err(SpreadsheetError::Io(_)))).flatten() {
+            inferences.iter_mut().zip(&row.cells).for_each(|(inference, cell)| inference.add_cell(row.line, cell));
+        }
+        let columns =
+            inferences.into_iter().map(|inference| inference.choose_type(separator)).collect::<Result<_>>()?;
+        Ok(Self::Spreadsheet { collection, id_indexes, columns })
+    }
+
+    /// Describes each column whose cells do not stay text.
+    pub fn describe_conversions(&self) -> Vec<String> {
+        let Self::Spreadsheet { columns, .. } = self else { return Vec::new() };
+        let converted = columns.iter().filter(|(_, cell_type)| *cell_type != CellType::Text);
+        converted.map(|(name, cell_type)| format!("{name:?} as {cell_type}")).collect()
+    }
+
+    pub(super) fn read_rows<'a>(&'a self, text: Text, options: &'a RowOptions) -> Result<NumberedRows<'a>> {
+        let reader = open_reader(text, options)?;
+        let header = reader.columns().to_vec();
+        Ok(Box::new(reader.map(move |row| match row {
+            Ok(row) => {
+                let result = self.convert_row(&header, &row.cells, options);
+                Ok(result.map(|converted| (row.line, converted)).map_err(|error| BadRow::new(row.line, error)))
+            }
+            // An unclosed quotation mark swallows all later rows, so skipping its row would lose them too.
+            Err(error @ (SpreadsheetError::Io(_) | SpreadsheetError::UnclosedQuote { .. })) => Err(error.into()),
+            Err(error) => Ok(Err(BadRow(error.to_string()))),
+        })))
+    }
+
+    fn convert_row(&self, header: &[String], cells: &csv::StringRecord, options: &RowOptions) -> Result<Row> {
+        let Self::Spreadsheet { collection, id_indexes, columns } = self else {
+            let (key, value) = parse_export_row(header, cells)?;
+            let collection = super::parse_collection(options.collection.as_ref().unwrap_or(&key.collection))?;
+            return Ok(Row::create_put(RecordKey { collection, ..key }, value));
+        };
+        let read_id_part = |&index: &usize| {
+            let (name, part) = (&columns[index].0, cells[index].trim());
+            ensure!(!part.is_empty(), "the id in column {name:?} is empty");
+            ensure!(
+                !is_scientific_notation(part),
+                "a spreadsheet has rounded id {part:?}; format column {name:?} as text and save the file again"
+            );
+            Ok(part)
+        };
+        let id = id_indexes.iter().map(read_id_part).collect::<Result<Vec<_>>>()?.join(ID_SEPARATOR);
+        let filled_cells = columns.iter().zip(cells).filter(|(_, cell)| !cell.trim().is_empty());
+        let members = filled_cells.map(|((name, cell_type), cell)| Some((&**name, cell_type.convert_cell(cell)?)));
+        let members: Vec<_> = members.collect::<Option<_>>().context("the file changed while it was read")?;
+        Ok(Row::create_put(RecordKey { collection: collection.clone(), id }, join_members(members)))
+    }
+}
+
+fn find_id_columns(reader: &SpreadsheetReader<'_>, options: &RowOptions) -> Result<Vec<usize>> {
+    if options.generate_ids || !options.id_fields.is_empty() {
+        return find_columns(reader, &options.id_fields);
+    }
+    let index = reader.find_column(&DEFAULT_ID_FIELDS).with_context(|| {
+        let columns = reader.columns();
+        format!("none of the columns {columns:?} is \"id\"; name the id column with --id NAME, or pass --generate-ids")
+    })?;
+    Ok(vec![index])
+}
+
+fn find_columns(reader: &SpreadsheetReader<'_>, names: &[String]) -> Result<Vec<usize>> {
+    let describe_missing = |name| format!("none of the columns {:?} is {name:?}", reader.columns());
+    names.iter().map(|name| reader.find_column(&[name]).with_context(|| describe_missing(name))).collect()
+}

@@ -1,0 +1,157 @@
+//! The records that files yield, and the round trip through each export format.
+
+use std::io::Write;
+
+use clap::Parser;
+use pallas_codec::entry::WritePosition;
+use pallas_protocol::query::Record;
+use pallas_protocol::record::CHUNK_COLLECTION;
+
+use super::*;
+use crate::export::line::ExportLine;
+use crate::export::table::Columns;
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    options: RowOptions,
+}
+
+fn read_changes(file_name: &str, content: impl AsRef<[u8]>, arguments: &str) -> Result<Vec<Change>> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join(file_name);
+    std::fs::write(&path, content)?;
+    let options = Arguments::try_parse_from(["import"].into_iter().chain(arguments.split_whitespace()))?.options;
+    let source = Source::open(Input::open(&path)?, None, &options)?;
+    source.read_rows(&ProgressBar::hidden())?.map(|row| Ok(row??.change)).collect()
+}
+
+/// Returns `collection/id value` for each row.
+#[track_caller]
+fn read_records(file_name: &str, content: impl AsRef<[u8]>, arguments: &str) -> Vec<String> {
+    let format_change =
+        |Change { key, value, .. }| format!("{}/{} {}", key.collection, key.id, String::from_utf8_lossy(&value));
+    read_changes(file_name, content, arguments).unwrap().into_iter().map(format_change).collect()
+}
+
+#[test]
+fn every_spelling_of_a_table_gives_the_same_records() {
+    let files = [
+        "id,price,day,paid\n007,1234.50,2026-01-31,true\n008,-2,2026-02-01,\n",
+        "\u{feff}Stock, north;;;\r\n;;;\r\nid;price;day;paid\r\n#meta+id;#value;#date;\r\n007;1.234,50;31.01.2026;TRUE\r\n008;-2;1.2.2026\r\n",
+        "Site\tNorth\tJanuary\nid\tprice\tday\tpaid\n 007\t1,234.50\t1/31/2026\tTrue\n\n008\t−2\t2/1/2026\t \t\n",
+        "id,price,day,paid\n007,\"1\u{a0}234,50\",31-Jan-2026,true\n008,-2,\"February 1, 2026\",",
+    ];
+    let expected = [
+        r#"stock/007 {"id":"007","price":1234.50,"day":"2026-01-31","paid":true}"#,
+        r#"stock/008 {"id":"008","price":-2,"day":"2026-02-01"}"#,
+    ];
+    files.into_iter().for_each(|file| assert_eq!(read_records("stock.csv", file, ""), expected, "{file:?}"));
+}
+
+#[test]
+fn one_code_keeps_its_whole_column_text() {
+    for code in ["0012", "12345678901234567890", "+4912", "12E3", "n/a", "1.2.3", "1,23,4", "1.", "01/02/26"] {
+        let records = read_records("t.csv", format!("ID,code,ward_id\n1,12,5\n2,\"{code}\",\n"), "");
+        let expected = [r#"t/1 {"ID":"1","code":"12","ward_id":"5"}"#, &format!(r#"t/2 {{"ID":"2","code":"{code}"}}"#)];
+        assert_eq!(records, expected);
+    }
+}
+
+#[test]
+fn options_settle_ambiguous_cells() {
+    let file = "id;a;b\n1;1.234;01/02/2026\n";
+    for (arguments, expected) in [
+        ("--decimal-separator comma --date-order dmy", r#""a":1234,"b":"2026-02-01""#),
+        ("--decimal-separator point --date-order mdy", r#""a":1.234,"b":"2026-01-02""#),
+        ("--text *", r#""a":"1.234","b":"01/02/2026""#),
+    ] {
+        assert_eq!(read_records("t.csv", file, arguments), [format!(r#"t/1 {{"id":"1",{expected}}}"#)]);
+    }
+}
+
+#[test]
+fn generated_ids_keep_equal_rows_and_do_not_depend_on_other_rows() {
+    let records = read_records("t.csv", "Prices\n\ncountry,price\nID,1\nID,1\n", "--generate-ids");
+    assert!(records.len() == 2 && records[0] != records[1] && records[0].ends_with(r#"{"country":"ID","price":1}"#));
+    assert_eq!(read_records("t.csv", "country;price\nPS;2\nID;1\nID;1\n", "--generate-ids")[1..], records);
+}
+
+#[test]
+fn a_line_keeps_its_text_and_names_its_key() {
+    for (line, arguments, expected_key) in [
+        (r#"{"resourceType":"Patient","id":"a/é","n":1.50}"#, "", "Patient/a/é"),
+        (r#"{"resourceType":"Patient","id":"a"}"#, "--collection people", "people/a"),
+        (r#"{"id": 12345678901234567890123, "collection":"x", "value":{}, "n":1}"#, "", "t/12345678901234567890123"),
+        (r#"{"ward":"a","bed":2}"#, "--id ward --id bed", "t/a:2"),
+    ] {
+        let records = read_records("t.000.txt", format!("\u{feff}\r\n{line}\r\n\r\n"), arguments);
+        assert_eq!(records, [format!("{expected_key} {line}")]);
+    }
+}
+
+#[test]
+fn reads_compressed_files_and_refuses_truncated_ones() {
+    let content = b"id\n1\n";
+    let mut gzip = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+    gzip.write_all(content).unwrap();
+    for (name, file) in [("t.csv.gz", gzip.finish()), ("t.csv.zst", zstd::encode_all(&content[..], 0))] {
+        let file = file.unwrap();
+        assert_eq!(read_records(name, &file, ""), [r#"t/1 {"id":"1"}"#]);
+        assert!(read_changes(name, &file[..file.len() - 2], "").is_err());
+    }
+}
+
+#[test]
+fn errors_name_the_line_and_the_cause() {
+    let cases: [(&[u8], &str); 13] = [
+        (b"{\"id\":1}\n\n{\"id\":2,}\n", "line 3: invalid JSON: trailing comma at column 9"),
+        (b"[{\"id\":1}]", "line 1: expected one JSON object per line"),
+        (b"{\"name\":1}", "line 1: member \"id\" is missing"),
+        (b"{\"id\":\"\"}", "line 1: the record id has 0 bytes"),
+        (b"{\"id\":\"\xe9\"}", "line 1: the text is not UTF-8"),
+        (b"{\"id\":1,\"resourceType\":\"_indexes\"}", "is reserved"),
+        (b"id,a\n1,x\n1,x\n1,y\n", "line 4: id \"1\" is also that of line 2"),
+        (b"id,a\n1,\"x\ny\"\n ,z\n", "line 4: the id in column \"id\" is empty"),
+        (b"id,a\n1.23457E+17,x\n", "line 2: a spreadsheet has rounded id"),
+        (b"id,a\n1,x,y,z,w\n", "line 2 has more cells"),
+        (b"id,a\n1,01/01/2026\n2,01/02/2026\n", "line 3: \"01/02/2026\" in column \"a\" is ambiguous"),
+        (b"id,a\n1,\"1,234\"\n", "pass --decimal-separator"),
+        (b"name,a\nx,y\n", "--generate-ids"),
+    ];
+    for (file, expected) in cases {
+        let message = read_changes("t", file, "").unwrap_err().to_string();
+        assert!(message.contains(expected), "expected {expected:?} in {message:?}");
+    }
+}
+
+fn create_record(id: &str, value: &[u8]) -> Record {
+    Record { id: id.to_owned(), value: value.to_vec().into(), version: WritePosition(1) }
+}
+
+#[test]
+fn a_csv_export_keeps_every_type_and_contains_no_formula() {
+    let records = [
+        create_record("007", br#"{"a":"12","b":12,"c":"","d":null,"_id":"true","=e":{"f":[1.50]},"__text":-1}"#),
+        create_record("=1+1", br#"{"a":"=cmd()","b":"'+1","c":"-5","d":"x\r\n\"y\",","_id":"\"z\"","=e":" @a"}"#),
+        create_record(" ", b"{}"),
+    ];
+    let mut columns = Columns::default();
+    records.iter().for_each(|record| columns.add_record(record).unwrap());
+    let mut writer = ::csv::Writer::from_writer(Vec::new());
+    let rows = records.iter().map(|record| columns.format_row("stock", record).unwrap());
+    for row in [columns.format_header()].into_iter().chain(rows) {
+        assert!(row.iter().all(|cell| cell == "-1" || !cell.trim().starts_with(['=', '+', '-', '@'])), "{row:?}");
+        writer.write_record(row).unwrap();
+    }
+    let changes = read_changes("t.csv", writer.into_inner().unwrap(), "").unwrap();
+    assert_eq!(Vec::from_iter(changes.iter().map(|change| create_record(&change.key.id, &change.value))), records);
+}
+
+#[test]
+fn an_ndjson_export_has_one_line_for_indented_and_binary_values() {
+    let mut file = Vec::new();
+    ExportLine::from_record("stock", &create_record("a\nb", b"{\r\n\"n\": 1e3}")).write_to(&mut file).unwrap();
+    ExportLine::from_record(CHUNK_COLLECTION, &create_record("c", b" 1\n")).write_to(&mut file).unwrap();
+    assert_eq!(read_records("t", file, ""), ["stock/a\nb {  \"n\": 1e3}", "_attachment_chunks/c  1\n"]);
+}
