@@ -70,16 +70,6 @@ pub fn split_blocks(entries: &[LogEntry], block_size: usize) -> impl Iterator<It
     })
 }
 
-/// Encodes `entries` in the row layout.
-pub fn encode_block(entries: &[LogEntry]) -> Vec<u8> {
-    encode_rows(entries)
-}
-
-/// Decodes a block that needs no dictionary.
-pub fn decode_block(block: &[u8]) -> Result<Vec<LogEntry>, DecodeError> {
-    Dictionary::default().decode_block(block)
-}
-
 /// Encodes `entries` in the row layout, which any dictionary decodes.
 pub fn encode_rows(entries: &[LogEntry]) -> Vec<u8> {
     let rows = postcard::to_io(entries, Vec::with_capacity(sum_raw_size(entries)));

@@ -21,6 +21,8 @@ use super::window::Urgency;
 use crate::time::Instant;
 
 const MAX_NAMED_STRIPES: usize = 8;
+/// A segment lists the stripes of its dictionary first. They are rarely more than one in this many.
+const STRIPES_PER_DICTIONARY_STRIPE: usize = 8;
 /// Before this time, the estimate of the remaining time uses the configured link rate.
 const RATE_MEASUREMENT_DELAY: Duration = Duration::from_secs(5);
 
@@ -203,11 +205,15 @@ impl Restore {
                 let children =
                     children.filter_map(|(hash, kind)| Some((self.manifest.get_stripe(hash?)?.clone(), kind)));
                 for (stripe, kind) in children.collect::<Vec<_>>() {
+                    self.puller.prioritize_stripes([stripe.hash()]);
                     self.acquire_stripe(context, stripe, kind);
                 }
             }
             Some((_, StripeKind::Page)) => {
-                for stripe in self.manifest.load_page(hash, payload)? {
+                let stripes = self.manifest.load_page(hash, payload)?;
+                let dictionary_stripes = &stripes[..stripes.len().div_ceil(STRIPES_PER_DICTIONARY_STRIPE)];
+                self.puller.prioritize_stripes(dictionary_stripes.iter().map(|stripe| stripe.hash()));
+                for stripe in stripes {
                     self.acquire_stripe(context, stripe, StripeKind::Data);
                 }
             }

@@ -4,10 +4,10 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use pallas_protocol::archive::status::{DrillReport, HolderStatus, ReadinessReport};
-use pallas_protocol::identity::Revocation;
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_protocol::archive::status::{DrillReport, HolderStatus, ReadinessReport};
+use pallas_protocol::identity::Revocation;
 use pallas_protocol::query::{Query, QueryAnswer};
 use pallas_protocol::write::AdmittedWrite;
 use serde::de::DeserializeOwned;

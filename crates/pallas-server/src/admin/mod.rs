@@ -3,8 +3,8 @@
 mod client;
 mod import;
 mod message;
-mod revocation;
 mod reads;
+mod revocation;
 mod service;
 mod socket;
 

@@ -11,8 +11,8 @@ use serde::Serialize;
 
 use super::import::{IDLE_TIMEOUT, Importer};
 use super::message::{AdminRequest, read_message, write_message};
-use super::revocation;
 use super::reads::StoreReader;
+use super::revocation;
 use super::socket::bind_socket;
 use crate::archive::ArchiveExecutor;
 use crate::runtime::ServerHandle;

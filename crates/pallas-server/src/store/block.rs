@@ -161,6 +161,13 @@ impl Block {
         Ok(Self { file: writer.finish(&summary)?, summary })
     }
 
+    /// Returns the raw size of the entries at `positions`, assuming that entries are spread evenly over the block's.
+    pub fn estimate_raw_bytes(&self, positions: &PositionRange) -> u64 {
+        let (first, last) = self.summary.positions.clone().into_inner();
+        let overlap = (last.min(*positions.end()).0 + 1).saturating_sub(first.max(*positions.start()).0);
+        (self.summary.raw_bytes as f64 * overlap as f64 / (last.0 + 1 - first.0) as f64) as u64
+    }
+
     pub fn may_contain_key(&self, key: &RecordKey) -> Result<bool> {
         let filter = self.file.load_page::<BloomFilter>(self.summary.key_filter, Caching::Metadata)?;
         Ok(filter.contains_hash(hash_key(key)))

@@ -4,12 +4,15 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use pallas_codec::block::{TARGET_BLOCK_RAW_SIZE, get_raw_size};
+use pallas_codec::block::{
+    Dictionary, DictionaryBuilder, MIN_DICTIONARY_SEGMENT_SIZE, TARGET_BLOCK_RAW_SIZE, get_raw_size,
+};
 use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
 
 use super::PositionRange;
 use super::block::{Block, is_entry_before, is_standalone_entry};
+use super::dictionary::write_dictionary;
 use super::error::Result;
 use super::files::{FileKind, FileName, FileSet};
 use super::index_run::SegmentIndexer;
@@ -20,6 +23,9 @@ use super::stripe::encode_stripe;
 use super::view::View;
 use super::workers::{Priority, map_in_parallel};
 
+/// Tests cover dictionaries with small segments.
+const MIN_DICTIONARY_RAW_BYTES: u64 = if cfg!(test) { 1 << 20 } else { MIN_DICTIONARY_SEGMENT_SIZE };
+
 /// Receives each new stripe with its hash, in any order and from any thread.
 pub type StripeSink<'a> = &'a (dyn Fn(Hash, Bytes) -> std::io::Result<()> + Sync);
 
@@ -27,6 +33,7 @@ pub type StripeSink<'a> = &'a (dyn Fn(Hash, Bytes) -> std::io::Result<()> + Sync
 pub struct BuiltSegment {
     /// The size that the merge policy counts.
     pub raw_bytes: u64,
+    /// The parts of the dictionary, then the blocks.
     pub stripes: Vec<BuiltStripe>,
 }
 
@@ -50,32 +57,52 @@ pub(super) fn build_segment(
     let is_seal = view.tail.overlaps_positions(positions);
     let priority = if is_seal { Priority::Normal } else { Priority::Background };
 
+    let sink = &|hash, stripe| if input_stripes.contains(&hash) { Ok(()) } else { sink(hash, stripe) };
+    let shared_blocks = input_blocks().filter(|block| !block.summary.is_standalone).collect_vec();
+    let (dictionary, dictionary_parts) = match train_dictionary(&shared_blocks, positions, priority)? {
+        Some(encoded) => (Dictionary::decode(&encoded)?, write_dictionary(files, &encoded, sink)?),
+        None => Default::default(),
+    };
+
     let sources = inputs.clone().map(|segment| scan_shared_blocks(segment));
     let entries = merge_rows(sources.chain(is_seal.then(|| view.tail.scan_in_key_order())), is_entry_before);
     let entries = entries.filter_ok(|entry| positions.contains(&entry.position));
     let mut blocks = map_in_parallel(BlockSplitter::new(Box::new(entries)), priority, |entries| {
-        let (hash, stripe) = encode_stripe(&files.data_key, &entries)?;
+        let (hash, stripe) = encode_stripe(&files.data_key, &dictionary, &entries)?;
         let block = Block::create(files, FileName { kind: FileKind::Block, id: hash }, &entries, stripe.len())?;
-        if !input_stripes.contains(&hash) {
-            sink(hash, stripe)?;
-        }
+        sink(hash, stripe)?;
         Ok(block)
     })?;
+    drop(dictionary);
     for block in input_blocks().filter(|block| block.summary.is_standalone) {
         if positions.contains(block.summary.positions.start()) {
             blocks.push(Block::open(files, block.file.name)?);
         }
     }
 
-    let segment = Segment::assemble(positions.clone(), blocks)?;
+    let segment = Segment::assemble(positions.clone(), blocks, dictionary_parts)?;
     SegmentIndexer { files, view, segment: &segment, priority }.prepare_indexes()?;
-    let describe_stripe = |block: &Block| {
-        let hash = block.file.name.id;
-        BuiltStripe { hash, size: block.summary.stripe_size, is_reused: input_stripes.contains(&hash) }
-    };
-    let stripes = segment.list_blocks().map(describe_stripe).collect();
+    let parts = segment.dictionary_parts.iter().map(|part| (part.file.name.id, part.summary.stripe_size));
+    let stripes = parts.chain(segment.list_blocks().map(|block| (block.file.name.id, block.summary.stripe_size)));
+    let stripes =
+        stripes.map(|(hash, size)| BuiltStripe { hash, size, is_reused: input_stripes.contains(&hash) }).collect();
     let description = BuiltSegment { raw_bytes: segment.sum_raw_bytes(), stripes };
     Ok((segment, description))
+}
+
+/// Returns the encoded dictionary of the entries of `blocks` at `positions`, unless they are too few to gain from one.
+fn train_dictionary(blocks: &[&Block], positions: &PositionRange, priority: Priority) -> Result<Option<Vec<u8>>> {
+    let raw_bytes = blocks.iter().map(|block| block.estimate_raw_bytes(positions)).sum();
+    if raw_bytes < MIN_DICTIONARY_RAW_BYTES {
+        return Ok(None);
+    }
+    let builder = DictionaryBuilder::new(raw_bytes);
+    map_in_parallel(blocks.iter().map(Ok), priority, |block| {
+        let entries: Vec<_> = block.scan_all().filter_ok(|entry| positions.contains(&entry.position)).try_collect()?;
+        builder.add_entries(&entries);
+        Ok(())
+    })?;
+    Ok(Some(builder.finish()))
 }
 
 fn scan_shared_blocks(segment: &Segment) -> Rows<'_, LogEntry> {

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
+use itertools::Itertools;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
 use parking_lot::Mutex;
@@ -18,16 +19,22 @@ const TEMPORARY_DIRECTORY: &str = "temporary";
 pub enum FileKind {
     /// The entries of one stripe. The file's id is the stripe's hash.
     Block,
+    /// One part of a segment's dictionary. The file's id is the stripe's hash.
+    Dictionary,
     /// One sorted run of a secondary index.
     Index,
-    /// Entries of a bulk load that no segment holds yet.
+    /// Entries of a bulk load that no segment holds yet, or a block that waits for its dictionary.
     Staged,
 }
 
 impl FileKind {
+    /// The kinds that are the local form of a stripe.
+    pub(super) const STRIPE_KINDS: [Self; 2] = [Self::Block, Self::Dictionary];
+
     fn get_directory_name(self) -> &'static str {
         match self {
             Self::Block => "blocks",
+            Self::Dictionary => "dictionaries",
             Self::Index => "indexes",
             Self::Staged => TEMPORARY_DIRECTORY,
         }
@@ -38,6 +45,12 @@ impl FileKind {
 pub struct FileName {
     pub kind: FileKind,
     pub id: Hash,
+}
+
+impl FileName {
+    pub(super) fn create_temporary() -> Self {
+        Self { kind: FileKind::Staged, id: Hash(rand::random()) }
+    }
 }
 
 /// The path within the store's directory.
@@ -58,7 +71,7 @@ pub(super) struct FileSet {
 impl FileSet {
     /// Creates the directories, and deletes what an earlier process left unfinished.
     pub fn open(directory: &Path, data_key: &DataKey) -> io::Result<Self> {
-        for kind in [FileKind::Block, FileKind::Index, FileKind::Staged] {
+        for kind in [FileKind::Block, FileKind::Dictionary, FileKind::Index, FileKind::Staged] {
             std::fs::create_dir_all(directory.join(kind.get_directory_name()))?;
         }
         let (directory, data_key) = (directory.to_owned(), data_key.clone());
@@ -82,7 +95,7 @@ impl FileSet {
     /// Writes a file so that it is complete or absent after a power loss. An absent file is recomputed, so the rename
     /// itself need not be durable.
     pub fn write_file(&self, name: FileName, content: &[u8]) -> io::Result<()> {
-        let temporary = self.get_handle(FileName { kind: FileKind::Staged, id: Hash(rand::random()) });
+        let temporary = self.get_handle(FileName::create_temporary());
         let temporary_path = self.get_path(temporary.name);
         let write_and_rename = || {
             let mut file = std::fs::File::create(&temporary_path)?;
@@ -94,6 +107,13 @@ impl FileSet {
         };
         // On a full disk, the partial file must not keep the space that is left.
         write_and_rename().or_else(|error| remove_if_present(&temporary_path).and(Err(error)))
+    }
+
+    pub fn list_ids(&self, kind: FileKind) -> io::Result<Vec<Hash>> {
+        let entries = std::fs::read_dir(self.directory.join(kind.get_directory_name()))?;
+        entries
+            .filter_map_ok(|entry| hex::FromHex::from_hex(entry.file_name().as_encoded_bytes()).ok().map(Hash))
+            .collect()
     }
 
     pub fn remove_file(&self, name: FileName) -> io::Result<()> {

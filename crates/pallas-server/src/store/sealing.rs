@@ -10,6 +10,7 @@ use pallas_protocol::archive::SegmentListing;
 
 use super::block::Block;
 use super::builder::{BuiltSegment, StripeSink, build_segment};
+use super::dictionary::DictionaryPart;
 use super::error::Result;
 use super::files::{FileKind, FileName};
 use super::segment::{Segment, compute_segment_id};
@@ -39,12 +40,13 @@ impl RecordStore {
 
     /// Returns whether the stripe with `hash` was ingested or built here, by this process or an earlier one.
     pub fn has_stripe(&self, hash: Hash) -> bool {
-        self.open_block(hash).is_ok()
+        self.open_block(hash).is_ok() || DictionaryPart::open(&self.shared.files, hash).is_ok()
     }
 
     /// Decodes a segment's stripe into its local form. Stripes may arrive in any order, on any number of threads.
+    /// Those that come first in [`BuiltSegment::stripes`] should arrive first, because the others wait for them on disk.
     pub fn ingest_stripe(&self, stripe: &[u8]) -> Result<()> {
-        self.shared.ingest_stripe(stripe)
+        self.shared.run_with_repair(|| self.shared.ingest_stripe(stripe))
     }
 
     /// Sets where the store finds a stripe again when its local form is damaged.
@@ -65,6 +67,7 @@ impl RecordStore {
             self.built_segments.lock().retain(|built| view.segments.iter().all(|segment| segment.id != built.id));
             Ok(self.shared.publish_view(view))
         })?;
+        self.shared.ingester.release_dictionaries();
         self.maintenance.request_pass();
         self.release_sealed_staging()
     }
@@ -72,9 +75,13 @@ impl RecordStore {
     /// Deletes the local form of each stripe that is not in `retained`, installed, newly built or being read.
     pub fn retain_stripes(&self, retained: &HashSet<Hash>) -> Result<()> {
         let files = &self.shared.files;
-        let _handles: Vec<_> =
-            retained.iter().map(|&id| files.get_handle(FileName { kind: FileKind::Block, id })).collect();
-        Ok(files.remove_unused_files(FileKind::Block)?)
+        self.shared.ingester.retain_deferred_blocks(retained);
+        self.shared.ingester.release_dictionaries();
+        for kind in FileKind::STRIPE_KINDS {
+            let _handles: Vec<_> = retained.iter().map(|&id| files.get_handle(FileName { kind, id })).collect();
+            files.remove_unused_files(kind)?;
+        }
+        Ok(())
     }
 
     fn resolve_segments(&self, listings: &[SegmentListing], current: &View) -> Result<Arc<[Arc<Segment>]>> {
@@ -87,8 +94,14 @@ impl RecordStore {
             if let Some(segment) = known.iter().find(|segment| segment.id == id && segment.positions == positions) {
                 return Ok(segment.clone());
             }
-            let blocks = listing.stripes.iter().map(|&hash| self.open_block(hash)).collect::<Result<_>>()?;
-            Segment::assemble(positions, blocks).map(Arc::new)
+            let (mut blocks, mut dictionary_parts) = (Vec::new(), Vec::new());
+            for &hash in &listing.stripes {
+                match DictionaryPart::open(&self.shared.files, hash) {
+                    Ok(part) => dictionary_parts.push(part),
+                    Err(_) => blocks.push(self.open_block(hash)?),
+                }
+            }
+            Segment::assemble(positions, blocks, dictionary_parts).map(Arc::new)
         };
         listings.iter().map(resolve_segment).collect()
     }

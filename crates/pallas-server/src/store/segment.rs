@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use super::PositionRange;
 use super::block::{Block, EntryKey, Feed};
+use super::dictionary::DictionaryPart;
 use super::error::{Result, StoreError};
 use super::index_run::IndexRun;
 use super::layer::{Layer, Order};
@@ -24,19 +25,24 @@ pub(super) struct Segment {
     pub positions: PositionRange,
     /// The blocks with many entries and the standalone blocks. Their keys interleave, so each kind is a run of its own.
     runs: Vec<BlockRun>,
+    pub dictionary_parts: Vec<DictionaryPart>,
     last_sequences: BTreeMap<ProducerId, u64>,
     /// The secondary indexes that are ready.
     pub indexes: Mutex<HashMap<IndexDefinition, Arc<[IndexRun]>>>,
 }
 
-/// Identifies a segment by the set of its blocks.
-pub(super) fn compute_segment_id(block_ids: impl Iterator<Item = Hash>) -> Hash {
-    Hash::compute(&block_ids.sorted().flat_map(|id| id.0).collect_vec())
+/// Identifies a segment by the set of its stripes.
+pub(super) fn compute_segment_id(stripe_hashes: impl Iterator<Item = Hash>) -> Hash {
+    Hash::compute(&stripe_hashes.sorted().flat_map(|id| id.0).collect_vec())
 }
 
 impl Segment {
     /// Fails unless `blocks`, in any order, hold as many entries as `positions` has, all within it.
-    pub fn assemble(positions: PositionRange, mut blocks: Vec<Block>) -> Result<Self> {
+    pub fn assemble(
+        positions: PositionRange,
+        mut blocks: Vec<Block>,
+        dictionary_parts: Vec<DictionaryPart>,
+    ) -> Result<Self> {
         let mut last_sequences = BTreeMap::new();
         for block in &blocks {
             for (producer, sequence) in block.read_last_sequences()? {
@@ -44,11 +50,12 @@ impl Segment {
                 *last_sequence = sequence.max(*last_sequence);
             }
         }
-        let id = compute_segment_id(blocks.iter().map(|block| block.file.name.id));
+        let files = blocks.iter().map(|block| &block.file).chain(dictionary_parts.iter().map(|part| &part.file));
+        let id = compute_segment_id(files.map(|file| file.name.id));
         blocks.sort_by(|left, right| left.summary.first_key.cmp(&right.summary.first_key));
         let (standalone, shared): (Vec<_>, Vec<_>) = blocks.into_iter().partition(|block| block.summary.is_standalone);
         let runs = [shared, standalone].into_iter().filter(|blocks| !blocks.is_empty()).map(BlockRun).collect();
-        let segment = Self { id, positions, runs, last_sequences, indexes: Mutex::default() };
+        let segment = Self { id, positions, runs, dictionary_parts, last_sequences, indexes: Mutex::default() };
         if segment.is_complete() {
             Ok(segment)
         } else {

@@ -7,16 +7,17 @@ use bytes::Bytes;
 use pallas_codec::hash::Hash;
 use parking_lot::{Condvar, Mutex, RwLock};
 
-use super::block::Block;
+use super::dictionary::DictionaryPart;
 use super::error::{Result, StoreError};
 use super::files::{FileKind, FileName, FileSet};
-use super::stripe::decode_stripe;
+use super::ingest::Ingester;
 use super::view::View;
 
 pub(super) type StripeSource = Box<dyn Fn(Hash) -> Option<Bytes> + Send + Sync>;
 
 pub(super) struct SharedState {
     pub files: FileSet,
+    pub ingester: Ingester,
     view: Mutex<Arc<View>>,
     /// Signals that the view has changed, or that one of its segments has a new index.
     view_changed: Condvar,
@@ -25,7 +26,13 @@ pub(super) struct SharedState {
 
 impl SharedState {
     pub fn new(files: FileSet) -> Self {
-        Self { files, view: Mutex::default(), view_changed: Condvar::new(), stripe_source: RwLock::default() }
+        Self {
+            files,
+            ingester: Ingester::default(),
+            view: Mutex::default(),
+            view_changed: Condvar::new(),
+            stripe_source: RwLock::default(),
+        }
     }
 
     pub fn get_view(&self) -> Arc<View> {
@@ -52,29 +59,47 @@ impl SharedState {
     }
 
     pub fn ingest_stripe(&self, stripe: &[u8]) -> Result<()> {
-        let name = FileName { kind: FileKind::Block, id: Hash::compute(stripe) };
-        Block::create(&self.files, name, &decode_stripe(&self.files.data_key, stripe)?, stripe.len()).map(drop)
+        self.ingester.ingest_stripe(&self.files, stripe)
     }
 
     /// Runs `operation`, and again after each damaged file that could be repaired.
     pub fn run_with_repair<T>(&self, mut operation: impl FnMut() -> Result<T>) -> Result<T> {
-        let mut repaired_files = HashSet::new();
+        self.retry_after_repairs(&mut HashSet::new(), &mut operation)
+    }
+
+    /// Repairs no file twice, so it ends on a disk that loses every write too.
+    fn retry_after_repairs<T>(
+        &self,
+        repaired_files: &mut HashSet<FileName>,
+        operation: &mut dyn FnMut() -> Result<T>,
+    ) -> Result<T> {
         loop {
             match operation() {
-                Err(StoreError::Damaged { file }) if repaired_files.insert(file) && self.repair_file(file)? => {}
+                Err(StoreError::Damaged { file })
+                    if repaired_files.insert(file) && self.repair_file(file, repaired_files)? => {}
                 result => return result,
             }
         }
     }
 
+    /// Ingests `stripe` again. It fails instead of deferring a block whose dictionary has lost a part.
+    fn reingest_stripe(&self, file: FileName, stripe: &[u8]) -> Result<()> {
+        let view = self.get_view();
+        let owners = view.segments.iter().filter(|segment| segment.list_blocks().any(|block| block.file.name == file));
+        for part in owners.flat_map(|segment| &segment.dictionary_parts) {
+            DictionaryPart::open(&self.files, part.file.name.id)?;
+        }
+        self.ingest_stripe(stripe)
+    }
+
     /// Deletes `file`, and returns whether it is or will be recomputed.
-    fn repair_file(&self, file: FileName) -> Result<bool> {
+    fn repair_file(&self, file: FileName, repaired_files: &mut HashSet<FileName>) -> Result<bool> {
         tracing::warn!(%file, "a file of the record store is damaged");
         let load_stripe = || self.stripe_source.read().as_ref().and_then(|source| source(file.id));
-        let stripe = (file.kind == FileKind::Block).then(load_stripe).flatten();
+        let stripe = FileKind::STRIPE_KINDS.contains(&file.kind).then(load_stripe).flatten();
         let stripe = stripe.filter(|stripe| Hash::compute(stripe) == file.id);
         match &stripe {
-            Some(stripe) => self.ingest_stripe(stripe)?,
+            Some(stripe) => self.retry_after_repairs(repaired_files, &mut || self.reingest_stripe(file, stripe))?,
             None => self.files.remove_file(file)?,
         }
         // A file that another build wrote may have had its pages at other offsets than its replacement.

@@ -6,7 +6,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WritePosition};
-use pallas_codec::hash::Hash;
 use pallas_protocol::merge_policy::{MergePolicy, measure_raw_bytes};
 use pallas_protocol::record::evaluate_write;
 use pallas_protocol::write::AdmittedWrite;
@@ -14,7 +13,7 @@ use rayon::prelude::*;
 
 use super::block::Block;
 use super::error::{Result, StoreError};
-use super::files::{FileKind, FileName, FileSet};
+use super::files::{FileName, FileSet};
 use super::segment::Segment;
 use super::view::View;
 use super::{PositionRange, get_next_position};
@@ -108,10 +107,10 @@ impl Staging {
         let blocks = records.par_chunks(records.len().div_ceil(BLOCKS_PER_RUN)).map(|records| {
             let mut entries = Vec::new();
             records.iter().try_for_each(|writes| self.evaluate_record(writes, &mut entries))?;
-            Block::create(files, FileName { kind: FileKind::Staged, id: Hash(rand::random()) }, &entries, 0)
+            Block::create(files, FileName::create_temporary(), &entries, 0)
         });
         let positions = get_next_position(self.view.get_position())..=self.end.position;
-        let run = Segment::assemble(positions, blocks.collect::<Result<_>>()?)?;
+        let run = Segment::assemble(positions, blocks.collect::<Result<_>>()?, Vec::new())?;
         let segments = self.view.segments.iter().cloned().chain([Arc::new(run)]).collect();
         self.view = View::new(segments, self.view.checkpoints.clone())?;
         self.buffer.clear();

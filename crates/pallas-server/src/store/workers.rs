@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use super::error::Result;
 
 /// Each worker holds one decoded block and the encoder's state, so this count bounds the memory of a merge.
-const MAX_WORKER_COUNT: usize = 8;
+const MAX_WORKER_COUNT: usize = 6;
 
 const BACKGROUND_NICENESS: i32 = 10;
 

@@ -47,6 +47,8 @@ pub(super) struct Puller {
     workspace: Workspace,
     requests: RequestTable,
     queued: VecDeque<Transfer>,
+    /// The stripes that precede all others, lowest rank first.
+    ranks: BTreeMap<Hash, usize>,
     /// Oldest first.
     open: Vec<OpenTransfer>,
     submitted: BTreeMap<Hash, Transfer>,
@@ -66,6 +68,7 @@ impl Puller {
             workspace,
             requests: RequestTable::new(now, urgency),
             queued: VecDeque::new(),
+            ranks: BTreeMap::new(),
             open: Vec::new(),
             submitted: BTreeMap::new(),
             blocked: Vec::new(),
@@ -90,6 +93,11 @@ impl Puller {
     pub fn add_stripe(&mut self, stripe: Arc<Stripe>, kept_indexes: Vec<u8>) {
         self.queued.push_back(Transfer::new(stripe, kept_indexes));
         self.needs_sort = true;
+    }
+
+    /// Pulls the stripes with `hashes` in this order and before all others, because others cannot be used without them.
+    pub fn prioritize_stripes(&mut self, hashes: impl IntoIterator<Item = Hash>) {
+        self.ranks.extend(hashes.into_iter().zip(0..));
     }
 
     pub fn on_online(&mut self) {
@@ -182,7 +190,7 @@ impl Puller {
         self.blocked.iter().filter_map(create_shortfall).collect()
     }
 
-    /// Sorts the queue, scarcest stripe first, after adding the blocked stripes to it.
+    /// Sorts the queue by rank, then scarcest stripe first, after adding the blocked stripes to it.
     fn requeue_blocked_stripes(&mut self, context: &mut Context) {
         if !self.blocked.is_empty() && context.is_due(self.next_retry_at) {
             self.blocked.iter_mut().for_each(|transfer| transfer.tried_indexes.clear());
@@ -192,7 +200,8 @@ impl Puller {
         if self.needs_sort && context.is_due(self.next_sort_at) {
             self.queued.extend(self.blocked.drain(..));
             self.queued.make_contiguous().sort_by_cached_key(|transfer| {
-                transfer.count_online_sources(&context.presence) as isize - transfer.required_count() as isize
+                let rank = self.ranks.get(&transfer.stripe.hash()).copied().unwrap_or(usize::MAX);
+                (rank, transfer.count_online_sources(&context.presence) as isize - transfer.required_count() as isize)
             });
             (self.needs_sort, self.next_sort_at) = (false, context.now + SORT_INTERVAL);
         }

@@ -2,6 +2,7 @@
 
 mod bulk_load;
 mod damage;
+mod dictionaries;
 pub(super) mod fixture;
 mod indexes;
 mod queries;
