@@ -64,7 +64,11 @@ pub(super) fn build_segment(
         None => Default::default(),
     };
 
-    let sources = inputs.clone().map(|segment| scan_shared_blocks(segment));
+    let sources = inputs.clone().map(|segment| {
+        // The indexer may read the inputs again.
+        let is_last_use = view.indexes.is_empty() && segment.positions.end() <= positions.end();
+        scan_shared_blocks(files, segment, is_last_use)
+    });
     let entries = merge_rows(sources.chain(is_seal.then(|| view.tail.scan_in_key_order())), is_entry_before);
     let entries = entries.filter_ok(|entry| positions.contains(&entry.position));
     let mut blocks = map_in_parallel(BlockSplitter::new(Box::new(entries)), priority, |entries| {
@@ -105,8 +109,13 @@ fn train_dictionary(blocks: &[&Block], positions: &PositionRange, priority: Prio
     Ok(Some(builder.finish()))
 }
 
-fn scan_shared_blocks(segment: &Segment) -> Rows<'_, LogEntry> {
-    Box::new(segment.list_blocks().filter(|block| !block.summary.is_standalone).flat_map(Block::scan_all))
+/// With `is_last_use`, deletes each staged block once it is read, so that a bulk load never holds its data twice.
+fn scan_shared_blocks<'a>(files: &'a FileSet, segment: &'a Segment, is_last_use: bool) -> Rows<'a, LogEntry> {
+    Box::new(segment.list_blocks().filter(|block| !block.summary.is_standalone).flat_map(move |block| {
+        let consumed = Some(block.file.name).filter(|name| is_last_use && name.kind == FileKind::Staged);
+        let removal_errors = consumed.into_iter().filter_map(|name| files.remove_file(name).err());
+        block.scan_all().chain(removal_errors.map(|error| Err(error.into())))
+    }))
 }
 
 /// Groups sorted entries into blocks.

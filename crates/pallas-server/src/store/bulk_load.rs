@@ -36,7 +36,7 @@ impl RecordStore {
         for write in writes {
             staging.add_write(write)?;
             if staging.is_buffer_full() {
-                self.shared.run_with_repair(|| staging.flush_buffer(&self.shared.files))?;
+                staging.start_run(&self.shared)?;
             }
         }
         Ok(())
@@ -46,7 +46,8 @@ impl RecordStore {
     pub fn plan_staged_segments(&self, policy: &MergePolicy, layout: SegmentLayout) -> Result<Vec<PositionRange>> {
         self.release_sealed_staging()?;
         let Some(staging) = &mut *self.staging.lock() else { return Ok(Vec::new()) };
-        self.shared.run_with_repair(|| staging.flush_buffer(&self.shared.files))?;
+        staging.start_run(&self.shared)?;
+        staging.finish_run()?;
         Ok(match layout {
             SegmentLayout::Single => vec![get_next_position(self.get_sealed_position())..=staging.get_position()],
             SegmentLayout::Merged { remaining_raw_bytes } => {
@@ -69,7 +70,14 @@ impl RecordStore {
     }
 
     pub(super) fn release_sealed_staging(&self) -> Result<()> {
-        self.staging.lock().take_if(|staging| staging.get_position() <= self.get_sealed_position());
+        let mut slot = self.staging.lock();
+        slot.take_if(|staging| staging.get_position() <= self.get_sealed_position());
+        if let Some(staging) = &mut *slot
+            && let Err(error) = staging.drop_sealed_runs(&self.shared.files, &self.shared.get_view())
+        {
+            // The runs stay, and only the bulk load can fail because of them.
+            tracing::warn!(%error, "cannot drop the sealed runs of a bulk load");
+        }
         Ok(self.shared.files.remove_unused_files(FileKind::Staged)?)
     }
 }

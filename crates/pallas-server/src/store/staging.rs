@@ -4,7 +4,9 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::thread::JoinHandle;
 
+use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WritePosition};
 use pallas_protocol::merge_policy::{MergePolicy, measure_raw_bytes};
 use pallas_protocol::record::evaluate_write;
@@ -15,17 +17,18 @@ use super::block::Block;
 use super::error::{Result, StoreError};
 use super::files::{FileName, FileSet};
 use super::segment::Segment;
+use super::shared::SharedState;
 use super::view::View;
 use super::{PositionRange, get_next_position};
 
 /// The memory of the writes of one run. Tests use small runs, to cover loads of many.
-const RUN_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 256 << 20 };
+const RUN_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 128 << 20 };
 
 /// The memory of a buffered write besides its raw bytes.
 const WRITE_OVERHEAD_BYTES: u64 = 256;
 
 /// The blocks of a run are its units of parallel work.
-const BLOCKS_PER_RUN: usize = 32;
+const BLOCKS_PER_RUN: usize = 24;
 
 /// The raw bytes between the positions at which a segment may end.
 const MARK_INTERVAL_BYTES: u64 = 64 << 10;
@@ -42,6 +45,7 @@ struct Mark {
 pub(super) struct Staging {
     /// The log at the start of the load, followed by the runs.
     pub view: View,
+    run_writer: Option<JoinHandle<Result<View>>>,
     buffer: Vec<PositionedWrite>,
     buffer_bytes: u64,
     last_sequences: HashMap<ProducerId, u64>,
@@ -58,6 +62,7 @@ impl Staging {
         Ok(Self {
             // Staged writes may be discarded, so their checkpoints must not reach the live view.
             view: View { checkpoints: Arc::default(), ..sealed.clone() },
+            run_writer: None,
             buffer: Vec::new(),
             buffer_bytes: 0,
             last_sequences: sealed.list_last_writes().into_iter().map(|id| (id.producer, id.sequence)).collect(),
@@ -68,10 +73,6 @@ impl Staging {
 
     pub fn get_position(&self) -> WritePosition {
         self.end.position
-    }
-
-    pub fn get_last_sequence(&self, producer: ProducerId) -> Option<u64> {
-        self.last_sequences.get(&producer).copied()
     }
 
     pub fn add_write(&mut self, admitted: AdmittedWrite) -> Result<()> {
@@ -97,35 +98,39 @@ impl Staging {
         self.buffer_bytes >= RUN_BYTES
     }
 
-    /// Writes the buffer as a run. Each write has one change, so records are evaluated independently and in parallel.
-    pub fn flush_buffer(&mut self, files: &FileSet) -> Result<()> {
-        if self.buffer.is_empty() {
-            return Ok(());
-        }
-        self.buffer.par_sort_unstable_by(|left, right| (get_key(left), left.0).cmp(&(get_key(right), right.0)));
-        let records: Vec<_> = self.buffer.chunk_by(|left, right| get_key(left) == get_key(right)).collect();
-        let blocks = records.par_chunks(records.len().div_ceil(BLOCKS_PER_RUN)).map(|records| {
-            let mut entries = Vec::new();
-            records.iter().try_for_each(|writes| self.evaluate_record(writes, &mut entries))?;
-            Block::create(files, FileName::create_temporary(), &entries, 0)
-        });
-        let positions = get_next_position(self.view.get_position())..=self.end.position;
-        let run = Segment::assemble(positions, blocks.collect::<Result<_>>()?, Vec::new())?;
-        let segments = self.view.segments.iter().cloned().chain([Arc::new(run)]).collect();
-        self.view = View::new(segments, self.view.checkpoints.clone())?;
-        self.buffer.clear();
+    /// Starts to write the buffer as a run, so that the next buffer fills meanwhile.
+    pub fn start_run(&mut self, shared: &Arc<SharedState>) -> Result<()> {
+        self.finish_run()?;
+        let (shared, view, mut writes) = (shared.clone(), self.view.clone(), std::mem::take(&mut self.buffer));
         self.buffer_bytes = 0;
+        if !writes.is_empty() {
+            let write_run = move || shared.run_with_repair(|| append_run(&shared.files, &view, &mut writes));
+            self.run_writer = Some(std::thread::Builder::new().name("staging".to_owned()).spawn(write_run)?);
+        }
         Ok(())
     }
 
-    fn evaluate_record(&self, writes: &[PositionedWrite], entries: &mut Vec<LogEntry>) -> Result<()> {
-        let mut changed_state = None;
-        for (position, write) in writes {
-            let read_state = |key: &RecordKey| changed_state.clone().map_or_else(|| self.view.read_state(key), Ok);
-            let evaluated = evaluate_write(write, *position, read_state)?;
-            changed_state = evaluated.states.into_values().next().or(changed_state);
-            entries.extend(evaluated.entries);
+    /// Waits until `view` includes the last run.
+    pub fn finish_run(&mut self) -> Result<()> {
+        if let Some(writer) = self.run_writer.take() {
+            self.view = writer.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         }
+        Ok(())
+    }
+
+    /// Replaces the staged entries that `sealed` holds by its segments, so that their runs can be deleted.
+    pub fn drop_sealed_runs(&mut self, files: &FileSet, sealed: &View) -> Result<()> {
+        self.finish_run()?;
+        let start = get_next_position(sealed.tail.sealed_position);
+        let mut segments = sealed.segments.to_vec();
+        for run in self.view.segments.iter().filter(|run| start <= *run.positions.end()) {
+            segments.push(if start <= *run.positions.start() {
+                run.clone()
+            } else {
+                copy_run_from(files, run, start)?.into()
+            });
+        }
+        self.view = View::new(segments.into(), self.view.checkpoints.clone())?;
         Ok(())
     }
 
@@ -147,6 +152,41 @@ impl Staging {
         }
         ranges
     }
+}
+
+/// Returns `view` with a run of `writes`. Each write has one change, so records are evaluated independently.
+fn append_run(files: &FileSet, view: &View, writes: &mut [PositionedWrite]) -> Result<View> {
+    writes.par_sort_unstable_by(|left, right| (get_key(left), left.0).cmp(&(get_key(right), right.0)));
+    let records: Vec<_> = writes.chunk_by(|left, right| get_key(left) == get_key(right)).collect();
+    let blocks = records.par_chunks(records.len().div_ceil(BLOCKS_PER_RUN)).map(|records| {
+        let mut entries = Vec::new();
+        records.iter().try_for_each(|writes| evaluate_record(view, writes, &mut entries))?;
+        Block::create(files, FileName::create_temporary(), &entries, 0)
+    });
+    let positions = get_next_position(view.get_position())..=WritePosition(view.get_position().0 + writes.len() as u64);
+    let run = Segment::assemble(positions, blocks.collect::<Result<_>>()?, Vec::new())?;
+    View::new(view.segments.iter().cloned().chain([Arc::new(run)]).collect(), view.checkpoints.clone())
+}
+
+fn evaluate_record(view: &View, writes: &[PositionedWrite], entries: &mut Vec<LogEntry>) -> Result<()> {
+    let mut changed_state = None;
+    for (position, write) in writes {
+        let read_state = |key: &RecordKey| changed_state.clone().map_or_else(|| view.read_state(key), Ok);
+        let evaluated = evaluate_write(write, *position, read_state)?;
+        changed_state = evaluated.states.into_values().next().or(changed_state);
+        entries.extend(evaluated.entries);
+    }
+    Ok(())
+}
+
+/// Returns a run of the entries of `run` from position `start` on.
+fn copy_run_from(files: &FileSet, run: &Segment, start: WritePosition) -> Result<Segment> {
+    let mut blocks = Vec::new();
+    for block in run.list_blocks().filter(|block| start <= *block.summary.positions.end()) {
+        let entries: Vec<_> = block.scan_all().filter_ok(|entry| start <= entry.position).try_collect()?;
+        blocks.push(Block::create(files, FileName::create_temporary(), &entries, 0)?);
+    }
+    Segment::assemble(start..=*run.positions.end(), blocks, Vec::new())
 }
 
 fn get_key((_, admitted): &PositionedWrite) -> &RecordKey {
