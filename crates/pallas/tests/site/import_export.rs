@@ -75,8 +75,8 @@ fn an_earlier_position_undoes_deletes_and_later_edits_survive() {
     assert!(table.lines().count() == 2 && table.ends_with(",stock,008,delete,applied,\n"), "{table}");
     let (other_site, _other_primary, _other_devices) = Site::start(7);
     write_file(&other_site, "history", site.run_command("export --data-dir primary --history"));
-    assert_eq!(run_import(&other_site, "--data-dir primary history"), [5, 0, 0]);
-    assert_eq!(run_import(&other_site, "--data-dir primary history"), [0, 5, 0]);
+    assert_eq!(run_import(&other_site, "--data-dir primary history"), [6, 0, 0]);
+    assert_eq!(run_import(&other_site, "--data-dir primary history"), [0, 6, 0]);
     let names = ["position", "device", "time_ms", "id", "op", "outcome", "value"];
     let [expected, actual] =
         [&site, &other_site].map(|site| export_members(site, "--data-dir primary --history", &names));

@@ -109,6 +109,8 @@ impl Table {
             Ok(part)
         };
         let id = id_indexes.iter().map(read_id_part).collect::<Result<Vec<_>>>()?.join(ID_SEPARATOR);
+        let cells =
+            cells.iter().enumerate().map(|(index, cell)| if id_indexes.contains(&index) { cell.trim() } else { cell });
         let filled_cells = columns.iter().zip(cells).filter(|(_, cell)| !cell.trim().is_empty());
         let members = filled_cells.map(|((name, cell_type), cell)| Some((&**name, cell_type.convert_cell(cell)?)));
         let members: Vec<_> = members.collect::<Option<_>>().context("the file changed while it was read")?;
