@@ -93,7 +93,7 @@ fn check_page(result: &QueryResult, record: &Record) -> Result<()> {
             (page.items.len(), page.items.iter().any(|entry| entry.position == record.version))
         }
         QueryResult::Records(page) => (page.items.len(), page.items.contains(record)),
-        QueryResult::Matches(page) => (page.items.len(), page.items.contains(record)),
+        QueryResult::Matches(page, _) => (page.items.len(), page.items.contains(record)),
         _ => (0, false),
     };
     ensure!(has_record || item_count == PAGE_LIMIT as usize, "record {} is missing from its page", record.id);
