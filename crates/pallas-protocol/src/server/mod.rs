@@ -229,7 +229,14 @@ impl Server {
     }
 
     fn advance_election(&mut self) {
-        if self.bootstrap.is_some() {
+        if let Some(bootstrap) = &self.bootstrap {
+            // Only a disk failure starts a backoff before the genesis value is stored.
+            if let Bootstrap::StoringGenesis(genesis) = bootstrap
+                && matches!(self.election, Election::Backoff { until } if until <= self.context.now)
+            {
+                self.context.emit_effect(Effect::StoreGenesis(genesis.clone()));
+                self.election = Election::start_pre_vote(self.context.now, &mut self.discovery, false);
+            }
             return;
         }
         if let Some(fault) = self.check_format_version() {

@@ -29,6 +29,8 @@ impl Term {
             RareState::RegressedMember.record();
             tracing::warn!(device = %self.roster.get_name(&member), "a device has lost data that it acknowledged");
             self.proposer.forget_member(&member);
+            // A clone on an older connection is no arrival, so nothing else would ask its member again.
+            self.proposer.send_value(context, &self.roster, member);
             context.archive.on_member_failed(context.now, member);
         }
         self.authorize_device(context, connection, member);

@@ -3,8 +3,10 @@
 use pallas_codec::entry::Outcome;
 use pallas_codec::signing::PublicKey;
 
-use super::cluster::{Cluster, create_fleet_key, create_site};
+use super::cluster::{Cluster, Link, create_fleet_key, create_site};
+use super::device_node::DeviceNode;
 use super::server_node::ServerDisk;
+use crate::acceptor::message::AcceptorRequest;
 use crate::client_message::ReadRefusal;
 use crate::identity::{Collections, Revocation};
 use crate::server::ServerState::{Bootstrapping, Electing, Serving};
@@ -135,4 +137,41 @@ fn a_write_that_the_role_forbids_is_logged_as_refused() {
     let write = cluster.save_write(0);
 
     assert_eq!(cluster.devices[0].receipts[&write.id].outcome, Outcome::Refused);
+}
+
+#[test]
+fn a_failed_write_of_the_genesis_value_is_retried() {
+    let mut cluster = Cluster::with_devices(7);
+    let server = cluster.add_server(ServerDisk {
+        genesis: GenesisState::Pending,
+        fails_genesis_write: true,
+        ..ServerDisk::default()
+    });
+    cluster.connect_all(server);
+    cluster.wait_until(|cluster| cluster.get_status(server).fault.is_some());
+
+    cluster.servers[server].disk.fails_genesis_write = false;
+
+    cluster.wait_for_state(server, Serving);
+}
+
+#[test]
+fn a_proposal_commits_although_an_outdated_clone_of_a_voter_joins() {
+    let mut cluster = Cluster::start_site(7);
+    cluster.save_write(0);
+    cluster.isolate_server(0);
+    let mut clone = DeviceNode::new(0);
+    clone.restart_with(cluster.devices[0].storage.clone());
+    cluster.devices.push(clone);
+    let is_late_acceptance =
+        |link: Link, request: &AcceptorRequest| link.device == 4 && matches!(request, AcceptorRequest::Accept(_));
+    cluster.delay_requests(move |link, request| link.device == 7 || is_late_acceptance(link, request));
+    let spare = cluster.start_spare(&[7, 0, 1, 2, 3, 4]);
+    cluster.wait_until(|cluster| cluster.devices[0].acceptor.accepted_value().unwrap().version().epoch.number > 1);
+
+    cluster.delay_requests(is_late_acceptance);
+    cluster.run_for_seconds(1);
+    cluster.release_requests();
+
+    cluster.wait_for_state(spare, Serving);
 }

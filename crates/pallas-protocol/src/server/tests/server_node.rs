@@ -27,6 +27,7 @@ const ENTRIES_PER_STRIPE: usize = 4;
 pub struct ServerDisk {
     pub genesis: GenesisState,
     pub batches: Vec<Bytes>,
+    pub fails_genesis_write: bool,
 }
 
 pub struct ServerNode {
@@ -71,6 +72,7 @@ impl ServerNode {
 
     fn run_effect(&mut self, effect: Effect) -> Option<Event> {
         match effect {
+            Effect::StoreGenesis(_) if self.disk.fails_genesis_write => Some(Event::DiskFailed("no space left".into())),
             Effect::StoreGenesis(genesis) => {
                 self.disk.genesis = GenesisState::Stored(genesis);
                 Some(Event::GenesisStored)
