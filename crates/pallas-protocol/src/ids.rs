@@ -48,7 +48,7 @@ pub struct BatchPosition(pub u64);
 
 impl BatchPosition {
     pub fn next(self) -> Self {
-        Self(self.0 + 1)
+        Self(self.0.saturating_add(1))
     }
 }
 

@@ -14,6 +14,8 @@ pub(super) struct Session {
     /// The highest position in any notice, receipt or answer.
     pub saved_position: WritePosition,
     pub is_revoked: bool,
+    /// The highest in any notice. Even an overtaken notice ends a watch, which must not be renewed for ever.
+    pub sealed_position: WritePosition,
     is_watching_saved: bool,
     is_watching_sealed: bool,
 }
@@ -26,6 +28,7 @@ impl Session {
             notice: None,
             saved_position: WritePosition::default(),
             is_revoked: false,
+            sealed_position: WritePosition::default(),
             is_watching_saved: false,
             is_watching_sealed: false,
         }
@@ -44,6 +47,7 @@ impl Session {
         if self.notice.is_none_or(|current| current.number < notice.number) {
             self.notice = Some(notice);
         }
+        self.sealed_position = self.sealed_position.max(notice.sealed_position);
         self.raise_saved_position(notice.saved_position);
     }
 

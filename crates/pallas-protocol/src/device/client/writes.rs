@@ -78,7 +78,7 @@ impl Client {
     /// Moves sealed writes from the outbox into the cache (rules W3 and W4), and returns whether more are due.
     pub(super) fn release_sealed_writes(&mut self, storage: &mut dyn Storage) -> Result<bool, StorageError> {
         let Some(session) = &mut self.session else { return Ok(false) };
-        let sealed_position = session.notice.map(|notice| notice.sealed_position).unwrap_or_default();
+        let sealed_position = session.sealed_position;
         let mut change_count = 0;
         for index in self.outbox.indexes().start..session.upload.saved_end_index() {
             let Some(receipt) = self.outbox.get_receipt(index) else { break };

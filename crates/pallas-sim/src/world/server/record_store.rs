@@ -44,7 +44,7 @@ pub(super) fn run_store_effect(log: &mut Vec<LogEntry>, effect: StoreEffect) -> 
 pub(crate) fn replay_record(log: &[LogEntry], key: &RecordKey) -> Option<RecordState> {
     let replay =
         log.iter().filter(|entry| entry.key == *key).try_fold(RecordReplay::default(), RecordReplay::apply_entry);
-    replay.expect("an effective entry applies without a conflict").into_state()
+    replay.ok()?.into_state()
 }
 
 fn apply_writes(
