@@ -62,6 +62,13 @@ impl Discovery {
         context.list_connections().into_iter().for_each(|connection| self.send_probe(context, connection));
     }
 
+    /// A device may have refused its first probe under a revocation that never committed.
+    pub fn probe_unreported_devices(&self, context: &mut Context) {
+        let mut connections = context.list_connections();
+        connections.retain(|connection| context.sessions[connection].report.is_none());
+        connections.into_iter().for_each(|connection| self.send_probe(context, connection));
+    }
+
     pub fn record_report(&mut self, context: &mut Context, connection: ConnectionId, mut report: DeviceReport) {
         let (membership, value) = (report.membership.take(), report.value.take());
         let (genesis, epochs) = (report.genesis, report.epochs);

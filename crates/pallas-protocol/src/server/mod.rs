@@ -252,6 +252,7 @@ impl Server {
         self.fault = None;
         self.discovery.is_genesis_pinned = true;
         self.discovery.epochs.certified = victory.certificate.claim.epoch;
+        self.discovery.probe_unreported_devices(&mut self.context);
         self.term = Some(Term::start(&mut self.context, victory));
     }
 
