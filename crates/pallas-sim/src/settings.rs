@@ -89,7 +89,7 @@ pub(crate) struct Settings {
 
 impl Settings {
     pub fn generate(rng: &mut impl Rng) -> Self {
-        let ends_with_flood = rng.random_bool(0.06);
+        let ends_with_flood = rng.random_bool(0.05);
         let device_count = if ends_with_flood { 20 } else { choose_value(rng, &[7, 7, 8, 8, 9, 9, 10, 11, 12, 15]) };
         let destructible_count = if rng.random_bool(0.15) { device_count } else { FAULT_BOUND };
         let mut faults = vec![Fault::ServerCrash];

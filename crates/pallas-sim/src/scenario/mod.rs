@@ -3,7 +3,8 @@
 //! 1. Random faults, under load. Only safety is required.
 //! 2. Just enough devices are healed, while the others stay cut off. Those devices must make progress.
 //! 3. All devices are healed. Every outbox must drain and be sealed.
-//! 4. All servers and some devices are destroyed. An empty spare must rebuild the site.
+//! 4. All servers and some devices are destroyed. An empty spare must rebuild the site. After a flood, that takes
+//!    a forced recovery, and the stages 1 to 3 are repeated in the new generation.
 
 mod faults;
 mod recoverability;
@@ -60,6 +61,9 @@ impl World {
         self.has_workload = true;
         let situation = if self.environment.settings.ends_with_flood {
             self.flood_site()?;
+            self.environment.is_faulty = true;
+            self.inject_faults()?;
+            self.end_faults();
             Situation::RebuiltAfterFlood
         } else {
             self.destroy_server_and_two_devices()?;
@@ -72,12 +76,13 @@ impl World {
     }
 
     pub fn inject_faults(&mut self) -> Result<(), Violation> {
+        let end_time = self.environment.now + self.environment.settings.fault_duration;
         if self.environment.rng.random_bool(0.2) {
             self.add_fatal_phase();
         } else {
             self.run_for(Duration::from_secs(4))?;
         }
-        while self.environment.now < self.environment.settings.fault_duration {
+        while self.environment.now < end_time {
             // Without longer gaps during outages, most seeds would never finish a succession.
             let factor = if self.count_serving_servers() > 0 { 2 } else { 4 };
             let gap = self.environment.draw_duration(self.environment.settings.fault_interval * factor);
@@ -212,9 +217,9 @@ impl World {
         self.environment.require(Check::SavedExactlyOnce, Some(base.archive.sealed.write) >= sealed, description);
         self.force_recovery(&survivors)?;
         self.list_surviving_devices().into_iter().for_each(|index| self.start_device(index));
-        self.has_workload = false;
-        // Salvage starts once the outboxes have had time to drain.
-        Ok(self.run_for(Duration::from_secs(35))?)
+        // Salvage starts once the outboxes have had 30 s to drain.
+        let duration = self.environment.draw_duration(Duration::from_secs(40));
+        Ok(self.run_for(duration)?)
     }
 
     /// Plays the operator, who starts a spare and signs its request, and does so again if that spare dies.
@@ -312,7 +317,7 @@ impl World {
 
     /// Within the bound, the site must recover without an order, whatever [`Self::can_rebuild`] says.
     fn is_within_fault_bound(&self) -> bool {
-        self.environment.settings.destructible_devices.len() <= FAULT_BOUND
+        (self.environment.settings.destructible_devices.len() <= FAULT_BOUND && self.signed_generation == 0)
             || self.monitor.register.get_committed_value().is_none()
     }
 

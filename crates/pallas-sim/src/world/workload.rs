@@ -12,8 +12,9 @@ use rand::distr::{Alphanumeric, SampleString};
 
 use super::device::Output;
 use super::trace::Abbreviated;
-use super::{Action, World};
+use super::{Action, Phase, World};
 use crate::checks::Check;
+use crate::scenario::Fault;
 use crate::settings::choose_value;
 
 const COUNTER_COLLECTION: &str = "counters";
@@ -54,6 +55,7 @@ impl World {
             0..30 => self.increment_counter(index),
             30..35 if environment.settings.large_write_count > 0 => {
                 environment.settings.large_write_count -= 1;
+                self.phase_faults.extend(rng.random_bool(0.5).then_some((Phase::BatchAppend, Fault::ServerCrash)));
                 let value =
                     format!(r#"{{"photo":"{}{}"}}"#, Alphanumeric.sample_string(rng, 40_000), " ".repeat(30_000));
                 let key = RecordKey { collection: "photos".into(), id: index.to_string() };

@@ -110,7 +110,7 @@ impl DeviceNode {
 impl World {
     pub fn start_device(&mut self, index: usize) {
         self.devices[index].start_time = None;
-        if self.devices[index].process.is_some() {
+        if self.devices[index].process.is_some() || self.devices[index].is_destroyed {
             return;
         }
         self.fuzz_store(index);
