@@ -9,9 +9,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::acceptor::message::{AcceptorRequest, AcceptorResponse, DeviceReport, Probe, Refusal};
+use crate::archive::ArchiveRoot;
 use crate::archive::message::{HolderRequest, HolderResponse};
 use crate::client_message::{ClientReply, ClientRequest};
 use crate::ids::Epoch;
+use crate::register::RegisterValue;
 use crate::transport::MAX_MESSAGE_BYTES;
 pub use crate::transport::Priority;
 
@@ -19,6 +21,10 @@ const FORMAT: Format = Format::new("a protocol message", 1);
 
 /// Compressing a shorter message saves less than the compressor's header.
 const MIN_COMPRESSED_BYTES: usize = 400;
+/// No log reaches this position, and no sum of positions below it overflows.
+const MAX_POSITION: u64 = 1 << 62;
+/// A root takes about 1 kB for each segment.
+const MAX_MANIFEST_ROOT_BYTES: u32 = 16 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ServerMessage {
@@ -73,7 +79,11 @@ impl ServerMessage {
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
-        decode_frame(encoded)
+        let message = decode_frame(encoded)?;
+        if let Self::Fenced { body: ServerBody::Acceptor(AcceptorRequest::Accept(value)), .. } = &message {
+            check_value(value)?;
+        }
+        Ok(message)
     }
 }
 
@@ -93,7 +103,11 @@ impl DeviceMessage {
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
-        decode_frame(encoded)
+        let message = decode_frame(encoded)?;
+        if let Self::Report(DeviceReport { value: Some(value), .. }) = &message {
+            check_value(value)?;
+        }
+        Ok(message)
     }
 }
 
@@ -105,6 +119,16 @@ enum Frame<M> {
         size: usize,
         data: bytes::Bytes,
     },
+}
+
+/// A server counts on from a value's positions, and allocates the size of its manifest root.
+fn check_value(value: &RegisterValue) -> Result<(), DecodeError> {
+    let ArchiveRoot { sealed, manifest, .. } = &value.archive;
+    let is_in_range = sealed.batch.0.max(sealed.write.0) < MAX_POSITION
+        && manifest.as_ref().is_none_or(|root| root.content.size <= MAX_MANIFEST_ROOT_BYTES);
+    is_in_range
+        .then_some(())
+        .ok_or_else(|| FORMAT.report_corruption("a position or size of its register value is out of range"))
 }
 
 /// Only client messages are compressible: fragments are ciphertext.
