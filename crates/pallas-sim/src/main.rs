@@ -1,8 +1,9 @@
 //! The command line of the simulator.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
 use pallas_protocol::simulation::SUPPORTS_MUTATIONS;
@@ -10,6 +11,11 @@ use pallas_sim::campaign::{CURRENT_SEED, Report, find_violation, run_seed, run_s
 use pallas_sim::fuzzing::run_fuzz_seed;
 use pallas_sim::model::{ModelReport, RegisterModel, TailModel, check_model};
 use pallas_sim::{Bug, Counter, Options};
+use parking_lot::Mutex;
+
+const SEED_TIMEOUT: Duration = Duration::from_secs(120);
+
+static RUNNING_SEEDS: Mutex<BTreeMap<u64, Instant>> = Mutex::new(BTreeMap::new());
 
 /// Runs the production state machines under seeded faults. Exits non-zero on any violation.
 #[derive(Parser)]
@@ -67,6 +73,10 @@ fn main() -> ExitCode {
         .num_threads(if trace { 1 } else { jobs })
         .build_global()
         .expect("no pool exists yet");
+    // A trace may wait for its reader.
+    if !trace {
+        std::thread::spawn(exit_on_stuck_seed);
+    }
     let options = Options { bug: mutation, is_tracing: trace, is_promises_only: promises_only };
     let is_success = match command {
         None => run_campaign(seeds, |seed| run_seed(seed, options)),
@@ -79,8 +89,11 @@ fn main() -> ExitCode {
 
 fn run_campaign(seeds: Range<u64>, run: impl Fn(u64) -> Report + Sync) -> bool {
     let start_time = Instant::now();
+
     let report = run_seeds(seeds, |seed| {
+        RUNNING_SEEDS.lock().insert(seed, Instant::now());
         let report = run(seed);
+        RUNNING_SEEDS.lock().remove(&seed);
         report.violations.values().for_each(|violation| println!("seed {seed}: {violation}"));
         report
     });
@@ -104,6 +117,18 @@ fn run_campaign(seeds: Range<u64>, run: impl Fn(u64) -> Report + Sync) -> bool {
         println!("To replay a violation, run again with `--seeds {seed} --trace`.");
     }
     report.violations.is_empty()
+}
+
+/// The step limit cannot end a loop within one step.
+fn exit_on_stuck_seed() {
+    loop {
+        std::thread::sleep(SEED_TIMEOUT / 10);
+        if let Some((seed, _)) = RUNNING_SEEDS.lock().iter().find(|(_, start_time)| start_time.elapsed() > SEED_TIMEOUT)
+        {
+            eprintln!("seed {seed}: still running after {SEED_TIMEOUT:?}, which indicates an endless loop");
+            std::process::exit(1);
+        }
+    }
 }
 
 fn check_mutations(seeds: Range<u64>, options: Options) -> bool {

@@ -61,6 +61,11 @@ fn mutate_list<Item: Clone>(rng: &mut impl Rng, items: &mut Vec<Item>, get_value
             let repeated = items.choose(rng).cloned().into_iter().cycle();
             items.extend(repeated.take(choose_value(rng, &[1, 1, 300])));
         }
-        _ => items.choose_mut(rng).into_iter().for_each(|item| mutate_node(rng, get_value(item))),
+        _ => {
+            // Nested structures have more fields to reach.
+            let mut values: Vec<_> = items.iter_mut().map(get_value).collect();
+            let chosen = values.choose_weighted_mut(rng, |value| if value.is_map() { 4 } else { 1 });
+            chosen.into_iter().for_each(|value| mutate_node(rng, value));
+        }
     }
 }
