@@ -112,7 +112,9 @@ impl<'a> Encoder<'a> {
 
     /// Plans and encodes the cells, and fills `costs`, if given, by column index.
     pub fn encode_cells(&self, costs: Option<&mut [ColumnCost]>) -> Vec<u8> {
-        let cache = SectionCache::new(&self.dictionary.plan_cache, self.schema.get_column_keys());
+        // The writer lacks the columns after the last one with an event, so no cached plan may refer to them.
+        let column_keys = &self.schema.get_column_keys()[..self.cells.get_columns().len()];
+        let cache = SectionCache::new(&self.dictionary.plan_cache, column_keys);
         let planner = Planner::new(&self.cells, cache, BlockColumn::ENTRY_METADATA.map(ColumnId::from));
         self.cells.encode(|column| planner.choose_plan(column), costs)
     }

@@ -50,3 +50,18 @@ fn reuses_no_divisor_of_an_earlier_block() {
         assert_round_trip(&dictionary, &Vec::from_iter((1..300).map(create_record)));
     }
 }
+
+#[test]
+fn reuses_no_plan_whose_source_column_is_unused() {
+    let dictionary = Dictionary::default();
+    // `a` repeats the item count of the previous `b`. In the second block, the last path `b` has no such column.
+    let get_count = |position: u64| usize::from(Hash::compute(&position.to_le_bytes()).0[0] % 30) + 1;
+    for is_array in [true, false] {
+        let create_record = |position| {
+            let items =
+                if is_array { format!("[{}]", vec!["true"; get_count(position + 1)].join(",")) } else { "true".into() };
+            create_entry(position, position, format!(r#"{{"c":true,"a":{},"b":{items}}}"#, get_count(position)))
+        };
+        assert_round_trip(&dictionary, &Vec::from_iter((1..300).map(create_record)));
+    }
+}
