@@ -13,6 +13,13 @@ use quinn_proto::RttEstimator;
 /// A loss counts as congestion only if the round-trip time exceeds its minimum by this much.
 const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(20);
 
+/// Holds the rounds in flight to an ensemble member. Cubic's floor is two packets, and a sender that rarely fills its
+/// window is slow to leave that floor.
+const MIN_WINDOW_BYTES: u64 = 12_000;
+
+/// About 20 ms of a 50 Mbit/s link, so that one large upload cannot fill the queue that all devices share.
+const MAX_WINDOW_BYTES: u64 = 128 << 10;
+
 pub struct LossTolerantCubicFactory;
 
 impl ControllerFactory for LossTolerantCubicFactory {
@@ -45,7 +52,7 @@ impl Controller for LossTolerantCubic {
     }
 
     fn window(&self) -> u64 {
-        self.cubic.window()
+        self.cubic.window().clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
     fn initial_window(&self) -> u64 {

@@ -1,12 +1,16 @@
 //! Messages over one connection: each is one unidirectional stream, so a lost packet delays no other message.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
-use futures_util::{TryStreamExt, stream};
+use futures_util::{TryStreamExt, future, stream};
 use pallas_protocol::transport::{MAX_MESSAGE_BYTES, Priority};
-use quinn::{Connection, RecvStream};
+use quinn::{Connection, RecvStream, SendStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use super::hedging::{DuplicateFilter, HedgeLimiter, MAX_HEDGED_BYTES, get_hedge_delay};
 
 /// The limit, for each direction of a connection, on the bytes of messages that are not yet delivered.
 pub const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
@@ -17,6 +21,9 @@ const MAX_STREAMS_PER_PRIORITY: usize = 128;
 /// Charged to the send queue for each message, which bounds the number of small messages too.
 const MESSAGE_OVERHEAD_BYTES: usize = 1024;
 
+/// Ends each stream, little-endian: how many streams earlier its message was first sent, or 0 for an original.
+type Trailer = u16;
+
 /// Why this side ends a connection.
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionFailure {
@@ -24,6 +31,8 @@ pub enum ConnectionFailure {
     MessageTooLarge,
     #[error("undelivered messages exceed {MAX_QUEUED_BYTES} bytes")]
     QueueFull,
+    #[error("a stream ends without a valid trailer")]
+    InvalidTrailer,
     #[error("the peer stopped answering")]
     Unresponsive,
     #[error(transparent)]
@@ -69,10 +78,11 @@ impl Transmitter {
     /// Transmits until the [`SendQueue`] is dropped and the peer has acknowledged every queued message.
     pub async fn transmit_messages(self, connection: &Connection) -> Result<(), ConnectionFailure> {
         let [control, write, bulk] = self.0;
+        let limiter = &HedgeLimiter::default();
         tokio::try_join!(
-            transmit_queue(connection, Priority::Control, control),
-            transmit_queue(connection, Priority::Write, write),
-            transmit_queue(connection, Priority::Bulk, bulk),
+            transmit_queue(connection, limiter, Priority::Control, control),
+            transmit_queue(connection, limiter, Priority::Write, write),
+            transmit_queue(connection, limiter, Priority::Bulk, bulk),
         )?;
         Ok(())
     }
@@ -80,21 +90,49 @@ impl Transmitter {
 
 async fn transmit_queue(
     connection: &Connection,
+    limiter: &HedgeLimiter,
     priority: Priority,
     mut queue: mpsc::UnboundedReceiver<QueuedMessage>,
 ) -> std::io::Result<()> {
     stream::poll_fn(|context| queue.poll_recv(context).map(|message| message.map(Ok)))
-        .try_for_each_concurrent(MAX_STREAMS_PER_PRIORITY, |message| transmit_message(connection, priority, message))
+        .try_for_each_concurrent(MAX_STREAMS_PER_PRIORITY, |message| {
+            transmit_message(connection, limiter, priority, message)
+        })
         .await
 }
 
-async fn transmit_message(connection: &Connection, priority: Priority, message: QueuedMessage) -> std::io::Result<()> {
+async fn transmit_message(
+    connection: &Connection,
+    limiter: &HedgeLimiter,
+    priority: Priority,
+    message: QueuedMessage,
+) -> std::io::Result<()> {
+    let stream = write_stream(connection, priority, &message.bytes, None).await?;
+    let mut acknowledgement = pin!(stream.stopped());
+    if priority != Priority::Bulk && message.bytes.len() <= MAX_HEDGED_BYTES {
+        if let Ok(result) = tokio::time::timeout(get_hedge_delay(connection.min_rtt()), &mut acknowledgement).await {
+            return Ok(result.map(drop)?);
+        }
+        if limiter.record_late_message(Instant::now()) {
+            write_stream(connection, priority, &message.bytes, Some(stream.id().index())).await?;
+        }
+    }
+    Ok(acknowledgement.await.map(drop)?)
+}
+
+async fn write_stream(
+    connection: &Connection,
+    priority: Priority,
+    bytes: &Bytes,
+    original_index: Option<u64>,
+) -> std::io::Result<SendStream> {
     let mut stream = connection.open_uni().await?;
+    let distance = original_index.map_or(0, |original_index| stream.id().index() - original_index);
+    let trailer = Trailer::try_from(distance).map_err(std::io::Error::other)?.to_le_bytes();
     stream.set_priority(-(priority as i32))?;
-    stream.write_chunk(message.bytes).await?;
+    stream.write_all_chunks(&mut [bytes.clone(), Bytes::copy_from_slice(&trailer)]).await?;
     stream.finish()?;
-    stream.stopped().await?;
-    Ok(())
+    Ok(stream)
 }
 
 /// Returns the messages of `connection` in order of completion. `budget` limits the bytes of incomplete messages.
@@ -102,22 +140,36 @@ pub fn receive_messages(
     connection: &Connection,
     budget: &Semaphore,
 ) -> impl stream::Stream<Item = Result<Bytes, ConnectionFailure>> {
+    let mut filter = DuplicateFilter::default();
     stream::try_unfold(
         (),
         move |()| async move { Ok(Some((read_message(connection.accept_uni().await?, budget), ()))) },
     )
     .try_buffer_unordered(MAX_STREAMS as usize)
+    .try_filter_map(move |ReceivedMessage { bytes, index, original_index }| {
+        future::ok(filter.record_message(index, original_index).then_some(bytes))
+    })
 }
 
-async fn read_message(mut stream: RecvStream, budget: &Semaphore) -> Result<Bytes, ConnectionFailure> {
+struct ReceivedMessage {
+    bytes: Bytes,
+    index: u64,
+    original_index: u64,
+}
+
+async fn read_message(mut stream: RecvStream, budget: &Semaphore) -> Result<ReceivedMessage, ConnectionFailure> {
     let mut message = Vec::new();
     while let Some(chunk) = stream.read_chunk(MAX_MESSAGE_BYTES, true).await.map_err(std::io::Error::from)? {
-        if message.len() + chunk.bytes.len() > MAX_MESSAGE_BYTES {
+        if message.len() + chunk.bytes.len() > MAX_MESSAGE_BYTES + size_of::<Trailer>() {
             return Err(ConnectionFailure::MessageTooLarge);
         }
         budget.try_acquire_many(chunk.bytes.len() as u32).map_err(|_| ConnectionFailure::QueueFull)?.forget();
         message.extend_from_slice(&chunk.bytes);
     }
     budget.add_permits(message.len());
-    Ok(message.into())
+    let (content, trailer) = message.split_last_chunk().ok_or(ConnectionFailure::InvalidTrailer)?;
+    let (index, distance) = (stream.id().index(), Trailer::from_le_bytes(*trailer));
+    let original_index = index.checked_sub(distance.into()).ok_or(ConnectionFailure::InvalidTrailer)?;
+    message.truncate(content.len());
+    Ok(ReceivedMessage { bytes: message.into(), index, original_index })
 }

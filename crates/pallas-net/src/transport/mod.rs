@@ -3,6 +3,7 @@
 mod congestion;
 mod connection;
 mod endpoint;
+mod hedging;
 mod liveness;
 pub mod quic;
 mod refusal;
