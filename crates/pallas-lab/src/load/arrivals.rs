@@ -42,7 +42,8 @@ impl Arrivals {
                 let _ = self.settings.changed().await;
             } else {
                 self.previous += draw_exponential(Duration::from_secs_f64(1.0 / rate), &mut self.rng);
-                if tokio::time::timeout_at(self.previous.into(), self.settings.changed()).await.is_err() {
+                let is_overdue = self.previous <= Instant::now();
+                if is_overdue || tokio::time::timeout_at(self.previous.into(), self.settings.changed()).await.is_err() {
                     load.schedule_lag.lock().record_duration(self.previous.elapsed());
                     return self.previous;
                 }

@@ -34,10 +34,12 @@ struct Phase {
     name: String,
     start: Duration,
     histograms: BTreeMap<RequestClass, Histogram>,
+    longest_pause: Duration,
 }
 
 pub struct Latencies {
     phases: Vec<Phase>,
+    last_save_time: Option<Instant>,
 }
 
 #[derive(Debug, Serialize)]
@@ -47,6 +49,8 @@ pub struct PhaseReport {
     pub start_s: f64,
     pub time_to_saved_ms: Percentiles,
     pub read_ms: Percentiles,
+    /// The longest time in which no write was saved, of those that ended in this phase.
+    pub longest_pause_ms: u128,
     pub time_to_saved_ms_by_size: Vec<SizeReport>,
 }
 
@@ -60,7 +64,15 @@ pub struct SizeReport {
 impl Default for Latencies {
     fn default() -> Self {
         let name = "before the first event".to_owned();
-        Self { phases: vec![Phase { name, start: Duration::ZERO, histograms: BTreeMap::new() }] }
+        Self {
+            phases: vec![Phase {
+                name,
+                start: Duration::ZERO,
+                histograms: BTreeMap::new(),
+                longest_pause: Duration::ZERO,
+            }],
+            last_save_time: None,
+        }
     }
 }
 
@@ -69,7 +81,12 @@ impl Latencies {
     pub fn begin_phase(&mut self, start: Duration, name: &str) {
         match self.phases[1..].last_mut() {
             Some(phase) if phase.start == start => phase.name += &format!("; {name}"),
-            _ => self.phases.push(Phase { name: name.to_owned(), start, histograms: BTreeMap::new() }),
+            _ => self.phases.push(Phase {
+                name: name.to_owned(),
+                start,
+                histograms: BTreeMap::new(),
+                longest_pause: Duration::ZERO,
+            }),
         }
     }
 
@@ -83,6 +100,12 @@ impl Latencies {
         let histogram = self.phases[phase_index].histograms.entry(class).or_default();
         histogram.infinite_count -= 1;
         histogram.record_duration(scheduled.elapsed());
+        if class != RequestClass::Read
+            && let Some(previous_save_time) = self.last_save_time.replace(Instant::now())
+            && let Some(phase) = self.phases.last_mut()
+        {
+            phase.longest_pause = phase.longest_pause.max(previous_save_time.elapsed());
+        }
     }
 
     pub fn build_reports(&self) -> Vec<PhaseReport> {
@@ -107,6 +130,7 @@ impl Phase {
             start_s: self.start.as_secs_f64(),
             time_to_saved_ms: writes.compute_percentiles(),
             read_ms: reads.compute_percentiles(),
+            longest_pause_ms: self.longest_pause.as_millis(),
             time_to_saved_ms_by_size: sizes,
         }
     }

@@ -1,6 +1,7 @@
 //! `report.json`. docs/lab.md describes its fields.
 
 mod bottleneck;
+mod device_costs;
 mod fleet;
 mod plot;
 mod summary;
@@ -20,6 +21,8 @@ use crate::site::{EpochStart, Site};
 use crate::statistics::Percentiles;
 use bottleneck::HostReport;
 pub use bottleneck::HostUsage;
+pub use device_costs::DeviceCounters;
+use device_costs::RoleCosts;
 pub use fleet::FleetReport;
 pub use plot::PLOT_FILE;
 
@@ -53,6 +56,7 @@ pub struct Measurements {
     epochs: Vec<EpochStart>,
     archive: Option<serde_json::Value>,
     groups: Vec<GroupReport>,
+    pub device_costs: Vec<RoleCosts>,
     phases: Vec<PhaseReport>,
     link: LinkCounters,
     link_use: Vec<LinkSample>,
@@ -130,6 +134,7 @@ impl Measurements {
             epochs: site.epochs.lock().clone(),
             archive: site.get_last_serving_observation().map(|observation| observation.archive.details.clone()),
             groups,
+            device_costs: Vec::new(),
             phases,
             link: site.link.get_counters(),
             link_use: run.link_samples.lock().clone(),

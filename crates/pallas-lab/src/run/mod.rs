@@ -20,7 +20,7 @@ use tokio::task::block_in_place;
 use crate::load::{LiveTrace, Load};
 use crate::polling::require_within;
 use crate::progress::Observer;
-use crate::report::{Measurements, SiteReport};
+use crate::report::{DeviceCounters, Measurements, SiteReport};
 use crate::runtime::Signals;
 use crate::scenario::{LinkConfig, SiteSpec};
 use crate::site::{Coordination, Site};
@@ -86,11 +86,13 @@ async fn run_phases(site: &Arc<Site>, options: &RunOptions) -> Result<Measuremen
     *site.rng.lock() = ChaCha8Rng::seed_from_u64(site.spec.seed);
     site.link.set_config(LinkConfig::from_keys(&site.spec.scenario.link)?);
     site.link.reset_statistics();
+    let initial_counters = DeviceCounters::read(site).await;
     site.print_message(&format!("starting live load on a history of {} writes", preload.write_count));
     let run = LiveRun::new(Load::start(site, trace, preload.history_sample.clone()), preload);
     run.run_scenario().await;
     // Taken before the audit lifts the link's limits, so that nothing that it speeds up is reported.
     let mut measurements = Measurements::collect(&run, preload_time);
+    measurements.device_costs = initial_counters.measure_costs(site).await;
     if let Err(error) = run.audit_site().await {
         site.record_failure(format!("{error:#}"));
     }
