@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::{DecodeError, Format};
+use pallas_protocol::forced_recovery::{RecoveryOrder, RecoveryRequest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -66,6 +67,14 @@ pub trait Document: Serialize + DeserializeOwned {
     fn write_to(&self, path: &Path) -> Result<(), FileError> {
         files::replace_file(path, (self.to_text() + "\n").as_bytes())
     }
+}
+
+impl Document for RecoveryRequest {
+    const FORMAT: Format = Format::new("recovery request", 1);
+}
+
+impl Document for RecoveryOrder {
+    const FORMAT: Format = Format::new("recovery order", 1);
 }
 
 fn format_prefix(format: Format) -> String {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use pallas_codec::cipher::DataKey;
 use pallas_codec::signing::{PublicKey, SigningKey};
 use pallas_codec::versioned::Format;
+use pallas_protocol::forced_recovery::{RecoveryOrder, RecoveryRequest};
 use pallas_protocol::identity::{Access, Revocation, Role, Site, SiteId, Subject};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,7 @@ const SITES_DIRECTORY: &str = "sites";
 const SITE_KEY_FILE: &str = "site-key";
 const FIRST_SERVER_FILE: &str = "first-server";
 const ISSUED_DIRECTORY: &str = "issued";
+const ORDERS_DIRECTORY: &str = "recovery-orders";
 
 #[derive(Debug, thiserror::Error)]
 pub enum FleetError {
@@ -174,6 +176,22 @@ impl FleetDirectory {
     /// Returns whether this directory has signed a revocation of `key`.
     pub fn is_revoked(&self, key: PublicKey) -> bool {
         self.path.join(REVOKED_DIRECTORY).join(key.to_string()).exists()
+    }
+
+    /// Signs `request` under a generation above that of every earlier order for its site, and records the order.
+    ///
+    /// A certificate under an order may need no promise, so only the signer can keep two spares out of one epoch.
+    pub fn sign_recovery_request(&self, mut request: RecoveryRequest) -> Result<RecoveryOrder, FleetError> {
+        self.get_site(&request.site_name)?;
+        let directory = self.get_site_directory(&request.site_name)?.join(ORDERS_DIRECTORY);
+        files::create_private_directory(&directory)?;
+        for path in files::list_directory(&directory)? {
+            let next_generation = RecoveryOrder::read_from(&path)?.request.generation.saturating_add(1);
+            request.generation = request.generation.max(next_generation);
+        }
+        let order = request.sign(&self.signing_key);
+        order.write_new(&directory.join(order.request.generation.to_string()))?;
+        Ok(order)
     }
 
     fn read_site_key(&self, name: &str) -> Result<SiteKeyFile, FleetError> {

@@ -1,6 +1,7 @@
 //! The order that lets a spare go on without devices that are gone for good, and the report of what that cost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
@@ -18,20 +19,41 @@ const SIGNATURE_DOMAIN: &str = "pallas recovery order";
 /// What a blocked spare asks headquarters to allow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryRequest {
+    pub site_name: String,
     pub genesis: Hash,
     /// The newest register value that the spare has found. It may adopt a newer one that turns up.
     pub base: Version,
+    /// Whether the values newer than `base` are given up, because the root of their manifest is lost.
+    pub is_rollback: bool,
     /// Limits the order to one start of one server.
     pub candidate: CandidateId,
     /// The generation of the epoch that the spare claims.
     pub generation: u16,
     /// The members that are given up, with their device names.
     pub excluded: BTreeMap<Member, Arc<str>>,
+    pub lost_stripes: LostStripes,
+    /// The sealed position of the newest value, for the signer's review.
+    pub sealed_position: WritePosition,
+    /// For the signer's review.
+    pub connected_device_count: usize,
+}
+
+/// Stripes of the sealed history that the connected devices cannot complete.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostStripes {
+    pub hashes: BTreeSet<Hash>,
+    /// The positions of the segments that contain those stripes.
+    pub segment_ranges: Vec<RangeInclusive<WritePosition>>,
 }
 
 impl RecoveryRequest {
     pub fn sign(self, fleet_key: &SigningKey) -> RecoveryOrder {
         RecoveryOrder { signature: fleet_key.sign(SIGNATURE_DOMAIN, &FORMAT.encode(&self)), request: self }
+    }
+
+    /// Returns whether a rollback gives up the register value with `version`.
+    pub fn excludes_version(&self, version: Version) -> bool {
+        self.is_rollback && version > self.base && version.epoch.generation < self.generation
     }
 
     pub fn get_excluded_members(&self) -> BTreeSet<Member> {
@@ -60,6 +82,8 @@ pub struct LossReport {
     pub excluded_devices: Vec<Arc<str>>,
     /// Writes that were saved after this position are lost, unless their author or a later salvage supplies them.
     pub restore_point: WritePosition,
+    /// The positions of the segments whose stripes the order gave up.
+    pub incomplete_ranges: Vec<RangeInclusive<WritePosition>>,
     /// The unrecovered parts of the tail. Their holders keep them for salvage.
     pub quarantined_extents: Vec<Extent>,
 }

@@ -51,6 +51,8 @@ pub enum Workspace {
 pub struct SegmentListing {
     pub last_position: WritePosition,
     pub stripes: Vec<Hash>,
+    /// Whether a forced recovery has given up entries of the segment.
+    pub has_gaps: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -23,6 +23,8 @@ pub(super) const PRESENCE_FORMAT: Format = Format::new("presence statistics", 1)
 pub struct Segment {
     pub positions: RangeInclusive<WritePosition>,
     pub raw_bytes: u64,
+    /// Whether a forced recovery has given up entries at some of the positions.
+    pub has_gaps: bool,
     /// `None` while the page has to be written.
     pub(super) page: Option<Hash>,
     /// Stored in the page.
@@ -150,6 +152,7 @@ impl Manifest {
         let create_listing = |segment: &Segment| SegmentListing {
             last_position: *segment.positions.end(),
             stripes: segment.stripes.clone(),
+            has_gaps: segment.has_gaps,
         };
         self.segments.iter().map(create_listing).collect()
     }

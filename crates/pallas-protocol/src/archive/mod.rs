@@ -8,6 +8,7 @@ mod config;
 mod context;
 mod coverage;
 mod effect;
+mod lost_stripes;
 mod maintenance;
 mod manifest;
 #[cfg(any(test, feature = "simulation"))]
@@ -25,8 +26,11 @@ mod tests;
 mod window;
 pub mod worker;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
+use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
 pub use self::config::ArchiveConfig;
@@ -74,6 +78,8 @@ pub struct Archive {
     epoch: Epoch,
     /// The root of the value that this epoch adopted.
     adopted_root: ArchiveRoot,
+    /// The stripes that this epoch's recovery order gives up.
+    permitted_losses: BTreeSet<Hash>,
     phase: Phase,
     /// The bytes of fragments that the last complete restore pulled.
     restored_bytes: Option<u64>,
@@ -88,6 +94,7 @@ impl Archive {
             adopted_root: ArchiveRoot::default(),
             phase: Phase::Idle,
             restored_bytes: None,
+            permitted_losses: BTreeSet::new(),
         }
     }
 
@@ -106,6 +113,7 @@ impl Archive {
         if let Phase::Serving(maintenance) = std::mem::take(&mut self.phase) {
             maintenance.stop(&mut self.context);
         }
+        self.permitted_losses.clear();
         self.context.messages.clear();
         self.context.deadline = None;
     }
@@ -262,9 +270,9 @@ impl Archive {
         self.context.quorum_needs = readiness::list_quorum_needs(value);
     }
 
-    /// Returns whether a bulk load needs the log to itself.
+    /// Returns whether a bulk load needs the log to itself, or the committed manifest still lists lost stripes.
     pub fn is_holding_admission(&self) -> bool {
-        matches!(&self.phase, Phase::Serving(maintenance) if maintenance.is_holding_admission())
+        matches!(&self.phase, Phase::Serving(maintenance) if maintenance.is_holding_admission() || maintenance.manifest.has_unpublished_losses())
     }
 
     /// Records that admission is held and every admitted write has been passed to [`Self::on_saved`].
@@ -284,9 +292,20 @@ impl Archive {
 
     /// Returns the ensemble that should replace `current`, or `None` to keep it or if too few devices are online.
     pub fn select_ensemble(&mut self, now: Instant, current: Option<&Ensemble>) -> Option<Ensemble> {
+        let (members, max_size) = (current.map_or(&[][..], AsRef::as_ref), self.context.config.max_ensemble_size);
+        self.context.presence.ensemble_ranking.update_ranks(now, members, self.context.tail.saved.batch, max_size);
         let selector = SetSelector { presence: &self.context.presence, now, has_statistics: self.has_statistics() };
-        let members = current.map_or(&[][..], |ensemble| &ensemble.members);
-        selector.select_ensemble(members, self.context.config.max_ensemble_size, &mut self.context.rng)
+        selector.select_ensemble(members, max_size, &mut self.context.rng)
+    }
+
+    /// Records that a sample of devices has been pinged, so that the ensemble can be compared with them.
+    pub fn start_survey(&mut self, now: Instant) {
+        self.context.presence.ensemble_ranking.start_survey(now);
+    }
+
+    /// Records how long `member` took to answer a ping.
+    pub fn record_round_trip(&mut self, now: Instant, member: Member, round_trip: Duration) {
+        self.context.presence.ensemble_ranking.record_round_trip(now, member, round_trip);
     }
 
     /// Returns the committed manifest, or as much of it as a restore has read.
@@ -354,7 +373,10 @@ impl Archive {
         apply(&mut self.context, &mut self.phase);
         match &mut self.phase {
             Phase::Idle => {}
-            Phase::Restoring(restore) => restore.puller.advance(&mut self.context),
+            Phase::Restoring(restore) => {
+                restore.puller.advance(&mut self.context);
+                self.give_up_permitted_stripes();
+            }
             Phase::RestoreFailed { retry_at } => {
                 if self.context.is_due(*retry_at) {
                     self.start_restore();

@@ -107,10 +107,13 @@ impl Restore {
         self.unverified.len()
     }
 
+    pub fn is_root_read(&self) -> bool {
+        self.root.is_none() || self.manifest.root.is_some()
+    }
+
     /// Returns whether the presence statistics of earlier servers have been loaded, if there are any.
     pub fn has_statistics(&self) -> bool {
-        let is_root_read = self.root.is_none() || self.manifest.root.is_some();
-        is_root_read && self.manifest.presence_page.is_none_or(|hash| !self.unverified.contains_key(&hash))
+        self.is_root_read() && self.manifest.presence_page.is_none_or(|hash| !self.unverified.contains_key(&hash))
     }
 
     /// Handles the result of work of [`Self::job`]. After an error, the restore cannot continue.
@@ -141,6 +144,23 @@ impl Restore {
             }
             Err(error) => return Err(error),
         }
+        self.install_if_verified(context);
+        Ok(())
+    }
+
+    /// Continues without the remaining stripes, if all of them are blocked and in `permitted_losses`.
+    pub fn give_up_stripes(&mut self, context: &mut Context, permitted_losses: &BTreeSet<Hash>) {
+        let is_dispensable =
+            |hash: &Hash| permitted_losses.contains(hash) || Some(*hash) == self.manifest.presence_page;
+        if self.is_blocked() && self.unverified.keys().all(is_dispensable) {
+            let lost = self.unverified.extract_if(.., |hash, _| permitted_losses.contains(hash));
+            self.manifest.remove_lost_stripes(&lost.map(|(hash, _)| hash).collect());
+            self.puller.refresh_blocked_stripes(&self.manifest);
+            self.install_if_verified(context);
+        }
+    }
+
+    fn install_if_verified(&mut self, context: &mut Context) {
         if self.phase == Phase::Fetching && self.unverified.values().all(|(_, kind)| *kind == StripeKind::Presence) {
             if matches!(self.purpose, RestorePurpose::Prefetch { .. }) {
                 self.phase = Phase::Complete;
@@ -149,7 +169,6 @@ impl Restore {
                 context.start_work(self.job, self.workspace, Work::InstallSegments(self.manifest.list_segments()));
             }
         }
-        Ok(())
     }
 
     pub fn get_status(&self, context: &Context, now: Instant) -> RestoreStatus {

@@ -3,6 +3,7 @@
 //! Statistics use *site time*: the seconds for which any server has observed the site. It survives a rebuild with the
 //! statistics and depends on no wall clock.
 
+pub mod ensemble_rank;
 mod history;
 pub mod selection;
 #[cfg(test)]
@@ -100,6 +101,7 @@ pub struct PresenceSnapshot {
 }
 
 pub struct Presence {
+    pub ensemble_ranking: ensemble_rank::EnsembleRanking,
     slot_seconds: u16,
     site_second: u64,
     /// The instant that corresponds to `site_second`.
@@ -115,6 +117,7 @@ pub struct Presence {
 impl Presence {
     pub fn new(slot_duration: Duration) -> Self {
         Self {
+            ensemble_ranking: Default::default(),
             slot_seconds: slot_duration.as_secs().clamp(1, u16::MAX.into()) as u16,
             site_second: 0,
             updated_at: Instant::default(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::ensemble_rank::{EnsembleRank, EnsembleRanking};
 use super::{DeviceRecord, Presence};
 use crate::ids::Member;
 use crate::quorum::{Ensemble, FAULT_BOUND, GENESIS_VOTER_COUNT, get_voter_quorum};
@@ -22,13 +23,14 @@ const CONNECTION_GRACE: Duration = Duration::from_secs(2);
 const AVAILABILITY_STEP: f64 = 0.01;
 
 /// The sizes and quorum of one kind of set.
-struct SetRules {
+struct SetRules<'a> {
     /// With fewer devices online, no set is selected.
     min_online_count: usize,
     /// Absent members are kept if the set would otherwise be smaller.
     min_size: usize,
     max_size: usize,
     get_quorum: fn(usize) -> usize,
+    ranking: Option<&'a EnsembleRanking>,
 }
 
 /// One decision about a set.
@@ -54,6 +56,7 @@ struct CandidateClass {
     is_healthy: bool,
     is_awake: bool,
     is_stable: bool,
+    ensemble_rank: EnsembleRank,
     is_member: bool,
     is_charging: bool,
 }
@@ -85,23 +88,31 @@ impl SetSelector<'_> {
     /// Returns the voters that should replace `current`, or `None` to keep them.
     pub fn select_voters(&self, current: &[Member], max_size: usize, rng: &mut impl Rng) -> Option<Vec<Member>> {
         let min_online_count = get_voter_quorum(PADDED_SIZE);
-        let rules = SetRules { min_online_count, min_size: PADDED_SIZE, max_size, get_quorum: get_voter_quorum };
+        let rules =
+            SetRules { min_online_count, min_size: PADDED_SIZE, max_size, get_quorum: get_voter_quorum, ranking: None };
         self.select_set(&rules, current, rng)
     }
 
     /// Returns the ensemble that should replace `current`, or `None` to keep it or if too few devices are online.
     pub fn select_ensemble(&self, current: &[Member], max_size: usize, rng: &mut impl Rng) -> Option<Ensemble> {
         let min_size = MIN_ENSEMBLE_SIZE;
-        let rules = SetRules { min_online_count: min_size, min_size, max_size, get_quorum: get_write_quorum };
+        let rules = SetRules {
+            min_online_count: min_size,
+            min_size,
+            max_size,
+            get_quorum: get_write_quorum,
+            ranking: Some(&self.presence.ensemble_ranking),
+        };
         self.select_set(&rules, current, rng).map(create_ensemble)
     }
 
     fn select_set(&self, rules: &SetRules, current: &[Member], rng: &mut impl Rng) -> Option<Vec<Member>> {
-        let mut candidates = self.list_candidates(current);
+        let mut candidates = self.list_candidates(rules, current);
         let size = self.choose_size(rules, current, &candidates);
         let is_change_due = current.is_empty()
             || self.has_members_to_replace(rules, current)
-            || self.has_statistics && is_improvable(rules, current, size, &candidates);
+            || self.has_statistics && is_improvable(rules, current, size, &candidates)
+            || rules.ranking.is_some_and(|ranking| ranking.allows_improvement) && has_outranked_member(&candidates);
         if candidates.len() < rules.min_online_count || !is_change_due {
             return None;
         }
@@ -113,15 +124,19 @@ impl SetSelector<'_> {
         (!is_unchanged).then_some(selected)
     }
 
-    fn list_candidates(&self, current: &[Member]) -> Vec<Candidate<'_>> {
+    fn list_candidates(&self, rules: &SetRules, current: &[Member]) -> Vec<Candidate<'_>> {
         let eligible = self.presence.devices.values().filter(|device| device.is_eligible());
         let candidates = eligible.map(|device| {
+            let (is_member, is_charging) = (current.contains(&device.member), device.session.is_charging);
+            let is_stable = self.presence.is_stable(device);
+            let rank = rules.ranking.map(|ranking| ranking.get_rank(device.member, is_member, is_charging, is_stable));
             let class = CandidateClass {
                 is_healthy: !device.has_failed(self.now),
                 is_awake: !device.is_transient(self.now),
-                is_stable: self.presence.is_stable(device),
-                is_member: current.contains(&device.member),
-                is_charging: device.session.is_charging,
+                is_stable,
+                ensemble_rank: rank.unwrap_or_default(),
+                is_member,
+                is_charging,
             };
             Candidate { device, class, availability: self.presence.get_availability(device), companion_count: 0 }
         });
@@ -176,6 +191,14 @@ fn is_improvable(rules: &SetRules, current: &[Member], size: usize, candidates: 
     let stable_count = count(|candidate| candidate.class.is_stable && candidate.is_preferred());
     let unstable_member_count = count(|candidate| candidate.class.is_member && !candidate.class.is_stable);
     can_grow || unstable_member_count > size.saturating_sub(stable_count)
+}
+
+/// Returns whether another device is as dependable as a member, and has a higher [`EnsembleRank`].
+fn has_outranked_member(candidates: &[Candidate]) -> bool {
+    let classes = || candidates.iter().map(|candidate| candidate.class);
+    classes().filter(|class| !class.is_member).max().is_some_and(|best| {
+        classes().any(|class| class.is_member && best > class && best.ensemble_rank > class.ensemble_rank)
+    })
 }
 
 /// Selects greedily, discounting each candidate for the selected members that it leaves together with.

@@ -45,7 +45,7 @@ pub(super) fn edit_document(
 }
 
 /// A JSON value that is parsed only as deep as edits reach, so a run of edits parses the record once.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) enum Document {
     Text(Bytes),
     Object(IndexMap<String, Document>),

@@ -35,7 +35,7 @@ impl RecordState {
 }
 
 /// Applies the log entries of one record in order, and serializes the result once.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct RecordReplay {
     document: Option<Document>,
     version: WritePosition,

@@ -7,7 +7,7 @@ use super::election::Election;
 use crate::forced_recovery::{RecoveryOrder, RecoveryRequest};
 use crate::identity::{CertificateError, Revocation};
 use crate::ids::Member;
-use crate::register::RegisterValue;
+use crate::register::{RegisterValue, Version};
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdministrationError {
@@ -21,6 +21,8 @@ pub enum AdministrationError {
     OwnKey,
     #[error("no connected device holds a register value; bring more of the site's devices online first")]
     NoValue,
+    #[error("the connected devices hold no readable manifest; bring more of the site's devices online first")]
+    NoManifest,
     #[error("this server is serving, so the site needs no forced recovery")]
     NotBlocked,
     #[error("the recovery order is not signed by this fleet's key")]
@@ -41,7 +43,7 @@ impl Server {
         term.add_revocation(&mut self.context, revocation).then_some(()).ok_or(AdministrationError::RevokedSigner)
     }
 
-    /// Returns a request to give up every voter and tail holder that is not connected now.
+    /// Returns a request to give up every voter and tail holder that is not connected, and every blocked stripe.
     pub fn create_recovery_request(&self) -> Result<RecoveryRequest, AdministrationError> {
         self.check_blocked()?;
         let value = self.get_newest_value().ok_or(AdministrationError::NoValue)?;
@@ -49,17 +51,45 @@ impl Server {
         let memberships = self.discovery.membership.as_deref().into_iter().chain([&value.membership]);
         let voters = memberships.flat_map(|membership| membership.voter_sets.iter().flatten());
         let tail_holders = value.extents.iter().flat_map(|extent| extent.iter_named_members());
+        let is_rollback = self.context.archive.is_root_blocked();
+        let base = if is_rollback { self.find_older_version(value.version())? } else { value.version() };
+        // A voter with a newer value cannot promise for an older one.
+        let newer_members: BTreeSet<Member> = self
+            .iter_value_versions()
+            .filter(|(_, version)| is_rollback && *version > base)
+            .map(|(member, _)| member)
+            .collect();
         Ok(RecoveryRequest {
+            site_name: self.context.config.site.name.clone(),
             genesis: value.membership.genesis,
-            base: value.version(),
+            base,
+            is_rollback,
             candidate: self.context.candidate,
             generation: self.discovery.epochs.highest.generation.saturating_add(1),
             excluded: voters
                 .chain(tail_holders)
-                .filter(|(member, _)| !connected.contains(member))
+                .filter(|(member, _)| !connected.contains(member) || newer_members.contains(member))
                 .map(|(member, name)| (*member, name.clone()))
                 .collect(),
+            lost_stripes: self.context.archive.list_blocked_stripes(),
+            sealed_position: value.archive.sealed.write,
+            connected_device_count: connected.len(),
         })
+    }
+
+    fn iter_value_versions(&self) -> impl Iterator<Item = (Member, Version)> {
+        let sessions = self.context.sessions.values();
+        sessions
+            .filter_map(|session| Some((self.discovery.get_member(session)?, session.report.as_ref()?.value_version)))
+    }
+
+    /// Returns the newest version below `version` that a connected device has reported.
+    fn find_older_version(&self, version: Version) -> Result<Version, AdministrationError> {
+        let versions = self.iter_value_versions().map(|(_, reported)| reported);
+        versions
+            .filter(|&reported| Version::default() < reported && reported < version)
+            .max()
+            .ok_or(AdministrationError::NoManifest)
     }
 
     /// Starts an election in which the members that `order` excludes are not waited for.
@@ -75,8 +105,8 @@ impl Server {
         {
             return Err(AdministrationError::OutdatedOrder);
         }
-        self.recovery_order = Some(order);
         self.end_term();
+        self.recovery_order = Some(order);
         self.election = Election::start_pre_vote(self.context.now, &mut self.discovery, false);
         Ok(())
     }

@@ -7,6 +7,7 @@ use pallas_codec::hash::Hash;
 use super::Effect;
 use super::context::{Context, Session};
 use crate::acceptor::message::{DeviceReport, KnownEpochs, Probe};
+use crate::forced_recovery::RecoveryOrder;
 use crate::ids::{ConnectionId, Member};
 use crate::message::ServerMessage;
 use crate::register::{Membership, RegisterValue, Version};
@@ -131,15 +132,20 @@ impl Discovery {
     }
 
     /// Asks the device with the newest value for it, unless that value is known or a request is outstanding.
-    pub fn fetch_newest_value(&mut self, context: &mut Context) {
+    pub fn fetch_newest_value(&mut self, context: &mut Context, order: Option<&RecoveryOrder>) {
         if self.value_request.is_some_and(|asked| context.sessions.contains_key(&asked)) {
             return;
         }
+        // The device that was asked last may have replaced the value that it had reported.
+        self.value.take_if(|value| order.is_some_and(|order| order.request.excludes_version(value.version())));
         let known_version = self.value.as_deref().map(RegisterValue::version).unwrap_or_default();
         self.value_request = context
             .sessions
             .iter()
             .filter(|(_, session)| get_value_version(session) > known_version && !self.is_foreign(session))
+            .filter(|(_, session)| {
+                order.is_none_or(|order| !order.request.excludes_version(get_value_version(session)))
+            })
             .max_by_key(|(_, session)| get_value_version(session))
             .map(|(&connection, _)| connection);
         if let Some(connection) = self.value_request {

@@ -116,7 +116,7 @@ impl Election {
             Self::Idle | Self::Backoff { .. } => return None,
             Self::PreVote { .. } | Self::Claiming { .. } => {}
         }
-        discovery.fetch_newest_value(context);
+        discovery.fetch_newest_value(context, order);
         if let Self::PreVote { grants, next_refresh, .. } = self {
             if context.now >= *next_refresh {
                 *next_refresh = context.now + REFRESH_INTERVAL;

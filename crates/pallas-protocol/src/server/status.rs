@@ -1,12 +1,14 @@
 //! What a [`Server`](super::Server) reports to its operators.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
 use serde::{Deserialize, Serialize};
 
 use super::Server;
+use super::term::Term;
 use crate::archive::status::PrefetchStatus;
 use crate::archive::{Archive, ArchiveStatus};
 use crate::forced_recovery::LossReport;
@@ -99,7 +101,7 @@ impl NeededDevices {
     }
 }
 
-/// What a forced recovery may have lost from the tail.
+/// What a forced recovery may have lost.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForcedRecoveryStatus {
     pub epoch: u64,
@@ -108,16 +110,22 @@ pub struct ForcedRecoveryStatus {
     pub restore_point: WritePosition,
     /// The devices whose return may let the server salvage such writes.
     pub salvage_devices: Vec<Arc<str>>,
+    /// The writes that the current epoch has read from those devices, including those that the log already had.
+    pub salvaged_write_count: usize,
+    /// Sealed writes within these positions are lost, unless their stripes were completed after the request.
+    pub incomplete_ranges: Vec<RangeInclusive<WritePosition>>,
 }
 
-impl From<&LossReport> for ForcedRecoveryStatus {
-    fn from(report: &LossReport) -> Self {
+impl ForcedRecoveryStatus {
+    fn new(report: &LossReport, term: Option<&Term>) -> Self {
         let holders: BTreeSet<_> = report.quarantined_extents.iter().flat_map(|extent| &extent.member_names).collect();
         Self {
             epoch: report.epoch.into(),
             excluded_devices: report.excluded_devices.clone(),
             restore_point: report.restore_point,
             salvage_devices: holders.into_iter().cloned().collect(),
+            salvaged_write_count: term.map_or(0, |term| term.count_salvaged_writes(report)),
+            incomplete_ranges: report.incomplete_ranges.clone(),
         }
     }
 }
@@ -166,7 +174,8 @@ impl Server {
             status.ensemble =
                 list_member_statuses(open_extent.flat_map(|extent| extent.iter_named_members()), is_online);
             status.epoch_history.clone_from(&value.epoch_history);
-            status.forced_recoveries = value.loss_reports.iter().map(Into::into).collect();
+            status.forced_recoveries =
+                value.loss_reports.iter().map(|report| ForcedRecoveryStatus::new(report, self.term.as_ref())).collect();
         }
         if let Some(term) = &self.term {
             (status.saved_position, status.sealed_position) = term.get_positions();

@@ -73,7 +73,7 @@ impl AdminClient {
         self.send_request(&AdminRequest::RunDrill)
     }
 
-    fn send_request<T: DeserializeOwned>(&mut self, request: &AdminRequest) -> Result<T> {
+    pub(super) fn send_request<T: DeserializeOwned>(&mut self, request: &AdminRequest) -> Result<T> {
         let response: Result<T, String> = write_message(&self.0, request)
             .and_then(|()| read_message(&self.0))
             .context("the server did not answer; check that it is still running, then repeat the command")?;

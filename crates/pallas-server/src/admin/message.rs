@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use anyhow::{Result, ensure};
 use pallas_codec::entry::RecordKey;
 use pallas_codec::versioned::Format;
+use pallas_protocol::forced_recovery::RecoveryOrder;
 use pallas_protocol::identity::Revocation;
 use pallas_protocol::query::Query;
 use pallas_protocol::transport::MAX_MESSAGE_BYTES;
@@ -27,6 +28,9 @@ pub(super) enum AdminRequest {
     CommitStagedWrites(SegmentLayout),
     RunQuery(Query),
     HashRecords(Vec<RecordKey>),
+    GetStatus,
+    CreateRecoveryRequest,
+    ForceRecovery(Box<RecoveryOrder>),
 }
 
 /// Writes the length of the encoded `message` as 4 little-endian bytes, then the encoding.

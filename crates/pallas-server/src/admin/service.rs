@@ -9,6 +9,7 @@ use anyhow::Result;
 use pallas_protocol::merge_policy::MergePolicy;
 use serde::Serialize;
 
+use super::forced_recovery::{apply_order, create_request};
 use super::import::{IDLE_TIMEOUT, Importer};
 use super::message::{AdminRequest, read_message, write_message};
 use super::reads::StoreReader;
@@ -85,6 +86,15 @@ impl AdminService {
                     send_response(stream, self.archive.check_readiness().map_err(Into::into))
                 }
                 AdminRequest::RunDrill => send_response(stream, self.archive.run_drill().map_err(Into::into)),
+                AdminRequest::GetStatus => {
+                    send_response(stream, self.runtime.block_on(self.server.get_status()).map_err(Into::into))
+                }
+                AdminRequest::CreateRecoveryRequest => {
+                    send_response(stream, self.runtime.block_on(create_request(&self.server)))
+                }
+                AdminRequest::ForceRecovery(order) => {
+                    send_response(stream, self.runtime.block_on(apply_order(&self.server, *order)))
+                }
             }?;
         }
     }

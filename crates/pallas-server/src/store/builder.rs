@@ -84,7 +84,8 @@ pub(super) fn build_segment(
         }
     }
 
-    let segment = Segment::assemble(positions.clone(), blocks, dictionary_parts)?;
+    let has_gaps = inputs.clone().any(|segment| segment.has_gaps);
+    let segment = Segment::assemble(positions.clone(), has_gaps, blocks, dictionary_parts)?;
     SegmentIndexer { files, view, segment: &segment, priority }.prepare_indexes()?;
     let parts = segment.dictionary_parts.iter().map(|part| (part.file.name.id, part.summary.stripe_size));
     let stripes = parts.chain(segment.list_blocks().map(|block| (block.file.name.id, block.summary.stripe_size)));

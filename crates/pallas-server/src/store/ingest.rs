@@ -61,6 +61,10 @@ impl Ingester {
         self.0.lock().dictionaries.clear();
     }
 
+    pub fn is_deferred(&self, stripe_hash: Hash) -> bool {
+        self.0.lock().deferred_blocks.contains_key(&stripe_hash)
+    }
+
     pub fn retain_deferred_blocks(&self, retained: &HashSet<Hash>) {
         self.0.lock().deferred_blocks.retain(|id, _| retained.contains(id));
     }

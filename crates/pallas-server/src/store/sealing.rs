@@ -98,10 +98,12 @@ impl RecordStore {
             for &hash in &listing.stripes {
                 match DictionaryPart::open(&self.shared.files, hash) {
                     Ok(part) => dictionary_parts.push(part),
+                    // The block's dictionary was lost.
+                    Err(_) if listing.has_gaps && self.shared.ingester.is_deferred(hash) => {}
                     Err(_) => blocks.push(self.open_block(hash)?),
                 }
             }
-            Segment::assemble(positions, blocks, dictionary_parts).map(Arc::new)
+            Segment::assemble(positions, listing.has_gaps, blocks, dictionary_parts).map(Arc::new)
         };
         listings.iter().map(resolve_segment).collect()
     }

@@ -23,6 +23,8 @@ pub(super) struct Segment {
     /// See [`compute_segment_id`].
     pub id: Hash,
     pub positions: PositionRange,
+    /// Whether a forced recovery has given up the entries at some of the positions.
+    pub has_gaps: bool,
     /// The blocks with many entries and the standalone blocks. Their keys interleave, so each kind is a run of its own.
     runs: Vec<BlockRun>,
     pub dictionary_parts: Vec<DictionaryPart>,
@@ -37,9 +39,11 @@ pub(super) fn compute_segment_id(stripe_hashes: impl Iterator<Item = Hash>) -> H
 }
 
 impl Segment {
-    /// Fails unless `blocks`, in any order, hold as many entries as `positions` has, all within it.
+    /// Fails unless `blocks`, in any order, hold as many entries as `positions` has (any number with `has_gaps`), all
+    /// within it.
     pub fn assemble(
         positions: PositionRange,
+        has_gaps: bool,
         mut blocks: Vec<Block>,
         dictionary_parts: Vec<DictionaryPart>,
     ) -> Result<Self> {
@@ -55,7 +59,8 @@ impl Segment {
         blocks.sort_by(|left, right| left.summary.first_key.cmp(&right.summary.first_key));
         let (standalone, shared): (Vec<_>, Vec<_>) = blocks.into_iter().partition(|block| block.summary.is_standalone);
         let runs = [shared, standalone].into_iter().filter(|blocks| !blocks.is_empty()).map(BlockRun).collect();
-        let segment = Self { id, positions, runs, dictionary_parts, last_sequences, indexes: Mutex::default() };
+        let segment =
+            Self { id, positions, has_gaps, runs, dictionary_parts, last_sequences, indexes: Mutex::default() };
         if segment.is_complete() {
             Ok(segment)
         } else {
@@ -66,7 +71,7 @@ impl Segment {
     fn is_complete(&self) -> bool {
         let (first, last) = (self.positions.start(), self.positions.end());
         let summaries = || self.list_blocks().map(|block| &block.summary);
-        first.0 + summaries().map(|summary| summary.entry_count).sum::<u64>() == last.0 + 1
+        (self.has_gaps || first.0 + summaries().map(|summary| summary.entry_count).sum::<u64>() == last.0 + 1)
             && summaries().all(|summary| first <= summary.positions.start() && summary.positions.end() <= last)
             && self
                 .runs

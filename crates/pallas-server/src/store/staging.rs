@@ -164,7 +164,7 @@ fn append_run(files: &FileSet, view: &View, writes: &mut [PositionedWrite]) -> R
         Block::create(files, FileName::create_temporary(), &entries, 0)
     });
     let positions = get_next_position(view.get_position())..=WritePosition(view.get_position().0 + writes.len() as u64);
-    let run = Segment::assemble(positions, blocks.collect::<Result<_>>()?, Vec::new())?;
+    let run = Segment::assemble(positions, false, blocks.collect::<Result<_>>()?, Vec::new())?;
     View::new(view.segments.iter().cloned().chain([Arc::new(run)]).collect(), view.checkpoints.clone())
 }
 
@@ -186,7 +186,7 @@ fn copy_run_from(files: &FileSet, run: &Segment, start: WritePosition) -> Result
         let entries: Vec<_> = block.scan_all().filter_ok(|entry| start <= entry.position).try_collect()?;
         blocks.push(Block::create(files, FileName::create_temporary(), &entries, 0)?);
     }
-    Segment::assemble(start..=*run.positions.end(), blocks, Vec::new())
+    Segment::assemble(start..=*run.positions.end(), false, blocks, Vec::new())
 }
 
 fn get_key((_, admitted): &PositionedWrite) -> &RecordKey {

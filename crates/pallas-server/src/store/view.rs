@@ -89,10 +89,13 @@ impl View {
         let Checkpoint { position, state } = self.checkpoints.find_newest(key, as_of);
         let mut replay = RecordReplay::new(state);
         let mut replay_length = 0;
+        let has_gaps = self.segments.iter().any(|segment| segment.has_gaps);
         for entry in self.scan_replay(key, get_next_position(position)..=as_of)? {
             let entry = entry?;
+            // After a forced recovery, an entry may depend on one that was lost. It then has no effect.
+            let fallback = has_gaps.then(|| replay.clone());
             let report_conflict = |source| StoreError::InconsistentLog { position: entry.position, source };
-            replay = replay.apply_entry(&entry).map_err(report_conflict)?;
+            replay = replay.apply_entry(&entry).or_else(|source| fallback.ok_or_else(|| report_conflict(source)))?;
             replay_length += 1;
         }
         let checkpoint = Checkpoint { position: as_of, state: replay.into_state() };

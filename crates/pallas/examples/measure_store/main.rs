@@ -77,7 +77,11 @@ fn main() -> Result<()> {
 }
 
 fn install_segments(store: &RecordStore, segments: &[(WritePosition, Vec<Hash>)]) -> Result<()> {
-    let listings = segments.iter().cloned().map(|(last_position, stripes)| SegmentListing { last_position, stripes });
+    let listings = segments.iter().cloned().map(|(last_position, stripes)| SegmentListing {
+        last_position,
+        stripes,
+        has_gaps: false,
+    });
     Ok(store.install_segments(&Vec::from_iter(listings))?)
 }
 

@@ -9,6 +9,7 @@ mod fleet;
 mod import;
 mod invite;
 mod network_options;
+mod restore;
 mod revoke;
 mod serve;
 mod site;
@@ -35,6 +36,9 @@ pub enum Command {
     Drill(check::CheckArguments),
     /// Write the records or the history of a running server as NDJSON or CSV
     Export(export::ExportCommand),
+    /// Force a recovery when devices that a spare needs are gone for good. An ordinary rebuild needs only `serve`
+    #[command(subcommand)]
+    Restore(restore::RestoreCommand),
     /// Create a fleet, and see the state of its sites
     #[command(subcommand)]
     Fleet(fleet::FleetCommand),
@@ -73,6 +77,7 @@ impl Command {
             Self::Check(arguments) => arguments.run_check(),
             Self::Drill(arguments) => arguments.run_drill(),
             Self::Export(command) => command.run(),
+            Self::Restore(command) => command.run(),
             Self::Fleet(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Credential(command) => command.run(),

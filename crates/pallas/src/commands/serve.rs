@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use bytesize::ByteSize;
 use clap::Args;
 use pallas_net::Credential;
 use pallas_protocol::archive::ArchiveConfig;
@@ -40,6 +41,18 @@ pub struct ServeCommand {
     /// Longest time from saving a write to sealing it [default: 1m]
     #[arg(long, value_name = "DURATION", help_heading = "Tuning")]
     seal_interval: Option<humantime::Duration>,
+    /// Size of the unsealed writes that starts a seal early [default: 16MiB]
+    #[arg(long, value_name = "SIZE", help_heading = "Tuning")]
+    seal_size: Option<ByteSize>,
+    /// Time between scheduled drills [default: 7days]
+    #[arg(long, value_name = "DURATION", help_heading = "Tuning")]
+    drill_interval: Option<humantime::Duration>,
+    /// Largest number of voters [default: 51]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(7..=51), help_heading = "Tuning")]
+    max_voters: Option<u8>,
+    /// Largest number of devices that hold each new write [default: 12]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(7..=24), help_heading = "Tuning")]
+    max_ensemble: Option<u8>,
     /// Growth of the history between full merges, or time-ordered for none
     #[arg(long, value_name = "POLICY", default_value_t, help_heading = "Tuning")]
     merge_policy: MergePolicy,
@@ -51,6 +64,10 @@ impl ServeCommand {
         if let Some(interval) = self.seal_interval {
             archive.seal_interval = interval.into();
         }
+        archive.seal_raw_bytes = self.seal_size.map_or(archive.seal_raw_bytes, |size| size.0);
+        archive.drill_interval = self.drill_interval.map(Into::into).or(archive.drill_interval);
+        archive.max_voter_count = self.max_voters.map_or(archive.max_voter_count, usize::from);
+        archive.max_ensemble_size = self.max_ensemble.map_or(archive.max_ensemble_size, usize::from);
         let options = ServerOptions {
             credential: Credential::load(&self.credential, Role::Server)?,
             data_directory: self.data_dir,

@@ -5,6 +5,7 @@ mod device_faults;
 mod device_library;
 mod device_openapi;
 mod enrolment;
+mod forced_recovery;
 mod harness;
 mod import_export;
 mod readiness;

@@ -91,10 +91,11 @@ fn take_staged_segment(manifest: &mut Manifest, positions: &RangeInclusive<Write
 }
 
 fn promote_segment(manifest: &mut Manifest, positions: &RangeInclusive<WritePosition>) -> Option<()> {
-    let merged = take_staged_segment(manifest, positions)?;
+    let mut merged = take_staged_segment(manifest, positions)?;
     let first_index = manifest.segments.iter().position(|input| input.positions.start() == positions.start())?;
     let last_index = manifest.segments.iter().position(|input| input.positions.end() == positions.end())?;
     RareState::SegmentsMerged.record();
+    merged.has_gaps = manifest.segments[first_index..=last_index].iter().any(|input| input.has_gaps);
     manifest.segments.splice(first_index..=last_index, [merged]);
     Some(())
 }

@@ -121,7 +121,8 @@ impl Maintenance {
         let Some(Job { purpose, built_hashes, raw_bytes }) = self.running_jobs.remove(&id) else { return };
         self.backoffs.retain(|kind, _| self.unfinished_jobs.get(&id) != Some(kind));
         let new_stripes: Vec<Arc<Stripe>> = stripes.into_iter().map(Arc::new).collect();
-        let create_segment = |positions| Segment { positions, raw_bytes, page: None, stripes: built_hashes.clone() };
+        let create_segment =
+            |positions| Segment { positions, raw_bytes, has_gaps: false, page: None, stripes: built_hashes.clone() };
         let edits = match purpose {
             Purpose::Manifest => return self.on_metadata_placed(context, id, &built_hashes, new_stripes),
             Purpose::Seal { positions, sealed } | Purpose::Import { positions, sealed } => {

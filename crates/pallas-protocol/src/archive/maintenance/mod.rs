@@ -84,6 +84,10 @@ impl Maintenance {
     pub fn start(context: &mut Context, epoch: Epoch, root: ArchiveRoot, restore: Restore) -> Self {
         let mut auditor = Auditor::new(context.now, epoch);
         auditor.add_suspects(restore.puller.faulty_holders());
+        let mut publisher = Publisher::default();
+        if restore.manifest.has_unpublished_losses() {
+            publisher.request_publication();
+        }
         Self {
             epoch,
             root,
@@ -93,7 +97,7 @@ impl Maintenance {
             backoffs: BTreeMap::new(),
             placer: Placer::new(context.now, epoch),
             deferred_placement: None,
-            publisher: Publisher::default(),
+            publisher,
             garbage: Garbage::new(epoch),
             auditor,
             local_files: LocalFiles::new(context),

@@ -14,8 +14,8 @@ use crate::server::tail::{Chunk, encode_large_write};
 use crate::simulation::{Mutation, RareState};
 use crate::write::{AdmittedWrite, Receipt, Write};
 
-/// A batch ends with the turn that reaches this size. Its fragments then take about 40 ms of a 50 Mbit/s link.
-const MAX_BATCH_BYTES: usize = 256 << 10;
+/// A batch ends with the turn that reaches this size. Its fragments then take about 20 ms of a 50 Mbit/s link.
+const MAX_BATCH_BYTES: usize = 128 << 10;
 
 /// A device has offered more than its credit.
 #[derive(Debug)]

@@ -1,10 +1,11 @@
 //! Recovering writes from the extents that a forced recovery gave up, as their holders return.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::acceptor::message::AcceptorResponse;
 use crate::ids::Member;
-use crate::register::RegisterValue;
+use crate::register::{ExtentId, RegisterValue};
 use crate::server::context::Context;
 use crate::server::tail::{ExtentReader, LogBuilder};
 use crate::server::term::Roster;
@@ -19,12 +20,18 @@ const OUTBOX_PRIORITY_PERIOD: Duration = Duration::from_secs(30);
 pub struct Salvage {
     readers: Vec<ExtentReader>,
     start_time: Instant,
+    /// The number of writes decoded from each extent.
+    pub write_counts: BTreeMap<ExtentId, usize>,
 }
 
 impl Salvage {
     pub fn start(context: &mut Context, roster: &Roster, value: &RegisterValue) -> Self {
         let extents = value.loss_reports.iter().flat_map(|report| &report.quarantined_extents);
-        let mut salvage = Self { readers: extents.cloned().map(ExtentReader::new).collect(), start_time: context.now };
+        let mut salvage = Self {
+            readers: extents.cloned().map(ExtentReader::new).collect(),
+            start_time: context.now,
+            write_counts: BTreeMap::new(),
+        };
         roster.list_online_members().into_iter().for_each(|member| salvage.request_inventory(context, roster, member));
         salvage
     }
@@ -54,7 +61,9 @@ impl Salvage {
             if context.now - self.start_time >= OUTBOX_PRIORITY_PERIOD {
                 for batch in reader.take_batches_when_idle(roster) {
                     RareState::BatchSalvaged.record();
-                    writes.extend(log.append_batch(batch).writes);
+                    let batch_writes = log.append_batch(batch).writes;
+                    *self.write_counts.entry(reader.extent().id).or_default() += batch_writes.len();
+                    writes.extend(batch_writes);
                 }
             }
         }

@@ -16,8 +16,8 @@ use crate::server::context::Context;
 use crate::server::term::Roster;
 use crate::simulation::{Mutation, RareState};
 
-/// The limit on unsaved fragment bytes: enough to fill a 50 Mbit/s link, yet only about 150 ms of queueing on it.
-const MAX_UNSAVED_BYTES: usize = 768 << 10;
+/// The limit on unsaved fragment bytes: enough to fill a 50 Mbit/s link, yet only about 60 ms of queueing on it.
+const MAX_UNSAVED_BYTES: usize = 384 << 10;
 const MAX_UNSAVED_BATCHES: usize = 64;
 
 /// A slow member is sent no more until it catches up. It skips the batches that the others save meanwhile.

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use crate::time::Instant;
 
-/// A round costs at least two packets for each member, whatever it carries. Starting one every half round trip bounds
-/// that airtime on Wi-Fi, adds a quarter of a round trip to the mean latency, and adapts itself to a faster link.
-const INTERVAL_PER_ROUND_TRIP: f64 = 0.5;
+/// A round costs at least two packets for each member, whatever it carries. On Wi-Fi, rounds are therefore
+/// [`MAX_INTERVAL`] apart. The interval shrinks with the round trip only on a link that is much faster.
+const INTERVAL_PER_ROUND_TRIP: f64 = 2.0;
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_INTERVAL: Duration = Duration::from_millis(25);
 

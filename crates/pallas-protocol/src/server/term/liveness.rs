@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::seq::IndexedRandom;
+
 use super::{Phase, Term};
 use crate::acceptor::message::{AcceptorRequest, DeviceReport};
 use crate::client_message::{RestoreProgress, SiteState};
@@ -18,6 +20,11 @@ use crate::simulation::RareState;
 const ROUND_STALL_TIMEOUT: Duration = Duration::from_millis(400);
 
 const STORAGE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A busy site pings a sample of its devices, so that the ensemble can move to the nearest. An idle site does not.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(30);
+pub(super) const ROUNDS_PER_SURVEY: u64 = 200;
+const SURVEY_DEVICE_COUNT: usize = 128;
 
 impl Term {
     /// Adds a device that has accepted the certificate, and sends it what it missed while it was away.
@@ -85,6 +92,7 @@ impl Term {
         self.roster.expire_pings(context);
         self.send_heartbeats(context);
         self.check_ensemble(context);
+        self.survey_round_trips(context);
         self.proposer.replace_witnesses(context, &self.roster);
         for (member, _) in self.retry_times.extract_if(.., |_, retry_time| *retry_time <= now).collect::<Vec<_>>() {
             self.resend_requests(context, member);
@@ -106,6 +114,18 @@ impl Term {
         let ensemble = self.replicator.iter().flat_map(|replicator| &replicator.extent().ensemble.members);
         for member in membership.iter_voters().chain(ensemble.copied()) {
             self.roster.send_heartbeat_if_due(context, member);
+        }
+    }
+
+    fn survey_round_trips(&mut self, context: &mut Context) {
+        let round = self.replicator.as_ref().map_or(0, |replicator| replicator.rounds().last_started());
+        let (next_time, next_round) = self.next_survey;
+        if context.now >= next_time && round >= next_round {
+            self.next_survey = (context.now + SURVEY_INTERVAL, round + ROUNDS_PER_SURVEY);
+            context.archive.start_survey(context.now);
+            for &member in self.roster.list_online_members().choose_multiple(&mut context.rng, SURVEY_DEVICE_COUNT) {
+                self.roster.send_heartbeat_if_due(context, member);
+            }
         }
     }
 

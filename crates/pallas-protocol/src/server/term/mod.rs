@@ -29,6 +29,7 @@ use super::tail::{RecoveredTail, Replicator, TailRecovery};
 use crate::acceptor::message::{AcceptorRequest, AcceptorResponse};
 use crate::client_message::{ClientReply, ClientRequest, ReadRefusal, SiteState};
 use crate::epoch_certificate::EpochCertificate;
+use crate::forced_recovery::LossReport;
 use crate::ids::{ConnectionId, Epoch, LogPoint, Member};
 use crate::message::{DeviceBody, ServerBody};
 use crate::register::RegisterValue;
@@ -66,6 +67,8 @@ pub(super) struct Term {
     started_at: Instant,
     /// The last time at which w members of the ensemble were online.
     ensemble_available_at: Instant,
+    /// The earliest time and round of the next survey of round trips.
+    next_survey: (Instant, u64),
 }
 
 impl Term {
@@ -76,6 +79,9 @@ impl Term {
             RareState::JointValueAdopted.record();
         }
         context.archive.start_epoch(context.now, epoch, adopted_value.archive.clone());
+        if let Some(order) = &certificate.order {
+            context.archive.permit_losses(order.request.lost_stripes.hashes.clone());
+        }
         let excluded = certificate.order.as_ref().map(|order| order.request.get_excluded_members());
         let mut term = Self {
             certificate: Arc::new(certificate),
@@ -89,6 +95,7 @@ impl Term {
             retry_times: BTreeMap::new(),
             started_at: context.now,
             ensemble_available_at: context.now,
+            next_survey: (context.now, liveness::ROUNDS_PER_SURVEY),
         };
         for connection in context.list_connections() {
             term.send_certificate(context, connection);
@@ -119,6 +126,11 @@ impl Term {
     /// Returns the saved and the sealed position.
     pub fn get_positions(&self) -> (WritePosition, WritePosition) {
         (self.notices.current().saved_position, self.notices.current().sealed_position)
+    }
+
+    pub fn count_salvaged_writes(&self, report: &LossReport) -> usize {
+        let Phase::Serving(service) = &self.phase else { return 0 };
+        report.quarantined_extents.iter().filter_map(|extent| service.salvage.write_counts.get(&extent.id)).sum()
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
@@ -156,7 +168,8 @@ impl Term {
 
     fn handle_response(&mut self, context: &mut Context, member: Member, response: AcceptorResponse) {
         match response {
-            AcceptorResponse::Promised(_) | AcceptorResponse::Certified | AcceptorResponse::Heartbeat => {}
+            AcceptorResponse::Promised(_) | AcceptorResponse::Certified => {}
+            AcceptorResponse::Heartbeat => self.roster.record_heartbeat_response(context, member),
             AcceptorResponse::Accepted(version) => self.proposer.on_accepted(member, version),
             AcceptorResponse::Appended { extent, round, positions } => {
                 if let Some(replicator) = self.replicator.as_mut().filter(|current| current.extent().id == extent) {

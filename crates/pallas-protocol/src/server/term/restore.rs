@@ -74,11 +74,16 @@ impl Term {
         let Phase::CommittingRestorePoint(tail) = &self.phase else { return None };
         let start = EpochStart { epoch: self.epoch(), restore_point: tail.restore_point.write };
         let request = self.certificate.order.as_ref().map(|order| &order.request);
+        // The commit overwrites older values, which a rollback needs if the root of the manifest is lost.
+        if request.is_some() && !context.archive.is_root_read() {
+            return None;
+        }
         let voter_sets = self.select_first_voter_sets(context, request)?;
         let loss_report = request.map(|request| LossReport {
             epoch: start.epoch,
             excluded_devices: request.excluded.values().cloned().collect(),
             restore_point: start.restore_point,
+            incomplete_ranges: request.lost_stripes.segment_ranges.clone(),
             quarantined_extents: tail.abandoned_extents.clone(),
         });
         let format_version = context.config.archive.format_version;

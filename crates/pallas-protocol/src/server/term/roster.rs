@@ -33,7 +33,10 @@ struct Contact {
     connection: ConnectionId,
     last_heard_at: Instant,
     next_heartbeat_at: Instant,
+    /// Any message ends it.
     ping: Option<Ping>,
+    /// The send time of the oldest heartbeat whose own response is outstanding.
+    heartbeat_sent_at: Option<Instant>,
     /// False from a missed deadline until the next message.
     is_online: bool,
 }
@@ -130,13 +133,26 @@ impl Roster {
         }
     }
 
+    pub fn record_heartbeat_response(&mut self, context: &mut Context, member: Member) {
+        if let Some(sent_at) = self.contacts.get_mut(&member).and_then(|contact| contact.heartbeat_sent_at.take()) {
+            context.archive.record_round_trip(context.now, member, context.now - sent_at);
+        }
+    }
+
     fn activate_connection(&mut self, context: &mut Context, connection: ConnectionId, member: Member) {
         let Some(name) = context.sessions.get(&connection).map(|session| session.peer.name.clone()) else { return };
         let now = context.now;
         self.remove_contact(context, member);
         context.archive.on_online(now, member, name.clone());
-        let contact =
-            Contact { name, connection, last_heard_at: now, next_heartbeat_at: now, ping: None, is_online: true };
+        let contact = Contact {
+            name,
+            connection,
+            last_heard_at: now,
+            next_heartbeat_at: now,
+            ping: None,
+            heartbeat_sent_at: None,
+            is_online: true,
+        };
         self.contacts.insert(member, contact);
         self.arrivals.push(member);
     }
@@ -177,6 +193,7 @@ impl Roster {
             return;
         }
         contact.ping = Some(Ping { sent_at: context.now, deadline });
+        contact.heartbeat_sent_at.get_or_insert(context.now);
         contact.next_heartbeat_at = context.now + HEARTBEAT_INTERVAL;
         self.send_request(context, member, AcceptorRequest::Heartbeat { has_quorum: self.has_quorum });
     }

@@ -107,3 +107,30 @@ fn returned_voters_cannot_carry_the_old_value_into_the_new_generation() {
     cluster.wait_for_state(next_spare, Serving);
     assert_eq!(cluster.get_log(next_spare), [write.id]);
 }
+
+#[test]
+fn a_second_order_rolls_back_to_an_older_value_if_the_manifest_root_is_lost() {
+    let mut cluster = Cluster::start_site(30);
+    let (flooded, survivors) = split_devices(&cluster);
+    let evening_write = cluster.save_write(flooded[0]);
+    cluster.wait_until_sealed(0);
+    cluster.disconnect_devices(&survivors);
+    cluster.save_write(flooded[0]);
+    cluster.wait_until_sealed(0);
+    // This device becomes a witness of a value whose manifest only the flooded devices hold.
+    cluster.connect_devices(0, &survivors[..1]);
+    cluster.run_for_seconds(1);
+    let spare = start_blocked_spare(&mut cluster, &survivors);
+
+    for is_rollback in [false, true] {
+        let server = &mut cluster.servers[spare].machine;
+        let request = server.create_recovery_request().unwrap();
+        assert_eq!(request.is_rollback, is_rollback);
+        server.force_recovery(request.sign(&create_fleet_key())).unwrap();
+        cluster.run_for_seconds(30);
+    }
+
+    assert_eq!(cluster.get_state(spare), Serving);
+    assert_eq!(cluster.get_log(spare), [evening_write.id]);
+    assert_eq!(cluster.get_status(spare).forced_recoveries[0].restore_point.0, 1);
+}

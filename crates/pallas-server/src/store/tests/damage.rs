@@ -82,7 +82,8 @@ fn inconsistent_entries_in_a_stripe_cause_errors_and_no_panic() {
         }
         entries.sort_by_key(|entry| (entry.key.clone(), entry.position));
         let (hash, stripe) = encode_stripe(&DATA_KEY, &Default::default(), &entries).unwrap();
-        let listing = SegmentListing { last_position: WritePosition(log.len() as u64), stripes: vec![hash] };
+        let listing =
+            SegmentListing { last_position: WritePosition(log.len() as u64), stripes: vec![hash], has_gaps: false };
         let fixture = Fixture::new(0);
         let store = &fixture.store;
         let installed = store.ingest_stripe(&stripe).and_then(|()| store.install_segments(&[listing]));

@@ -48,3 +48,24 @@ fn repairs_a_block_whose_dictionary_is_damaged_too() {
     fixture.list_files("blocks").into_iter().try_for_each(std::fs::remove_file).unwrap();
     fixture.assert_store_matches_model();
 }
+
+#[test]
+fn only_a_segment_with_gaps_is_installed_and_merged_without_a_part_of_its_dictionary() {
+    let mut fixture = create_large_segment();
+    fixture.apply_random_writes(100);
+    fixture.seal_tail();
+    fixture.listings[0].stripes.remove(0);
+    let Fixture { store, directory, .. } = Fixture::new(0);
+    (fixture.store, fixture.directory) = (store, directory);
+    for hash in fixture.listings.iter().flat_map(|listing| &listing.stripes) {
+        fixture.store.ingest_stripe(&fixture.stripes.lock()[hash]).unwrap();
+    }
+    assert!(fixture.store.install_segments(&fixture.listings).is_err());
+
+    fixture.listings[0].has_gaps = true;
+    fixture.store.install_segments(&fixture.listings).unwrap();
+    fixture.merge_segments(0..2);
+
+    let (lost, kept) = (fixture.receipts[0], *fixture.receipts.last().unwrap());
+    assert_eq!(fixture.store.find_receipts(&[lost.write_id, kept.write_id]).unwrap(), [kept]);
+}

@@ -121,7 +121,7 @@ impl Fixture {
         let built = self.store.build_segment(positions.clone(), &sink).unwrap();
         let stripes = built.stripes.iter().map(|stripe| stripe.hash).collect();
         self.listings.retain(|listing| !positions.contains(&listing.last_position));
-        self.listings.push(SegmentListing { last_position: *positions.end(), stripes });
+        self.listings.push(SegmentListing { last_position: *positions.end(), stripes, has_gaps: false });
         self.listings.sort_by_key(|listing| listing.last_position);
         self.store.install_segments(&self.listings).unwrap();
         self.store.retain_stripes(&Default::default()).unwrap();

@@ -1,0 +1,33 @@
+//! The admin requests of a forced recovery.
+
+use anyhow::Result;
+use pallas_protocol::forced_recovery::{RecoveryOrder, RecoveryRequest};
+use pallas_protocol::server::ServerStatus;
+
+use super::AdminClient;
+use super::message::AdminRequest;
+use crate::runtime::ServerHandle;
+
+impl AdminClient {
+    pub fn get_status(&mut self) -> Result<ServerStatus> {
+        self.send_request(&AdminRequest::GetStatus)
+    }
+
+    /// Returns a request to give up what the blocked server is waiting for.
+    pub fn create_recovery_request(&mut self) -> Result<RecoveryRequest> {
+        self.send_request(&AdminRequest::CreateRecoveryRequest)
+    }
+
+    /// Returns once the server has accepted `order`, which is before it serves.
+    pub fn force_recovery(&mut self, order: RecoveryOrder) -> Result<()> {
+        self.send_request(&AdminRequest::ForceRecovery(Box::new(order)))
+    }
+}
+
+pub(super) async fn create_request(handle: &ServerHandle) -> Result<RecoveryRequest> {
+    Ok(handle.call(|server, _| server.create_recovery_request()).await??)
+}
+
+pub(super) async fn apply_order(handle: &ServerHandle, order: RecoveryOrder) -> Result<()> {
+    Ok(handle.call(move |server, _| server.force_recovery(order)).await??)
+}

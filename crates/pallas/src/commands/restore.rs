@@ -1,0 +1,189 @@
+//! `pallas restore`: forced recovery, for a spare that waits for devices which are gone for good.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use clap::Subcommand;
+use pallas_codec::entry::WritePosition;
+use pallas_net::document::Document;
+use pallas_net::fleet::FleetDirectory;
+use pallas_protocol::forced_recovery::{LostStripes, RecoveryOrder, RecoveryRequest};
+use pallas_protocol::ids::Epoch;
+use pallas_protocol::server::{ForcedRecoveryStatus, ServerState, ServerStatus};
+use pallas_server::admin::AdminClient;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A recovery that has been waiting for devices for this long needs more than the order allows.
+const BLOCKED_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Subcommand, Debug)]
+pub enum RestoreCommand {
+    /// Step 1, at the site: write a request to give up what the blocked spare is waiting for
+    Request {
+        /// Data directory of the running spare
+        #[arg(long, value_name = "DIR")]
+        data_dir: PathBuf,
+        /// File to send to headquarters. It holds no secret
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Step 2, at headquarters: review a request, and sign it with the fleet key
+    Sign {
+        /// File from `pallas restore request`
+        request: PathBuf,
+        /// Directory of the fleet key
+        #[arg(long, value_name = "DIR")]
+        fleet_dir: PathBuf,
+        /// File to send back to the site
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        /// Sign although saved writes may be lost. Without this flag, the request is only printed
+        #[arg(long)]
+        accept_loss: bool,
+    },
+    /// Step 3, at the site: apply the signed order, wait until the spare serves, and print the loss report
+    Force {
+        /// File from `pallas restore sign`
+        order: PathBuf,
+        /// Data directory of the spare, which must not have restarted since the request
+        #[arg(long, value_name = "DIR")]
+        data_dir: PathBuf,
+        /// Print the report as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Show what each forced recovery of the site may have lost, and what has been salvaged
+    Report {
+        /// Data directory of the running server
+        #[arg(long, value_name = "DIR")]
+        data_dir: PathBuf,
+        /// Print the report as JSON
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+impl RestoreCommand {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Request { data_dir, output } => {
+                let request = AdminClient::connect(&data_dir)?.create_recovery_request()?;
+                request.write_new(&output)?;
+                print_request(&request);
+                println!(
+                    "Send {} to headquarters for `pallas restore sign`. Keep the spare running.",
+                    output.display()
+                );
+                Ok(())
+            }
+            Self::Sign { request, fleet_dir, output, accept_loss } => {
+                let (request, fleet) = (RecoveryRequest::read_from(&request)?, FleetDirectory::open(&fleet_dir)?);
+                print_request(&request);
+                ensure!(accept_loss, "nothing was signed; if those devices cannot be brought back, add --accept-loss");
+                fleet.sign_recovery_request(request)?.write_new(&output)?;
+                println!("Send {} to the site for `pallas restore force`.", output.display());
+                Ok(())
+            }
+            Self::Force { order, data_dir, json } => print_reports(&force_recovery(&order, &data_dir)?, json),
+            Self::Report { data_dir, json } => print_reports(&AdminClient::connect(&data_dir)?.get_status()?, json),
+        }
+    }
+}
+
+/// Returns the status once the server is serving in the order's generation.
+fn force_recovery(order_path: &Path, data_directory: &Path) -> Result<ServerStatus> {
+    let order = RecoveryOrder::read_from(order_path)?;
+    let first_epoch = u64::from(Epoch { generation: order.request.generation, number: 0 });
+    let mut server = AdminClient::connect(data_directory)?;
+    server.force_recovery(order)?;
+    eprintln!("The spare has accepted the order. It continues even if this command is interrupted.");
+    let mut last_unblocked_time = Instant::now();
+    loop {
+        let status = server.get_status()?;
+        if status.state == ServerState::Serving && status.epoch >= first_epoch {
+            return Ok(status);
+        }
+        match describe_blockage(&status) {
+            None => last_unblocked_time = Instant::now(),
+            Some(cause) if last_unblocked_time.elapsed() >= BLOCKED_TIMEOUT => bail!(
+                "the spare is still blocked: {cause}; `pallas status` names the devices to bring back, and a new \
+                 `pallas restore request` gives them up too"
+            ),
+            Some(_) => {}
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn describe_blockage(status: &ServerStatus) -> Option<String> {
+    let blocked_stripe_count = status.archive.restore.as_ref().map_or(0, |restore| restore.blocked_stripe_count);
+    if blocked_stripe_count > 0 {
+        Some(format!("the connected devices cannot complete {blocked_stripe_count} stripes"))
+    } else if status.state == ServerState::Standby {
+        Some(status.fault.as_ref().map_or("another server is in charge".to_owned(), ToString::to_string))
+    } else {
+        status.needed_devices.as_ref().map(|needed| format!("it needs {} more devices", needed.count))
+    }
+}
+
+fn print_request(request: &RecoveryRequest) {
+    println!("Site:              {}", request.site_name);
+    println!("Connected devices: {}", request.connected_device_count);
+    println!("Devices given up:  {}", format_names(request.excluded.values()));
+    println!("At risk:           writes after position {} whose authors are gone too", request.sealed_position.0);
+    let LostStripes { hashes, segment_ranges } = &request.lost_stripes;
+    if !hashes.is_empty() {
+        println!(
+            "Sealed data lost:  {} stripes; at worst, all writes at {}",
+            hashes.len(),
+            format_ranges(segment_ranges)
+        );
+    }
+    if request.is_rollback {
+        println!("Sealed data lost:  the newest manifest; the site rolls back to an older one");
+    }
+}
+
+fn print_reports(status: &ServerStatus, is_json: bool) -> Result<()> {
+    ensure!(status.state == ServerState::Serving, "this server is not serving; run the command on the one that is");
+    if is_json {
+        println!("{}", serde_json::to_string_pretty(&status.forced_recoveries)?);
+    } else if status.forced_recoveries.is_empty() {
+        println!("This site has had no forced recovery.");
+    } else {
+        status.forced_recoveries.iter().for_each(print_report);
+    }
+    Ok(())
+}
+
+fn print_report(report: &ForcedRecoveryStatus) {
+    println!("Forced recovery in epoch {}", report.epoch);
+    println!("  Devices given up: {}", format_names(&report.excluded_devices));
+    if !report.incomplete_ranges.is_empty() {
+        println!("  Lost:             some or all writes at {}", format_ranges(&report.incomplete_ranges));
+    }
+    println!("  May be lost:      writes after position {} that no surviving outbox holds", report.restore_point.0);
+    if report.salvage_devices.is_empty() {
+        return;
+    }
+    println!(
+        "  Salvage:          automatic, once enough of these reconnect: {}",
+        format_names(&report.salvage_devices)
+    );
+    println!("  Salvaged:         {} writes read from them by this server", report.salvaged_write_count);
+}
+
+fn format_ranges(ranges: &[RangeInclusive<WritePosition>]) -> String {
+    let ranges: Vec<_> = ranges.iter().map(|range| format!("{} to {}", range.start().0, range.end().0)).collect();
+    format!("positions {}", ranges.join(", "))
+}
+
+fn format_names(names: impl IntoIterator<Item = impl Display>) -> String {
+    let names: BTreeSet<String> = names.into_iter().map(|name| name.to_string()).collect();
+    if names.is_empty() { "none".to_owned() } else { Vec::from_iter(names).join(", ") }
+}

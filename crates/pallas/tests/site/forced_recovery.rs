@@ -1,0 +1,174 @@
+//! `pallas restore`: recovery under a signed order, after devices that the spare needs are destroyed.
+
+use rusqlite::Connection;
+use serde_json::{Value, json};
+
+use crate::harness::{Node, Site, wait_for_value, wait_until};
+
+const TABLET_COUNT: usize = 7;
+const PHONE_COUNT: usize = 8;
+
+/// The first 7 devices stay the voters and the ensemble, and only [`seal_log`] starts a seal.
+const SERVER_ARGUMENTS: &str =
+    "--seal-interval 1h --seal-size 100kB --max-voters 7 --max-ensemble 7 --merge-policy time-ordered";
+
+fn list_names(members: &Value) -> Vec<&str> {
+    let mut names: Vec<_> = members.as_array().unwrap().iter().map(|member| member["name"].as_str().unwrap()).collect();
+    names.sort_unstable();
+    names
+}
+
+/// Saves a write that fills the tail, and returns its position once it is sealed.
+fn seal_log(server: &Node, device: &Node) -> Value {
+    let mut receipt = device.save_write("PUT", "scans/large", &json!({"data": "x".repeat(100_000)}));
+    server.wait_until_sealed();
+    receipt["position"].take()
+}
+
+fn start_connected_spare(site: &mut Site, device_count: usize) -> Node {
+    let spare = site.start_spare("spare");
+    wait_until("every device is connected", || spare.get_status()["connected_device_count"] == device_count);
+    spare
+}
+
+/// Has the spare's request signed, into the file `order`.
+fn create_order(site: &Site) {
+    wait_until("the spare has found a register value", || {
+        site.create_command("restore request --data-dir spare --output request").output().unwrap().status.success()
+    });
+    site.assert_command_fails("restore sign request --fleet-dir fleet --output order", "--accept-loss");
+    site.run_command("restore sign request --fleet-dir fleet --output order --accept-loss");
+}
+
+fn read_last_report(site: &Site, arguments: &str) -> Value {
+    let output = site.run_command(&format!("restore {arguments} --data-dir spare --json"));
+    serde_json::from_str::<Vec<Value>>(&output).unwrap().pop().unwrap()
+}
+
+fn save_visits(collection: &str, devices: &[Node]) {
+    for device in devices {
+        device.save_write("POST", "stock/ors/increment", &json!({"count": 1}));
+        device.save_write("PUT", &format!("{collection}/{}", device.name), &json!({"by": device.name}));
+    }
+}
+
+fn enqueue_visits(devices: &[Node]) {
+    for device in devices {
+        device.enqueue_write("POST", "stock/ors/increment", &json!({"count": 1}));
+    }
+}
+
+#[track_caller]
+fn assert_visits(reader: &Node, collection: &str, authors: &[Node]) {
+    for Node { name, .. } in authors {
+        assert_eq!(reader.read_confirmed(&format!("{collection}/{name}")), json!({"by": name}));
+    }
+}
+
+#[track_caller]
+fn wait_for_visit_count(reader: &Node, expected: usize) {
+    let read_count = || reader.read_confirmed("stock/ors")["count"].as_u64().map(|count| count as usize);
+    assert_eq!(
+        wait_for_value("every increment is logged", || read_count().filter(|&count| count >= expected)),
+        expected
+    );
+}
+
+#[test]
+fn flood_loses_no_sealed_write_and_no_write_of_a_surviving_author() {
+    let (mut site, mut primary, mut tablets) = Site::start_with_server_arguments(TABLET_COUNT, SERVER_ARGUMENTS);
+    for tablet in &tablets {
+        assert_eq!(tablet.send_request("POST", "/v1/host", &json!({"charging": true})).0, 200);
+    }
+    let phones: Vec<Node> = (0..PHONE_COUNT).map(|_| site.start_device("")).collect();
+    phones.iter().for_each(|phone| phone.wait_for_state("online"));
+    site.assert_command_fails("restore request --data-dir primary --output request", "needs no forced recovery");
+
+    tablets[0].save_write("PUT", "stock/ors", &json!({"count": 0}));
+    save_visits("sealed", &tablets);
+    save_visits("sealed", &phones);
+    let sealed_position = seal_log(&primary, &tablets[0]);
+    save_visits("unsealed", &tablets);
+    save_visits("unsealed", &phones);
+    let (status, tablet_names) = (primary.get_status(), Vec::from_iter(tablets.iter().map(|node| node.name.clone())));
+    assert_eq!(status["sealed_position"], sealed_position);
+    assert_eq!(list_names(&status["voters"]), tablet_names);
+    assert_eq!(list_names(&status["ensemble"]), tablet_names);
+
+    primary.kill();
+    tablets.iter_mut().for_each(Node::kill);
+    enqueue_visits(&phones);
+    let mut spare = start_connected_spare(&mut site, PHONE_COUNT);
+    create_order(&site);
+    assert_ne!(spare.get_status()["state"], "serving");
+    assert_eq!(spare.get_status()["needed_devices"]["count"], 5);
+
+    site.run_command("fleet init --fleet-dir other-fleet");
+    site.run_command("site create north --fleet-dir other-fleet");
+    site.run_command("restore sign request --fleet-dir other-fleet --output other-order --accept-loss");
+    site.assert_command_fails("restore force other-order --data-dir spare", "not signed by this fleet's key");
+    site.run_command("restore sign request --fleet-dir fleet --output second-order --accept-loss");
+    let report = read_last_report(&site, "force second-order");
+    assert_eq!(report["epoch"].as_u64().unwrap() >> 32, 2, "no generation is signed twice");
+    assert_eq!(report["restore_point"], sealed_position);
+    assert_eq!(report["salvage_devices"], json!(tablet_names));
+
+    let reader = &phones[0];
+    wait_for_visit_count(reader, TABLET_COUNT + 3 * PHONE_COUNT);
+    assert_visits(reader, "sealed", &tablets);
+    assert_visits(reader, "sealed", &phones);
+    assert_visits(reader, "unsealed", &phones);
+    assert_eq!(reader.read_confirmed("unsealed/device-6"), Value::Null);
+
+    // One tablet works again. Its quarantined fragments supply the writes of the other tablets.
+    tablets[0].start();
+    wait_until("the last write is salvaged", || !reader.read_confirmed("unsealed/device-6").is_null());
+    assert_eq!(read_last_report(&site, "report")["salvaged_write_count"], 2 * (TABLET_COUNT + PHONE_COUNT));
+
+    // The next rebuild needs no order.
+    spare.kill();
+    enqueue_visits(&phones);
+    let _next_spare = site.start_spare("next-spare");
+    assert_visits(reader, "unsealed", &tablets);
+    wait_for_visit_count(reader, 2 * TABLET_COUNT + 4 * PHONE_COUNT);
+}
+
+/// Runs `sql` on the store of each device, while its process is stopped.
+fn edit_stores(devices: &mut [Node], sql: &str) {
+    for device in devices {
+        device.kill();
+        Connection::open(device.data_directory.join("store.sqlite")).unwrap().execute_batch(sql).unwrap();
+        device.start();
+    }
+}
+
+#[test]
+fn order_gives_up_a_segment_whose_fragments_are_gone_and_keeps_the_rest() {
+    let (mut site, mut primary, mut devices) = Site::start_with_server_arguments(TABLET_COUNT, SERVER_ARGUMENTS);
+    devices[0].save_write("PUT", "stock/ors", &json!({"count": 0}));
+    let lost_end = seal_log(&primary, &devices[0]);
+    edit_stores(&mut devices, "CREATE TABLE first_segment AS SELECT key FROM fragments");
+    save_visits("kept", &devices);
+    seal_log(&primary, &devices[0]);
+    primary.kill();
+    edit_stores(&mut devices, "DELETE FROM fragments WHERE key IN first_segment");
+
+    let mut spare = start_connected_spare(&mut site, TABLET_COUNT);
+    wait_until("only the first segment blocks the spare", || {
+        let output = site.create_command("restore request --data-dir spare --output request").output().unwrap();
+        let _ = std::fs::remove_file(site.get_path("request"));
+        String::from_utf8_lossy(&output.stdout).contains(&format!("positions 1 to {lost_end}\n"))
+    });
+    assert_eq!(spare.get_status()["state"], "restoring");
+    create_order(&site);
+    let report = read_last_report(&site, "force order");
+    assert_eq!(report["incomplete_ranges"], json!([{"start": 1, "end": lost_end}]));
+
+    let reader = &devices[0];
+    assert_eq!(reader.read_confirmed("stock/ors"), Value::Null, "increments of a lost record have no effect");
+    reader.save_write("PUT", "stock/ors", &json!({"count": 5}));
+    spare.kill();
+    let _next_spare = site.start_spare("next-spare");
+    assert_visits(reader, "kept", &devices);
+    assert_eq!(reader.read_confirmed("stock/ors"), json!({"count": 5}));
+}
