@@ -74,6 +74,8 @@ pub(crate) struct Settings {
     /// How long a message is retransmitted before its connection closes.
     pub connection_timeout: Duration,
     pub request_interval: Duration,
+    /// Added to the value of each write to a shared record.
+    pub padding_bytes: usize,
     pub large_write_count: usize,
     pub fault_duration: Duration,
     pub fault_interval: Duration,
@@ -90,7 +92,13 @@ pub(crate) struct Settings {
 impl Settings {
     pub fn generate(rng: &mut impl Rng) -> Self {
         let ends_with_flood = rng.random_bool(0.05);
-        let device_count = if ends_with_flood { 20 } else { choose_value(rng, &[7, 7, 8, 8, 9, 9, 10, 11, 12, 15]) };
+        // Only a stripe with about 20 holders is wide enough to be narrowed.
+        let is_storage_scarce = rng.random_bool(0.02);
+        let device_count = if ends_with_flood || is_storage_scarce {
+            20
+        } else {
+            choose_value(rng, &[7, 7, 8, 8, 9, 9, 10, 11, 12, 15])
+        };
         let destructible_count = if rng.random_bool(0.15) { device_count } else { FAULT_BOUND };
         let mut faults = vec![Fault::ServerCrash];
         for &fault in Fault::ALL {
@@ -100,7 +108,13 @@ impl Settings {
             device_count,
             archive: generate_archive_config(rng, ends_with_flood),
             entries_per_stripe: choose_value(rng, &[16, 32, 1_000]),
-            fragment_capacity_bytes: if rng.random_bool(0.2) { 4_000..40_000 } else { 1 << 29..1 << 30 },
+            fragment_capacity_bytes: if is_storage_scarce {
+                4_000..8_000
+            } else if rng.random_bool(0.2) {
+                4_000..40_000
+            } else {
+                1 << 29..1 << 30
+            },
             has_beacons: rng.random(),
             has_clock_drift: rng.random(),
             max_network_latency: choose_duration(rng, &[2, 20, 20, 150]),
@@ -109,6 +123,7 @@ impl Settings {
             duplication_probability: choose_value(rng, &[0.0, 0.0, 0.01, 0.1]),
             connection_timeout: choose_duration(rng, &[4_500, 4_500, 30_000]),
             request_interval: choose_duration(rng, &[150, 400, 1_000]),
+            padding_bytes: if is_storage_scarce { 800 } else { 0 },
             large_write_count: if rng.random_bool(0.04) { 2 } else { 0 },
             fault_duration: choose_duration(rng, &[20_000, 40_000, 70_000]),
             fault_interval: choose_duration(rng, &[700, 2_000, 5_000]),

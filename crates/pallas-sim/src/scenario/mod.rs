@@ -7,6 +7,7 @@
 //!    a forced recovery, and the stages 1 to 3 are repeated in the new generation.
 
 mod faults;
+mod forced_recovery;
 mod recoverability;
 mod store_faults;
 
@@ -197,64 +198,6 @@ impl World {
         victims.into_iter().for_each(|index| self.destroy_device(index));
         self.replace_all_servers();
         Ok(())
-    }
-
-    /// Takes all servers, voters and ensemble members at once. Some of those devices turn up after the recovery.
-    fn flood_site(&mut self) -> StageResult {
-        self.environment.print_trace(format_args!("stage: flood"));
-        let sealed = self.monitor.register.get_committed_value().map(|value| value.archive.sealed.write);
-        self.run_for(Duration::from_secs(2))?;
-        let value = self.monitor.register.get_committed_value().cloned().ok_or(Interruption::Blocked)?;
-        let is_flooded = |&index: &usize| {
-            let member = self.devices[index].member;
-            value.membership.is_voter(&member)
-                || value.extents.last().is_some_and(|extent| extent.ensemble.members.contains(&member))
-        };
-        let (flooded, survivors): (Vec<_>, Vec<_>) = (0..self.devices.len()).partition(is_flooded);
-        for &index in &flooded {
-            if self.environment.rng.random() { self.destroy_device(index) } else { self.crash_device(index, None) }
-        }
-        let base = self.find_forced_base(&survivors).ok_or(Interruption::Blocked)?;
-        let description = format_args!("no survivor of the flood knows that {sealed:?} is sealed");
-        self.environment.require(Check::SavedExactlyOnce, Some(base.archive.sealed.write) >= sealed, description);
-        self.force_recovery(&survivors)?;
-        self.list_surviving_devices().into_iter().for_each(|index| self.start_device(index));
-        // Salvage starts once the outboxes have had 30 s to drain.
-        let duration = self.environment.draw_duration(Duration::from_secs(40));
-        Ok(self.run_for(duration)?)
-    }
-
-    /// Plays the operator, who starts a spare and signs its request, and does so again if that spare dies.
-    fn force_recovery(&mut self, devices: &[usize]) -> StageResult {
-        loop {
-            self.environment.print_trace(format_args!("stage: forced recovery"));
-            self.phase_faults.clear();
-            let spare = self.replace_all_servers();
-            self.run_for(Duration::from_secs(35))?;
-            let base = self.find_forced_base(devices);
-            let machine = &mut self.servers[spare].process.as_mut().ok_or(Interruption::Blocked)?.machine;
-            let Ok(mut request) = machine.create_recovery_request() else {
-                return if self.count_serving_servers() > 0 { Ok(()) } else { Err(Interruption::Blocked) };
-            };
-            // Headquarters never signs one generation twice.
-            request.generation = request.generation.max(self.signed_generation + 1);
-            self.signed_generation = request.generation;
-            let surviving_nodes = self.devices.iter().filter(|node| !node.is_destroyed);
-            let outbox_writes = Vec::from_iter(surviving_nodes.flat_map(|node| node.storage.list_outbox()));
-            self.history.start_generation(request.generation, &base.ok_or(Interruption::Blocked)?, &outbox_writes);
-            machine.force_recovery(request.sign(&self.fleet_key)).expect("a spare accepts the order that it requested");
-            if self.environment.rng.random() {
-                self.add_fatal_phase();
-            }
-            let (deadline, process_id) =
-                (self.environment.now + PROGRESS_TIMEOUT, self.servers[spare].get_process_id());
-            while self.servers[spare].get_process_id() == process_id {
-                if self.count_serving_servers() > 0 {
-                    return Ok(());
-                }
-                self.poll_before(deadline, "the forced recovery finishes")?;
-            }
-        }
     }
 
     /// Destroys every server, and returns the index of the empty spare that starts instead.

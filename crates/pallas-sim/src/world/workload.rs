@@ -62,7 +62,9 @@ impl World {
                 self.submit_write(index, vec![Change::new(key, Operation::Put, value)]);
             }
             30..50 => {
-                let changes = (0..choose_value(rng, &[1, 1, 1, 3])).map(|_| generate_shared_change(rng)).collect();
+                let changes = (0..choose_value(rng, &[1, 1, 1, 3]))
+                    .map(|_| generate_shared_change(rng, environment.settings.padding_bytes))
+                    .collect();
                 self.submit_write(index, changes);
             }
             50..75 => {
@@ -177,11 +179,14 @@ fn generate_shared_key(rng: &mut impl Rng) -> RecordKey {
     RecordKey { collection: "stock".into(), id: rng.random_range(0..SHARED_RECORD_COUNT).to_string() }
 }
 
-fn generate_shared_change(rng: &mut impl Rng) -> Change {
+fn generate_shared_change(rng: &mut impl Rng, padding_bytes: usize) -> Change {
     let operation =
         choose_value(rng, &[Operation::Put, Operation::Put, Operation::Patch, Operation::Increment, Operation::Delete]);
-    let value =
-        if operation == Operation::Delete { String::new() } else { format!(r#"{{"units":{}}}"#, rng.random::<u16>()) };
+    let value = if operation == Operation::Delete {
+        String::new()
+    } else {
+        format!(r#"{{"units":{:padding_bytes$}}}"#, rng.random::<u16>())
+    };
     Change {
         if_version: rng.random_bool(0.1).then_some(WritePosition(0)),
         ..Change::new(generate_shared_key(rng), operation, value)
