@@ -13,6 +13,8 @@ const HEADER_BYTES: usize = 28;
 const MTU_BYTES: usize = 1500;
 /// A reordered packet is delayed by up to this much more than its neighbours.
 const MAX_REORDER_DELAY: Duration = Duration::from_millis(20);
+/// The relay sends a broadcast as one packet per device. Sent at once, thousands would delay all other packets.
+const BROADCAST_STAGGER: Duration = Duration::from_micros(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -128,7 +130,7 @@ impl Medium {
         (0..self.stations.len())
             .filter_map(|device| {
                 let is_lost = self.rng.random_bool(self.config.loss);
-                (!is_lost).then(|| (device, departure + self.draw_delay(device)))
+                (!is_lost).then(|| (device, departure + self.draw_delay(device) + BROADCAST_STAGGER * device as u32))
             })
             .collect()
     }

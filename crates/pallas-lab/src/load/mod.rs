@@ -62,6 +62,8 @@ pub struct Load {
     /// Indexed by device number.
     clients: Mutex<Vec<Arc<Client>>>,
     trace: LiveTrace,
+    /// Admits one backlog at a time to `trace`, whose lock is fair, so that arrivals do not wait behind hundreds.
+    backlog_lock: tokio::sync::Mutex<()>,
     read_targets: Mutex<ReadTargets>,
     read_permits: Arc<Semaphore>,
     rng: Mutex<SmallRng>,
@@ -83,6 +85,7 @@ impl Load {
             schedule_lag: Mutex::default(),
             clients: Mutex::default(),
             trace,
+            backlog_lock: tokio::sync::Mutex::default(),
             read_targets: Mutex::new(ReadTargets::new(history)),
             read_permits: Arc::new(Semaphore::new(MAX_READS_IN_FLIGHT)),
             rng: Mutex::new(SmallRng::seed_from_u64(site.spec.seed)),
@@ -152,6 +155,7 @@ impl Load {
     }
 
     pub async fn enqueue_backlog(self: &Arc<Self>, device: &Device, backlog: Backlog) -> Result<()> {
+        let _guard = self.backlog_lock.lock().await;
         let (mut write_count, mut byte_count) = (0, 0);
         loop {
             let line = match backlog {
