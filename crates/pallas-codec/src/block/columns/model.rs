@@ -1,8 +1,12 @@
 //! The adaptive model that codes one column according to its plan.
 
+use std::num::NonZeroU32;
+
+use arrayvec::ArrayVec;
 use foldhash::HashMap;
 
-use super::plan::{EXACT_PRECISION, MAX_CONTEXTS, ModelPlan, Prediction, Source};
+use super::ColumnId;
+use super::plan::{Context, EXACT_PRECISION, MAX_CONTEXTS, ModelPlan, Prediction, Source};
 use crate::block::entropy::{BitModel, Coder, SlotBudget, SymbolModel};
 
 /// The number of recent guess results on which the next one is conditioned.
@@ -45,31 +49,71 @@ impl Predictor {
     }
 }
 
+/// A predictor whose commonest case, a constant, takes no time and little space in the processor's cache.
+#[derive(Clone)]
+enum CompactPredictor {
+    Constant(i64),
+    Variable(Box<Predictor>),
+}
+
+impl CompactPredictor {
+    fn new(prediction: &Prediction) -> Self {
+        match prediction.iterate_sources().next() {
+            None => Self::Constant(prediction.offset),
+            Some(_) => Self::Variable(Box::new(Predictor::new(prediction.clone()))),
+        }
+    }
+
+    #[inline(always)]
+    fn predict(&self, get_source: &impl Fn(Source) -> i64) -> i64 {
+        match self {
+            Self::Constant(value) => *value,
+            Self::Variable(predictor) => predictor.predict(get_source),
+        }
+    }
+
+    #[inline(always)]
+    fn update(&mut self, get_source: &impl Fn(Source) -> i64, budget: &mut SlotBudget, value: i64) {
+        if let Self::Variable(predictor) = self {
+            predictor.update(get_source, budget, value);
+        }
+    }
+}
+
 #[derive(Clone)]
 struct Guess {
-    predictor: Predictor,
+    predictor: CompactPredictor,
     history: usize,
     models: [BitModel; 1 << GUESS_HISTORY_BITS],
 }
 
+/// The fields are in order of use, so that a cell touches few cache lines.
 #[derive(Clone)]
+#[repr(C, align(64))]
 pub struct ColumnModel {
     guess: Option<Guess>,
-    residuals: ResidualModel,
+    dictionary_size: Option<ColumnId>,
+    predictor: CompactPredictor,
+    quantizer: Quantizer,
+    contexts: ArrayVec<Context, MAX_CONTEXTS>,
+    symbols: SymbolModel,
 }
 
 impl ColumnModel {
     pub fn new(plan: &ModelPlan) -> Self {
-        let create_guess = |guess| Guess { predictor: Predictor::new(guess), history: 0, models: Default::default() };
-        let residuals = ResidualModel {
-            plan: plan.clone(),
-            predictor: Predictor::new(plan.prediction.clone()),
+        let create_guess =
+            |guess| Guess { predictor: CompactPredictor::new(guess), history: 0, models: Default::default() };
+        Self {
+            guess: plan.guess.as_ref().map(create_guess),
+            dictionary_size: plan.dictionary_size,
+            predictor: CompactPredictor::new(&plan.prediction),
+            quantizer: Quantizer::new(plan),
+            contexts: plan.contexts.clone(),
             symbols: SymbolModel::new(plan.contexts.len(), plan.initial_weight),
-        };
-        Self { guess: plan.guess.clone().map(create_guess), residuals }
+        }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn code(
         &mut self,
         coder: &mut impl Coder,
@@ -83,49 +127,51 @@ impl ColumnModel {
             guess.history = guess.history << 1 | usize::from(is_correct);
             is_correct.then_some(expected)
         });
-        let value = guessed.unwrap_or_else(|| self.residuals.code(coder, budget, get_source, value));
+        let value = guessed.unwrap_or_else(|| self.code_residual(coder, budget, get_source, value));
         if let Some(guess) = &mut self.guess {
             guess.predictor.update(get_source, budget, value);
         }
         value
     }
-}
 
-#[derive(Clone)]
-struct ResidualModel {
-    plan: ModelPlan,
-    predictor: Predictor,
-    symbols: SymbolModel,
-}
-
-impl ResidualModel {
     #[inline(never)]
-    fn code<C: Coder>(
+    fn code_residual<C: Coder>(
         &mut self,
         coder: &mut C,
         budget: &mut SlotBudget,
         get_source: &impl Fn(Source) -> i64,
         value: i64,
     ) -> i64 {
-        let plan = &self.plan;
         let (mut contexts, mut hash) = ([0; MAX_CONTEXTS], 0);
-        for (context, order_hash) in plan.contexts.iter().zip(&mut contexts) {
+        for (context, order_hash) in self.contexts.iter().zip(&mut contexts) {
             hash = context.extend_hash(hash, get_source(context.source));
             *order_hash = hash;
         }
-        let literal_origin = plan.dictionary_size.map_or(0, |column| get_source(Source::Column(column)));
-        let predicted = plan.divide(self.predictor.predict(get_source));
-        let residual = if C::IS_DECODER { 0 } else { plan.divide(value).wrapping_sub(predicted) };
+        let literal_origin = self.dictionary_size.map_or(0, |column| get_source(Source::Column(column)));
+        let quantizer = self.quantizer;
+        let predicted = quantizer.divide(self.predictor.predict(get_source));
+        let residual = if C::IS_DECODER { 0 } else { quantizer.divide(value).wrapping_sub(predicted) };
 
-        let bucket = self.symbols.code(coder, budget, &contexts, literal_origin, plan.quantize(residual));
-        let quotient = plan.code_within_bucket(coder, bucket, residual).wrapping_add(predicted);
-        let value = quotient.wrapping_mul(plan.divisor.map_or(1, |divisor| divisor.get().into()));
+        let bucket = self.symbols.code(coder, budget, &contexts, literal_origin, quantizer.quantize(residual));
+        let quotient = quantizer.code_within_bucket(coder, bucket, residual).wrapping_add(predicted);
+        let value = quotient.wrapping_mul(quantizer.divisor.map_or(1, |divisor| divisor.get().into()));
         self.predictor.update(get_source, budget, value);
         value
     }
 }
 
-impl ModelPlan {
+/// The parts of a plan that turn a residual into a symbol and uniform bits.
+#[derive(Clone, Copy)]
+pub struct Quantizer {
+    divisor: Option<NonZeroU32>,
+    precision: u8,
+}
+
+impl Quantizer {
+    pub fn new(plan: &ModelPlan) -> Self {
+        Self { divisor: plan.divisor, precision: plan.precision }
+    }
+
     #[inline]
     pub fn divide(&self, value: i64) -> i64 {
         self.divisor.map_or(value, |divisor| value / i64::from(divisor.get()))

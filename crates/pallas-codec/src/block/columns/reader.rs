@@ -16,14 +16,14 @@ impl<'a> CellReader<'a> {
         Self { decoder: RangeDecoder::new(encoded), states: ColumnStates::default(), has_malformed_plan: false }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read(&mut self, column: impl Into<ColumnId>) -> i64 {
         let column = column.into();
         self.states.code_cell(&mut self.decoder, column, 0).unwrap_or_else(|| self.read_first_cell(column))
     }
 
     /// Reads an index, count or length. A negative cell becomes `usize::MAX`, which fails every bounds check.
-    #[inline]
+    #[inline(always)]
     pub fn read_usize(&mut self, column: impl Into<ColumnId>) -> usize {
         self.read(column).try_into().unwrap_or(usize::MAX)
     }

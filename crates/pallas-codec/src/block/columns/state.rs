@@ -10,19 +10,36 @@ const MAX_PLAN_SIZE: usize = 160;
 /// The symbol after the last byte of a serialized plan.
 const END_OF_PLAN: i64 = -1;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Copy, Default)]
 enum Coding {
     #[default]
     Unplanned,
     Constant(i64),
-    Modeled(Box<ColumnModel>),
+    Modeled {
+        model_index: usize,
+    },
+}
+
+#[derive(Clone, Default)]
+#[repr(align(32))]
+struct Column {
+    coding: Coding,
+    /// The latest value and the one before it.
+    recent_values: [i64; 2],
+}
+
+impl Column {
+    #[inline(always)]
+    fn push_value(&mut self, value: i64) -> i64 {
+        self.recent_values = [value, self.recent_values[0]];
+        value
+    }
 }
 
 #[derive(Clone)]
 pub struct ColumnStates {
-    codings: Vec<Coding>,
-    /// The latest value of each column and the one before it.
-    recent_values: Vec<[i64; 2]>,
+    columns: Vec<Column>,
+    models: Vec<ColumnModel>,
     plan_bytes: SymbolModel,
     budget: SlotBudget,
 }
@@ -30,32 +47,40 @@ pub struct ColumnStates {
 impl Default for ColumnStates {
     fn default() -> Self {
         let plan_bytes = SymbolModel::new(2, super::plan::ModelPlan::default().initial_weight);
-        Self { codings: Vec::new(), recent_values: Vec::new(), plan_bytes, budget: SlotBudget::default() }
+        Self { columns: Vec::new(), models: Vec::new(), plan_bytes, budget: SlotBudget::default() }
     }
 }
 
 impl ColumnStates {
     #[inline]
     pub fn observe(&mut self, column: ColumnId, value: i64) {
-        if column.to_index() >= self.recent_values.len() {
+        if column.to_index() >= self.columns.len() {
             self.add_columns_through(column);
         }
-        let recent = &mut self.recent_values[column.to_index()];
-        *recent = [value, recent[0]];
+        self.columns[column.to_index()].push_value(value);
     }
 
     /// Codes a cell. Returns `None`, without coding anything, if `column` has no plan yet.
     #[inline(always)]
     pub fn code_cell(&mut self, coder: &mut impl Coder, column: ColumnId, value: i64) -> Option<i64> {
-        let value = match self.codings.get_mut(column.to_index())? {
-            Coding::Unplanned => return None,
-            Coding::Constant(constant) => *constant,
-            Coding::Modeled(model) => {
-                code_with_model(model, coder, &mut self.budget, &self.recent_values, column, value)
-            }
+        let state = self.columns.get_mut(column.to_index())?;
+        match state.coding {
+            Coding::Constant(constant) => Some(state.push_value(constant)),
+            Coding::Modeled { model_index } => Some(self.code_with_model(coder, column, model_index, value)),
+            Coding::Unplanned => None,
+        }
+    }
+
+    /// Not inlined, so that the many call sites of `code_cell` contain only the path for constants.
+    #[inline(never)]
+    fn code_with_model(&mut self, coder: &mut impl Coder, column: ColumnId, model_index: usize, value: i64) -> i64 {
+        let columns = &self.columns[..];
+        let get_source = move |source| {
+            let source_column = if let Source::Column(other) = source { other } else { column };
+            get_recent_values(columns, source_column)[usize::from(source == Source::SecondPrevious)]
         };
-        self.observe(column, value);
-        Some(value)
+        let value = self.models[model_index].code(coder, &mut self.budget, &get_source, value);
+        self.columns[column.to_index()].push_value(value)
     }
 
     /// Codes and installs the plan of `column`; a decoder passes no `plan`. Returns `None` if it is malformed.
@@ -64,12 +89,15 @@ impl ColumnStates {
         let serialized = plan.map(|plan| postcard::to_stdvec(plan).expect("postcard supports plans"));
         let serialized = self.code_plan_bytes(coder, &serialized.unwrap_or_default())?;
         self.add_columns_through(column);
-        self.codings[column.to_index()] = match postcard::from_bytes(&serialized).ok()? {
+        self.columns[column.to_index()].coding = match postcard::from_bytes(&serialized).ok()? {
             Plan::Constant { origin, offset } => {
-                let origin = origin.map_or(0, |origin| get_recent_values(&self.recent_values, origin)[0]);
+                let origin = origin.map_or(0, |origin| get_recent_values(&self.columns, origin)[0]);
                 Coding::Constant(origin.wrapping_add(offset))
             }
-            Plan::Modeled(plan) => Coding::Modeled(Box::new(ColumnModel::new(&plan))),
+            Plan::Modeled(plan) => {
+                self.models.push(ColumnModel::new(&plan));
+                Coding::Modeled { model_index: self.models.len() - 1 }
+            }
         };
         Some(())
     }
@@ -91,30 +119,11 @@ impl ColumnStates {
 
     #[cold]
     fn add_columns_through(&mut self, column: ColumnId) {
-        let column_count = self.codings.len().max(column.to_index() + 1);
-        self.codings.resize_with(column_count, Coding::default);
-        self.recent_values.resize(column_count, [0; 2]);
+        self.columns.resize(self.columns.len().max(column.to_index() + 1), Column::default());
     }
 }
 
-/// Not inlined, so that the many call sites of `code_cell` contain only the path for constants.
-#[inline(never)]
-fn code_with_model(
-    model: &mut ColumnModel,
-    coder: &mut impl Coder,
-    budget: &mut SlotBudget,
-    recent_values: &[[i64; 2]],
-    column: ColumnId,
-    value: i64,
-) -> i64 {
-    let get_source = |source| {
-        let source_column = if let Source::Column(other) = source { other } else { column };
-        get_recent_values(recent_values, source_column)[usize::from(source == Source::SecondPrevious)]
-    };
-    model.code(coder, budget, &get_source, value)
-}
-
 #[inline]
-fn get_recent_values(recent_values: &[[i64; 2]], column: ColumnId) -> &[i64; 2] {
-    recent_values.get(column.to_index()).unwrap_or(&[0; 2])
+fn get_recent_values(columns: &[Column], column: ColumnId) -> &[i64; 2] {
+    columns.get(column.to_index()).map_or(&[0; 2], |column| &column.recent_values)
 }

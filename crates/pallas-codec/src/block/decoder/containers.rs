@@ -47,7 +47,7 @@ impl Decoder<'_> {
             self.styles.bytes.extend(text);
             self.styles.finish_item()?;
         }
-        let style_text: SmallVec<[u8; 16]> = self.styles.bytes[self.styles.get_range(style_index)?].into();
+        let style_text = SmallVec::<[u8; 16]>::from_slice(&self.styles.bytes[self.styles.get_range(style_index)?]);
         let mut container = Container { output, node, style: Style::parse(&style_text)? };
         match change {
             Change::Edit => self.read_edits(scope, base?, &mut container)?,

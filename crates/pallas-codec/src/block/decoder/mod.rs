@@ -99,7 +99,7 @@ impl<'a> Decoder<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_count(&mut self, path: PathId, column: PathColumn) -> usize {
         self.cells.read_usize(self.get_column(path, column))
     }

@@ -57,8 +57,17 @@ impl Document {
     /// Appends the opening or separator that precedes the next `count` children of `parent`.
     #[inline]
     pub fn begin_children(&mut self, parent: &mut OpenNode, style: Style, count: usize) {
-        self.text.extend_from_slice(if parent.child_count == 0 { style.opening } else { style.separator });
+        self.append_punctuation(if parent.child_count == 0 { style.opening } else { style.separator });
         parent.child_count += count;
+    }
+
+    /// A single byte, the usual case, needs no call of `memcpy`.
+    #[inline(always)]
+    fn append_punctuation(&mut self, punctuation: &[u8]) {
+        match *punctuation {
+            [byte] => self.text.push(byte),
+            _ => self.text.extend_from_slice(punctuation),
+        }
     }
 
     /// Moves the next `count` of `children`, which have the separator of `style`, into `parent`.
@@ -80,7 +89,7 @@ impl Document {
             stored.opening_length = style.opening.len() as u16;
             stored.separator_length = if node.child_count > 1 { style.separator.len() as u16 } else { 0 };
         }
-        self.text.extend_from_slice(style.closing);
+        self.append_punctuation(style.closing);
         self.close_node(node);
     }
 

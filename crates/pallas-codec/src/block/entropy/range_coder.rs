@@ -81,7 +81,7 @@ impl Coder for RangeEncoder {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn code_slot(&mut self, table: &FrequencyTable, slot: usize) -> usize {
         let unit = self.range / u64::from(table.get_total_weight());
         self.narrow(unit * u64::from(table.sum_weights_before(slot)), unit * u64::from(table.get_weight(slot)));
@@ -157,7 +157,7 @@ impl Coder for RangeDecoder<'_> {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn code_slot(&mut self, table: &FrequencyTable, _slot: usize) -> usize {
         let total = u64::from(table.get_total_weight());
         let unit = self.range / total;

@@ -66,6 +66,7 @@ struct ContextOrder {
 
 /// The order without context, and the literals below it.
 #[derive(Clone, Default)]
+#[repr(C)]
 struct BaseOrder {
     initial_weight: u32,
     table: FrequencyTable,
@@ -74,6 +75,7 @@ struct BaseOrder {
 }
 
 #[derive(Clone)]
+#[repr(C)]
 pub struct SymbolModel {
     /// From the least to the most specific.
     orders: Vec<ContextOrder>,

@@ -5,8 +5,8 @@ use std::num::NonZeroU8;
 use super::contexts::{ContextRanker, estimate_probabilities};
 use super::predictions::{center_prediction, compute_residuals, find_keyed_prediction, rank_guesses, rank_terms};
 use super::sample::Sample;
-use crate::block::columns::model::ColumnModel;
-use crate::block::columns::plan::{EXACT_PRECISION, MAX_CONTEXTS, ModelPlan, Prediction, Source};
+use crate::block::columns::model::{ColumnModel, Quantizer};
+use crate::block::columns::plan::{EXACT_PRECISION, MAX_CONTEXTS, ModelPlan, Prediction, Scale, Source, Term};
 use crate::block::entropy::{CostEstimator, SlotBudget};
 
 /// The precision at which predictions are compared.
@@ -77,10 +77,21 @@ impl<'a> Search<'a> {
 
     /// A guessed cell decodes several times faster than one from a frequency table, at about the same size.
     fn guess_majority(&self, best: &mut Candidate) {
-        let mut values = self.ranking_sample.values.clone();
-        let median = *values.select_nth_unstable(self.ranking_sample.values.len() / 2).1;
-        if best.plan.guess.is_none() && 2 * values.iter().filter(|&&value| value == median).count() > values.len() {
-            let guess = Some(Prediction { offset: median, ..Prediction::default() });
+        let sample = self.ranking_sample;
+        let median = *sample.values.clone().select_nth_unstable(sample.values.len() / 2).1;
+        let new_item =
+            self.initial.dictionary_size.map(|size| Term { source: Source::Column(size), scale: Scale::Multiply(1) });
+        let guesses = [
+            Prediction { offset: median, ..Prediction::default() },
+            Prediction { terms: new_item.into_iter().collect(), ..Prediction::default() },
+        ];
+        let is_majority = |guess: &Prediction| {
+            2 * compute_residuals(sample, guess).into_iter().filter(|&residual| residual == 0).count()
+                > sample.values.len()
+        };
+        if best.plan.guess.is_none()
+            && let guess @ Some(_) = guesses.into_iter().find(is_majority)
+        {
             let candidate = self.run_trial(ModelPlan { guess, ..best.plan.clone() });
             if candidate.bits < best.bits + TABLE_PENALTY_BITS * self.cell_count as f64 {
                 *best = candidate;
@@ -112,7 +123,8 @@ impl<'a> Search<'a> {
 
     fn add_contexts(&self, best: &mut Candidate) {
         let residuals = compute_residuals(self.ranking_sample, &best.plan.prediction);
-        let symbols = residuals.iter().map(|&residual| best.plan.quantize(best.plan.divide(residual))).collect();
+        let quantizer = Quantizer::new(&best.plan);
+        let symbols = residuals.iter().map(|&residual| quantizer.quantize(quantizer.divide(residual))).collect();
         let mut ranker = ContextRanker::new(self.ranking_sample, symbols);
         let mut sources = self.sources.to_vec();
         for order in 0..MAX_CONTEXTS {
