@@ -54,6 +54,8 @@ impl Decoder<'_> {
             _ if container.style.is_object() => self.read_members(scope, base, &mut container)?,
             _ => self.read_items(scope, &mut container)?,
         }
+        // A later patch would assume a separator between these children.
+        (container.node.child_count <= 1 || !container.style.separator.is_empty()).then_some(())?;
         container.output.close_container(container.node, container.style);
         Some(())
     }

@@ -113,7 +113,7 @@ impl Document {
 pub struct OpenNode {
     index: usize,
     value_start: usize,
-    child_count: usize,
+    pub child_count: usize,
 }
 
 /// The punctuation and whitespace of a container. No part is longer than `u16::MAX`.
