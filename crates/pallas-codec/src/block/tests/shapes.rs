@@ -135,3 +135,15 @@ fn predicts_a_serial_number_from_the_position() {
         columns.iter().filter(|column| column.path == "records[Item]").map(|column| column.bytes).sum();
     assert!((1.0..1_000.0).contains(&serial_bytes), "{serial_bytes} bytes");
 }
+
+#[test]
+fn round_trips_the_largest_repetitive_and_random_values_in_every_layout() {
+    const MAX_WRITE_SIZE: usize = 16 << 20;
+    let rng = &mut StdRng::seed_from_u64(1);
+    for period in [1, 1 << 17, MAX_WRITE_SIZE] {
+        let entries = vec![create_entry(1, "chunk", create_bytes(rng, period).repeat(MAX_WRITE_SIZE / period))];
+        assert_round_trip(&Dictionary::default(), &entries);
+        assert_round_trip(&DICTIONARY, &entries);
+        assert!(DICTIONARY.decode_block(&encode_rows(&entries)) == Ok(entries));
+    }
+}
