@@ -120,7 +120,10 @@ impl DataDirectory {
             // Corruption of this one file must not make an intact outbox unreachable.
             Err(error @ DocumentError::Decode { cause: DecodeError::Corrupt { .. }, .. }) => {
                 tracing::warn!(%error, "rewriting the site binding from the credential");
-                return Ok(expected.write_to(&self.join(BINDING_FILE))?);
+                if let Err(error) = expected.write_to(&self.join(BINDING_FILE)) {
+                    tracing::warn!(%error, "the site binding stays corrupt until the next start");
+                }
+                return Ok(());
             }
             result => result?,
         };
