@@ -79,21 +79,10 @@ impl Client {
         let mut entry =
             self.load_record(storage, &RecordKey { collection: INDEX_COLLECTION.into(), id: name.clone() })?;
         if has_overlay {
-            self.overlay_outbox(storage, &mut entry)?;
+            self.overlay.apply_outbox(storage, &self.outbox, &mut entry)?;
         }
         let definition = IndexDefinition::parse(entry.state.value().ok_or(QueryError::UnknownIndex(name))?)?;
         Ok((Selector::Index { terms: definition.resolve_condition(&condition)?, definition }, entry.state.version()))
-    }
-
-    pub(super) fn overlay_outbox(&self, storage: &dyn Storage, entry: &mut CacheEntry) -> Result<(), StorageError> {
-        let key = entry.key.clone();
-        for index in self.outbox.keys.find_by_key(&key, entry.snapshot.outbox_end_index) {
-            let write = self.outbox.read_write(storage, index)?;
-            if let Some(record_write) = split_write(index, &write, self.outbox.get_receipt(index)).get(&key) {
-                entry.overlay_write(record_write);
-            }
-        }
-        Ok(())
     }
 
     fn read_cached_record(
@@ -102,7 +91,7 @@ impl Client {
         key: &RecordKey,
     ) -> Result<Option<ReadOutput>, StorageError> {
         let mut entry = self.load_record(storage, key)?;
-        self.overlay_outbox(storage, &mut entry)?;
+        self.overlay.apply_outbox(storage, &self.outbox, &mut entry)?;
         if entry.state == CachedState::Unknown {
             return Ok(None);
         }

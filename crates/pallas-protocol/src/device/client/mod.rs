@@ -1,6 +1,7 @@
 //! The part of a device that serves its apps.
 
 mod local_reads;
+mod overlay;
 mod reads;
 mod subscriber;
 mod writes;
@@ -10,6 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use pallas_codec::entry::WritePosition;
 use rand::Rng;
 
+use self::overlay::Overlay;
 use self::reads::SentRead;
 use super::cache::Cache;
 use super::idempotency::IdempotencyKeys;
@@ -26,6 +28,7 @@ use crate::time::Instant;
 pub(super) struct Client {
     outbox: Outbox,
     pub cache: Cache,
+    overlay: Overlay,
     idempotency_keys: IdempotencyKeys,
     session: Option<Session>,
     /// No server has been offered a write at or above this outbox index, except in the current session.
@@ -82,6 +85,7 @@ impl Client {
         // A forced recovery may have dropped writes that the cache includes, and reuses their positions.
         if self.outbox.set_generation(storage, epoch.generation)? {
             self.cache.clear_entries(storage)?;
+            self.overlay = Overlay::default();
         }
         self.session = Some(Session::new(Upload::new(&self.outbox, self.offered_end_index)));
         Ok(())

@@ -186,7 +186,7 @@ impl Client {
                 let mut entry = CacheEntry::new(key, CachedState::from(record), snapshot);
                 self.cache.store_state(storage, &entry.key, entry.state.clone(), snapshot, is_read)?;
                 if app_read.read.consistency != Consistency::Confirmed {
-                    self.overlay_outbox(storage, &mut entry)?;
+                    self.overlay.apply_outbox(storage, &self.outbox, &mut entry)?;
                 }
                 ReadValue::Record(entry.into_view())
             }
