@@ -8,6 +8,7 @@ mod enrolment;
 mod forced_recovery;
 mod harness;
 mod import_export;
+mod quick_start;
 mod readiness;
 mod rebuild;
 mod status;

@@ -41,7 +41,7 @@ pub struct Site {
     root: TempDir,
     ports: PortAllocator,
     /// The addresses that every device probes.
-    server_addresses: Vec<String>,
+    pub server_addresses: Vec<String>,
     server_count: usize,
     device_count: usize,
 }
