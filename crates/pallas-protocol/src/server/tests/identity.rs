@@ -175,3 +175,29 @@ fn a_proposal_commits_although_an_outdated_clone_of_a_voter_joins() {
 
     cluster.wait_for_state(spare, Serving);
 }
+
+#[test]
+fn a_device_joins_a_server_whose_revocation_never_committed() {
+    let mut cluster = Cluster::start_site(7);
+    let revoked = cluster.add_server(ServerDisk::default());
+    let revocation = Revocation::sign(&create_site(), cluster.servers[revoked].peer.key, None, &create_fleet_key());
+    cluster.delay_requests(|link, request| {
+        link.server == 0 && link.device > 0 && matches!(request, AcceptorRequest::Accept(_))
+    });
+    cluster.servers[0].machine.revoke_key(revocation).unwrap();
+    cluster.run_for_seconds(1);
+    cluster.isolate_server(0);
+    cluster.connect_devices(revoked, &[0]);
+    cluster.wait_until(|cluster| cluster.get_status(revoked).fault == Some(ServerFault::Revoked));
+    let successor = cluster.start_spare(&cluster.list_devices_except(&[0]));
+    cluster.wait_for_state(successor, Serving);
+    cluster.connect_devices(successor, &[0]);
+    cluster.run_for_seconds(1);
+
+    cluster.isolate_server(successor);
+    cluster.connect_devices(revoked, &cluster.list_devices_except(&[0]));
+
+    cluster.wait_for_state(revoked, Serving);
+    cluster.run_for_seconds(1);
+    cluster.save_write(0);
+}
