@@ -62,9 +62,10 @@ impl TailStore {
     /// Reads every fragment of `extent`, because the server counts the present ones as redundancy (rule S6).
     pub fn create_inventory(&self, storage: &dyn Storage, extent: ExtentId) -> TailInventory {
         let mut acknowledged = self.acknowledged.get(&extent).cloned().unwrap_or_default();
-        let present: PositionSet = acknowledged
-            .iter_from(BatchPosition::default())
-            .filter(|&position| read_fragment(storage, extent, position).is_some())
+        let present: PositionSet = list_stored_positions(storage, extent)
+            .into_iter()
+            .flatten()
+            .filter(|&position| acknowledged.contains(position) && read_fragment(storage, extent, position).is_some())
             .collect();
         if Mutation::DamagedFragmentIsAbsent.is_enabled() {
             acknowledged = present.clone();
@@ -81,7 +82,8 @@ impl TailStore {
         self.last_trim = self.last_trim.max(trim);
         for (&extent, positions) in &mut self.acknowledged {
             let last = self.last_trim.get_last_deleted(extent);
-            for position in positions.iter_from(BatchPosition::default()).take_while(|&position| position <= last) {
+            for position in list_stored_positions(storage, extent)?.into_iter().take_while(|&position| position <= last)
+            {
                 storage.delete(Table::Tail, &encode_key(extent, position))?;
             }
             positions.remove_through(last);
@@ -112,6 +114,16 @@ pub(super) fn fetch_fragments(
     AcceptorResponse::TailFragments { extent, request_id, fragments, unreadable }
 }
 
+/// Loops go over the stored keys, because a few bytes of a bad index can name any number of positions.
+fn list_stored_positions(storage: &dyn Storage, extent: ExtentId) -> Result<Vec<BatchPosition>, StorageError> {
+    let first_key = encode_key(extent, BatchPosition(0));
+    let decode_position = |key: &Vec<u8>| {
+        let (prefix, position) = key.split_last_chunk()?;
+        first_key.starts_with(prefix).then(|| BatchPosition(u64::from_be_bytes(*position)))
+    };
+    Ok(storage.list_keys(Table::Tail, &first_key, usize::MAX)?.iter().map_while(decode_position).collect())
+}
+
 fn read_fragment(storage: &dyn Storage, extent: ExtentId, position: BatchPosition) -> Option<TailFragment> {
     FRAGMENT_FORMAT.decode(&storage.get(Table::Tail, &encode_key(extent, position)).ok()??).ok()
 }
@@ -125,6 +137,17 @@ fn encode_key(extent: ExtentId, position: BatchPosition) -> Vec<u8> {
 mod tests {
     use super::*;
     use crate::simulation::MemoryStorage;
+
+    #[test]
+    fn an_index_of_all_positions_is_listed_and_trimmed_at_once() {
+        let (mut storage, extent) = (MemoryStorage::default(), ExtentId::default());
+        let positions = FRAGMENT_FORMAT.decode(&FRAGMENT_FORMAT.encode(&vec![(1_u64, u64::MAX)])).unwrap();
+        let mut tail = TailStore { acknowledged: [(extent, positions)].into(), ..TailStore::default() };
+
+        assert!(tail.create_inventory(&storage, extent).present.is_empty());
+        tail.trim_fragments(&mut storage, TailTrim { sealed: BatchPosition(u64::MAX), ..TailTrim::default() }).unwrap();
+        assert_eq!(tail.get_last_fragment(), None);
+    }
 
     #[test]
     fn a_deleted_fragment_is_not_absent_after_a_forced_recovery() {
