@@ -39,6 +39,7 @@ in flight as typed trees, so that they arrive in the state that expects them.
 | 7 | fuzzing | Positions near 2^64 in a register value overflowed. | Refuse the message when it is decoded. |
 | 8 | fuzzing | After a notice with a huge number, a device ignored all later ones and renewed its watch without end. | Take the sealed position from every notice. |
 | 9 | fuzzing | A tail index that named 2^64 positions made the device look up each. | Loop over the stored keys. |
+| 10 | about 1 in a million, progress | A device that returned after a forced recovery applied its old sealed position to a new extent, which reused that position. It answered *unknown* instead of *absent*. | A trim covers only its own generation. |
 
 No seed lost a saved write or gave a client a wrong answer within the fault bound.
 

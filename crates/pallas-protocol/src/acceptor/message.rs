@@ -89,7 +89,8 @@ pub struct TailTrim {
 impl TailTrim {
     /// Returns the last position of `extent` whose fragments are to be deleted.
     pub fn get_last_deleted(&self, extent: ExtentId) -> BatchPosition {
-        if extent.epoch.generation < self.min_generation {
+        // A later generation may use the positions up to `sealed` again.
+        if extent.epoch.generation != self.min_generation {
             BatchPosition::default()
         } else if extent < self.extent_floor {
             BatchPosition(u64::MAX)

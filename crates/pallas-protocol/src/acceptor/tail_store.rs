@@ -136,6 +136,7 @@ fn encode_key(extent: ExtentId, position: BatchPosition) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ids::Epoch;
     use crate::simulation::MemoryStorage;
 
     #[test]
@@ -147,6 +148,17 @@ mod tests {
         assert!(tail.create_inventory(&storage, extent).present.is_empty());
         tail.trim_fragments(&mut storage, TailTrim { sealed: BatchPosition(u64::MAX), ..TailTrim::default() }).unwrap();
         assert_eq!(tail.get_last_fragment(), None);
+    }
+
+    #[test]
+    fn a_trim_does_not_cover_the_positions_of_a_later_generation() {
+        let tail = TailStore {
+            last_trim: TailTrim { sealed: BatchPosition(9), ..TailTrim::default() },
+            ..TailStore::default()
+        };
+        let extent = ExtentId { epoch: Epoch { generation: 1, number: 2 }, counter: 1 };
+
+        assert!(tail.create_inventory(&MemoryStorage::default(), extent).is_absent(BatchPosition(9)));
     }
 
     #[test]
