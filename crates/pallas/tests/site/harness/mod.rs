@@ -132,8 +132,12 @@ impl Site {
 
     /// Prepares a device whose credential file exists. The device is not started.
     pub fn create_device(&mut self, name: &str, arguments: &str) -> Node {
-        let probe_addresses = self.server_addresses.join(",");
+        let probe_addresses = self.join_probe_addresses();
         self.create_node(name, &format!("device --listen 127.0.0.1:0 --probe {probe_addresses} {arguments}"))
+    }
+
+    pub fn join_probe_addresses(&self) -> String {
+        self.server_addresses.join(",")
     }
 
     pub fn issue_credential(&self, role: &str, name: &str) {

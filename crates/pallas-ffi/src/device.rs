@@ -1,0 +1,130 @@
+//! The device object, its status, and the hooks for the host app.
+
+use pallas_device::{ConnectionState, RestoreProgress};
+use tokio::sync::Mutex;
+
+use crate::error::{PallasError, Result};
+use crate::options::DeviceOptions;
+
+#[uniffi::remote(Enum)]
+enum ConnectionState {
+    Online,
+    Restoring,
+    Offline,
+}
+
+#[uniffi::remote(Record)]
+struct RestoreProgress {
+    verified_bytes: u64,
+    total_bytes: u64,
+    remaining_seconds: Option<u32>,
+}
+
+#[derive(uniffi::Record)]
+pub struct Status {
+    state: ConnectionState,
+    epoch: u64,
+    pending_writes: u64,
+    site: String,
+    device: String,
+    /// Whether the server has enough devices to save writes and confirm reads.
+    has_quorum: bool,
+    restore: Option<RestoreProgress>,
+    saved_position: u64,
+    unreadable_writes: u64,
+    is_revoked: bool,
+    is_charging: bool,
+    is_suspended: bool,
+    storage_used_bytes: u64,
+    storage_cap_bytes: u64,
+    storage_error: Option<String>,
+    network_error: Option<String>,
+}
+
+impl From<pallas_device::Status> for Status {
+    fn from(status: pallas_device::Status) -> Self {
+        Self {
+            state: status.state,
+            epoch: status.epoch,
+            pending_writes: status.pending_writes,
+            site: status.site.to_string(),
+            device: status.device.to_string(),
+            has_quorum: status.has_quorum,
+            restore: status.restore,
+            saved_position: status.saved_position,
+            unreadable_writes: status.unreadable_writes,
+            is_revoked: status.is_revoked,
+            is_charging: status.is_charging,
+            is_suspended: status.is_suspended,
+            storage_used_bytes: status.storage.used_bytes,
+            storage_cap_bytes: status.storage.cap_bytes,
+            storage_error: status.storage.error,
+            network_error: status.network.error,
+        }
+    }
+}
+
+/// An open device. Any thread or coroutine may call it.
+#[derive(uniffi::Object)]
+pub struct Device(pub(crate) pallas_device::Device);
+
+/// Opens or creates the store, and starts to look for the site's server. It works at once, offline too.
+#[uniffi::export(async_runtime = "tokio")]
+pub async fn open_device(options: DeviceOptions) -> Result<Device> {
+    pallas_device::Device::open(options.try_into()?).await.map(Device).map_err(PallasError::from_open_failure)
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Device {
+    /// Closes the device, and waits until its data directory can be opened again.
+    pub async fn shutdown(&self) {
+        self.0.close().await;
+    }
+
+    /// Never waits for the disk or the network.
+    pub fn get_status(&self) -> Status {
+        self.0.get_status().into()
+    }
+
+    pub fn follow_status(&self) -> StatusFeed {
+        StatusFeed { device: self.0.clone(), previous: Mutex::default() }
+    }
+
+    /// The server prefers devices on a charger for work that drains a battery.
+    pub async fn set_charging(&self, is_charging: bool) -> Result<()> {
+        Ok(self.0.set_charging(is_charging).await?)
+    }
+
+    /// Closes all sockets, so that the server replaces this device at once. Local reads and writes still work.
+    pub async fn suspend_network(&self) -> Result<()> {
+        Ok(self.0.suspend().await?)
+    }
+
+    pub async fn resume_network(&self) -> Result<()> {
+        Ok(self.0.resume().await?)
+    }
+
+    /// Searches for the server at once, after the host has joined another network or changed its address.
+    pub async fn notify_network_change(&self) -> Result<()> {
+        Ok(self.0.notify_network_change().await?)
+    }
+}
+
+#[derive(uniffi::Object)]
+pub struct StatusFeed {
+    device: pallas_device::Device,
+    previous: Mutex<Option<pallas_device::Status>>,
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl StatusFeed {
+    /// Returns the current status at first, and then waits for each change that an app would show.
+    pub async fn next_status(&self) -> Result<Status> {
+        let mut previous = self.previous.lock().await;
+        let status = match &*previous {
+            Some(previous) => self.device.wait_status_change(previous).await?,
+            None => self.device.get_status(),
+        };
+        Ok(previous.insert(status).clone().into())
+    }
+}

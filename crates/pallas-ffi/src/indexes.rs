@@ -1,0 +1,89 @@
+//! Secondary indexes and subscriptions.
+
+use pallas_device::{IndexCondition, IndexDefinition, Selection, TextMatching, WriteId, WritePosition};
+
+use crate::device::Device;
+use crate::error::Result;
+use crate::reads::{ListOptions, RecordPage, convert_options};
+
+#[uniffi::remote(Enum)]
+enum TextMatching {
+    Folded,
+    Words,
+    Exact,
+}
+
+#[uniffi::remote(Record)]
+struct IndexDefinition {
+    collection: String,
+    field: String,
+    text: TextMatching,
+}
+
+/// The operands of `Equal` and `Range` are JSON text. That of `Prefix` is plain text.
+#[uniffi::remote(Enum)]
+enum IndexCondition {
+    Equal(String),
+    Prefix(String),
+    Range { min: Option<String>, max: Option<String> },
+}
+
+#[uniffi::remote(Enum)]
+enum Selection {
+    Prefix { collection: String, prefix: String },
+    Index { name: String, condition: IndexCondition },
+}
+
+#[derive(uniffi::Record)]
+pub struct SubscriptionStatus {
+    name: String,
+    selection: Selection,
+    /// The device holds every selected record as of this position. Absent during the first load.
+    position: Option<WritePosition>,
+    failure: Option<String>,
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Device {
+    /// Declares or replaces an index for the whole site.
+    pub async fn define_index(&self, name: String, definition: IndexDefinition) -> Result<WriteId> {
+        Ok(self.0.define_index(&name, &definition).await?)
+    }
+
+    pub async fn drop_index(&self, name: String) -> Result<WriteId> {
+        Ok(self.0.drop_index(&name).await?)
+    }
+
+    /// Lists the indexes as records: the id is the name, and the value is the definition.
+    #[uniffi::method(default(options = None))]
+    pub async fn list_indexes(&self, options: Option<ListOptions>) -> Result<RecordPage> {
+        Ok(self.0.list_indexes(convert_options(options)).await?.into())
+    }
+
+    /// Lists the records whose indexed field satisfies `condition`, ordered by that field and then by id.
+    #[uniffi::method(default(options = None))]
+    pub async fn query_index(
+        &self,
+        name: String,
+        condition: IndexCondition,
+        options: Option<ListOptions>,
+    ) -> Result<RecordPage> {
+        Ok(self.0.query_index(&name, condition, convert_options(options)).await?.into())
+    }
+
+    /// Keeps the records of `selection` on the device, across restarts and rebuilds.
+    pub async fn subscribe(&self, name: String, selection: Selection) -> Result<()> {
+        Ok(self.0.subscribe(&name, selection).await?)
+    }
+
+    pub async fn unsubscribe(&self, name: String) -> Result<()> {
+        Ok(self.0.unsubscribe(&name).await?)
+    }
+
+    pub async fn list_subscriptions(&self) -> Result<Vec<SubscriptionStatus>> {
+        let convert_status = |pallas_device::SubscriptionStatus { name, selection, position, error }| {
+            SubscriptionStatus { name, selection, position, failure: error.map(|error| error.to_string()) }
+        };
+        Ok(self.0.list_subscriptions().await?.into_iter().map(convert_status).collect())
+    }
+}

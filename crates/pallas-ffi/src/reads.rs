@@ -1,0 +1,169 @@
+//! Reads of records, lists and log entries, and the live change feed.
+
+use pallas_device::{
+    Answer, ChangeFilter, Consistency, Operation, Outcome, RecordKey, RecordView, Source, WriteId, WritePosition,
+};
+use tokio::sync::Mutex;
+
+use crate::device::Device;
+use crate::error::Result;
+use crate::scalars::JsonText;
+
+#[uniffi::remote(Enum)]
+enum Consistency {
+    Available,
+    Confirmed,
+    Stale,
+}
+
+#[uniffi::remote(Enum)]
+enum Source {
+    Confirmed,
+    Stale,
+    Local,
+}
+
+#[uniffi::remote(Record)]
+struct RecordView {
+    id: String,
+    value: JsonText,
+    version: Option<WritePosition>,
+    has_pending_writes: bool,
+}
+
+#[uniffi::remote(Record)]
+struct ChangeFilter {
+    #[uniffi(default = None)]
+    collection: Option<String>,
+    #[uniffi(default = "")]
+    id_prefix: String,
+}
+
+#[derive(uniffi::Record)]
+pub struct ListOptions {
+    /// The `next` of the previous page.
+    #[uniffi(default = None)]
+    after: Option<String>,
+    #[uniffi(default = 100)]
+    limit: u32,
+    #[uniffi(default = None)]
+    consistency: Option<Consistency>,
+    /// Searches only the records of this subscription, on the device.
+    #[uniffi(default = None)]
+    subscription: Option<String>,
+}
+
+pub fn convert_options(options: Option<ListOptions>) -> pallas_device::ListOptions {
+    options.map_or_else(Default::default, |ListOptions { after, limit, consistency, subscription }| {
+        pallas_device::ListOptions { after, limit, consistency: consistency.unwrap_or_default(), subscription }
+    })
+}
+
+#[derive(uniffi::Record)]
+pub struct RecordAnswer {
+    /// Absent if the record does not exist.
+    record: Option<RecordView>,
+    source: Source,
+    position: WritePosition,
+}
+
+/// A page may be short or empty and still have a `next`.
+#[derive(uniffi::Record)]
+pub struct RecordPage {
+    items: Vec<RecordView>,
+    next: Option<String>,
+    source: Source,
+    /// The page includes every write up to this position, so a change feed can start after it.
+    position: WritePosition,
+}
+
+impl From<Answer<pallas_device::RecordPage>> for RecordPage {
+    fn from(Answer { value, source, position }: Answer<pallas_device::RecordPage>) -> Self {
+        Self { items: value.items, next: value.next, source, position }
+    }
+}
+
+#[derive(uniffi::Record)]
+pub struct LogEntry {
+    position: WritePosition,
+    write_id: WriteId,
+    device: String,
+    time_ms: i64,
+    key: RecordKey,
+    operation: Operation,
+    value: JsonText,
+    outcome: Outcome,
+}
+
+impl From<pallas_device::LogEntry> for LogEntry {
+    fn from(entry: pallas_device::LogEntry) -> Self {
+        let pallas_device::LogEntry { position, write_id, device, time_ms, key, operation, value, outcome } = entry;
+        Self { position, write_id, device: device.to_string(), time_ms, key, operation, value, outcome }
+    }
+}
+
+#[derive(uniffi::Record)]
+pub struct EntryPage {
+    items: Vec<LogEntry>,
+    next: Option<WritePosition>,
+}
+
+impl From<Answer<pallas_device::EntryPage>> for EntryPage {
+    fn from(answer: Answer<pallas_device::EntryPage>) -> Self {
+        Self { items: answer.value.items.into_iter().map(Into::into).collect(), next: answer.value.next }
+    }
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Device {
+    /// Reads a record. One that is merely not cached while the device is offline is an error.
+    #[uniffi::method(default(consistency = None))]
+    pub async fn get(&self, collection: String, id: String, consistency: Option<Consistency>) -> Result<RecordAnswer> {
+        let Answer { value, source, position } = self.0.get(&collection, &id, consistency.unwrap_or_default()).await?;
+        Ok(RecordAnswer { record: value, source, position })
+    }
+
+    /// Lists the records whose id starts with `prefix`, in the order of their ids.
+    #[uniffi::method(default(prefix = "", options = None))]
+    pub async fn list_records(
+        &self,
+        collection: String,
+        prefix: String,
+        options: Option<ListOptions>,
+    ) -> Result<RecordPage> {
+        Ok(self.0.list(&collection, &prefix, convert_options(options)).await?.into())
+    }
+
+    /// Lists the writes to one record after position `after`, oldest first.
+    #[uniffi::method(default(after = 0, limit = 100))]
+    pub async fn list_history(&self, collection: String, id: String, after: u64, limit: u32) -> Result<EntryPage> {
+        Ok(self.0.list_history(&collection, &id, WritePosition(after), limit).await?.into())
+    }
+
+    /// Lists the site's writes after position `after`, in commit order.
+    #[uniffi::method(default(after = 0, limit = 100))]
+    pub async fn list_changes(&self, filter: ChangeFilter, after: u64, limit: u32) -> Result<EntryPage> {
+        Ok(self.0.list_changes(filter, WritePosition(after), limit).await?.into())
+    }
+
+    /// Lists the unresolved writes whose outcome is not `applied`.
+    #[uniffi::method(default(after = 0, limit = 100))]
+    pub async fn list_conflicts(&self, filter: ChangeFilter, after: u64, limit: u32) -> Result<EntryPage> {
+        Ok(self.0.list_conflicts(filter, WritePosition(after), limit).await?.into())
+    }
+
+    pub fn follow_changes(&self, filter: ChangeFilter, after: WritePosition) -> ChangeFeed {
+        ChangeFeed(self.0.follow_changes(filter, after).into())
+    }
+}
+
+/// Yields each saved write that passes a filter exactly once, in commit order, through outages and rebuilds.
+#[derive(uniffi::Object)]
+pub struct ChangeFeed(Mutex<pallas_device::ChangeFeed>);
+
+#[uniffi::export(async_runtime = "tokio")]
+impl ChangeFeed {
+    pub async fn next_entry(&self) -> Result<LogEntry> {
+        Ok(self.0.lock().await.next_entry().await?.into())
+    }
+}

@@ -1,0 +1,115 @@
+"""Uses every part of the Python binding on a real site, through the loss of its server.
+
+The test `system::bindings` runs this script and performs each action that it prints.
+"""
+
+import asyncio
+import json
+import sys
+from collections.abc import Awaitable
+
+import pallas
+from pallas import Change, ConnectionState, Consistency, Operation, Outcome, RecordKey, Source
+
+TIMEOUT_MS = 120_000
+PATIENT = '{"name":"Ñandú Ríos","weight":1.50}'
+PHOTO_KEY = pallas.AttachmentKey(collection="patients", id="p-1", name="photo")
+PHOTO = bytes(index % 251 for index in range(600_000))
+
+
+async def wait_for_outcome(device: pallas.Device, write_id: str) -> Outcome:
+    receipt = await device.wait_saved(write_id, TIMEOUT_MS)
+    assert receipt is not None
+    return receipt.outcome
+
+
+async def wait_for_state(device: pallas.Device, state: ConnectionState) -> None:
+    feed = device.follow_status()
+    while (await feed.next_status()).state != state:
+        pass
+
+
+async def assert_raises(expected: type[Exception], call: Awaitable[object]) -> None:
+    try:
+        await call
+    except expected:
+        return
+    raise AssertionError(f"expected {expected}")
+
+
+async def write_online(device: pallas.Device) -> None:
+    await device.set_charging(True)
+    await device.put("patients", "p-1", PATIENT)
+    await device.put("stock", "ors", '{"count":10}')
+    definition = pallas.IndexDefinition(collection="patients", field="name", text=pallas.TextMatching.WORDS)
+    await device.define_index("names", definition)
+    upload = await device.begin_attachment(PHOTO_KEY, "image/jpeg")
+    await upload.append_bytes(PHOTO[:300_000])
+    upload = await device.resume_attachment(PHOTO_KEY, upload.get_upload_id())
+    await upload.append_bytes(PHOTO[await upload.get_stored_bytes() :])
+    assert await wait_for_outcome(device, await upload.finish()) == Outcome.APPLIED
+    await assert_raises(pallas.PallasError.InvalidRequest, device.put("patients", "p-2", "{"))
+    await assert_raises(pallas.PallasError.InvalidRequest, device.get_receipt("not a write id"))
+    await device.subscribe("stock", pallas.Selection.PREFIX(collection="stock", prefix=""))
+    while (await device.list_subscriptions())[0].position is None:
+        await asyncio.sleep(0.05)
+
+
+async def write_offline(device: pallas.Device) -> str:
+    write_id = await device.increment("stock", "ors", '{"count":-3}')
+    assert await device.wait_saved(write_id, 100) is None
+    page = await device.list_records("stock")
+    assert (page.source, json.loads(page.items[0].value)) == (Source.LOCAL, {"count": 7})
+    assert [write.write_id for write in (await device.list_writes(pallas.WriteFilter.PENDING)).items] == [write_id]
+    await assert_raises(pallas.PallasError.Offline, device.get("stock", "ors", Consistency.CONFIRMED))
+    key = RecordKey(collection="patients", id="p-1")
+    return await device.write([Change(key=key, operation=Operation.PUT, value="{}", if_version=0)])
+
+
+async def verify_rebuilt_site(device: pallas.Device) -> None:
+    record = (await device.get("stock", "ors", Consistency.CONFIRMED)).record
+    assert record is not None and json.loads(record.value) == {"count": 7}
+    page = await device.query_index("names", pallas.IndexCondition.PREFIX("RIO"))
+    assert [item.value for item in page.items] == [PATIENT]
+    assert len((await device.list_history("stock", "ors")).items) == 2
+    [conflict] = (await device.list_conflicts(pallas.ChangeFilter())).items
+    await wait_for_outcome(device, await device.resolve_conflict(conflict.position, []))
+    assert (await device.list_conflicts(pallas.ChangeFilter())).items == []
+    [attachment] = (await device.list_attachments("patients", "p-1")).items
+    content = b""
+    while part := await device.read_attachment(attachment, len(content)):
+        content += part
+    assert content == PHOTO
+
+
+async def main(credential_path: str, data_directory: str, probe_addresses: str) -> None:
+    options = pallas.DeviceOptions(
+        credential_path=credential_path,
+        data_directory=data_directory,
+        encryption_key=bytes(range(32)),
+        multicast=False,
+        probe_addresses=probe_addresses.split(","),
+    )
+    device = await pallas.open_device(options)
+    feed = device.follow_changes(pallas.ChangeFilter(collection="stock"), 0)
+    await write_online(device)
+    assert (await feed.next_entry()).operation == Operation.PUT
+    first_epoch = device.get_status().epoch
+
+    print("kill-server", flush=True)
+    await wait_for_state(device, ConnectionState.OFFLINE)
+    conflicting_write_id = await write_offline(device)
+
+    print("start-spare", flush=True)
+    assert await wait_for_outcome(device, conflicting_write_id) == Outcome.CONFLICT
+    assert (await feed.next_entry()).operation == Operation.INCREMENT
+    assert device.get_status().epoch > first_epoch
+    await verify_rebuilt_site(device)
+
+    await device.shutdown()
+    options.encryption_key = bytes(32)
+    await assert_raises(pallas.PallasError.Open, pallas.open_device(options))
+
+
+if __name__ == "__main__":
+    asyncio.run(asyncio.wait_for(main(*sys.argv[1:]), 2 * TIMEOUT_MS / 1000))
