@@ -29,10 +29,11 @@ async def wait_for_state(device: pallas.Device, state: ConnectionState) -> None:
         pass
 
 
-async def assert_raises(expected: type[Exception], call: Awaitable[object]) -> None:
+async def assert_raises(expected: str, call: Awaitable[object]) -> None:
     try:
         await call
-    except expected:
+    except pallas.PallasError as error:
+        assert isinstance(error, getattr(pallas.PallasError, expected)), error
         return
     raise AssertionError(f"expected {expected}")
 
@@ -48,8 +49,8 @@ async def write_online(device: pallas.Device) -> None:
     upload = await device.resume_attachment(PHOTO_KEY, upload.get_upload_id())
     await upload.append_bytes(PHOTO[await upload.get_stored_bytes() :])
     assert await wait_for_outcome(device, await upload.finish()) == Outcome.APPLIED
-    await assert_raises(pallas.PallasError.InvalidRequest, device.put("patients", "p-2", "{"))
-    await assert_raises(pallas.PallasError.InvalidRequest, device.get_receipt("not a write id"))
+    await assert_raises("InvalidRequest", device.put("patients", "p-2", "{"))
+    await assert_raises("InvalidRequest", device.get_receipt("not a write id"))
     await device.subscribe("stock", pallas.Selection.PREFIX(collection="stock", prefix=""))
     while (await device.list_subscriptions())[0].position is None:
         await asyncio.sleep(0.05)
@@ -61,7 +62,7 @@ async def write_offline(device: pallas.Device) -> str:
     page = await device.list_records("stock")
     assert (page.source, json.loads(page.items[0].value)) == (Source.LOCAL, {"count": 7})
     assert [write.write_id for write in (await device.list_writes(pallas.WriteFilter.PENDING)).items] == [write_id]
-    await assert_raises(pallas.PallasError.Offline, device.get("stock", "ors", Consistency.CONFIRMED))
+    await assert_raises("Offline", device.get("stock", "ors", Consistency.CONFIRMED))
     key = RecordKey(collection="patients", id="p-1")
     return await device.write([Change(key=key, operation=Operation.PUT, value="{}", if_version=0)])
 
@@ -108,7 +109,7 @@ async def main(credential_path: str, data_directory: str, probe_addresses: str) 
 
     await device.shutdown()
     options.encryption_key = bytes(32)
-    await assert_raises(pallas.PallasError.Open, pallas.open_device(options))
+    await assert_raises("Open", pallas.open_device(options))
 
 
 if __name__ == "__main__":
