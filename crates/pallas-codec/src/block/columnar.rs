@@ -31,10 +31,10 @@ impl Section {
     }
 
     /// Appends the section's entries. Returns `None` if it is corrupt. The caller bounds `raw_size`.
-    pub fn decode(&self, dictionary: &Dictionary, entries: &mut Vec<LogEntry>) -> Option<()> {
+    pub fn decode(&self, dictionary: &Dictionary, visit_entry: &mut dyn FnMut(LogEntry)) -> Option<()> {
         let raw_stream = decompress(&self.compressed_raw_stream, self.raw_size).ok()?;
         let class_texts = dictionary.language.decode_streams(&self.word_streams, MAX_TEXT_EXPANSION * self.raw_size)?;
-        Decoder::new(dictionary, self, &raw_stream, &class_texts).decode_entries(self.entry_count, entries)
+        Decoder::new(dictionary, self, &raw_stream, &class_texts).decode_entries(self.entry_count, visit_entry)
     }
 }
 

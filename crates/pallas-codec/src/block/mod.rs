@@ -104,21 +104,28 @@ impl Dictionary {
 
     /// Decodes a block that was encoded with this dictionary or with the empty one.
     pub fn decode_block(&self, block: &[u8]) -> Result<Vec<LogEntry>, DecodeError> {
+        let mut entries = Vec::new();
+        self.visit_entries(block, &mut |entry| entries.push(entry)).map(|()| entries)
+    }
+
+    /// As [`Self::decode_block`], but yields each entry as it is decoded. After an error, none of them is valid.
+    pub fn visit_entries(&self, block: &[u8], visit_entry: &mut dyn FnMut(LogEntry)) -> Result<(), DecodeError> {
         match FORMAT.decode(block)? {
-            Layout::Rows(compressed) => decode_rows(compressed),
-            Layout::Columns { dictionary_hash: None, sections } => Self::default().decode_sections(&sections),
+            Layout::Rows(compressed) => decode_rows(compressed).map(|rows| rows.into_iter().for_each(visit_entry)),
+            Layout::Columns { dictionary_hash: None, sections } => {
+                Self::default().decode_sections(&sections, visit_entry)
+            }
             Layout::Columns { dictionary_hash, sections } if dictionary_hash == self.hash => {
-                self.decode_sections(&sections)
+                self.decode_sections(&sections, visit_entry)
             }
             Layout::Columns { .. } => Err(FORMAT.report_corruption("it was encoded with a different dictionary")),
         }
     }
 
-    fn decode_sections(&self, sections: &[Section]) -> Result<Vec<LogEntry>, DecodeError> {
+    fn decode_sections(&self, sections: &[Section], visit_entry: &mut dyn FnMut(LogEntry)) -> Result<(), DecodeError> {
         check_raw_size(sections.iter().fold(0, |sum, section| section.raw_size.saturating_add(sum)))?;
-        let mut entries = Vec::new();
-        match sections.iter().try_for_each(|section| section.decode(self, &mut entries)) {
-            Some(()) => Ok(entries),
+        match sections.iter().try_for_each(|section| section.decode(self, visit_entry)) {
+            Some(()) => Ok(()),
             None => Err(FORMAT.report_corruption("its cells do not describe entries of the declared size")),
         }
     }

@@ -11,7 +11,7 @@ use pallas_codec::block::{Dictionary, read_dictionary_hash};
 use pallas_codec::hash::Hash;
 use parking_lot::Mutex;
 
-use super::block::Block;
+use super::block::BlockWriter;
 use super::dictionary::{DictionaryPart, read_dictionary};
 use super::error::Result;
 use super::files::{FileKind, FileName, FileSet};
@@ -97,6 +97,7 @@ impl Ingester {
 }
 
 fn decode_block(files: &FileSet, id: Hash, dictionary: &Dictionary, block: &[u8], stripe_size: usize) -> Result<()> {
-    Block::create(files, FileName { kind: FileKind::Block, id }, &dictionary.decode_block(block)?, stripe_size)
-        .map(drop)
+    let mut writer = BlockWriter::new(files, FileName { kind: FileKind::Block, id });
+    dictionary.visit_entries(block, &mut |entry| writer.push_entry(entry))?;
+    writer.finish(stripe_size).map(drop)
 }

@@ -1,6 +1,7 @@
 //! An immutable file of pages, with a header that locates its root page.
 
 use std::any::Any;
+use std::cell::Cell;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -125,6 +126,11 @@ fn is_damage(error: &io::Error) -> bool {
         || Errno::from_io_error(error) == Some(Errno::IO)
 }
 
+thread_local! {
+    /// The buffer of the thread's last file. A new one would cost a page fault for each 4 KiB.
+    static CONTENT_BUFFER: Cell<Vec<u8>> = Cell::default();
+}
+
 /// Assembles a page file in memory.
 pub(super) struct PageFileWriter<'a> {
     files: &'a FileSet,
@@ -136,7 +142,10 @@ pub(super) struct PageFileWriter<'a> {
 
 impl<'a> PageFileWriter<'a> {
     pub fn new(files: &'a FileSet, name: FileName) -> Self {
-        Self { files, file: files.get_handle(name), content: vec![0; HEADER_SIZE], raw_page: Vec::new() }
+        let mut content = CONTENT_BUFFER.take();
+        content.clear();
+        content.resize(HEADER_SIZE, 0);
+        Self { files, file: files.get_handle(name), content, raw_page: Vec::new() }
     }
 
     pub fn append_page<T: Serialize + ?Sized>(&mut self, value: &T) -> PageLocation {
@@ -149,6 +158,7 @@ impl<'a> PageFileWriter<'a> {
         let header = FORMAT.encode(&self.append_page(root));
         self.content[..header.len()].copy_from_slice(&header);
         self.files.write_file(self.file.name, &self.content)?;
+        CONTENT_BUFFER.set(self.content);
         Ok(self.file)
     }
 }

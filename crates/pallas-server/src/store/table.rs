@@ -25,7 +25,7 @@ pub(super) trait Row: Clone + Serialize + DeserializeOwned + Send + Sync + 'stat
     }
 }
 
-type Directory<R> = Vec<(<R as Row>::Key, PageLocation)>;
+pub(super) type Directory<R> = Vec<(<R as Row>::Key, PageLocation)>;
 
 /// A table within a page file. Its rows have distinct keys.
 #[derive(Serialize, Deserialize)]
@@ -36,14 +36,14 @@ pub(super) struct Table<R> {
 
 impl<R: Row> Table<R> {
     pub fn write_rows(writer: &mut PageFileWriter<'_>, sorted_rows: &[R]) -> Self {
-        Self::write_pages(writer, sorted_rows.chunks(MAX_PAGE_ROWS))
+        let directory =
+            sorted_rows.chunks(MAX_PAGE_ROWS).map(|rows| (rows[0].get_key(), writer.append_page(rows))).collect();
+        Self::write_directory(writer, &directory)
     }
 
-    /// Writes sorted rows that the caller has split into non-empty `pages`.
-    pub fn write_pages<'a>(writer: &mut PageFileWriter<'_>, pages: impl IntoIterator<Item = &'a [R]>) -> Self {
-        let directory: Directory<R> =
-            pages.into_iter().map(|rows| (rows[0].get_key(), writer.append_page(rows))).collect();
-        Self { directory: writer.append_page(&directory), row_type: PhantomData }
+    /// Completes a table whose pages the caller has written.
+    pub fn write_directory(writer: &mut PageFileWriter<'_>, directory: &Directory<R>) -> Self {
+        Self { directory: writer.append_page(directory), row_type: PhantomData }
     }
 
     pub fn load_page(&self, file: &PageFile, page_index: usize) -> Result<Arc<Vec<R>>> {

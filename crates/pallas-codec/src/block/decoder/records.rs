@@ -20,19 +20,18 @@ struct Metadata {
 }
 
 impl Decoder<'_> {
-    pub fn decode_entries(&mut self, entry_count: usize, entries: &mut Vec<LogEntry>) -> Option<()> {
+    pub fn decode_entries(&mut self, entry_count: usize, visit_entry: &mut dyn FnMut(LogEntry)) -> Option<()> {
         self.consume_size(entry_count.checked_mul(ENTRY_OVERHEAD)?)?;
         let mut metadata = Metadata::default();
         while metadata.stamps.len() < entry_count {
             self.decode_metadata(&mut metadata, entry_count)?;
         }
         code_timeline(&mut self.cells, &mut metadata.stamps, &self.dictionary.time_curve, &self.sequence_curves);
-        self.decode_records(metadata, entries)?;
+        self.decode_records(metadata, visit_entry)?;
         (self.remaining_size == 0 && self.raw_stream.is_empty() && !self.cells.has_malformed_plan()).then_some(())
     }
 
-    fn decode_records(&mut self, metadata: Metadata, entries: &mut Vec<LogEntry>) -> Option<()> {
-        entries.reserve(metadata.stamps.len());
+    fn decode_records(&mut self, metadata: Metadata, visit_entry: &mut dyn FnMut(LogEntry)) -> Option<()> {
         let (mut id, mut previous_id, mut value) = <(Document, Document, Document)>::default();
         let (mut state, mut versions) = (RecordState::default(), metadata.stamps.into_iter().zip(metadata.effects));
         for (collection, version_count) in metadata.records {
@@ -52,7 +51,7 @@ impl Decoder<'_> {
                 self.decode_document(scope, state.get_base(operation), &mut value)?;
                 self.consume_size(key.id.len() + value.text.len())?;
                 let (producer, device) = self.authors[stamp.author].clone();
-                entries.push(LogEntry {
+                visit_entry(LogEntry {
                     position: WritePosition(stamp.position as u64),
                     write_id: WriteId { producer, sequence: stamp.sequence as u64 },
                     device,

@@ -1,31 +1,26 @@
 //! The local form of one stripe: its entries in small pages, and the tables that find them.
 
+mod writer;
+
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fastbloom::BloomFilter;
-use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
-use pallas_protocol::merge_policy::measure_raw_bytes;
 use pallas_protocol::record::CHUNK_COLLECTION;
 use pallas_protocol::write::Receipt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub(super) use self::writer::BlockWriter;
 use super::PositionRange;
-use super::checkpoints::LONG_REPLAY_LENGTH;
-use super::error::{Result, StoreError};
-use super::files::{FileKind, FileName, FileSet};
+use super::error::Result;
+use super::files::{FileName, FileSet};
 use super::page::PageLocation;
-use super::page_file::{Caching, PageFile, PageFileWriter};
+use super::page_file::{Caching, PageFile};
 use super::rows::{Rows, take_rows_while};
-use super::table::{MAX_PAGE_ROWS, Row, Table};
-
-/// A point read decodes one page of this raw size.
-const ENTRY_PAGE_BYTES: u64 = 32 << 10;
-
-const FILTER_FALSE_POSITIVE_RATE: f64 = 0.002;
+use super::table::{Row, Table};
 
 /// An attachment chunk of this size gains nothing from its neighbours in a block. Large JSON values do, from their other
 /// versions.
@@ -130,35 +125,9 @@ impl Block {
 
     /// Writes the file of `entries`, which must be sorted by key and position.
     pub fn create(files: &FileSet, name: FileName, entries: &[LogEntry], stripe_size: usize) -> Result<Self> {
-        let position_bounds = entries.iter().map(|entry| entry.position).minmax().into_option();
-        let (min_position, max_position) =
-            position_bounds.filter(|_| entries.is_sorted_by(is_entry_before)).ok_or(StoreError::InvalidBlock)?;
-        let pages = split_pages(entries);
-        let records = entries.chunk_by(|left, right| left.key == right.key).collect_vec();
-        let receipts = list_receipts(entries);
-        let last_sequences: BTreeMap<ProducerId, u64> = receipts
-            .chunk_by(|left, right| left.write_id.producer == right.write_id.producer)
-            .filter_map(|receipts| receipts.last().map(|last| (last.write_id.producer, last.write_id.sequence)))
-            .collect();
-
-        let mut writer = PageFileWriter::new(files, name);
-        let summary = BlockSummary {
-            first_key: entries[0].get_key(),
-            last_key: entries[entries.len() - 1].get_key(),
-            positions: min_position..=max_position,
-            entry_count: entries.len() as u64,
-            raw_bytes: entries.iter().map(|entry| measure_raw_bytes(&entry.key, &entry.value)).sum(),
-            stripe_size: stripe_size as u64,
-            is_standalone: name.kind == FileKind::Block && matches!(entries, [entry] if is_standalone_entry(entry)),
-            entries: Table::write_pages(&mut writer, pages.iter().copied()),
-            all_pointers: Table::write_rows(&mut writer, &list_pointers(&pages, Feed::All)),
-            conflict_pointers: Table::write_rows(&mut writer, &list_pointers(&pages, Feed::Conflicts)),
-            receipts: Table::write_rows(&mut writer, &receipts),
-            key_filter: writer.append_page(&build_key_filter(&records)),
-            last_sequences: writer.append_page(&last_sequences),
-            long_replay_keys: writer.append_page(&list_long_replay_keys(&records)),
-        };
-        Ok(Self { file: writer.finish(&summary)?, summary })
+        let mut writer = BlockWriter::new(files, name);
+        entries.iter().for_each(|entry| writer.push_entry(entry));
+        writer.finish(stripe_size)
     }
 
     /// Returns the raw size of the entries at `positions`, assuming that entries are spread evenly over the block's.
@@ -214,58 +183,11 @@ impl Block {
     }
 }
 
-/// An entry that exceeds the page size gets a page of its own, so that reads of its neighbours never decode it.
-fn split_pages(entries: &[LogEntry]) -> Vec<&[LogEntry]> {
-    let mut pages = Vec::new();
-    let (mut page_start, mut page_bytes) = (0, 0);
-    for (index, entry) in entries.iter().enumerate() {
-        let entry_bytes = measure_raw_bytes(&entry.key, &entry.value);
-        if index > page_start && (page_bytes + entry_bytes > ENTRY_PAGE_BYTES || index - page_start == MAX_PAGE_ROWS) {
-            pages.push(&entries[page_start..index]);
-            (page_start, page_bytes) = (index, 0);
-        }
-        page_bytes += entry_bytes;
-    }
-    pages.push(&entries[page_start..]);
-    pages
-}
-
-fn list_pointers(pages: &[&[LogEntry]], feed: Feed) -> Vec<EntryPointer> {
-    let mut pointers = Vec::new();
-    for (page, page_index) in pages.iter().zip(0..) {
-        let included = page.iter().filter(|entry| feed.includes_entry(entry));
-        pointers.extend(included.map(|entry| EntryPointer { position: entry.position, page_index }));
-    }
-    pointers.sort_unstable_by_key(Row::get_key);
-    pointers
-}
-
-fn list_receipts(entries: &[LogEntry]) -> Vec<Receipt> {
-    let mut receipts = entries.iter().map(create_entry_receipt).collect_vec();
-    receipts.sort_unstable_by_key(Row::get_key);
-    receipts
-}
-
 pub(super) fn create_entry_receipt(entry: &LogEntry) -> Receipt {
     Receipt { write_id: entry.write_id, position: entry.position, outcome: entry.outcome }
-}
-
-fn build_key_filter(records: &[&[LogEntry]]) -> BloomFilter {
-    let mut filter = BloomFilter::with_false_pos(FILTER_FALSE_POSITIVE_RATE).seed(&0).expected_items(records.len());
-    for versions in records {
-        filter.insert_hash(hash_key(&versions[0].key));
-    }
-    filter
 }
 
 /// `std::hash::Hash` may change between compiler versions, so a stored filter cannot use it.
 fn hash_key(key: &RecordKey) -> u64 {
     xxh3_64_with_seed(key.id.as_bytes(), xxh3_64(key.collection.as_bytes()))
-}
-
-fn list_long_replay_keys<'a>(records: &[&'a [LogEntry]]) -> Vec<&'a RecordKey> {
-    let has_long_replay = |versions: &[LogEntry]| {
-        versions.last_chunk::<LONG_REPLAY_LENGTH>().is_some_and(|newest| !newest.iter().any(replaces_record))
-    };
-    records.iter().filter(|versions| has_long_replay(versions)).map(|versions| &versions[0].key).collect()
 }
