@@ -20,6 +20,8 @@ const END_MARKER: &str = "\0end of input";
 pub enum SpreadsheetError {
     #[error(transparent)]
     Io(#[from] io::Error),
+    #[error("the file is empty")]
+    Empty,
     #[error("none of the first {HEADER_SEARCH_ROWS} rows is a header with the column {0:?}; add or rename the column")]
     MissingColumn(String),
     #[error("line {line}: the header has two columns named {name:?}; rename one")]
@@ -77,6 +79,9 @@ impl<'a> SpreadsheetReader<'a> {
         let mut text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
         let mut prefix = Vec::new();
         text.by_ref().take(HEADER_SEARCH_BYTES).read_to_end(&mut prefix)?;
+        if prefix.trim_ascii().is_empty() {
+            return Err(SpreadsheetError::Empty);
+        }
         let report_missing_column = || SpreadsheetError::MissingColumn(key_column_name.to_owned());
         let (dialect, header) = find_header(&prefix).ok_or_else(report_missing_column)?;
 

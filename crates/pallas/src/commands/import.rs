@@ -91,16 +91,14 @@ impl ImportCommand {
             (_, true) => ExistingRecords::Replace,
             _ => ExistingRecords::ReplaceOnce,
         };
-        let mut loader = Loader::new(client, existing_records);
-        visit_sources("importing", &sources, |source, progress| {
+        let mut loader = Loader::new(client, existing_records, self.chunk_size.0 as usize);
+        let result = visit_sources("importing", &sources, |source, progress| {
             let is_skipped = |row: &Result<Result<_, _>>| self.skip_bad_rows && matches!(row, Ok(Err(_)));
-            loader.load_rows(
-                source.read_rows(progress)?.filter(|row| !is_skipped(row)).map(|row| Ok(row??)),
-                self.chunk_size.0.max(1) as usize,
-            )
-        })
-        .context("the import stopped; the same command resumes it without duplicates")?;
-        self.print_summary(&ImportSummary { bad_rows, ..loader.summary })
+            loader.load_rows(source.read_rows(progress)?.filter(|row| !is_skipped(row)).map(|row| Ok(row??)))
+        });
+        let summary = result.and_then(|()| loader.finish());
+        let summary = summary.context("the import stopped; the same command resumes it without duplicates")?;
+        self.print_summary(&ImportSummary { bad_rows, ..summary })
     }
 
     fn list_files(&self) -> Result<Vec<PathBuf>> {

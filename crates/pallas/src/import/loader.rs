@@ -1,6 +1,6 @@
 //! Commits rows in chunks, and leaves out those that the site already has.
 //!
-//! Each chunk is one segment, so it is in the log as a whole or not at all. Its producer id is a hash of the file's rows
+//! A chunk lies in one segment, so it is in the log as a whole or not at all. Its producer id is a hash of the file's rows
 //! up to its end. The log itself therefore tells which chunks an earlier run committed, even after a rebuild.
 
 use std::collections::{HashMap, HashSet};
@@ -47,51 +47,77 @@ pub struct ImportSummary {
     pub position: Option<WritePosition>,
 }
 
+/// A row that awaits the next commit.
+struct QueuedRow {
+    row: Row,
+    /// The producer of the row's chunk.
+    producer: ProducerId,
+}
+
 pub struct Loader {
     client: AdminClient,
     existing_records: ExistingRecords,
+    chunk_bytes: usize,
+    /// Whole chunks. Those of small files share a commit, which takes over a second on a lossy link.
+    queue: Vec<QueuedRow>,
+    queued_bytes: usize,
     /// The hashes of the keys that this run has written.
     written_keys: HashSet<u128>,
-    pub summary: ImportSummary,
+    summary: ImportSummary,
 }
 
 impl Loader {
-    pub fn new(client: AdminClient, existing_records: ExistingRecords) -> Self {
-        Self { client, existing_records, written_keys: HashSet::new(), summary: ImportSummary::default() }
+    pub fn new(client: AdminClient, existing_records: ExistingRecords, chunk_bytes: usize) -> Self {
+        let (queue, queued_bytes, written_keys, summary) = Default::default();
+        Self { client, existing_records, chunk_bytes: chunk_bytes.max(1), queue, queued_bytes, written_keys, summary }
     }
 
-    /// Loads the `rows` of one file.
-    pub fn load_rows(&mut self, mut rows: impl Iterator<Item = Result<Row>>, chunk_bytes: usize) -> Result<()> {
+    /// Loads the `rows` of one file. Its last chunk may wait for [`Self::finish`].
+    pub fn load_rows(&mut self, mut rows: impl Iterator<Item = Result<Row>>) -> Result<()> {
         let mut digest = Hash([0; 32]);
         loop {
-            let measure_row = |row: &Result<Row>| row.as_ref().map_or(chunk_bytes, measure_row);
-            let chunk: Vec<Row> = take_bytes(&mut rows, chunk_bytes, measure_row).collect::<Result<_>>()?;
+            let measure_result = |row: &Result<Row>| row.as_ref().map_or(0, measure_row);
+            let chunk: Vec<Row> = take_bytes(&mut rows, self.chunk_bytes, measure_result).collect::<Result<_>>()?;
             if chunk.is_empty() {
                 return Ok(());
             }
             digest = extend_digest(digest, &chunk);
-            self.commit_chunk(ProducerId(std::array::from_fn(|index| digest.0[index])), chunk)?;
+            let producer = ProducerId(std::array::from_fn(|index| digest.0[index]));
+            self.queued_bytes += chunk.iter().map(measure_row).sum::<usize>();
+            self.queue.extend(chunk.into_iter().map(|row| QueuedRow { row, producer }));
+            if self.queued_bytes >= self.chunk_bytes {
+                self.commit_queue()?;
+            }
         }
     }
 
-    fn commit_chunk(&mut self, producer: ProducerId, rows: Vec<Row>) -> Result<()> {
+    pub fn finish(mut self) -> Result<ImportSummary> {
+        self.commit_queue().map(|()| self.summary)
+    }
+
+    fn commit_queue(&mut self) -> Result<()> {
+        let queue = std::mem::take(&mut self.queue);
+        self.queued_bytes = 0;
         // No live write is saved from here to the commit, so what is read below stays true.
         self.client.stage_writes(Vec::new())?;
-        let receipt = self.client.run_query(Query::Receipt(WriteId { producer, sequence: 1 }))?.result?;
-        let is_repeated = receipt != QueryResult::Receipt(None);
-        let mut rows = self.select_rows(rows, is_repeated)?.into_iter();
+        let mut last_writes = HashMap::new();
+        for chunk in queue.chunk_by(|left, right| left.producer == right.producer) {
+            last_writes.insert(chunk[0].producer, self.choose_last_write(chunk[0].producer)?);
+        }
+        let mut rows = self.select_rows(queue, |producer| last_writes[&producer].producer != producer)?.into_iter();
         let row_count = rows.len() as u64;
 
-        let producer = if is_repeated { ProducerId(rand::random()) } else { producer };
-        let mut write_ids = (1..).map(|sequence| WriteId { producer, sequence });
         let default_origin = (Arc::from(AUTHOR), jiff::Timestamp::now().as_millisecond());
+        let mut create_write = |QueuedRow { row, producer }| {
+            let id = last_writes.get_mut(&producer).expect("every queued producer was inserted");
+            id.sequence += 1;
+            let (device, time_ms) = row.origin.unwrap_or_else(|| default_origin.clone());
+            let write = Write { id: *id, previous_producer_write: None, time_ms, changes: vec![row.change] };
+            AdmittedWrite { write, device, is_refused: false }
+        };
         while rows.len() > 0 {
-            let writes = take_bytes(&mut rows, MESSAGE_BYTES, measure_row).zip(&mut write_ids).map(|(row, id)| {
-                let (device, time_ms) = row.origin.unwrap_or_else(|| default_origin.clone());
-                let write = Write { id, previous_producer_write: None, time_ms, changes: vec![row.change] };
-                AdmittedWrite { write, device, is_refused: false }
-            });
-            self.client.stage_writes(writes.collect())?;
+            let message_rows = take_bytes(&mut rows, MESSAGE_BYTES, |queued| measure_row(&queued.row));
+            self.client.stage_writes(message_rows.map(&mut create_write).collect())?;
         }
         let position = self.client.commit_staged_writes(SegmentLayout::Single)?;
         self.summary.written += row_count;
@@ -99,22 +125,36 @@ impl Loader {
         Ok(())
     }
 
-    /// Returns the rows to write. `is_repeated` says whether an earlier run committed this chunk.
-    fn select_rows(&mut self, rows: Vec<Row>, is_repeated: bool) -> Result<Vec<Row>> {
+    /// Returns the id before a chunk's first write. It has a random producer if an earlier run committed the chunk.
+    fn choose_last_write(&mut self, producer: ProducerId) -> Result<WriteId> {
+        let receipt = self.client.run_query(Query::Receipt(WriteId { producer, sequence: 1 }))?.result?;
+        let is_repeated = receipt != QueryResult::Receipt(None);
+        Ok(WriteId { producer: if is_repeated { ProducerId(rand::random()) } else { producer }, sequence: 0 })
+    }
+
+    /// Returns the rows to write. `is_repeated` says whether an earlier run committed the chunk of a producer.
+    fn select_rows(
+        &mut self,
+        queue: Vec<QueuedRow>,
+        is_repeated: impl Fn(ProducerId) -> bool,
+    ) -> Result<Vec<QueuedRow>> {
         let mut current_hashes = Vec::new();
-        for rows in rows.chunks(KEYS_PER_MESSAGE) {
-            current_hashes.extend(self.client.hash_records(rows.iter().map(|row| row.change.key.clone()).collect())?);
+        for rows in queue.chunks(KEYS_PER_MESSAGE) {
+            let keys = rows.iter().map(|queued| queued.row.change.key.clone()).collect();
+            current_hashes.extend(self.client.hash_records(keys)?);
         }
-        let hashes: Vec<_> = rows.par_iter().map(|row| (row.hash_key(), Hash::compute(&row.change.value))).collect();
+        let hash_row = |QueuedRow { row, .. }: &QueuedRow| (row.hash_key(), Hash::compute(&row.change.value));
+        let hashes: Vec<_> = queue.par_iter().map(hash_row).collect();
         let final_hashes: HashMap<u128, Hash> = hashes.iter().copied().collect();
-        let is_done = is_repeated && self.existing_records == ExistingRecords::ReplaceOnce;
-        let keeps_existing = is_done || self.existing_records == ExistingRecords::Keep;
 
         let (mut selected_rows, mut selected_hashes) = (Vec::new(), HashMap::new());
-        for ((row, (key, value_hash)), current_hash) in rows.into_iter().zip(hashes).zip(current_hashes) {
-            let is_unchanged = match row.origin {
-                Some(_) => is_done,
-                None => current_hash == Some(final_hashes[&key]) || selected_hashes.get(&key) == Some(&value_hash),
+        for ((queued, (key, value_hash)), current_hash) in queue.into_iter().zip(hashes).zip(current_hashes) {
+            let is_done = self.existing_records == ExistingRecords::ReplaceOnce && is_repeated(queued.producer);
+            let keeps_existing = is_done || self.existing_records == ExistingRecords::Keep;
+            let is_unchanged = match (&queued.row.origin, selected_hashes.get(&key)) {
+                (Some(_), _) => is_done,
+                (None, Some(selected_hash)) => *selected_hash == value_hash,
+                (None, None) => current_hash == Some(final_hashes[&key]),
             };
             if is_unchanged {
                 self.summary.unchanged += 1;
@@ -122,7 +162,7 @@ impl Loader {
                 self.summary.kept += 1;
             } else {
                 selected_hashes.insert(key, value_hash);
-                selected_rows.push(row);
+                selected_rows.push(queued);
             }
         }
         self.written_keys.extend(selected_hashes.into_keys());

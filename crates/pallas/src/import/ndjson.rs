@@ -44,6 +44,7 @@ fn parse_line(bytes: &[u8], input: &Input, options: &RowOptions) -> Result<Optio
         return Ok(None);
     }
     ensure!(text.starts_with('{'), "expected one JSON object per line; `jq -c '.[]'` converts a JSON array");
+    ensure!(!text.contains("}\r{"), "lines end with a carriage return only; save the file with line feeds");
     let members: Members = serde_json::from_str(text).map_err(describe_json_error)?;
     if options.id_fields.is_empty() && ExportLine::matches_members(members.keys()) {
         return convert_export_line(serde_json::from_str(text).map_err(describe_json_error)?, options);

@@ -41,6 +41,7 @@ fn every_spelling_of_a_table_gives_the_same_records() {
         "\u{feff}Stock, north;;;\r\n;;;\r\nid;price;day;paid\r\n#meta+id;#value;#date;\r\n007;1.234,50;31.01.2026;TRUE\r\n008;-2;1.2.2026\r\n",
         "Site\tNorth\tJanuary\nid\tprice\tday\tpaid\n 007\t1,234.50\t1/31/2026\tTrue\n\n008\t−2\t2/1/2026\t \t\n",
         "id,price,day,paid\n007,\"1\u{a0}234,50\",31-Jan-2026,true\n008,-2,\"February 1, 2026\",",
+        "id, price, day, paid\n007, 1234.50, 2026/1/31, true\n008, -2, 2026/2/1, \n",
     ];
     let expected = [
         r#"stock/007 {"id":"007","price":1234.50,"day":"2026-01-31","paid":true}"#,
@@ -56,6 +57,12 @@ fn one_code_keeps_its_whole_column_text() {
         let expected = [r#"t/1 {"ID":"1","code":"12","ward_id":"5"}"#, &format!(r#"t/2 {{"ID":"2","code":"{code}"}}"#)];
         assert_eq!(records, expected);
     }
+}
+
+#[test]
+fn reads_the_negative_numbers_of_accountants() {
+    let records = read_records("t.csv", "id,a,b,c\n1,(3.50),3.5-,(555)\n", "");
+    assert_eq!(records, [r#"t/1 {"id":"1","a":-3.50,"b":-3.5,"c":"(555)"}"#]);
 }
 
 #[test]
@@ -104,7 +111,7 @@ fn reads_compressed_files_and_refuses_truncated_ones() {
 
 #[test]
 fn errors_name_the_line_and_the_cause() {
-    let cases: [(&[u8], &str); 13] = [
+    let cases: [(&[u8], &str); 16] = [
         (b"{\"id\":1}\n\n{\"id\":2,}\n", "line 3: invalid JSON: trailing comma at column 9"),
         (b"[{\"id\":1}]", "line 1: expected one JSON object per line"),
         (b"{\"name\":1}", "line 1: member \"id\" is missing"),
@@ -117,6 +124,9 @@ fn errors_name_the_line_and_the_cause() {
         (b"id,a\n1,x,y,z,w\n", "line 2 has more cells"),
         (b"id,a\n1,01/01/2026\n2,01/02/2026\n", "line 3: \"01/02/2026\" in column \"a\" is ambiguous"),
         (b"id,a\n1,\"1,234\"\n", "pass --decimal-separator"),
+        (b"id,a\n1,2\nTotal:,2\n", "line 3: the last row looks like a total"),
+        (b"{\"id\":1}\r{\"id\":2}\r", "line 1: lines end with a carriage return"),
+        (b"id,a\n1,\"x\n2,y\n", "line 2: a quotation mark is never closed"),
         (b"name,a\nx,y\n", "--generate-ids"),
     ];
     for (file, expected) in cases {

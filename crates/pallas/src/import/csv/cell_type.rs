@@ -65,7 +65,10 @@ impl CellType {
 /// Keeps every digit. A leading zero or plus sign marks a code or a phone number, which is not a number.
 fn convert_number(cell: &str, separator: DecimalSeparator) -> Option<String> {
     let (decimal_mark, group_mark) = if separator == DecimalSeparator::Point { ('.', ',') } else { (',', '.') };
-    let (sign, unsigned) = cell.strip_prefix(['-', '−']).map_or(("", cell), |unsigned| ("-", unsigned));
+    // Without a fraction, `(555)` and `5-` are more likely codes than an accountant's negative numbers.
+    let accounting_negative = cell.strip_suffix('-').or_else(|| cell.strip_prefix('(')?.strip_suffix(')'));
+    let negated = cell.strip_prefix(['-', '−']).or(accounting_negative.filter(|text| text.contains(decimal_mark)));
+    let (sign, unsigned) = negated.map_or(("", cell), |unsigned| ("-", unsigned));
     let exponent_start = unsigned.find(['e', 'E']).filter(|_| is_scientific_notation(unsigned));
     let (mantissa, exponent) = unsigned.split_at(exponent_start.unwrap_or(unsigned.len()));
     let (integer, fraction) = mantissa.split_at(mantissa.find(decimal_mark).unwrap_or(mantissa.len()));

@@ -82,7 +82,12 @@ impl Table {
     pub(super) fn read_rows<'a>(&'a self, text: Text, options: &'a RowOptions) -> Result<NumberedRows<'a>> {
         let reader = open_reader(text, options)?;
         let header = reader.columns().to_vec();
-        Ok(Box::new(reader.map(move |row| match row {
+        let mut rows = reader.peekable();
+        let rows = std::iter::from_fn(move || Some((rows.next()?, rows.peek().is_none())));
+        Ok(Box::new(rows.map(move |(row, is_last)| match row {
+            Ok(row) if is_last && !matches!(self, Self::Export) && is_footer(&row.cells) => {
+                Ok(Err(BadRow::new(row.line, "the last row looks like a total or a footer; delete it, or move it up")))
+            }
             Ok(row) => {
                 let result = self.convert_row(&header, &row.cells, options);
                 Ok(result.map(|converted| (row.line, converted)).map_err(|error| BadRow::new(row.line, error)))
@@ -109,13 +114,16 @@ impl Table {
             Ok(part)
         };
         let id = id_indexes.iter().map(read_id_part).collect::<Result<Vec<_>>>()?.join(ID_SEPARATOR);
-        let cells =
-            cells.iter().enumerate().map(|(index, cell)| if id_indexes.contains(&index) { cell.trim() } else { cell });
-        let filled_cells = columns.iter().zip(cells).filter(|(_, cell)| !cell.trim().is_empty());
+        let filled_cells = columns.iter().zip(cells.iter().map(str::trim)).filter(|(_, cell)| !cell.is_empty());
         let members = filled_cells.map(|((name, cell_type), cell)| Some((&**name, cell_type.convert_cell(cell)?)));
         let members: Vec<_> = members.collect::<Option<_>>().context("the file changed while it was read")?;
         Ok(Row::create_put(RecordKey { collection: collection.clone(), id }, join_members(members)))
     }
+}
+
+fn is_footer(cells: &csv::StringRecord) -> bool {
+    let label = cells.iter().map(|cell| cell.trim_matches([' ', ':'])).find(|cell| !cell.is_empty());
+    matches!(&*label.unwrap_or_default().to_lowercase(), "total" | "totals" | "grand total" | "```")
 }
 
 fn find_id_columns(reader: &SpreadsheetReader<'_>, options: &RowOptions) -> Result<Vec<usize>> {
