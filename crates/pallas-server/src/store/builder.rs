@@ -57,6 +57,11 @@ pub(super) fn build_segment(
     let is_seal = view.tail.overlaps_positions(positions);
     let priority = if is_seal { Priority::Normal } else { Priority::Background };
 
+    // A merge that filled the disk would stop live writes.
+    files.check_space_for_copy(
+        input_blocks().map(|block| block.file.name).filter(|name| name.kind == FileKind::Block),
+    )?;
+
     let sink = &|hash, stripe| if input_stripes.contains(&hash) { Ok(()) } else { sink(hash, stripe) };
     let shared_blocks = input_blocks().filter(|block| !block.summary.is_standalone).collect_vec();
     let (dictionary, dictionary_parts) = match train_dictionary(&shared_blocks, positions, priority)? {

@@ -30,6 +30,8 @@ pub enum StoreError {
     UnexpectedPosition { expected: WritePosition, actual: WritePosition },
     #[error("the entry at position {} is logged as effective, but {source}", .position.0)]
     InconsistentLog { position: WritePosition, source: OperationConflict },
+    #[error("a merge needs {required_bytes} bytes of free disk space, but {free_bytes} are free")]
+    NoSpaceToMerge { required_bytes: u64, free_bytes: u64 },
     #[error("live writes and a bulk load cannot be unsealed at the same time")]
     BulkLoadOverlap,
     #[error("a write of a bulk load has {0} changes instead of 1")]

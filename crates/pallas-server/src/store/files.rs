@@ -10,6 +10,7 @@ use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
 use parking_lot::Mutex;
 
+use super::error::StoreError;
 use super::page::PageCodec;
 use super::page_file::{PageCaches, PageFile};
 
@@ -118,6 +119,28 @@ impl FileSet {
 
     pub fn remove_file(&self, name: FileName) -> io::Result<()> {
         remove_if_present(&self.get_path(name))
+    }
+
+    /// Fails unless the disk has room for a copy of the files `names` and its stripes.
+    pub fn check_space_for_copy(&self, names: impl Iterator<Item = FileName>) -> Result<(), StoreError> {
+        let sizes = names.filter_map(|name| Some(self.get_path(name).metadata().ok()?.len()));
+        // Incompressible entries take their size again as stripes.
+        let required_bytes = sizes.sum::<u64>() * 2;
+        let statistics = rustix::fs::statvfs(&self.directory).map_err(io::Error::from)?;
+        match statistics.f_bavail.saturating_mul(statistics.f_frsize) {
+            free_bytes if free_bytes < required_bytes => Err(StoreError::NoSpaceToMerge { required_bytes, free_bytes }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Deletes a file unless it has a handle.
+    pub fn remove_unused_file(&self, name: FileName) -> io::Result<()> {
+        let (path, handles) = (self.get_path(name), self.handles.lock());
+        if handles.get(&path).is_some_and(|handle| handle.strong_count() > 0) {
+            Ok(())
+        } else {
+            remove_if_present(&path)
+        }
     }
 
     /// Deletes the files of `kind` that have no handle.

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_protocol::archive::SegmentListing;
+use parking_lot::Mutex;
 
 use super::block::Block;
 use super::builder::{BuiltSegment, StripeSink, build_segment};
@@ -30,8 +31,19 @@ impl RecordStore {
         {
             view = Arc::new(staging.view.clone());
         }
-        let (segment, description) =
-            self.shared.run_with_repair(|| build_segment(&self.shared.files, &view, &positions, sink))?;
+        let new_stripes = Mutex::new(Vec::new());
+        let sink = |hash, stripe| {
+            new_stripes.lock().push(hash);
+            sink(hash, stripe)
+        };
+        let result = self.shared.run_with_repair(|| build_segment(&self.shared.files, &view, &positions, &sink));
+        if result.is_err() {
+            // The server needs free space to commit, and only a commit leads to `retain_stripes`.
+            for id in new_stripes.into_inner() {
+                self.shared.files.remove_unused_file(FileName { kind: FileKind::Block, id })?;
+            }
+        }
+        let (segment, description) = result?;
         let mut built_segments = self.built_segments.lock();
         built_segments.push_front(Arc::new(segment));
         built_segments.truncate(MAX_BUILT_SEGMENTS);

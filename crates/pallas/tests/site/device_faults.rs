@@ -18,7 +18,7 @@ fn copy_directory(source: &Path, destination: &Path) {
     }
 }
 
-fn restart_under_shim(site: &Site, device: &mut Node, clock_offset_s: i64) -> Shim {
+pub fn restart_under_shim(site: &Site, device: &mut Node, clock_offset_s: i64) -> Shim {
     device.kill();
     let shim = Shim::new(site.get_path("shim-state"));
     shim.configure_command(&mut device.command, clock_offset_s).unwrap();

@@ -11,6 +11,7 @@ mod import_export;
 mod quick_start;
 mod readiness;
 mod rebuild;
+mod server_disk;
 mod status;
 mod system;
 mod wrong_peers;

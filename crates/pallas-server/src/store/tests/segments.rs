@@ -99,12 +99,13 @@ fn refuses_gaps() {
 }
 
 #[test]
-fn keeps_the_tail_when_the_sink_fails() {
+fn keeps_the_tail_and_frees_its_files_when_the_sink_fails() {
     let mut fixture = Fixture::new(0);
     fixture.apply_random_writes(10);
     let full_disk = |_, _| Err(std::io::ErrorKind::StorageFull.into());
     let built = fixture.store.build_segment(WritePosition(1)..=fixture.get_position(), &full_disk);
     assert!(matches!(built, Err(StoreError::Io(_))));
+    assert_eq!(fixture.list_files("blocks").len(), 0);
     fixture.assert_store_matches_model();
 }
 
