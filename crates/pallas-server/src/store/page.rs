@@ -1,22 +1,10 @@
 //! The page, the unit in which local files are compressed, encrypted and read. See docs/formats/server-store.md.
 
-use std::cell::RefCell;
-
 use pallas_codec::cipher::DataKey;
-use pallas_codec::compression::decompress;
 use pallas_codec::hash::Hash;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use zstd::bulk::Compressor;
-
-/// Compression is most of the cost of ingest. journal/record-store.md compares the levels.
-const COMPRESSION_LEVEL: i32 = -1;
-
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("COMPRESSION_LEVEL is valid"));
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct PageLocation {
@@ -39,8 +27,7 @@ impl PageCodec {
     pub fn append_page(&self, raw: &[u8], file: &mut Vec<u8>) -> PageLocation {
         let offset = file.len() as u64;
         let nonce: [u8; NONCE_LEN] = rand::random();
-        let mut body =
-            COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(raw)).expect("the buffer has zstd's bound");
+        let mut body = lz4::block::compress(raw, None, false).expect("a page is below LZ4's limit of 2 GB");
         self.0
             .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(offset.to_le_bytes()), &mut body)
             .expect("a page is below AES-GCM's limit of 64 GiB");
@@ -54,6 +41,6 @@ impl PageCodec {
         let (nonce, body) = stored.split_first_chunk_mut()?;
         let nonce = Nonce::assume_unique_for_key(*nonce);
         let compressed = self.0.open_in_place(nonce, Aad::from(location.offset.to_le_bytes()), body).ok()?;
-        postcard::from_bytes(&decompress(compressed, location.raw_size as usize).ok()?).ok()
+        postcard::from_bytes(&lz4::block::decompress(compressed, Some(location.raw_size.try_into().ok()?)).ok()?).ok()
     }
 }

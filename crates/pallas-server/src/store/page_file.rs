@@ -19,7 +19,7 @@ use super::error::{Result, StoreError};
 use super::files::{FileName, FileSet};
 use super::page::{PageCodec, PageLocation};
 
-const FORMAT: Format = Format::new("page file", 1);
+const FORMAT: Format = Format::new("page file", 2);
 
 /// Holds the version byte and the root's location, padded with zeros.
 const HEADER_SIZE: usize = 24;
