@@ -21,7 +21,7 @@ use super::rows::{Rows, merge_rows};
 use super::segment::Segment;
 use super::stripe::encode_stripe;
 use super::view::View;
-use super::workers::{Priority, map_in_parallel};
+use super::workers::{Priority, map_in_parallel, release_free_memory};
 
 /// Tests cover dictionaries with small segments.
 const MIN_DICTIONARY_RAW_BYTES: u64 = if cfg!(test) { 1 << 20 } else { MIN_DICTIONARY_SEGMENT_SIZE };
@@ -106,13 +106,16 @@ fn train_dictionary(blocks: &[&Block], positions: &PositionRange, priority: Prio
     if raw_bytes < MIN_DICTIONARY_RAW_BYTES {
         return Ok(None);
     }
+    release_free_memory();
     let builder = DictionaryBuilder::new(raw_bytes);
     map_in_parallel(blocks.iter().map(Ok), priority, |block| {
         let entries: Vec<_> = block.scan_all().filter_ok(|entry| positions.contains(&entry.position)).try_collect()?;
         builder.add_entries(&entries);
         Ok(())
     })?;
-    Ok(Some(builder.finish()))
+    let encoded = builder.finish();
+    release_free_memory();
+    Ok(Some(encoded))
 }
 
 /// With `is_last_use`, deletes each staged block once it is read, so that a bulk load never holds its data twice.

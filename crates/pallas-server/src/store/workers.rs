@@ -59,3 +59,14 @@ pub(super) fn map_in_parallel<Job, Output: Send>(
         Ok(outputs)
     })
 }
+
+/// Returns freed memory to the system. glibc keeps it in the arena of the thread that used it, where the threads of the
+/// next large job would not find it.
+pub(super) fn release_free_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code)]
+    // SAFETY: `malloc_trim` has no precondition, and touches only free chunks.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
