@@ -1,5 +1,7 @@
 //! The calls of a bulk load: stage writes, plan segments, then build and install each of them.
 
+use std::collections::BTreeMap;
+
 use pallas_codec::entry::RecordKey;
 use pallas_codec::hash::Hash;
 use pallas_protocol::merge_policy::MergePolicy;
@@ -59,8 +61,13 @@ impl RecordStore {
     /// Returns the hash of each record's saved value, or `None` for a missing record.
     pub fn hash_records(&self, keys: &[RecordKey]) -> Result<Vec<Option<Hash>>> {
         let view = self.shared.get_view();
-        let hash_record = |key| Ok(view.read_state(key)?.map(|state| Hash::compute(&state.value)));
-        self.shared.run_with_repair(|| keys.par_iter().map(hash_record).collect())
+        let hash_record =
+            |&index: &usize| Ok((index, view.read_state(&keys[index])?.map(|state| Hash::compute(&state.value))));
+        // In key order, each page is decoded once.
+        let mut indexes = Vec::from_iter(0..keys.len());
+        indexes.par_sort_unstable_by_key(|&index| &keys[index]);
+        let hashes: BTreeMap<_, _> = self.shared.run_with_repair(|| indexes.par_iter().map(hash_record).collect())?;
+        Ok(hashes.into_values().collect())
     }
 
     /// Forgets the staged writes that are not sealed.

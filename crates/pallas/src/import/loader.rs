@@ -21,7 +21,8 @@ use super::Row;
 pub const AUTHOR: &str = "import";
 
 const MESSAGE_BYTES: usize = 8 << 20;
-const KEYS_PER_MESSAGE: usize = 20_000;
+/// Even the longest keys then fit in a message.
+const KEYS_PER_MESSAGE: usize = 100_000;
 
 /// The memory of a row besides its key and value.
 const ROW_OVERHEAD_BYTES: usize = 256;
