@@ -11,7 +11,7 @@ use pallas_protocol::ids::BatchPosition;
 use pallas_protocol::server::Event;
 use rusqlite::{Connection, ErrorCode};
 
-use super::CompletionSender;
+use super::{CompletionSender, run_timed_step};
 
 /// With `synchronous = FULL`, SQLite fsyncs the write-ahead log at each commit.
 const SCHEMA: &str = "
@@ -41,7 +41,7 @@ impl BatchLog {
         std::thread::Builder::new().name("batch-log".into()).spawn(move || {
             while let Ok(first_command) = receiver.recv() {
                 let commands: Vec<_> = std::iter::once(first_command).chain(receiver.try_iter()).collect();
-                match database.run_commands(&commands) {
+                match run_timed_step("batch log", || database.run_commands(&commands)) {
                     Ok(events) => events.into_iter().for_each(|event| completions.send(event)),
                     Err(error) => completions.send(Event::DiskFailed(format!("the batch log failed: {error:#}"))),
                 }

@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 use super::batch_log::{BatchLog, BatchLogCommand};
 use super::genesis_file::GenesisFile;
 use super::handle::Call;
+use super::run_timed_step;
 use super::store_worker::StoreWorker;
 use crate::archive::ArchiveExecutor;
 
@@ -42,13 +43,13 @@ impl EventLoop {
                 Some(event) = inputs.network_events.recv() => self.decode_network_event(event),
                 Some(call) = inputs.calls.recv() => {
                     let now = self.get_time();
-                    call(&mut self.server, now);
+                    run_timed_step("status or admin call", || call(&mut self.server, now));
                     None
                 }
                 () = tokio::time::sleep_until(self.start_time + self.server.next_deadline().0) => Some(Event::Timer),
             };
             if let Some(event) = event {
-                self.server.handle(self.get_time(), event);
+                run_timed_step("state machine", || self.server.handle(self.get_time(), event));
             }
         }
     }

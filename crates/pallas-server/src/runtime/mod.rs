@@ -31,6 +31,8 @@ use crate::store::RecordStore;
 /// The version of the layout of a server's data directory.
 const DIRECTORY_FORMAT_VERSION: u32 = 1;
 
+const SLOW_STEP_DURATION: std::time::Duration = std::time::Duration::from_millis(30);
+
 pub struct ServerOptions {
     pub credential: Credential,
     pub data_directory: PathBuf,
@@ -53,6 +55,16 @@ impl CompletionSender {
         // The receiver is gone only while the process shuts down.
         let _ = self.0.send(event);
     }
+}
+
+/// Runs a step that every write waits for, and logs it if it is slow.
+fn run_timed_step<T>(step: &str, run: impl FnOnce() -> T) -> T {
+    let start_time = std::time::Instant::now();
+    let (result, duration) = (run(), start_time.elapsed());
+    if duration >= SLOW_STEP_DURATION {
+        tracing::debug!(step, ?duration, "a step of the write path was slow");
+    }
+    result
 }
 
 /// Marks `data_directory` as that of the site's first server, and the credential as used (rule I3).

@@ -13,7 +13,7 @@ use pallas_protocol::query::Query;
 use pallas_protocol::server::{Event, StoreEffect, StoreEvent};
 use rayon::ThreadPool;
 
-use super::CompletionSender;
+use super::{CompletionSender, run_timed_step};
 use crate::store::{Priority, RecordStore, StoreError};
 
 /// Point reads mostly wait for the disk, so they have more threads than a small server has cores.
@@ -58,7 +58,7 @@ impl Dispatcher {
         }
         let pool = match &effect {
             StoreEffect::RestoreTail { .. } | StoreEffect::Apply { .. } => {
-                if !self.executor.complete_effect(epoch, effect) {
+                if !run_timed_step("record store", || self.executor.complete_effect(epoch, effect)) {
                     self.failed_epoch = Some(epoch);
                 }
                 return;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use bytes::Bytes;
 use pallas_codec::entry::WriteId;
 
-use super::credit::{Grants, get_credit_bytes};
+use super::credit::{ActiveDevices, Grants};
 use super::offer_queue::{OfferQueues, OfferedWrite, Source, TURN_BYTES};
 use super::producer_table::ProducerTable;
 use crate::identity::Peer;
@@ -14,8 +14,8 @@ use crate::server::tail::{Chunk, encode_large_write};
 use crate::simulation::{Mutation, RareState};
 use crate::write::{AdmittedWrite, Receipt, Write};
 
-/// A batch ends with the turn that reaches this size. Its fragments then take about 20 ms of a 50 Mbit/s link.
-const MAX_BATCH_BYTES: usize = 128 << 10;
+/// A batch ends with the turn that reaches this size. Its fragments then take about 12 ms of a 50 Mbit/s link.
+const MAX_BATCH_BYTES: usize = 64 << 10;
 
 /// A device has offered more than its credit.
 #[derive(Debug)]
@@ -43,11 +43,13 @@ pub struct Admission {
     pub producers: ProducerTable,
     queues: OfferQueues,
     pub grants: Grants,
+    pub active_devices: ActiveDevices,
     large_write: Option<LargeWrite>,
     /// The sources that get the receipt of each write that is admitted and not yet applied.
     receipt_sources: HashMap<WriteId, Vec<Source>>,
     /// Whether a forced recovery may have left gaps in the producers' sequences.
     may_have_gaps: bool,
+    is_backlogged: bool,
 }
 
 impl Admission {
@@ -56,9 +58,11 @@ impl Admission {
             producers: ProducerTable::new(last_writes),
             queues: OfferQueues::default(),
             grants: Grants::default(),
+            active_devices: ActiveDevices::default(),
             large_write: None,
             receipt_sources: HashMap::new(),
             may_have_gaps,
+            is_backlogged: false,
         }
     }
 
@@ -66,12 +70,13 @@ impl Admission {
         self.queues.has_turns()
     }
 
-    pub fn has_large_write(&self) -> bool {
-        self.large_write.is_some()
+    /// Returns whether the last batch was full, so that waiting would not make the next one larger.
+    pub fn is_backlogged(&self) -> bool {
+        self.is_backlogged
     }
 
-    pub fn get_credit_bytes(&self) -> u32 {
-        get_credit_bytes(self.queues.source_count())
+    pub fn has_large_write(&self) -> bool {
+        self.large_write.is_some()
     }
 
     /// Queues the writes of one offer. A write that the role of `peer` forbids is logged with the outcome `refused`.
@@ -87,6 +92,7 @@ impl Admission {
         if byte_count > self.grants.get_queue_limit(connection) {
             return Err(CreditExceeded);
         }
+        self.active_devices.record_offer(connection);
         let offered = writes.into_iter().enumerate().map(|(index, write)| {
             let is_refused = !write.changes.iter().all(|change| peer.access.can_write_key(&change.key));
             OfferedWrite {
@@ -129,6 +135,7 @@ impl Admission {
         {
             byte_count += self.serve_turn(source, &mut selection);
         }
+        self.is_backlogged = byte_count >= MAX_BATCH_BYTES && self.has_offers();
         selection
     }
 

@@ -1,6 +1,6 @@
 //! Flow control of offers, which bounds the server's memory and the link's queue.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::client_message::MAX_UNREQUESTED_WRITE_BYTES;
 use crate::ids::ConnectionId;
@@ -9,17 +9,35 @@ use crate::ids::ConnectionId;
 /// second, every device has a write saved before any has its whole backlog on the link.
 pub const INITIAL_CREDIT_BYTES: u32 = 4 << 10;
 
-/// Shared between the devices that have queued writes.
-const TOTAL_CREDIT_BYTES: usize = 2 << 20;
+/// Shared between the devices that have offered writes recently.
+const TOTAL_CREDIT_BYTES: usize = 1 << 20;
 const MIN_CREDIT_BYTES: usize = 32 << 10;
 const MAX_CREDIT_BYTES: usize = 512 << 10;
 
 /// The limit on the large writes that are being uploaded or wait for their first chunk.
 const MAX_GRANTED_BYTES: usize = 48 << 20;
 
-/// Returns each device's credit while `active_device_count` devices have writes in progress.
-pub fn get_credit_bytes(active_device_count: usize) -> u32 {
-    (TOTAL_CREDIT_BYTES / active_device_count.max(1)).clamp(MIN_CREDIT_BYTES, MAX_CREDIT_BYTES) as u32
+/// Estimates how many devices are writing. The queues do not show it: they are empty while offers are on the link.
+#[derive(Debug, Default)]
+pub struct ActiveDevices {
+    since_tick: BTreeSet<ConnectionId>,
+    decayed_count: usize,
+}
+
+impl ActiveDevices {
+    pub fn record_offer(&mut self, connection: ConnectionId) {
+        self.since_tick.insert(connection);
+    }
+
+    pub fn on_tick(&mut self) {
+        self.decayed_count = std::mem::take(&mut self.since_tick).len().max(self.decayed_count * 3 / 4);
+    }
+
+    /// Returns each device's credit.
+    pub fn get_credit_bytes(&self) -> u32 {
+        let device_count = self.since_tick.len().max(self.decayed_count).max(1);
+        (TOTAL_CREDIT_BYTES / device_count).clamp(MIN_CREDIT_BYTES, MAX_CREDIT_BYTES) as u32
+    }
 }
 
 /// The permissions to upload large writes, granted in order of request.
@@ -57,5 +75,20 @@ impl Grants {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.requests.retain(|(requester, _)| *requester != connection);
         self.granted_bytes.remove(&connection);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn credit_is_small_while_many_devices_offer_and_grows_after_they_stop() {
+        let mut devices = ActiveDevices::default();
+        (0..100).for_each(|index| devices.record_offer(ConnectionId(index)));
+        devices.on_tick();
+        assert_eq!(devices.get_credit_bytes() as usize, MIN_CREDIT_BYTES);
+        (0..20).for_each(|_| devices.on_tick());
+        assert_eq!(devices.get_credit_bytes() as usize, MAX_CREDIT_BYTES);
     }
 }

@@ -136,7 +136,8 @@ impl Service {
         self.admission.remove_connection(connection);
     }
 
-    pub fn salvage_writes(&mut self, context: &mut Context, roster: &Roster) {
+    pub fn on_tick(&mut self, context: &mut Context, roster: &Roster) {
+        self.admission.active_devices.on_tick();
         self.admission.push_recovered(Source::Salvage, self.salvage.take_writes(context, roster));
     }
 
@@ -171,8 +172,9 @@ impl Service {
 
     fn get_next_round_time(&self, context: &Context, replicator: &Replicator) -> Option<Instant> {
         let rounds = replicator.rounds();
-        let has_work = self.reads.needs_round(rounds.last_started()) || self.can_create_batch(context, replicator);
-        has_work.then(|| rounds.get_next_start_time())?
+        let has_batch = self.can_create_batch(context, replicator);
+        let has_work = has_batch || self.reads.needs_round(rounds.last_started());
+        has_work.then(|| rounds.get_next_start_time(has_batch && self.admission.is_backlogged()))?
     }
 
     /// Writes the next batch to the local disk and the ensemble at the same time (rule T1).
@@ -274,7 +276,7 @@ impl Service {
     }
 
     fn send_receipts(&self, context: &mut Context, roster: &Roster, connection: ConnectionId, receipts: Vec<Receipt>) {
-        let credit_bytes = self.admission.get_credit_bytes();
+        let credit_bytes = self.admission.active_devices.get_credit_bytes();
         roster.send_reply(context, connection, ClientReply::Saved { receipts, credit_bytes });
     }
 }

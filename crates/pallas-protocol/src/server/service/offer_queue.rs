@@ -1,6 +1,6 @@
 //! The offered writes that wait for a batch, served in fair order between devices.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use crate::ids::ConnectionId;
 use crate::write::AdmittedWrite;
@@ -8,6 +8,12 @@ use crate::write::AdmittedWrite;
 /// The bytes that one source may add to a batch in one turn. Several writes a turn let the device refill its credit
 /// with one offer, which compresses better and takes fewer packets.
 pub const TURN_BYTES: usize = 32 << 10;
+
+/// A source with no more than this queued has a *short* turn.
+const MAX_SHORT_TURN_BYTES: usize = TURN_BYTES / 4;
+
+/// After short turns of this many bytes, one long turn follows, so that a backlog cannot starve.
+const MAX_CONSECUTIVE_SHORT_BYTES: usize = 4 * TURN_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Source {
@@ -32,14 +38,14 @@ struct Queue {
     is_scheduled: bool,
 }
 
-/// Self-clocked fair queueing: a turn is due after the virtual time that its bytes take. A device with one new write
-/// therefore goes ahead of the devices with backlogs, and no device starves.
+/// Round robin in two classes, so that a device with one new write goes ahead of the devices with backlogs.
 #[derive(Debug, Default)]
 pub struct OfferQueues {
     /// Holds no empty queue.
     queues: BTreeMap<Source, Queue>,
-    turns: BTreeSet<(u64, Source)>,
-    virtual_time: u64,
+    short_turns: VecDeque<Source>,
+    long_turns: VecDeque<Source>,
+    consecutive_short_bytes: usize,
 }
 
 impl OfferQueues {
@@ -52,7 +58,7 @@ impl OfferQueues {
     }
 
     pub fn has_turns(&self) -> bool {
-        !self.turns.is_empty()
+        !self.short_turns.is_empty() || !self.long_turns.is_empty()
     }
 
     pub fn push_writes(&mut self, source: Source, writes: impl IntoIterator<Item = OfferedWrite>) {
@@ -68,7 +74,8 @@ impl OfferQueues {
     pub fn schedule_turn(&mut self, source: Source) {
         if let Some(queue) = self.queues.get_mut(&source).filter(|queue| !queue.is_scheduled) {
             queue.is_scheduled = true;
-            self.turns.insert((self.virtual_time + queue.byte_count.min(TURN_BYTES) as u64, source));
+            let is_short = queue.byte_count <= MAX_SHORT_TURN_BYTES;
+            if is_short { &mut self.short_turns } else { &mut self.long_turns }.push_back(source);
         }
     }
 
@@ -79,8 +86,13 @@ impl OfferQueues {
     }
 
     pub fn pop_turn(&mut self) -> Option<Source> {
-        let (due_time, source) = self.turns.pop_first()?;
-        self.virtual_time = due_time;
+        let is_long_due = self.short_turns.is_empty() || self.consecutive_short_bytes >= MAX_CONSECUTIVE_SHORT_BYTES;
+        let long_source = self.long_turns.pop_front_if(|_| is_long_due);
+        let source = long_source.or_else(|| self.short_turns.pop_front())?;
+        self.consecutive_short_bytes = match long_source {
+            Some(_) => 0,
+            None => self.consecutive_short_bytes.saturating_add(self.get_byte_count(source)),
+        };
         self.queues.entry(source).and_modify(|queue| queue.is_scheduled = false);
         Some(source)
     }
@@ -98,6 +110,7 @@ impl OfferQueues {
 
     pub fn remove_source(&mut self, source: Source) {
         self.queues.remove(&source);
-        self.turns.retain(|(_, scheduled)| *scheduled != source);
+        self.short_turns.retain(|scheduled| *scheduled != source);
+        self.long_turns.retain(|scheduled| *scheduled != source);
     }
 }

@@ -16,8 +16,8 @@ use crate::server::context::Context;
 use crate::server::term::Roster;
 use crate::simulation::{Mutation, RareState};
 
-/// The limit on unsaved fragment bytes: enough to fill a 50 Mbit/s link, yet only about 60 ms of queueing on it.
-const MAX_UNSAVED_BYTES: usize = 384 << 10;
+/// The limit on unsaved fragment bytes: enough to fill a 50 Mbit/s link, yet only about 40 ms of queueing on it.
+const MAX_UNSAVED_BYTES: usize = 256 << 10;
 const MAX_UNSAVED_BATCHES: usize = 64;
 
 /// A slow member is sent no more until it catches up. It skips the batches that the others save meanwhile.
@@ -76,8 +76,16 @@ impl Replicator {
     }
 
     pub fn can_take_batch(&self) -> bool {
-        let unsaved_bytes: usize = self.unsaved.iter().map(|unsaved| unsaved.batch.ciphertext.len()).sum();
-        self.unsaved.len() < MAX_UNSAVED_BATCHES && unsaved_bytes < self.get_data_size(MAX_UNSAVED_BYTES)
+        self.unsaved.len() < MAX_UNSAVED_BATCHES && self.sum_unsaved_bytes() < self.get_data_size(MAX_UNSAVED_BYTES)
+    }
+
+    /// Returns whether the unsaved fragments are enough to queue on the link.
+    pub fn is_congested(&self) -> bool {
+        self.sum_unsaved_bytes() >= self.get_data_size(MAX_UNSAVED_BYTES / 2)
+    }
+
+    fn sum_unsaved_bytes(&self) -> usize {
+        self.unsaved.iter().map(|unsaved| unsaved.batch.ciphertext.len()).sum()
     }
 
     /// Returns the size of the data whose n fragments take `coded_size` bytes.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use crate::time::Instant;
 
 /// A round costs at least two packets for each member, whatever it carries. On Wi-Fi, rounds are therefore
-/// [`MAX_INTERVAL`] apart. The interval shrinks with the round trip only on a link that is much faster.
-const INTERVAL_PER_ROUND_TRIP: f64 = 2.0;
+/// [`MAX_INTERVAL`] apart. Below this round trip the link is faster than Wi-Fi, and the interval falls with its square.
+const WIRELESS_ROUND_TRIP: Duration = Duration::from_millis(13);
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -33,8 +33,9 @@ impl Rounds {
     }
 
     /// Returns when the next round may start, or `None` while too many are unconfirmed.
-    pub fn get_next_start_time(&self) -> Option<Instant> {
-        let interval = self.smoothed_round_trip.mul_f64(INTERVAL_PER_ROUND_TRIP).clamp(MIN_INTERVAL, MAX_INTERVAL);
+    pub fn get_next_start_time(&self, is_batch_full: bool) -> Option<Instant> {
+        let interval = MAX_INTERVAL.mul_f64(self.smoothed_round_trip.div_duration_f64(WIRELESS_ROUND_TRIP).powi(2));
+        let interval = if is_batch_full { MIN_INTERVAL } else { interval.max(MIN_INTERVAL) };
         (self.unconfirmed.len() < MAX_UNCONFIRMED_ROUNDS).then(|| self.last_start_time + interval)
     }
 
@@ -54,7 +55,7 @@ impl Rounds {
             && let Some(start_time) = self.unconfirmed.pop_front()
         {
             // The cap keeps one stall from slowing the rounds after it.
-            let round_trip = (now - start_time).min(MAX_INTERVAL.div_f64(INTERVAL_PER_ROUND_TRIP));
+            let round_trip = (now - start_time).min(WIRELESS_ROUND_TRIP);
             self.smoothed_round_trip = (self.smoothed_round_trip * 7 + round_trip) / 8;
         }
     }

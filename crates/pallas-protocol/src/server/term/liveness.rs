@@ -99,7 +99,7 @@ impl Term {
         }
         match &mut self.phase {
             Phase::RecoveringTail(recovery) => recovery.request_fragments(context, &self.roster),
-            Phase::Serving(service) => service.salvage_writes(context, &self.roster),
+            Phase::Serving(service) => service.on_tick(context, &self.roster),
             _ => {}
         }
         self.nominate_members(context);
@@ -118,7 +118,8 @@ impl Term {
     }
 
     fn survey_round_trips(&mut self, context: &mut Context) {
-        let round = self.replicator.as_ref().map_or(0, |replicator| replicator.rounds().last_started());
+        let Some(replicator) = self.replicator.as_ref().filter(|replicator| !replicator.is_congested()) else { return };
+        let round = replicator.rounds().last_started();
         let (next_time, next_round) = self.next_survey;
         if context.now >= next_time && round >= next_round {
             self.next_survey = (context.now + SURVEY_INTERVAL, round + ROUNDS_PER_SURVEY);
