@@ -12,6 +12,7 @@ mod quick_start;
 mod readiness;
 mod rebuild;
 mod server_disk;
+mod server_faults;
 mod status;
 mod system;
 mod wrong_peers;

@@ -142,7 +142,7 @@ impl Cluster {
     }
 
     /// Advances by one round trip. Every message passes through its wire format.
-    fn run_step(&mut self) {
+    pub fn run_step(&mut self) {
         self.now = self.now + ROUND_TRIP;
         for (connection, message) in std::mem::take(&mut self.in_flight) {
             let Some(&link) = self.links.get(&connection) else { continue };

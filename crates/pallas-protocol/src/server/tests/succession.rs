@@ -156,3 +156,27 @@ fn a_server_with_a_failed_disk_yields_to_a_standby() {
     cluster.run_for_seconds(60);
     assert_eq!((cluster.get_state(0), cluster.get_state(standby)), (Standby, Serving));
 }
+
+#[test]
+fn a_rebuild_finishes_after_the_link_is_cut_at_any_round_trip() {
+    for step_count in 0.. {
+        let mut cluster = Cluster::start_site(10);
+        let mut expected: Vec<_> = (0..10).map(|device| cluster.save_write(device).id).collect();
+        cluster.wait_until_sealed(0);
+        expected.push(cluster.save_write(0).id);
+        cluster.isolate_server(0);
+        cluster.run_for_seconds(10);
+        let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
+        (0..step_count).for_each(|_| cluster.run_step());
+        if cluster.get_state(spare) == Serving {
+            return assert!(step_count >= 8, "the rebuild had only {step_count} round trips to interrupt");
+        }
+
+        cluster.isolate_server(spare);
+        cluster.run_for_seconds(10);
+        cluster.connect_all(spare);
+
+        cluster.wait_for_state(spare, Serving);
+        assert_eq!(cluster.get_log(spare), expected, "cut after {step_count} round trips");
+    }
+}
