@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use bytes::Bytes;
 use pallas_codec::entry::WriteId;
 
-use super::credit::{ActiveDevices, Grants};
+use super::credit::{BackloggedDevices, Grants};
 use super::offer_queue::{OfferQueues, OfferedWrite, Source, TURN_BYTES};
 use super::producer_table::ProducerTable;
 use crate::identity::Peer;
@@ -43,7 +43,7 @@ pub struct Admission {
     pub producers: ProducerTable,
     queues: OfferQueues,
     pub grants: Grants,
-    pub active_devices: ActiveDevices,
+    pub backlogged_devices: BackloggedDevices,
     large_write: Option<LargeWrite>,
     /// The sources that get the receipt of each write that is admitted and not yet applied.
     receipt_sources: HashMap<WriteId, Vec<Source>>,
@@ -58,7 +58,7 @@ impl Admission {
             producers: ProducerTable::new(last_writes),
             queues: OfferQueues::default(),
             grants: Grants::default(),
-            active_devices: ActiveDevices::default(),
+            backlogged_devices: BackloggedDevices::default(),
             large_write: None,
             receipt_sources: HashMap::new(),
             may_have_gaps,
@@ -92,7 +92,7 @@ impl Admission {
         if byte_count > self.grants.get_queue_limit(connection) {
             return Err(CreditExceeded);
         }
-        self.active_devices.record_offer(connection);
+        self.backlogged_devices.record_offer(connection, writes.len());
         let offered = writes.into_iter().enumerate().map(|(index, write)| {
             let is_refused = !write.changes.iter().all(|change| peer.access.can_write_key(&change.key));
             OfferedWrite {

@@ -9,7 +9,7 @@ use crate::ids::ConnectionId;
 /// second, every device has a write saved before any has its whole backlog on the link.
 pub const INITIAL_CREDIT_BYTES: u32 = 4 << 10;
 
-/// Shared between the devices that have offered writes recently.
+/// Shared between the devices that have backlogs.
 const TOTAL_CREDIT_BYTES: usize = 1 << 20;
 const MIN_CREDIT_BYTES: usize = 32 << 10;
 const MAX_CREDIT_BYTES: usize = 512 << 10;
@@ -17,16 +17,16 @@ const MAX_CREDIT_BYTES: usize = 512 << 10;
 /// The limit on the large writes that are being uploaded or wait for their first chunk.
 const MAX_GRANTED_BYTES: usize = 48 << 20;
 
-/// Estimates how many devices are writing. The queues do not show it: they are empty while offers are on the link.
+/// Estimates how many devices have backlogs. The queues do not show it: they are empty while offers are on the link.
 #[derive(Debug, Default)]
-pub struct ActiveDevices {
+pub struct BackloggedDevices {
     since_tick: BTreeSet<ConnectionId>,
     decayed_count: usize,
 }
 
-impl ActiveDevices {
-    pub fn record_offer(&mut self, connection: ConnectionId) {
-        self.since_tick.insert(connection);
+impl BackloggedDevices {
+    pub fn record_offer(&mut self, connection: ConnectionId, write_count: usize) {
+        self.since_tick.extend((write_count > 1).then_some(connection));
     }
 
     pub fn on_tick(&mut self) {
@@ -83,9 +83,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn credit_is_small_while_many_devices_offer_and_grows_after_they_stop() {
-        let mut devices = ActiveDevices::default();
-        (0..100).for_each(|index| devices.record_offer(ConnectionId(index)));
+    fn credit_is_small_while_many_devices_have_backlogs_and_grows_afterwards() {
+        let mut devices = BackloggedDevices::default();
+        (0..100).for_each(|index| devices.record_offer(ConnectionId(index), 2));
         devices.on_tick();
         assert_eq!(devices.get_credit_bytes() as usize, MIN_CREDIT_BYTES);
         (0..20).for_each(|_| devices.on_tick());

@@ -137,7 +137,7 @@ impl Service {
     }
 
     pub fn on_tick(&mut self, context: &mut Context, roster: &Roster) {
-        self.admission.active_devices.on_tick();
+        self.admission.backlogged_devices.on_tick();
         self.admission.push_recovered(Source::Salvage, self.salvage.take_writes(context, roster));
     }
 
@@ -276,7 +276,7 @@ impl Service {
     }
 
     fn send_receipts(&self, context: &mut Context, roster: &Roster, connection: ConnectionId, receipts: Vec<Receipt>) {
-        let credit_bytes = self.admission.active_devices.get_credit_bytes();
+        let credit_bytes = self.admission.backlogged_devices.get_credit_bytes();
         roster.send_reply(context, connection, ClientReply::Saved { receipts, credit_bytes });
     }
 }

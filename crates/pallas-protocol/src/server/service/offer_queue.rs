@@ -49,10 +49,6 @@ pub struct OfferQueues {
 }
 
 impl OfferQueues {
-    pub fn source_count(&self) -> usize {
-        self.queues.len()
-    }
-
     pub fn get_byte_count(&self, source: Source) -> usize {
         self.queues.get(&source).map_or(0, |queue| queue.byte_count)
     }

@@ -93,6 +93,8 @@ impl Term {
         self.send_heartbeats(context);
         self.check_ensemble(context);
         self.survey_round_trips(context);
+        self.notices.answer_sealed_watches(context, &self.roster);
+        self.continue_announcement(context);
         self.proposer.replace_witnesses(context, &self.roster);
         for (member, _) in self.retry_times.extract_if(.., |_, retry_time| *retry_time <= now).collect::<Vec<_>>() {
             self.resend_requests(context, member);

@@ -36,6 +36,10 @@ use crate::register::RegisterValue;
 use crate::simulation::RareState;
 use crate::time::Instant;
 
+/// A sealed position or a membership goes to this many devices in each tick. Sent to 600 at once, a membership takes
+/// half a second of the link.
+const BROADCAST_DEVICES_PER_TICK: usize = 32;
+
 enum Phase {
     /// Rule S5.
     RecoveringTail(TailRecovery),

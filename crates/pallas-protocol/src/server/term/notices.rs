@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 
+use super::BROADCAST_DEVICES_PER_TICK;
 use super::roster::Roster;
 use crate::client_message::{ClientReply, RestoreProgress, SiteNotice, SiteState};
 use crate::ids::ConnectionId;
@@ -24,8 +25,8 @@ impl Watches {
         self.0.entry(connection).and_modify(|watched| *watched = position.min(*watched)).or_insert(position);
     }
 
-    fn take_reached(&mut self, position: WritePosition) -> Vec<ConnectionId> {
-        self.0.extract_if(.., |_, watched| *watched <= position).map(|(connection, _)| connection).collect()
+    fn take_reached(&mut self, position: WritePosition, limit: usize) -> Vec<ConnectionId> {
+        self.0.extract_if(.., |_, watched| *watched <= position).take(limit).map(|(connection, _)| connection).collect()
     }
 }
 
@@ -72,7 +73,7 @@ impl Notices {
 
     pub fn raise_saved_position(&mut self, context: &mut Context, roster: &Roster, position: WritePosition) {
         self.current.saved_position = self.current.saved_position.max(position);
-        for connection in self.saved_watches.take_reached(self.current.saved_position) {
+        for connection in self.saved_watches.take_reached(self.current.saved_position, usize::MAX) {
             self.send_notice(context, roster, connection);
         }
     }
@@ -80,7 +81,11 @@ impl Notices {
     pub fn raise_sealed_position(&mut self, context: &mut Context, roster: &Roster, position: WritePosition) {
         self.current.sealed_position = position;
         self.raise_saved_position(context, roster, position);
-        for connection in self.sealed_watches.take_reached(position) {
+        self.answer_sealed_watches(context, roster);
+    }
+
+    pub fn answer_sealed_watches(&mut self, context: &mut Context, roster: &Roster) {
+        for connection in self.sealed_watches.take_reached(self.current.sealed_position, BROADCAST_DEVICES_PER_TICK) {
             self.send_notice(context, roster, connection);
         }
     }
@@ -103,8 +108,11 @@ impl Notices {
         connection: ConnectionId,
         position: WritePosition,
     ) {
-        self.sealed_watches.insert(connection, position);
-        self.raise_sealed_position(context, roster, self.current.sealed_position);
+        if position <= self.current.sealed_position {
+            self.send_notice(context, roster, connection);
+        } else {
+            self.sealed_watches.insert(connection, position);
+        }
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::proposer::Change;
 use super::roster::Roster;
-use super::{Phase, Term};
+use super::{BROADCAST_DEVICES_PER_TICK, Phase, Term};
 use crate::acceptor::message::{AcceptorRequest, TailTrim};
 use crate::client_message::ClientReply;
 use crate::identity::{Revocation, RevocationList};
@@ -57,6 +57,8 @@ pub(super) struct Reconfiguration {
     revocations: RevocationList,
     has_new_revocations: bool,
     extent_count: u64,
+    /// The connections that have not been sent the last change of membership.
+    uninformed_connections: Vec<ConnectionId>,
     /// The version of the last commit that every device must learn of.
     pub last_membership_change: Version,
 }
@@ -69,6 +71,7 @@ impl Reconfiguration {
             revocations: adopted_value.membership.revocations.clone(),
             has_new_revocations: false,
             extent_count: 0,
+            uninformed_connections: Vec::new(),
             last_membership_change: Version::default(),
         }
     }
@@ -188,10 +191,17 @@ impl Term {
     }
 
     pub(super) fn announce_membership(&mut self, context: &mut Context) {
-        let membership = Arc::new(self.value().membership.clone());
+        let membership = &self.proposer.value().membership;
+        let others = self.roster.iter_connections().filter(|(_, member)| !membership.is_voter(member));
         self.reconfiguration.last_membership_change = membership.version;
-        for (connection, _) in self.roster.iter_connections().filter(|(_, member)| !membership.is_voter(member)) {
-            let request = AcceptorRequest::UpdateMembership(membership.clone());
+        self.reconfiguration.uninformed_connections = others.map(|(connection, _)| connection).collect();
+        self.continue_announcement(context);
+    }
+
+    pub(super) fn continue_announcement(&mut self, context: &mut Context) {
+        let connections = &mut self.reconfiguration.uninformed_connections;
+        for connection in connections.split_off(connections.len().saturating_sub(BROADCAST_DEVICES_PER_TICK)) {
+            let request = AcceptorRequest::UpdateMembership(Arc::new(self.value().membership.clone()));
             context.send_fenced(connection, self.epoch(), ServerBody::Acceptor(request));
         }
     }
