@@ -249,12 +249,19 @@ fn main() {
 
     println!("\n| `pallas device` after | PSS | RSS | Heap and stacks |\n|---|--:|--:|--:|\n{memory_rows}");
     let file = std::fs::File::create(site.get_path("fsync-probe")).unwrap();
-    let sync_page = |_| measure_duration(|| file.write_all_at(&[1; 4096], 0).and_then(|()| file.sync_data()).unwrap());
-    println!("One page and its fsync, p50 | p99: {} ms", format_percentiles((0..2000).map(sync_page).collect()));
-    println!("Subscribing to {SUBSCRIBED_RECORD_COUNT} records: {load_duration:.1?}");
+    let sync_page = || file.write_all_at(&[1; 4096], 0).and_then(|()| file.sync_data()).unwrap();
+    let request =
+        benchmark.process.build_request("PUT", "/v1/records/a/b").body(create_value(RECORD_BYTES)).build().unwrap();
+    let put_record = || _ = benchmark.client.execute(request.try_clone().unwrap()).unwrap().bytes().unwrap();
     let before = benchmark.process.get_status()["storage"].take();
-    (0..1000)
-        .for_each(|_| _ = benchmark.process.enqueue_write("PUT", "a/b", &json!({"text": "x".repeat(RECORD_BYTES)})));
+    let (fsync_durations, put_durations) =
+        (0..1000).map(|_| (measure_duration(sync_page), measure_duration(put_record))).unzip();
+    println!(
+        "Alternating, p50 | p99 in ms: fsync {}; HTTP put {}",
+        format_percentiles(fsync_durations),
+        format_percentiles(put_durations)
+    );
+    println!("Subscribing to {SUBSCRIBED_RECORD_COUNT} records: {load_duration:.1?}");
     for counter in ["fsync_count", "flash_bytes"] {
         let difference =
             benchmark.process.get_status()["storage"][counter].as_f64().unwrap() - before[counter].as_f64().unwrap();

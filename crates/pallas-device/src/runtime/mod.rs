@@ -127,8 +127,13 @@ impl<'a> Driver<'a> {
         let files = StoreFiles::new(directory.path(), options.storage_cap_bytes, options.encryption_key.as_ref())?;
         let credential = &options.credential;
         let config = AcceptorConfig { signing_key: credential.signing_key().clone(), site: credential.site().clone() };
+        let engine = match Engine::load(&files, &config) {
+            // A full disk passes, so the device stays up and retries, as it does at run time.
+            Err(StorageError::Full) => Err(StorageError::Full),
+            result => Ok(result?),
+        };
         let mut driver = Self {
-            engine: Ok(Engine::load(&files, &config)?),
+            engine,
             network: Network::new(app_runtime, &options),
             status: Status {
                 site: config.site.name.as_str().into(),
@@ -147,6 +152,9 @@ impl<'a> Driver<'a> {
             _directory: directory,
         };
         driver.network.start()?;
+        if let Err(error) = &driver.engine {
+            driver.handle_failure(error.clone());
+        }
         driver.publish_status();
         Ok(driver)
     }

@@ -30,7 +30,10 @@ pub fn load_store_key(directory: &Path, host_key: Option<&DataKey>) -> Result<Da
     };
     let contents = append_checksum(0, &host_key.encrypt(DOMAIN, &store_key.0));
     for (path, _) in paths.iter().zip(&copies).filter(|(_, copy)| **copy != contents) {
-        replace_file(path, &contents)?;
+        match replace_file(path, &contents) {
+            Err(error) if copies.contains(&contents) => tracing::warn!(%error, "the store key has only one copy"),
+            result => result?,
+        }
     }
     Ok(store_key)
 }

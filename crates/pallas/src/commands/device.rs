@@ -41,6 +41,7 @@ pub struct DeviceArguments {
 
 impl DeviceArguments {
     pub fn run(self) -> anyhow::Result<()> {
+        limit_allocator_retention();
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(self.run_device())
     }
 
@@ -66,6 +67,16 @@ impl DeviceArguments {
         }
         device.close().await;
         Ok(())
+    }
+}
+
+/// After one large write, glibc raises its thresholds and keeps tens of megabytes of freed memory. Setting them stops that.
+#[allow(unsafe_code)]
+fn limit_allocator_retention() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    for parameter in [libc::M_MMAP_THRESHOLD, libc::M_TRIM_THRESHOLD] {
+        // SAFETY: `mallopt` takes only integers, and no other thread exists yet.
+        unsafe { libc::mallopt(parameter, 128 << 10) };
     }
 }
 

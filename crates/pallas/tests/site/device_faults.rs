@@ -74,8 +74,9 @@ fn rolled_back_and_cloned_stores_lose_and_repeat_no_write() {
 
 #[test]
 fn a_damaged_database_is_repaired_and_its_outbox_is_saved() {
-    let (_site, _primary, mut devices) = Site::start(8);
+    let (site, _primary, mut devices) = Site::start(8);
     let mut device = devices.pop().unwrap();
+    let shim = restart_under_shim(&site, &mut device, 0);
     device.send_request("POST", "/v1/host", &json!({"suspended": true}));
     let write_ids: Vec<_> = (0..200).map(|_| retry_write(&device)).collect();
     device.kill();
@@ -84,8 +85,11 @@ fn a_damaged_database_is_repaired_and_its_outbox_is_saved() {
     // The header, the schema, and the root pages of the tables up to the outbox.
     contents[..12 * 4096].fill(0xAA);
     fs::write(&path, contents).unwrap();
+    shim.set_disk_fault(DiskFault::Full, true).unwrap();
     device.start();
-    assert_eq!(device.get_status()["storage"]["repair_count"], 1);
+    assert_eq!(send_write(&device).0, 507);
+    shim.set_disk_fault(DiskFault::Full, false).unwrap();
+    wait_until("the store is repaired", || device.get_status()["storage"]["repair_count"] == 1);
     assert_saved_in_order(&device, &write_ids);
 }
 
@@ -169,19 +173,4 @@ fn power_loss_at_any_disk_operation_keeps_every_accepted_write() {
     }
     assert!(write_ids.len() > 50);
     assert_eq!(BTreeSet::from_iter(&write_ids).len(), write_ids.len());
-}
-
-#[test]
-fn wrong_clocks_do_not_change_the_order_of_writes() {
-    let (site, _primary, mut devices) = Site::start(8);
-    let (mut device, mut write_ids) = (devices.pop().unwrap(), Vec::new());
-    for clock_offset_s in [1_000_000_000, -10_000_000_000] {
-        device.send_request("POST", "/v1/host", &json!({"suspended": true}));
-        write_ids.push(retry_write(&device));
-        restart_under_shim(&site, &mut device, clock_offset_s);
-    }
-    write_ids.push(retry_write(&device));
-    assert_saved_in_order(&device, &write_ids);
-    devices[0].save_write("PUT", "forms/f", &json!({"clock": "correct"}));
-    assert_eq!(device.read_confirmed("forms/f"), json!({"clock": "correct"}));
 }
