@@ -38,6 +38,8 @@ const POLL_RESOLUTION: Duration = Duration::from_millis(1);
 const MAX_SLEEP: Duration = Duration::from_micros(200);
 /// How often an idle relay checks whether its `Link` was dropped.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(100);
+#[cfg(target_os = "linux")]
+const RELAY_NICE_VALUE: i32 = -15;
 
 /// The control interface of the relay thread, which ends when this value is dropped.
 pub struct Link {
@@ -128,6 +130,9 @@ impl Link {
 }
 
 fn run_relay(mut poll: Poll, relay: &Weak<Mutex<Relay>>) -> io::Result<()> {
+    // Without the privilege for this, the relay competes with the devices that it wakes, and reports its lateness.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), RELAY_NICE_VALUE);
     let origin = Instant::now();
     let mut events = Events::with_capacity(1024);
     let mut buffer = vec![0; MAX_BATCH_BYTES];
