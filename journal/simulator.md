@@ -62,7 +62,8 @@ left.
 ## False alarms
 
 - A holder that crashed between its fsync and its acknowledgement was not counted, so rule S6 seemed broken. The monitor
-  now also counts what a member lists as present.
+  now also counts what a member lists. The first version of that missed such a fragment if it was damaged afterwards, so
+  one seed in a million healed one device too few.
 - A device may promise an epoch to the winner after the certificate has overridden its promise to a loser (rule S4). The
   check of rule S3 now applies until the epoch is certified.
 - Three armed deaths in a row, each at the first seal after 60 s, used up the progress timeout. It now counts from the

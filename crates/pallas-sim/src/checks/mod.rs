@@ -95,7 +95,9 @@ impl Monitor {
     /// Observes a message as it leaves `member`.
     pub fn observe_device_message(&mut self, environment: &mut Environment, member: Member, message: &DeviceMessage) {
         self.register.observe_device_message(environment, member, message);
-        if let DeviceMessage::Fenced { epoch, body: DeviceBody::Acceptor(response) } = message {
+        if let DeviceMessage::Fenced { epoch, body: DeviceBody::Acceptor(response) } = message
+            && environment.fuzzing_probability.is_none()
+        {
             let is_forgetful = self.register.forgetful_keys.contains(&member.device_key);
             self.tail.observe_response(environment, member, is_forgetful, *epoch, response);
         }

@@ -100,7 +100,8 @@ impl TailMonitor {
                 let description = format_args!("store {:?} calls a batch absent that it acknowledged", member.store_id);
                 environment.require(Check::Rule("S5"), is_forgetful || !is_wrong, description);
                 // A crash may have come between a fragment's fsync and its acknowledgement.
-                for position in inventory.present.iter_from(BatchPosition(0)) {
+                for position in inventory.acknowledged.iter_from(BatchPosition(0)) {
+                    let state = if inventory.present.contains(position) { state } else { FragmentState::MaybeDamaged };
                     self.holders.entry((*extent, position)).or_default().entry(member).or_insert(state);
                 }
                 self.inventories.entry((epoch, *extent, member)).or_default().push(inventory.clone());
