@@ -51,9 +51,10 @@ the same epoch. No set of devices can prevent this, because the order exists to 
 number would avoid the equal versions, but leave two histories in one generation. So the signer must never sign a
 generation twice, and the simulated operator does not.
 
-**An order fences nobody** (by reasoning). The excluded voters may survive and elect a server of the old generation
-before they hear of the new one. The simulator lets them rejoin before it injects more faults, and docs/guarantees.md
-states the limit.
+**An order fences nobody** (predicted, then seen in 1 of a million seeds). Five of the seven excluded voters returned
+just as the recovered server died, and elected a server of the old generation before it met any other device. This is
+not fixed: no message can reach devices that are away, and to them the election is an ordinary one. docs/guarantees.md
+states the limit, and the simulator now brings excluded devices back one at a time.
 
 **A forced recovery can lose sealed writes**, if no survivor holds the last committed value. Witnesses cover the loss of
 all voters, but not a flood that spares only a team that was away. The simulator requires what was sealed before the team

@@ -27,12 +27,14 @@ impl World {
         let description = format_args!("no survivor of the flood knows that {sealed:?} is sealed");
         self.environment.require(Check::SavedExactlyOnce, Some(base.archive.sealed.write) >= sealed, description);
         self.force_recovery(&survivors)?;
-        // Until they learn of the new generation, the excluded voters could elect a server of the old one.
-        let (devices, generation) = (self.list_surviving_devices(), self.get_generation());
-        devices.iter().for_each(|&index| self.start_device(index));
-        self.wait_until("the returning devices have joined the new generation", |world| {
-            devices.iter().all(|&index| world.devices[index].get_status().epoch.generation >= generation)
-        })?;
+        // An order fences nobody, so a quorum of excluded voters that returns at once is beyond the fault bound.
+        let generation = self.get_generation();
+        for index in self.list_surviving_devices() {
+            self.start_device(index);
+            self.wait_until("a returning device has joined the new generation", |world| {
+                world.devices[index].get_status().epoch.generation >= generation
+            })?;
+        }
         // Salvage starts once the outboxes have had 30 s to drain.
         let duration = self.environment.draw_duration(Duration::from_secs(40));
         Ok(self.run_for(duration)?)
