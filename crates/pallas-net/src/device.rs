@@ -183,10 +183,10 @@ impl Dialer {
         self.schedule_probes();
     }
 
+    /// Probes connected addresses too: an idle connection outlives its server by up to a keep-alive interval, and the
+    /// reply reveals a restart sooner.
     fn send_probe(&self, address: SocketAddr) {
-        if !self.schedule.is_active(address) {
-            self.bound.socket.send_packet(&self.probe, address, None);
-        }
+        self.bound.socket.send_packet(&self.probe, address, None);
     }
 
     fn schedule_probes(&mut self) {

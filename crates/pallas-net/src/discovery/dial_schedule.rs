@@ -61,10 +61,6 @@ impl DialSchedule {
         Self { servers: HashMap::new(), limiter: RateLimiter::new(DIAL_BURST, DIAL_REFILL_INTERVAL) }
     }
 
-    pub fn is_active(&self, address: SocketAddr) -> bool {
-        self.servers.get(&address).is_some_and(|server| server.is_active)
-    }
-
     pub fn handle_beacon(&mut self, now: Instant, address: SocketAddr, instance_id: u32) -> BeaconAction {
         if self.servers.len() >= MAX_SERVERS && !self.servers.contains_key(&address) {
             self.servers.retain(|_, server| server.is_active);

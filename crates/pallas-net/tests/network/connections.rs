@@ -95,6 +95,18 @@ async fn device_reconnects_to_a_restarted_server() {
 }
 
 #[tokio::test]
+async fn searching_device_probes_a_connected_address_to_detect_a_restart() {
+    let (probe_sender, probes) = std::sync::mpsc::channel();
+    let report_probes = move |datagram: &mut [u8]| !datagram.starts_with(b"\0PLS\x01") || probe_sender.send(()).is_ok();
+    let mut pair = connect_through_relay(report_probes).await;
+    probes.try_iter().for_each(drop);
+    for _ in 0..2 {
+        wait_for_value(|| probes.try_recv().ok()).await;
+    }
+    assert!(pair.device.events.try_recv().is_err(), "the probes must not disturb the connection");
+}
+
+#[tokio::test]
 async fn unanswered_message_ends_the_connection_before_the_idle_timeout() {
     let mut is_link_up = true;
     let drop_from_first_full_packet = move |datagram: &mut [u8]| {
