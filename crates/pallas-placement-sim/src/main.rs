@@ -1,0 +1,63 @@
+//! Runs the production placement, repair, merge and set selection code through a simulated year of attendance, and
+//! reports how long a rebuild would wait for devices. docs/placement.md has the model and the results.
+
+mod attendance;
+mod device;
+mod rebuild;
+mod register;
+mod report;
+mod run;
+mod site;
+mod workspace;
+
+use bytesize::ByteSize;
+use clap::Parser;
+use pallas_protocol::merge_policy::MergePolicy;
+use rayon::prelude::*;
+
+/// Simulates shifts, nights, trips and device turnover, and reports how long a rebuild would wait for devices.
+#[derive(Parser)]
+struct Options {
+    /// The numbers of devices. Each is combined with each number of stable devices.
+    #[arg(long, value_delimiter = ',', default_value = "150,600")]
+    devices: Vec<usize>,
+    /// The numbers of devices that stay on a charger.
+    #[arg(long, value_delimiter = ',', default_value = "0,5,12")]
+    stable: Vec<usize>,
+    #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u64).range(1..))]
+    days: u64,
+    /// The number of sampled moments of the server's death in each case.
+    #[arg(long, default_value_t = 20_000)]
+    samples: usize,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The raw size of the history at the start.
+    #[arg(long, default_value = "15GB")]
+    history: ByteSize,
+    /// The raw size of one day's writes.
+    #[arg(long, default_value = "30MB")]
+    daily_growth: ByteSize,
+    /// The mean space for fragments on a device. Each has between half and 1.5 times as much.
+    #[arg(long, default_value = "128MB")]
+    storage: ByteSize,
+    /// The growth that starts a full merge, such as 3%, or time-ordered.
+    #[arg(long, default_value_t)]
+    merge_policy: MergePolicy,
+    /// The time between scans for stripes to repair. A server uses 30, which makes the simulation 20 times slower.
+    #[arg(long, default_value_t = 600)]
+    scan_seconds: u64,
+    /// Also prints each sample that waits.
+    #[arg(long)]
+    list_waits: bool,
+}
+
+fn main() {
+    let options = Options::parse();
+    let cases = options.devices.par_iter().flat_map(|&device_count| {
+        options.stable.par_iter().map(move |&stable_count| (device_count, stable_count))
+    });
+    let reports: Vec<_> =
+        cases.map(|(device_count, stable_count)| run::run_case(&options, device_count, stable_count)).collect();
+    reports.iter().filter(|_| options.list_waits).for_each(report::print_waits);
+    report::print_tables(&reports);
+}

@@ -1,0 +1,155 @@
+//! The register and the tail, reduced to their quorums. The archive chooses the members; a commit takes no time.
+
+use pallas_codec::entry::WritePosition;
+use pallas_protocol::archive::ArchiveRoot;
+use pallas_protocol::ids::{LogPoint, Member};
+use pallas_protocol::quorum::Ensemble;
+use pallas_protocol::register::{Extent, Membership, RegisterValue};
+
+use crate::attendance::{MINUTE, Seconds};
+use crate::site::{Event, Site};
+
+/// Write availability is measured while at least this many devices are online.
+const MIN_MEASURED_DEVICE_COUNT: usize = 9;
+/// A nomination with an absent member fails after one ping timeout, and all devices are tested in another.
+const NOMINATION_TIMEOUT: Seconds = 2;
+
+pub struct Register {
+    pub value: RegisterValue,
+    pub proposed_root: Option<ArchiveRoot>,
+    pub saved: LogPoint,
+    pub raw_bytes_per_second: u64,
+    /// The time with enough devices online, and the part of it in which no write could be saved.
+    pub measured_seconds: Seconds,
+    pub stalled_seconds: Seconds,
+    measured_at: Seconds,
+    saved_at: Seconds,
+}
+
+impl Default for Register {
+    fn default() -> Self {
+        let (genesis, version, revocations) = Default::default();
+        Self {
+            value: RegisterValue::from_genesis(Membership { genesis, version, voter_sets: Vec::new(), revocations }),
+            proposed_root: None,
+            saved: LogPoint::default(),
+            raw_bytes_per_second: 0,
+            measured_seconds: 0,
+            stalled_seconds: 0,
+            measured_at: 0,
+            saved_at: 0,
+        }
+    }
+}
+
+impl Register {
+    pub fn get_ensemble(&self) -> Option<&Ensemble> {
+        self.value.extents.last().map(|extent| &extent.ensemble)
+    }
+
+    pub fn has_member(&self, member: &Member) -> bool {
+        self.value.membership.is_voter(member) || self.get_ensemble().is_some_and(|set| set.members.contains(member))
+    }
+}
+
+impl Site {
+    /// A server evaluates its sets several times a second. Their inputs change only at these times.
+    pub fn schedule_reconfiguration(&mut self) {
+        self.schedule_event(1, Event::Reconfiguration);
+        self.schedule_event(MINUTE + 1, Event::Reconfiguration);
+    }
+
+    pub fn reconfigure_sets(&mut self) {
+        let voters: Vec<Member> = self.register.value.membership.iter_voters().collect();
+        if !voters.is_empty() && !self.has_voter_quorum() {
+            return;
+        }
+        self.commit_proposed_root();
+        if let Some(ensemble) = self.archive.select_ensemble(self.now, self.register.get_ensemble())
+            && self.ping_nominees(&ensemble.members)
+        {
+            self.replace_ensemble(ensemble);
+        }
+        if let Some(voters) = self.archive.select_voters(self.now, &voters)
+            && self.ping_nominees(&voters)
+        {
+            self.register.value.membership.voter_sets = vec![voters.iter().map(|&voter| (voter, "".into())).collect()];
+            self.archive.set_register_value(&self.register.value);
+        }
+    }
+
+    pub fn commit_proposed_root(&mut self) {
+        if self.has_voter_quorum()
+            && let Some(root) = self.register.proposed_root.take()
+        {
+            self.register.value.set_archive(root);
+            self.archive.set_register_value(&self.register.value);
+            self.archive.on_committed(self.now);
+        }
+    }
+
+    pub fn seal_writes(&mut self) {
+        if self.can_save_writes() {
+            self.save_writes();
+        }
+        self.archive.request_seal(self.now);
+    }
+
+    pub fn save_batch(&mut self, raw_bytes: u64) {
+        let saved = &mut self.register.saved;
+        *saved = LogPoint { batch: saved.batch.next(), write: WritePosition(saved.write.0 + raw_bytes), ..*saved };
+        self.archive.on_saved(self.now, *saved, raw_bytes);
+        self.register.saved_at = self.get_time();
+    }
+
+    /// Accounts for the time since the last call, in which no device came or left and no set changed.
+    pub fn record_write_availability(&mut self) {
+        let elapsed = self.get_time() - self.register.measured_at;
+        self.register.measured_at += elapsed;
+        if elapsed > 0 && self.online_count >= MIN_MEASURED_DEVICE_COUNT {
+            self.register.measured_seconds += elapsed;
+            self.register.stalled_seconds += if self.can_save_writes() { 0 } else { elapsed };
+        }
+    }
+
+    /// Saves everything that was written since the last batch.
+    fn save_writes(&mut self) {
+        self.save_batch(1 + (self.get_time() - self.register.saved_at) * self.register.raw_bytes_per_second);
+    }
+
+    fn replace_ensemble(&mut self, ensemble: Ensemble) {
+        self.save_writes();
+        // The closed extent is needed until its seal, which a server starts at once only if the margin is gone.
+        self.schedule_event(if self.compute_ensemble_margin() > 0 { MINUTE } else { 1 }, Event::Seal);
+        let (saved, id) = (self.register.saved, Default::default());
+        let extent = Extent { id, ensemble, member_names: Vec::new(), start: saved.batch.next(), end: None };
+        self.register.value.open_extent(saved, extent);
+        self.archive.set_register_value(&self.register.value);
+    }
+
+    /// Returns whether all `nominees` answer.
+    fn ping_nominees(&mut self, nominees: &[Member]) -> bool {
+        let have_answered = nominees.iter().all(|member| self.is_online(member));
+        for index in (0..self.devices.len()).filter(|_| !have_answered) {
+            if self.devices[index].is_connected && !self.devices[index].is_online {
+                self.schedule_event(NOMINATION_TIMEOUT, Event::ConnectionTimeout(index));
+            }
+        }
+        have_answered
+    }
+
+    fn has_voter_quorum(&self) -> bool {
+        self.register.value.membership.has_quorum(|voter| self.is_online(voter))
+    }
+
+    fn compute_ensemble_margin(&self) -> isize {
+        self.register.get_ensemble().map_or(-1, |ensemble| {
+            let online_count = ensemble.members.iter().filter(|member| self.is_online(member)).count();
+            online_count as isize - ensemble.write_quorum as isize
+        })
+    }
+
+    fn can_save_writes(&self) -> bool {
+        self.has_voter_quorum() && self.compute_ensemble_margin() >= 0
+    }
+}

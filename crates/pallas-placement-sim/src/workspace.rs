@@ -1,0 +1,62 @@
+//! Answers the archive's work with sizes and hashes only. One write position stands for one raw byte.
+
+use pallas_codec::compression::compress;
+use pallas_codec::hash::Hash;
+use pallas_protocol::archive::{Stripe, StripeContent, Work, WorkOutput};
+use pallas_protocol::merge_policy::MergePolicy;
+use rustc_hash::FxHashMap;
+
+use crate::device::create_placeholder;
+
+const STRIPE_BYTES: u64 = 600_000;
+/// The base segment holds all versions of a record together, so it compresses better than the others.
+const BASE_COMPRESSION_RATIO: u64 = 50;
+const TIER_COMPRESSION_RATIO: u64 = 15;
+
+pub struct Workspace {
+    merge_policy: MergePolicy,
+    stripe_sizes: FxHashMap<Hash, u32>,
+    created_count: u64,
+}
+
+impl Workspace {
+    pub fn new(merge_policy: MergePolicy) -> Self {
+        Self { merge_policy, stripe_sizes: FxHashMap::default(), created_count: 0 }
+    }
+
+    pub fn run_work(&mut self, work: Work) -> WorkOutput {
+        match work {
+            Work::ListStripes => WorkOutput::Listed(Default::default()),
+            Work::VerifyStripe(hash) => WorkOutput::Verified(hash),
+            Work::InstallSegments(_) => WorkOutput::Done,
+            Work::RetainStripes(hashes) => {
+                self.stripe_sizes.retain(|hash, _| hashes.contains(hash));
+                WorkOutput::Done
+            }
+            Work::BuildSegment(positions) => {
+                let raw_bytes = positions.end().0 + 1 - positions.start().0;
+                let is_base = positions.start().0 == 1 && self.merge_policy.is_base(raw_bytes);
+                let size = raw_bytes.div_ceil(if is_base { BASE_COMPRESSION_RATIO } else { TIER_COMPRESSION_RATIO });
+                let count = size.div_ceil(STRIPE_BYTES);
+                WorkOutput::Built { stripes: (0..count).map(|_| self.create_stripe(size / count)).collect(), raw_bytes }
+            }
+            Work::BuildMetadata(payloads) => {
+                let stripes = payloads.iter().map(|payload| self.create_stripe(compress(payload).len() as u64));
+                WorkOutput::Built { stripes: stripes.collect(), raw_bytes: 0 }
+            }
+            Work::EncodeFragments { hash, data_count, indexes } => {
+                let content = StripeContent { hash, size: self.stripe_sizes[&hash] };
+                let fragment_size = Stripe { content, data_count, locations: Vec::new() }.fragment_size();
+                WorkOutput::Encoded { hash, fragments: vec![create_placeholder(fragment_size as usize); indexes.len()] }
+            }
+            other => unreachable!("only a restore or a drill requests {other:?}"),
+        }
+    }
+
+    fn create_stripe(&mut self, size: u64) -> StripeContent {
+        self.created_count += 1;
+        let content = StripeContent { hash: Hash::compute(&self.created_count.to_le_bytes()), size: size as u32 };
+        self.stripe_sizes.insert(content.hash, content.size);
+        content
+    }
+}
