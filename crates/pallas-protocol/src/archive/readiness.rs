@@ -1,6 +1,6 @@
 //! Could this site rebuild now, and at its emptiest hour of the past week?
 
-use std::collections::HashSet;
+use rustc_hash::FxHashSet;
 
 use super::context::Context;
 use super::coverage::{Shortfall, name_needed_devices};
@@ -45,7 +45,7 @@ pub(super) fn list_quorum_needs(value: &RegisterValue) -> Vec<QuorumNeed> {
 pub(super) fn evaluate_readiness(
     context: &Context,
     manifest: &Manifest,
-    present: &HashSet<HolderId>,
+    present: &FxHashSet<HolderId>,
 ) -> ReadinessReport {
     let presence = &context.presence;
     let now = evaluate_coverage(presence, manifest, &context.quorum_needs, present);
@@ -92,7 +92,7 @@ fn evaluate_coverage(
     presence: &Presence,
     manifest: &Manifest,
     quorum_needs: &[QuorumNeed],
-    present: &HashSet<HolderId>,
+    present: &FxHashSet<HolderId>,
 ) -> Coverage {
     let is_present = |holder| present.contains(&holder);
     let mut margin = present.len() as i32 - get_voter_quorum(GENESIS_VOTER_COUNT) as i32;

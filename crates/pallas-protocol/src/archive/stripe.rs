@@ -73,13 +73,22 @@ impl Stripe {
         FragmentId { stripe: self.hash(), data_count: self.data_count, index }
     }
 
+    /// Sorted locations make margins faster to compute, and let the pages of the manifest compress.
+    pub(super) fn sort_locations(&mut self) {
+        self.locations.sort_unstable_by_key(|location| (u64::from_be_bytes(location.holder.0), location.index));
+    }
+
     /// Returns each holder that `is_included` accepts with its number of fragments, the largest number first.
     pub fn count_fragments_by_holder(&self, is_included: impl Fn(HolderId) -> bool) -> Vec<(HolderId, usize)> {
-        let mut holders: Vec<HolderId> =
-            self.locations.iter().map(|location| location.holder).filter(|&holder| is_included(holder)).collect();
+        let mut holders: Vec<HolderId> = Vec::with_capacity(self.locations.len());
+        holders.extend(self.locations.iter().map(|location| location.holder).filter(|&holder| is_included(holder)));
         holders.sort_unstable_by_key(|holder| u64::from_be_bytes(holder.0));
-        let mut counts: Vec<_> = holders.chunk_by(HolderId::eq).map(|run| (run[0], run.len())).collect();
+        let runs = holders.chunk_by(HolderId::eq).map(|run| (run[0], run.len()));
+        // Most holders have one fragment, so only the others need sorting.
+        let mut counts = Vec::with_capacity(holders.len());
+        counts.extend(runs.clone().filter(|&(_, count)| count > 1));
         counts.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+        counts.extend(runs.filter(|&(_, count)| count == 1));
         counts
     }
 

@@ -116,5 +116,6 @@ fn relocate_fragments(
     for segment in manifest.iter_all_segments_mut().filter(|segment| segment.stripes.contains(&stripe.hash())) {
         segment.page = None;
     }
+    stripe.sort_locations();
     manifest.insert_stripe(Arc::new(stripe));
 }

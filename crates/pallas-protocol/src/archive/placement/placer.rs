@@ -218,7 +218,8 @@ impl JobState {
                 index += 1;
                 continue;
             }
-            let stripe = self.active.remove(index).stripe;
+            let mut stripe = self.active.remove(index).stripe;
+            stripe.sort_locations();
             let has_failed = !stripe.is_placed() && rounds.kind != JobKind::Repair;
             self.finished.push(stripe);
             if has_failed {

@@ -1,6 +1,8 @@
 //! Chooses the devices that gain or lose fragments of a stripe.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
 
 use super::redundancy::Redundancy;
 use crate::archive::context::Context;
@@ -46,7 +48,7 @@ pub struct Planner {
     pub redundancy: Redundancy,
     /// In the order of their random holder ids, which form a ring.
     devices: Vec<Device>,
-    device_indexes: HashMap<HolderId, usize>,
+    device_indexes: FxHashMap<HolderId, usize>,
     pub may_use_reserve: bool,
 }
 
@@ -71,8 +73,13 @@ impl Allocation<'_> {
     /// Adds fragments evenly, at most `device_limit` a device, until the included devices have `target_count`.
     fn fill(&mut self, is_included: DeviceFilter, target_count: usize, device_limit: usize) {
         let mut count = self.count_fragments(is_included);
+        if count >= target_count {
+            return;
+        }
+        let mut included = self.candidates.clone();
+        included.retain(|&index| is_included(&self.devices[index]));
         for (level, &index) in
-            (0..device_limit).flat_map(|level| self.candidates.iter().map(move |index| (level, index)))
+            (0..device_limit).flat_map(|level| included.iter().map(move |index| (level, index)))
         {
             if count >= target_count {
                 return;
