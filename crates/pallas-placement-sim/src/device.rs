@@ -56,7 +56,7 @@ impl Device {
                 HolderResponse::Stored { id, stamp, is_stored, free_bytes: self.free_bytes }
             }
             HolderRequest::Read { request_id, id, length, .. } => {
-                let data = self.has_fragment(id).then(|| create_placeholder(length as usize));
+                let data = (length == 0 || self.has_fragment(id)).then(|| create_placeholder(length as usize));
                 HolderResponse::Data { request_id, data }
             }
             HolderRequest::Delete { floor, ids } => {

@@ -44,11 +44,13 @@ impl Site {
         });
         let stripes = self.archive.manifest().into_iter().flat_map(|manifest| manifest.iter_required_stripes());
         let stripe_waits = stripes.map(|stripe| {
-            let fragment_waits = stripe.locations.iter().filter_map(|location| {
-                let index = self.indexes_by_holder[&location.holder];
-                self.devices[index].has_fragment(stripe.get_fragment_id(location.index)).then_some(device_waits[index])
-            });
-            find_kth_smallest(fragment_waits, stripe.data_count.into())
+            let sources = stripe.locations.iter().map(|location| (self.indexes_by_holder[&location.holder], location.index));
+            let is_held = |&(device, index): &(usize, u8)| self.devices[device].has_fragment(stripe.get_fragment_id(index));
+            let data_count = usize::from(stripe.data_count);
+            match sources.clone().filter(|&(device, _)| device_waits[device] == 0).filter(is_held).nth(data_count - 1) {
+                Some(_) => 0,
+                None => find_kth_smallest(sources.filter(is_held).map(|(device, _)| device_waits[device]), data_count),
+            }
         });
         RebuildWait {
             voters: voter_waits.max().unwrap_or(NEVER),

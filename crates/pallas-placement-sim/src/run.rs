@@ -82,12 +82,13 @@ fn create_loaded_site(options: &Options, device_count: usize, stable_count: usiz
 /// The destroyed devices are online members of the ensemble, which are also voters and hold the most fragments.
 fn sample_death(site: &mut Site, rng: &mut ChaCha8Rng) -> Sample {
     let (time, online_count, mut device_waits) = (site.get_time(), site.online_count, site.list_device_waits());
-    let is_blocked_without_losses = site.compute_rebuild_wait(&device_waits).get_total() > 0;
+    let intact_device_waits = device_waits.clone();
     let members = site.register.get_ensemble().into_iter().flat_map(|ensemble| &ensemble.members);
     for member in members.filter(|member| site.is_online(member)).choose_multiple(rng, DESTROYED_DEVICE_COUNT) {
         device_waits[site.indexes_by_member[member]] = NEVER;
     }
     let wait = site.compute_rebuild_wait(&device_waits);
+    let is_blocked_without_losses = wait.get_total() > 0 && site.compute_rebuild_wait(&intact_device_waits).get_total() > 0;
     let is_check_ready = run_check(site) == Verdict::Ready;
     // A check takes up to 3 s, in which a set may be replaced or a device may arrive.
     let is_check_wrong = is_check_ready

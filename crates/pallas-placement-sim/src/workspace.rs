@@ -9,9 +9,11 @@ use rustc_hash::FxHashMap;
 use crate::device::create_placeholder;
 
 const STRIPE_BYTES: u64 = 600_000;
-/// The base segment holds all versions of a record together, so it compresses better than the others.
-const BASE_COMPRESSION_RATIO: u64 = 50;
-const TIER_COMPRESSION_RATIO: u64 = 15;
+/// The measured compression ratio of the base segment, which holds all versions of a record together.
+const BASE_COMPRESSION_RATIO: f64 = 57.0;
+/// The measured ratios of the other segments, from each raw size on.
+const TIER_COMPRESSION_RATIOS: [(u64, f64); 7] =
+    [(0, 9.1), (3 << 20, 11.6), (12 << 20, 14.8), (48 << 20, 16.6), (192 << 20, 24.8), (768 << 20, 33.4), (3 << 30, 44.3)];
 
 pub struct Workspace {
     merge_policy: MergePolicy,
@@ -36,7 +38,9 @@ impl Workspace {
             Work::BuildSegment(positions) => {
                 let raw_bytes = positions.end().0 + 1 - positions.start().0;
                 let is_base = positions.start().0 == 1 && self.merge_policy.is_base(raw_bytes);
-                let size = raw_bytes.div_ceil(if is_base { BASE_COMPRESSION_RATIO } else { TIER_COMPRESSION_RATIO });
+                let tier_index = TIER_COMPRESSION_RATIOS.partition_point(|&(min_bytes, _)| min_bytes <= raw_bytes) - 1;
+                let ratio = if is_base { BASE_COMPRESSION_RATIO } else { TIER_COMPRESSION_RATIOS[tier_index].1 };
+                let size = (raw_bytes as f64 / ratio).ceil() as u64;
                 let count = size.div_ceil(STRIPE_BYTES);
                 WorkOutput::Built { stripes: (0..count).map(|_| self.create_stripe(size / count)).collect(), raw_bytes }
             }

@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 /// The number of slots in the observation window: a week of hours.
 pub const SLOT_COUNT: usize = 168;
 
+const SLOTS_PER_DAY: u64 = 24;
+/// How far ahead a departure is anticipated.
+const LOOKAHEAD_SLOTS: u64 = 2;
+
 /// A set of slots of the observation window, by their index in the ring.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SlotSet([u64; SLOT_COUNT.div_ceil(64)]);
@@ -75,6 +79,18 @@ impl AttendanceHistory {
     /// Returns whether the device was online for most of `slot`.
     pub fn was_present(&self, slot: u64, slot_seconds: u16) -> bool {
         self.online_seconds[slot as usize % SLOT_COUNT] > slot_seconds / 2
+    }
+
+    /// Returns whether the device left soon after this time of day on most of the days on which it was online then.
+    pub fn is_departure_expected(&self, current_slot: u64, slot_seconds: u16) -> bool {
+        let ages = (SLOTS_PER_DAY..SLOT_COUNT as u64).step_by(SLOTS_PER_DAY as usize);
+        let slots = ages.filter_map(|age| current_slot.checked_sub(age));
+        let online_slots = slots.filter(|&slot| {
+            (slot.saturating_sub(1)..=slot).any(|slot| self.online_seconds[slot as usize % SLOT_COUNT] > 0)
+        });
+        let is_followed_by_absence =
+            |&slot: &u64| !self.was_present(slot + LOOKAHEAD_SLOTS, slot_seconds);
+        2 * online_slots.clone().filter(is_followed_by_absence).count() > online_slots.count()
     }
 
     /// Returns the slots before `current_slot` in which the device was absent after being present.

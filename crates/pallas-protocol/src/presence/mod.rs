@@ -63,6 +63,7 @@ struct SessionState {
     short_session_count: u32,
     failed_until: Instant,
     departures: SlotSet,
+    is_departure_expected: bool,
 }
 
 impl DeviceRecord {
@@ -82,6 +83,11 @@ impl DeviceRecord {
     /// Returns whether the device wakes only for seconds at a time.
     pub fn is_transient(&self, now: Instant) -> bool {
         self.session.short_session_count >= 2 && now - self.session.changed_at < MIN_SESSION
+    }
+
+    /// Returns whether the device can be counted on for the next hour or two, judging by the past week.
+    pub fn is_staying(&self, now: Instant) -> bool {
+        self.is_eligible() && !self.is_transient(now) && !self.session.is_departure_expected
     }
 
     fn is_excluded(&self) -> bool {
@@ -165,6 +171,7 @@ impl Presence {
         let slot = self.current_slot();
         for device in self.devices.values_mut() {
             device.session.departures = device.history.find_departures(slot, self.slot_seconds);
+            device.session.is_departure_expected = device.history.is_departure_expected(slot, self.slot_seconds);
         }
     }
 

@@ -53,6 +53,9 @@ pub struct ServeCommand {
     /// Largest number of devices that hold each new write [default: 12]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(7..=24), help_heading = "Tuning")]
     max_ensemble: Option<u8>,
+    /// Resolution of the attendance statistics, which cover 168 slots [default: 1h]
+    #[arg(long, value_name = "DURATION", help_heading = "Tuning")]
+    presence_slot: Option<humantime::Duration>,
     /// Growth of the history between full merges, or time-ordered for none
     #[arg(long, value_name = "POLICY", default_value_t, help_heading = "Tuning")]
     merge_policy: MergePolicy,
@@ -68,6 +71,7 @@ impl ServeCommand {
         archive.drill_interval = self.drill_interval.map(Into::into).or(archive.drill_interval);
         archive.max_voter_count = self.max_voters.map_or(archive.max_voter_count, usize::from);
         archive.max_ensemble_size = self.max_ensemble.map_or(archive.max_ensemble_size, usize::from);
+        archive.presence_slot = self.presence_slot.map_or(archive.presence_slot, Into::into);
         let options = ServerOptions {
             credential: Credential::load(&self.credential, Role::Server)?,
             data_directory: self.data_dir,

@@ -79,6 +79,9 @@ impl Maintenance {
             self.repair_budget.available_bytes -= stripe_bytes as f64;
             job_bytes += stripe_bytes;
         }
+        if job_bytes >= MAX_JOB_BYTES {
+            self.next_scan_at = context.now;
+        }
         if !originals.is_empty() {
             let stripes = originals.values().map(|stripe| Stripe::clone(stripe)).collect();
             let job = self.create_job(context, Purpose::Repair { originals });

@@ -8,7 +8,7 @@ use super::redundancy::Redundancy;
 use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
 use crate::archive::stripe::{FragmentLocation, HolderId, Stripe};
-use crate::quorum::FAULT_BOUND;
+use crate::quorum::{FAULT_BOUND, GENESIS_VOTER_COUNT};
 use crate::simulation::RareState;
 
 /// A rebuild needs every stripe, so the fewer distinct holder sets there are, the less likely it is to wait.
@@ -20,6 +20,8 @@ const MAX_COLOCATED_COUNT: usize = 36;
 /// Below this fill level, in percent, a device is chosen by its holder group. Above it, the emptiest goes first.
 const BALANCING_FILL_PERCENT: u64 = 50;
 const FILL_STEP_PERCENT: u64 = 5;
+/// The few devices of a night must keep room for the night's seals.
+const MAX_SURPLUS_FILL_PERCENT: u64 = 90;
 /// What a device's store needs for a fragment besides its bytes, roughly.
 const FRAGMENT_OVERHEAD_BYTES: u64 = 256;
 /// Only the manifest may use the last 1/64 of a device, because freeing space takes a new manifest.
@@ -30,7 +32,7 @@ const MAX_LISTED_COUNT: usize = 208;
 struct Device {
     holder: HolderId,
     is_online: bool,
-    /// Online for long enough to be counted on.
+    /// Online, and not about to leave.
     is_present: bool,
     is_stable: bool,
     free_bytes: u64,
@@ -49,6 +51,7 @@ pub struct Planner {
     /// In the order of their random holder ids, which form a ring.
     devices: Vec<Device>,
     device_indexes: FxHashMap<HolderId, usize>,
+    present_count: usize,
     pub may_use_reserve: bool,
 }
 
@@ -60,7 +63,15 @@ struct Allocation<'a> {
     candidates: Vec<usize>,
     fragment_bytes: u64,
     may_use_reserve: bool,
+    /// A fuller device gets no second fragment of the stripe.
+    max_fill_percent: u64,
     added_holders: Vec<HolderId>,
+}
+
+/// A target for the fragments of one stripe on a set of devices.
+struct Coverage {
+    fragment_count: usize,
+    device_limit: usize,
 }
 
 type DeviceFilter = fn(&Device) -> bool;
@@ -86,8 +97,8 @@ impl Allocation<'_> {
             }
             let device = &mut self.devices[index];
             let reserve_bytes = if self.may_use_reserve { 0 } else { device.capacity_bytes / MANIFEST_RESERVE_DIVISOR };
-            if is_included(device)
-                && self.counts[index] == level
+            if self.counts[index] == level
+                && (level == 0 || device.get_fill_percent() <= self.max_fill_percent)
                 && device.free_bytes >= self.fragment_bytes + reserve_bytes
             {
                 device.free_bytes -= self.fragment_bytes;
@@ -111,14 +122,15 @@ impl Planner {
         let devices = presence.iter().filter(|(_, record)| !presence.is_lost(record)).map(|(holder, record)| Device {
             holder,
             is_online: record.is_eligible(),
-            is_present: record.is_eligible() && !record.is_transient(context.now),
+            is_present: record.is_staying(context.now),
             is_stable: presence.is_stable(record),
             free_bytes: record.free_bytes,
             capacity_bytes: record.free_bytes.saturating_add(manifest.get_listed_bytes(holder)),
         });
         let devices: Vec<Device> = devices.collect();
         let device_indexes = devices.iter().enumerate().map(|(index, device)| (device.holder, index)).collect();
-        Self { redundancy, devices, device_indexes, may_use_reserve: false }
+        let present_count = devices.iter().filter(|device| device.is_present).count();
+        Self { redundancy, devices, device_indexes, present_count, may_use_reserve: false }
     }
 
     pub fn device_count(&self) -> usize {
@@ -156,24 +168,28 @@ impl Planner {
         let is_narrow = holders().count() < target_count - target_count / 8;
         let stable_target = get_stable_target(target_count);
         let lacks_stable = holders().filter(|device| device.is_stable).count() < stable_target - stable_target / 16;
-        is_narrow || lacks_stable || self.count_lacking_present(stripe) > 0 || !self.has_enough_holders(stripe)
+        is_narrow || lacks_stable || self.plan_present_coverage(stripe).is_some() || !self.has_enough_holders(stripe)
     }
 
     fn has_enough_holders(&self, stripe: &Stripe) -> bool {
         stripe.count_fragments_by_holder(|holder| self.get_device(holder).is_some()).len() >= stripe.min_holder_count()
     }
 
-    /// Returns how many more fragments the devices that are present should hold. It is 0 until half of the margin is
-    /// gone, and while the stable devices have a margin of their own.
-    fn count_lacking_present(&self, stripe: &Stripe) -> usize {
-        let target_margin = 4 * FAULT_BOUND as i32 + i32::from(stripe.data_count) / 3;
-        let margin = self.compute_present_margin(stripe);
+    /// Returns what the present devices should hold of `stripe`. It is `None` until half of their margin is gone, while
+    /// the stable devices have a margin of their own, and if they are too few to elect a spare after f losses.
+    fn plan_present_coverage(&self, stripe: &Stripe) -> Option<Coverage> {
+        if self.present_count < GENESIS_VOTER_COUNT {
+            return None;
+        }
+        let data_count = usize::from(stripe.data_count);
+        let target_margin = (self.present_count / 2).min(4 * FAULT_BOUND + data_count / 3);
+        let min_margin = (target_margin / 2).max(2 * FAULT_BOUND).min(target_margin);
         let is_present_and_stable =
             |holder| self.get_device(holder).is_some_and(|device| device.is_present && device.is_stable);
-        if margin >= target_margin / 2 || stripe.compute_margin(is_present_and_stable) > FAULT_BOUND as i32 {
-            return 0;
-        }
-        (target_margin - margin) as usize
+        let is_covered = self.compute_present_margin(stripe) >= min_margin as i32
+            || stripe.compute_margin(is_present_and_stable) > 2 * FAULT_BOUND as i32;
+        let device_limit = data_count.div_ceil(self.present_count - target_margin);
+        (!is_covered).then_some(Coverage { fragment_count: data_count + target_margin * device_limit, device_limit })
     }
 
     /// Returns the fragments that bring `stripe` to its targets, on online devices other than `excluded`.
@@ -181,10 +197,9 @@ impl Planner {
         let (redundancy, data_count) = (self.redundancy, usize::from(stripe.data_count));
         let target_count = redundancy.get_target_count(stripe.data_count);
         let stable_count = self.devices.iter().filter(|device| device.is_stable).count();
-        let lacking_present_count = self.count_lacking_present(stripe);
+        let present_coverage = self.plan_present_coverage(stripe);
 
         let mut allocation = self.start_allocation(stripe, excluded);
-        let present_target = allocation.count_fragments(|device| device.is_present) + lacking_present_count;
         allocation.fill_class(|device| device.is_stable, get_stable_target(target_count), data_count);
         if stable_count <= MAX_COLOCATED_COUNT {
             let mobile_target = get_stable_target(target_count).max(data_count);
@@ -197,11 +212,9 @@ impl Planner {
         allocation.fill(|_| true, redundancy.get_base_count(stripe.data_count), data_count.div_ceil(FAULT_BOUND + 1));
         let absent_count = allocation.count_fragments(|device| !device.is_present);
         let max_present_count = redundancy.get_max_count(stripe.data_count).saturating_sub(absent_count);
-        if max_present_count > data_count + FAULT_BOUND {
-            let present_device_count = allocation.devices.iter().filter(|device| device.is_present).count();
-            // Fragments on so few devices that they still could not decode the stripe would be wasted.
-            let device_limit = usize::from(present_device_count > data_count + FAULT_BOUND);
-            allocation.fill(|device| device.is_present, present_target.min(max_present_count), device_limit);
+        if let Some(coverage) = present_coverage.filter(|_| max_present_count > data_count + FAULT_BOUND) {
+            allocation.max_fill_percent = MAX_SURPLUS_FILL_PERCENT;
+            allocation.fill(|device| device.is_present, coverage.fragment_count.min(max_present_count), coverage.device_limit);
         }
 
         let free_indexes =
@@ -234,6 +247,7 @@ impl Planner {
             candidates,
             fragment_bytes: stripe.fragment_size() + FRAGMENT_OVERHEAD_BYTES,
             may_use_reserve: self.may_use_reserve,
+            max_fill_percent: 100,
             added_holders: Vec::new(),
         }
     }
