@@ -59,7 +59,12 @@ impl Schedule {
 }
 
 /// Returns more than `device_count` schedules, because a replaced device and its successor have one each.
-pub fn generate_schedules(device_count: usize, stable_count: usize, day_count: u64, rng: &mut ChaCha8Rng) -> Vec<Schedule> {
+pub fn generate_schedules(
+    device_count: usize,
+    stable_count: usize,
+    day_count: u64,
+    rng: &mut ChaCha8Rng,
+) -> Vec<Schedule> {
     let end = day_count * DAY;
     let mut devices: Vec<Sessions> = (0..stable_count).map(|_| generate_stable_sessions(end, rng)).collect();
     for &role in ROLE_CYCLE.iter().cycle().take(device_count.div_ceil(TEAM_SIZE)) {

@@ -53,11 +53,39 @@ struct Options {
 
 fn main() {
     let options = Options::parse();
-    let cases = options.devices.par_iter().flat_map(|&device_count| {
-        options.stable.par_iter().map(move |&stable_count| (device_count, stable_count))
-    });
+    let cases = options
+        .devices
+        .par_iter()
+        .flat_map(|&device_count| options.stable.par_iter().map(move |&stable_count| (device_count, stable_count)));
     let reports: Vec<_> =
         cases.map(|(device_count, stable_count)| run::run_case(&options, device_count, stable_count)).collect();
     reports.iter().filter(|_| options.list_waits).for_each(report::print_waits);
     report::print_tables(&reports);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run_short_case(stable_count: usize) -> report::Report {
+        let arguments = "simulate --days 5 --samples 500 --history 500MB --daily-growth 10MB --storage 16MB";
+        run::run_case(&Options::parse_from(arguments.split(' ')), 150, stable_count)
+    }
+
+    #[test]
+    fn twelve_stable_devices_hold_every_stripe_at_any_hour() {
+        let report = run_short_case(12);
+        assert_eq!(report.count_samples(|sample| sample.wait.stripes > 0 || sample.is_check_wrong), 0);
+        assert!(report.count_samples(|sample| sample.is_check_ready) > report.samples.len() / 2);
+        assert!(report.writable_share >= 0.999, "writable_share is {}", report.writable_share);
+    }
+
+    #[test]
+    fn without_stable_devices_stripes_are_unreachable_only_while_most_devices_are_absent() {
+        let report = run_short_case(0);
+        assert!(report.count_samples(|sample| sample.wait.stripes > 0) > 0);
+        assert_eq!(report.count_samples(|sample| sample.wait.stripes > 0 && sample.online_count >= 75), 0);
+        assert_eq!(report.count_samples(|sample| sample.is_check_ready), 0);
+        assert!(report.get_longest_wait() < rebuild::NEVER);
+    }
 }

@@ -34,7 +34,8 @@ impl Site {
     pub fn compute_rebuild_wait(&self, device_waits: &[Seconds]) -> RebuildWait {
         let get_wait = |member: &Member| device_waits[self.indexes_by_member[member]];
         let voter_sets = self.register.value.membership.voter_sets.iter();
-        let voter_waits = voter_sets.map(|set| find_kth_smallest(set.keys().map(get_wait), get_voter_quorum(set.len())));
+        let voter_waits =
+            voter_sets.map(|set| find_kth_smallest(set.keys().map(get_wait), get_voter_quorum(set.len())));
         let extent_waits = self.register.value.extents.iter().map(|extent| {
             // The worst case: only w members hold the last batch, and the absent members are among them.
             let ensemble = &extent.ensemble;
@@ -44,8 +45,10 @@ impl Site {
         });
         let stripes = self.archive.manifest().into_iter().flat_map(|manifest| manifest.iter_required_stripes());
         let stripe_waits = stripes.map(|stripe| {
-            let sources = stripe.locations.iter().map(|location| (self.indexes_by_holder[&location.holder], location.index));
-            let is_held = |&(device, index): &(usize, u8)| self.devices[device].has_fragment(stripe.get_fragment_id(index));
+            let sources =
+                stripe.locations.iter().map(|location| (self.indexes_by_holder[&location.holder], location.index));
+            let is_held =
+                |&(device, index): &(usize, u8)| self.devices[device].has_fragment(stripe.get_fragment_id(index));
             let data_count = usize::from(stripe.data_count);
             match sources.clone().filter(|&(device, _)| device_waits[device] == 0).filter(is_held).nth(data_count - 1) {
                 Some(_) => 0,

@@ -30,7 +30,13 @@ impl Default for Register {
     fn default() -> Self {
         let (format_version, genesis, version, revocations) = Default::default();
         Self {
-            value: RegisterValue::from_genesis(Membership { format_version, genesis, version, voter_sets: Vec::new(), revocations }),
+            value: RegisterValue::from_genesis(Membership {
+                format_version,
+                genesis,
+                version,
+                voter_sets: Vec::new(),
+                revocations,
+            }),
             proposed_root: None,
             saved: LogPoint::default(),
             raw_bytes_per_second: 0,

@@ -69,7 +69,8 @@ fn create_loaded_site(options: &Options, device_count: usize, stable_count: usiz
     let mut site = Site::new(config, schedules.collect(), rng);
     site.run_until(DAY + 10 * HOUR);
     let history_bytes = options.history.as_u64();
-    let segment_bytes = if options.merge_policy.is_base(history_bytes) { history_bytes } else { IMMUTABLE_SEGMENT_BYTES };
+    let segment_bytes =
+        if options.merge_policy.is_base(history_bytes) { history_bytes } else { IMMUTABLE_SEGMENT_BYTES };
     while site.register.saved.write.0 < history_bytes {
         site.save_batch(segment_bytes);
         site.run_until(site.get_time() + 10);
@@ -88,7 +89,8 @@ fn sample_death(site: &mut Site, rng: &mut ChaCha8Rng) -> Sample {
         device_waits[site.indexes_by_member[member]] = NEVER;
     }
     let wait = site.compute_rebuild_wait(&device_waits);
-    let is_blocked_without_losses = wait.get_total() > 0 && site.compute_rebuild_wait(&intact_device_waits).get_total() > 0;
+    let is_blocked_without_losses =
+        wait.get_total() > 0 && site.compute_rebuild_wait(&intact_device_waits).get_total() > 0;
     let is_check_ready = run_check(site) == Verdict::Ready;
     // A check takes up to 3 s, in which a set may be replaced or a device may arrive.
     let is_check_wrong = is_check_ready
@@ -98,7 +100,8 @@ fn sample_death(site: &mut Site, rng: &mut ChaCha8Rng) -> Sample {
 }
 
 fn run_check(site: &mut Site) -> Verdict {
-    site.archive.on_event(site.now, ArchiveEvent::Requested { request: RequestId(0), body: AdminRequest::CheckReadiness });
+    site.archive
+        .on_event(site.now, ArchiveEvent::Requested { request: RequestId(0), body: AdminRequest::CheckReadiness });
     loop {
         site.run_until(site.get_time() + 1);
         if let Some(AdminReply::Readiness(report)) = site.last_reply.take() {

@@ -12,8 +12,15 @@ const STRIPE_BYTES: u64 = 600_000;
 /// The measured compression ratio of the base segment, which holds all versions of a record together.
 const BASE_COMPRESSION_RATIO: f64 = 57.0;
 /// The measured ratios of the other segments, from each raw size on.
-const TIER_COMPRESSION_RATIOS: [(u64, f64); 7] =
-    [(0, 9.1), (3 << 20, 11.6), (12 << 20, 14.8), (48 << 20, 16.6), (192 << 20, 24.8), (768 << 20, 33.4), (3 << 30, 44.3)];
+const TIER_COMPRESSION_RATIOS: [(u64, f64); 7] = [
+    (0, 9.1),
+    (3 << 20, 11.6),
+    (12 << 20, 14.8),
+    (48 << 20, 16.6),
+    (192 << 20, 24.8),
+    (768 << 20, 33.4),
+    (3 << 30, 44.3),
+];
 
 pub struct Workspace {
     merge_policy: MergePolicy,

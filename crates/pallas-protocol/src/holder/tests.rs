@@ -39,8 +39,7 @@ fn a_fragment_is_deleted_only_if_its_newest_stamp_is_below_the_floor() {
 
 #[test]
 fn a_fragment_that_does_not_fit_leaves_nothing_behind() {
-    let mut storage = MemoryStorage::default();
-    storage.capacity_bytes = Some(CHUNK_SIZE as u64 + 1);
+    let mut storage = MemoryStorage { capacity_bytes: Some(CHUNK_SIZE as u64 + 1), ..MemoryStorage::default() };
     assert_eq!(store_fragment(&mut storage, create_id(0), create_stamp(0), &vec![1; 2 * CHUNK_SIZE]), Ok(false));
     assert_eq!(storage.sum_value_bytes(Table::Fragments), 0);
 }

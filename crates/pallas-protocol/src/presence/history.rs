@@ -88,8 +88,7 @@ impl AttendanceHistory {
         let online_slots = slots.filter(|&slot| {
             (slot.saturating_sub(1)..=slot).any(|slot| self.online_seconds[slot as usize % SLOT_COUNT] > 0)
         });
-        let is_followed_by_absence =
-            |&slot: &u64| !self.was_present(slot + LOOKAHEAD_SLOTS, slot_seconds);
+        let is_followed_by_absence = |&slot: &u64| !self.was_present(slot + LOOKAHEAD_SLOTS, slot_seconds);
         2 * online_slots.clone().filter(is_followed_by_absence).count() > online_slots.count()
     }
 

@@ -97,9 +97,14 @@ impl Maintenance {
         } else {
             Redundancy::measure(&context.presence, &self.manifest)
         };
-        let device_count = Planner::new(context, &self.manifest, redundancy).count_writable_devices();
+        let planner = Planner::new(context, &self.manifest, redundancy);
+        let (device_count, stripe_count) = (planner.count_writable_devices(), new_contents.len() as u64);
         let create_stripe = |content: StripeContent| {
-            let data_count = redundancy.choose_data_count(&context.config, content.size.into(), device_count);
+            let mut data_count = redundancy.choose_data_count(&context.config, content.size.into(), device_count);
+            // The space for an import is freed only after this.
+            if kind != JobKind::Import {
+                data_count = planner.fit_data_count(data_count, content.size.into(), stripe_count);
+            }
             Stripe { content, data_count: data_count.max(min_data_count), locations: Vec::new() }
         };
         let placement =

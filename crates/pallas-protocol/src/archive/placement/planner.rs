@@ -20,7 +20,7 @@ const MAX_COLOCATED_COUNT: usize = 36;
 /// Below this fill level, in percent, a device is chosen by its holder group. Above it, the emptiest goes first.
 const BALANCING_FILL_PERCENT: u64 = 50;
 const FILL_STEP_PERCENT: u64 = 5;
-/// The few devices of a night must keep room for the night's seals.
+/// A fuller device gets only the fragments that no other can take, because every later seal needs distinct holders.
 const MAX_SURPLUS_FILL_PERCENT: u64 = 90;
 /// What a device's store needs for a fragment besides its bytes, roughly.
 const FRAGMENT_OVERHEAD_BYTES: u64 = 256;
@@ -63,7 +63,7 @@ struct Allocation<'a> {
     candidates: Vec<usize>,
     fragment_bytes: u64,
     may_use_reserve: bool,
-    /// A fuller device gets no second fragment of the stripe.
+    /// A fuller device gets no fragment.
     max_fill_percent: u64,
     added_holders: Vec<HolderId>,
 }
@@ -89,16 +89,14 @@ impl Allocation<'_> {
         }
         let mut included = self.candidates.clone();
         included.retain(|&index| is_included(&self.devices[index]));
-        for (level, &index) in
-            (0..device_limit).flat_map(|level| included.iter().map(move |index| (level, index)))
-        {
+        for (level, &index) in (0..device_limit).flat_map(|level| included.iter().map(move |index| (level, index))) {
             if count >= target_count {
                 return;
             }
             let device = &mut self.devices[index];
             let reserve_bytes = if self.may_use_reserve { 0 } else { device.capacity_bytes / MANIFEST_RESERVE_DIVISOR };
             if self.counts[index] == level
-                && (level == 0 || device.get_fill_percent() <= self.max_fill_percent)
+                && device.get_fill_percent() <= self.max_fill_percent
                 && device.free_bytes >= self.fragment_bytes + reserve_bytes
             {
                 device.free_bytes -= self.fragment_bytes;
@@ -140,6 +138,19 @@ impl Planner {
     /// Returns the number of online devices that have more free space than their reserve.
     pub fn count_writable_devices(&self) -> usize {
         self.iter_usable_bytes().filter(|&bytes| bytes > FRAGMENT_OVERHEAD_BYTES).count()
+    }
+
+    /// Lowers `data_count` until enough distinct devices have room for `stripe_count` stripes of `stripe_bytes` each.
+    /// Without that, a site whose small devices are full could seal nothing, however much room the large ones have.
+    pub fn fit_data_count(&self, data_count: u8, stripe_bytes: u64, stripe_count: u64) -> u8 {
+        let is_fitting = |&candidate: &u8| {
+            let candidate = u64::from(candidate);
+            let fragment_bytes = stripe_bytes / candidate + FRAGMENT_OVERHEAD_BYTES;
+            let slot_count: u64 =
+                self.iter_usable_bytes().map(|bytes| (bytes / fragment_bytes).min(stripe_count)).sum();
+            slot_count >= stripe_count * (candidate + (candidate / 2).max(2 * FAULT_BOUND as u64))
+        };
+        (1..=data_count).rev().find(is_fitting).unwrap_or(data_count)
     }
 
     pub fn sum_writable_bytes(&self) -> u64 {
@@ -206,15 +217,26 @@ impl Planner {
             allocation.fill_class(|device| !device.is_stable, mobile_target, data_count);
         }
         allocation.fill(|_| true, target_count, 1);
-        let holder_count = allocation.counts.iter().filter(|&&count| count > 0).count();
-        let lacking_holder_count = stripe.min_holder_count().saturating_sub(holder_count);
-        allocation.fill(|_| true, allocation.count_fragments(|_| true) + lacking_holder_count, 1);
-        allocation.fill(|_| true, redundancy.get_base_count(stripe.data_count), data_count.div_ceil(FAULT_BOUND + 1));
+        for max_fill_percent in [MAX_SURPLUS_FILL_PERCENT, 100] {
+            allocation.max_fill_percent = max_fill_percent;
+            let holder_count = allocation.counts.iter().filter(|&&count| count > 0).count();
+            let lacking_holder_count = stripe.min_holder_count().saturating_sub(holder_count);
+            allocation.fill(|_| true, allocation.count_fragments(|_| true) + lacking_holder_count, 1);
+            allocation.fill(
+                |_| true,
+                redundancy.get_base_count(stripe.data_count),
+                data_count.div_ceil(FAULT_BOUND + 1),
+            );
+        }
         let absent_count = allocation.count_fragments(|device| !device.is_present);
         let max_present_count = redundancy.get_max_count(stripe.data_count).saturating_sub(absent_count);
         if let Some(coverage) = present_coverage.filter(|_| max_present_count > data_count + FAULT_BOUND) {
             allocation.max_fill_percent = MAX_SURPLUS_FILL_PERCENT;
-            allocation.fill(|device| device.is_present, coverage.fragment_count.min(max_present_count), coverage.device_limit);
+            allocation.fill(
+                |device| device.is_present,
+                coverage.fragment_count.min(max_present_count),
+                coverage.device_limit,
+            );
         }
 
         let free_indexes =
@@ -247,7 +269,7 @@ impl Planner {
             candidates,
             fragment_bytes: stripe.fragment_size() + FRAGMENT_OVERHEAD_BYTES,
             may_use_reserve: self.may_use_reserve,
-            max_fill_percent: 100,
+            max_fill_percent: MAX_SURPLUS_FILL_PERCENT,
             added_holders: Vec::new(),
         }
     }

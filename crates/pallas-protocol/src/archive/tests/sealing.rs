@@ -135,6 +135,15 @@ fn a_history_fits_on_unequal_devices_with_two_and_a_half_times_its_size() {
 }
 
 #[test]
+fn sealing_continues_on_a_few_large_devices_once_the_small_ones_are_full() {
+    let mut site = Site::start_with(create_config(), 100, 40_000);
+    site.add_devices(12, 100_000_000);
+    site.run_for(SECOND);
+    (0..20).for_each(|_| site.seal_stripes(1));
+    site.rebuild_from_devices();
+}
+
+#[test]
 fn an_import_that_does_not_fit_is_refused() {
     let mut site = Site::start_with(create_config(), 12, 100_000);
     site.send_admin_request(AdminRequest::BeginImport).unwrap();

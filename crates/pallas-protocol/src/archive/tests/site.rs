@@ -122,8 +122,7 @@ impl Site {
     pub fn add_devices(&mut self, count: usize, capacity_bytes: u64) {
         let indexes = self.devices.len()..self.devices.len() + count;
         for index in indexes.clone() {
-            let mut storage = MemoryStorage::default();
-            storage.capacity_bytes = Some(capacity_bytes);
+            let storage = MemoryStorage { capacity_bytes: Some(capacity_bytes), ..MemoryStorage::default() };
             let (member, behavior) = (create_member(index), Behavior::Normal);
             self.devices.push(Device {
                 member,
