@@ -29,7 +29,8 @@ struct SetRules<'a> {
     /// Absent members are kept if the set would otherwise be smaller.
     min_size: usize,
     max_size: usize,
-    get_quorum: fn(usize) -> usize,
+    /// Returns, for the size of a set, how many absences use up its margin.
+    get_margin: fn(usize) -> usize,
     ranking: Option<&'a EnsembleRanking>,
 }
 
@@ -84,12 +85,21 @@ fn get_write_quorum(ensemble_size: usize) -> usize {
     (get_data_count(ensemble_size) + 2 * FAULT_BOUND).max((2 * ensemble_size + 1) / 3)
 }
 
+fn get_voter_margin(voter_count: usize) -> usize {
+    voter_count.saturating_sub(get_voter_quorum(voter_count))
+}
+
+/// A spare needs n - w + k + f members (rule S5), and f more may fail with the server.
+fn get_ensemble_margin(ensemble_size: usize) -> usize {
+    get_write_quorum(ensemble_size) - get_data_count(ensemble_size) - 2 * FAULT_BOUND
+}
+
 impl SetSelector<'_> {
     /// Returns the voters that should replace `current`, or `None` to keep them.
     pub fn select_voters(&self, current: &[Member], max_size: usize, rng: &mut impl Rng) -> Option<Vec<Member>> {
         let min_online_count = get_voter_quorum(PADDED_SIZE);
         let rules =
-            SetRules { min_online_count, min_size: PADDED_SIZE, max_size, get_quorum: get_voter_quorum, ranking: None };
+            SetRules { min_online_count, min_size: PADDED_SIZE, max_size, get_margin: get_voter_margin, ranking: None };
         self.select_set(&rules, current, rng)
     }
 
@@ -100,7 +110,7 @@ impl SetSelector<'_> {
             min_online_count: min_size,
             min_size,
             max_size,
-            get_quorum: get_write_quorum,
+            get_margin: get_ensemble_margin,
             ranking: Some(&self.presence.ensemble_ranking),
         };
         self.select_set(&rules, current, rng).map(create_ensemble)
@@ -167,7 +177,7 @@ impl SetSelector<'_> {
             }
             absent_count += 1;
         }
-        let margin = current.len().saturating_sub((rules.get_quorum)(current.len()));
+        let margin = (rules.get_margin)(current.len());
         absent_count > 0 && 2 * absent_count >= margin && observed >= CONNECTION_GRACE
     }
 

@@ -99,12 +99,16 @@ impl Maintenance {
     /// Returns the edits that promote or drop staged segments.
     pub(super) fn resolve_staged_segments(&mut self, context: &Context, planner: &Planner) -> Vec<Edit> {
         let staging_limit = context.config.presence_slot * STAGING_LIMIT_SLOTS;
+        // A staged segment is a second copy, whose space the seals need more.
+        let is_space_needed = planner.redundancy.is_scarce() && self.backoffs.contains_key(&JobKind::Seal);
         let mut edits = Vec::new();
         for staged in &self.manifest.staged_segments {
             let positions = staged.positions.clone();
             if self.is_as_durable_as_inputs(context, planner, staged, self.manifest.iter_segment_stripes(staged)) {
                 edits.push(Edit::Promote(positions));
-            } else if self.staged_at.get(positions.start()).is_none_or(|&time| context.now - time >= staging_limit) {
+            } else if is_space_needed
+                || self.staged_at.get(positions.start()).is_none_or(|&time| context.now - time >= staging_limit)
+            {
                 edits.push(Edit::Unstage(positions));
             } else {
                 continue;
@@ -114,7 +118,8 @@ impl Maintenance {
         edits
     }
 
-    /// Margin above the target of a stripe does not count: narrowing may remove it at any time.
+    /// Margin above the target of a stripe does not count: narrowing may remove it at any time. When storage is scarce,
+    /// only half of it counts, because the fullest devices take no more fragments and no result could reach all of it.
     fn is_as_durable_as_inputs<'a>(
         &self,
         context: &Context,
@@ -126,7 +131,8 @@ impl Maintenance {
         let compute_margin = |stripe: &Arc<Stripe>| {
             let target_margin =
                 planner.redundancy.get_target_count(stripe.data_count) as i32 - i32::from(stripe.data_count);
-            planner.compute_durable_margin(stripe).min(target_margin).min(site_margin)
+            let target_margin = if planner.redundancy.is_scarce() { target_margin / 2 } else { target_margin };
+            planner.compute_durable_margin(stripe).min(target_margin.max(2 * FAULT_BOUND as i32)).min(site_margin)
         };
         let inputs = || self.manifest.segments.iter().filter(|input| merged.contains(input));
         let input_margins =

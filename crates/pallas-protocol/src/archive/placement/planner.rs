@@ -52,6 +52,8 @@ pub struct Planner {
     devices: Vec<Device>,
     device_indexes: FxHashMap<HolderId, usize>,
     present_count: usize,
+    online_count: usize,
+    stable_count: usize,
     pub may_use_reserve: bool,
 }
 
@@ -128,7 +130,9 @@ impl Planner {
         let devices: Vec<Device> = devices.collect();
         let device_indexes = devices.iter().enumerate().map(|(index, device)| (device.holder, index)).collect();
         let present_count = devices.iter().filter(|device| device.is_present).count();
-        Self { redundancy, devices, device_indexes, present_count, may_use_reserve: false }
+        let online_count = devices.iter().filter(|device| device.is_online).count();
+        let stable_count = devices.iter().filter(|device| device.is_stable).count();
+        Self { redundancy, devices, device_indexes, present_count, online_count, stable_count, may_use_reserve: false }
     }
 
     pub fn device_count(&self) -> usize {
@@ -183,7 +187,16 @@ impl Planner {
     }
 
     fn has_enough_holders(&self, stripe: &Stripe) -> bool {
-        stripe.count_fragments_by_holder(|holder| self.get_device(holder).is_some()).len() >= stripe.min_holder_count()
+        let holder_count = stripe.count_fragments_by_holder(|holder| self.get_device(holder).is_some()).len();
+        let target_count = self.get_target_holder_count(stripe);
+        holder_count >= stripe.min_holder_count().max(target_count - target_count / 12)
+    }
+
+    /// Returns n, less the extra fragments that the stable devices hold if they are few.
+    fn get_target_holder_count(&self, stripe: &Stripe) -> usize {
+        let target_count = self.redundancy.get_target_count(stripe.data_count);
+        let stable_share = if self.stable_count > 0 { get_stable_target(target_count) } else { 0 };
+        (target_count - stable_share.saturating_sub(self.stable_count)).min(self.devices.len())
     }
 
     /// Returns what the present devices should hold of `stripe`. It is `None` until half of their margin is gone, while
@@ -197,9 +210,14 @@ impl Planner {
         let min_margin = (target_margin / 2).max(2 * FAULT_BOUND).min(target_margin);
         let is_present_and_stable =
             |holder| self.get_device(holder).is_some_and(|device| device.is_present && device.is_stable);
+        let device_limit = data_count.div_ceil(self.present_count - target_margin);
+        // The first devices of the next shift would otherwise get several fragments each, minutes before the rest arrive.
+        let is_shift_changing = 4 * self.present_count < 3 * self.online_count;
+        if device_limit > 1 && is_shift_changing {
+            return None;
+        }
         let is_covered = self.compute_present_margin(stripe) >= min_margin as i32
             || stripe.compute_margin(is_present_and_stable) > 2 * FAULT_BOUND as i32;
-        let device_limit = data_count.div_ceil(self.present_count - target_margin);
         (!is_covered).then_some(Coverage { fragment_count: data_count + target_margin * device_limit, device_limit })
     }
 
@@ -207,7 +225,7 @@ impl Planner {
     pub fn plan_additions(&mut self, stripe: &Stripe, excluded: &BTreeSet<HolderId>) -> Vec<FragmentLocation> {
         let (redundancy, data_count) = (self.redundancy, usize::from(stripe.data_count));
         let target_count = redundancy.get_target_count(stripe.data_count);
-        let stable_count = self.devices.iter().filter(|device| device.is_stable).count();
+        let (stable_count, target_holder_count) = (self.stable_count, self.get_target_holder_count(stripe));
         let present_coverage = self.plan_present_coverage(stripe);
 
         let mut allocation = self.start_allocation(stripe, excluded);
@@ -217,10 +235,10 @@ impl Planner {
             allocation.fill_class(|device| !device.is_stable, mobile_target, data_count);
         }
         allocation.fill(|_| true, target_count, 1);
-        for max_fill_percent in [MAX_SURPLUS_FILL_PERCENT, 100] {
+        for (max_fill_percent, target_holder_count) in [(MAX_SURPLUS_FILL_PERCENT, target_holder_count), (100, 0)] {
             allocation.max_fill_percent = max_fill_percent;
             let holder_count = allocation.counts.iter().filter(|&&count| count > 0).count();
-            let lacking_holder_count = stripe.min_holder_count().saturating_sub(holder_count);
+            let lacking_holder_count = stripe.min_holder_count().max(target_holder_count).saturating_sub(holder_count);
             allocation.fill(|_| true, allocation.count_fragments(|_| true) + lacking_holder_count, 1);
             allocation.fill(
                 |_| true,
@@ -274,7 +292,8 @@ impl Planner {
         }
     }
 
-    /// Returns the fragments of `stripe` that the site can no longer afford, taken from the fullest devices.
+    /// Returns the fragments of `stripe` that the site can no longer afford: first those of devices that hold
+    /// several, then those of the fullest devices.
     pub fn plan_removals(&mut self, stripe: &Stripe) -> Vec<FragmentLocation> {
         let (mut counted, lost): (Vec<_>, Vec<_>) =
             stripe.locations.iter().copied().partition(|location| self.get_device(location.holder).is_some());
@@ -285,7 +304,12 @@ impl Planner {
         }
         let mut narrowed = Stripe { locations: counted.clone(), ..stripe.clone() };
         let min_present_margin = self.compute_present_margin(stripe).min(2 * FAULT_BOUND as i32);
-        counted.sort_by_cached_key(|location| self.get_device(location.holder).map(Device::get_fill_percent));
+        counted.sort_by_cached_key(|location| {
+            let is_earlier =
+                |other: &&FragmentLocation| other.holder == location.holder && other.index < location.index;
+            let rank_on_device = stripe.locations.iter().filter(is_earlier).count();
+            (rank_on_device, self.get_device(location.holder).map(Device::get_fill_percent))
+        });
         while narrowed.locations.len() > max_count
             && let Some(location) = counted.pop()
         {

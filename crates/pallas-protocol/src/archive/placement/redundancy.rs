@@ -56,6 +56,10 @@ impl Redundancy {
         ((self.stored_bytes as f64 * WARNING_EXPANSION / FILL_TARGET) as u64).saturating_sub(self.capacity_bytes)
     }
 
+    pub fn is_scarce(&self) -> bool {
+        self.get_lacking_bytes() > 0
+    }
+
     /// Returns the k of a stripe of `size` bytes that `device_count` devices share.
     pub fn choose_data_count(&self, config: &ArchiveConfig, size: u64, device_count: usize) -> u8 {
         let by_devices =
