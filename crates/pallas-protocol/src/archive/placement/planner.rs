@@ -292,8 +292,7 @@ impl Planner {
         }
     }
 
-    /// Returns the fragments of `stripe` that the site can no longer afford: first those of devices that hold
-    /// several, then those of the fullest devices.
+    /// Returns the fragments of `stripe` that the site can no longer afford, taken from the fullest devices.
     pub fn plan_removals(&mut self, stripe: &Stripe) -> Vec<FragmentLocation> {
         let (mut counted, lost): (Vec<_>, Vec<_>) =
             stripe.locations.iter().copied().partition(|location| self.get_device(location.holder).is_some());
@@ -304,19 +303,20 @@ impl Planner {
         }
         let mut narrowed = Stripe { locations: counted.clone(), ..stripe.clone() };
         let min_present_margin = self.compute_present_margin(stripe).min(2 * FAULT_BOUND as i32);
-        counted.sort_by_cached_key(|location| {
-            let is_earlier =
-                |other: &&FragmentLocation| other.holder == location.holder && other.index < location.index;
-            let rank_on_device = stripe.locations.iter().filter(is_earlier).count();
-            (rank_on_device, self.get_device(location.holder).map(Device::get_fill_percent))
-        });
+        let count_holders = |stripe: &Stripe| stripe.count_fragments_by_holder(|_| true).len();
+        let min_holder_count =
+            self.get_target_holder_count(stripe).min(count_holders(&narrowed)).max(stripe.min_holder_count());
+        counted.sort_by_cached_key(|location| self.get_device(location.holder).map(Device::get_fill_percent));
         while narrowed.locations.len() > max_count
             && let Some(location) = counted.pop()
         {
             narrowed.locations.retain(|&other| other != location);
             let breaks_presence =
                 min_present_margin >= 0 && self.compute_present_margin(&narrowed) < min_present_margin;
-            if breaks_presence || !narrowed.is_placed() || self.is_class_depleted(&narrowed, location.holder) {
+            if breaks_presence
+                || count_holders(&narrowed) < min_holder_count
+                || self.is_class_depleted(&narrowed, location.holder)
+            {
                 narrowed.locations.push(location);
             } else {
                 self.devices[self.device_indexes[&location.holder]].free_bytes += stripe.fragment_size();

@@ -10,7 +10,8 @@ use crate::client_message::ClientReply;
 use crate::identity::{Revocation, RevocationList};
 use crate::ids::{ConnectionId, LogPoint, Member};
 use crate::message::ServerBody;
-use crate::quorum::{Ensemble, QUORUM_CONTACT_TIMEOUT};
+use crate::presence::selection::create_ensemble;
+use crate::quorum::{Ensemble, GENESIS_VOTER_COUNT, QUORUM_CONTACT_TIMEOUT};
 use crate::register::{Extent, ExtentId, RegisterValue, Version, VoterSet};
 use crate::server::Effect;
 use crate::server::context::Context;
@@ -20,39 +21,41 @@ use crate::time::Instant;
 /// A voter set or ensemble whose members have been pinged.
 ///
 /// An idle device may have left long before its connection times out, and a proposal cannot be withdrawn. So a set
-/// is proposed only after each of its members has answered.
+/// is proposed only with members that have answered.
 #[derive(Debug)]
-struct Nomination<Set> {
-    set: Set,
+struct Nomination {
+    members: Vec<Member>,
     pinged_at: Instant,
 }
 
-impl<Set: AsRef<[Member]>> Nomination<Set> {
-    fn start(context: &mut Context, roster: &mut Roster, set: Set) -> Self {
-        roster.ping_members(context, set.as_ref());
-        Self { set, pinged_at: context.now }
+impl Nomination {
+    fn start(context: &mut Context, roster: &mut Roster, members: Vec<Member>) -> Self {
+        roster.ping_members(context, &members);
+        Self { members, pinged_at: context.now }
     }
 
-    /// Takes the set once all of its members have answered, and discards it if one has left.
-    fn poll(slot: &mut Option<Self>, context: &mut Context, roster: &mut Roster) -> Option<Set> {
-        let Self { set, pinged_at } = slot.as_ref()?;
-        if context.now - *pinged_at > QUORUM_CONTACT_TIMEOUT {
-            *slot = None;
-        } else if !set.as_ref().iter().all(|member| roster.is_online(member)) {
-            // Devices leave in groups. Testing them all at once keeps the next nomination from failing too.
-            roster.ping_members(context, &roster.list_online_members());
-            *slot = None;
-        } else if set.as_ref().iter().all(|member| roster.is_heard_since(member, *pinged_at)) {
-            return slot.take().map(|nomination| nomination.set);
+    /// Once every member has answered or timed out, takes those that have answered, unless they are too few.
+    ///
+    /// While a shift leaves, some member of a large set is always absent, so waiting for a complete set would let the
+    /// current one lose its quorum.
+    fn poll(slot: &mut Option<Self>, context: &mut Context, roster: &mut Roster) -> Option<Vec<Member>> {
+        slot.take_if(|nomination| context.now - nomination.pinged_at > QUORUM_CONTACT_TIMEOUT);
+        let Self { mut members, .. } = slot.take_if(|Self { members, pinged_at }| {
+            members.iter().all(|member| !roster.is_online(member) || roster.is_heard_since(member, *pinged_at))
+        })?;
+        if members.extract_if(.., |member| !roster.is_online(member)).count() == 0 {
+            return Some(members);
         }
-        None
+        // Devices leave in groups. Testing them all at once keeps the absent ones out of the next nomination.
+        roster.ping_members(context, &roster.list_online_members());
+        (members.len() >= GENESIS_VOTER_COUNT).then_some(members)
     }
 }
 
 #[derive(Debug)]
 pub(super) struct Reconfiguration {
-    ensemble: Option<Nomination<Ensemble>>,
-    voters: Option<Nomination<Vec<Member>>>,
+    ensemble: Option<Nomination>,
+    voters: Option<Nomination>,
     /// The committed revocations and those that wait for a commit. All of them block clients at once.
     revocations: RevocationList,
     has_new_revocations: bool,
@@ -77,7 +80,7 @@ impl Reconfiguration {
     }
 
     pub fn poll_ensemble(&mut self, context: &mut Context, roster: &mut Roster) -> Option<Ensemble> {
-        Nomination::poll(&mut self.ensemble, context, roster)
+        Nomination::poll(&mut self.ensemble, context, roster).map(create_ensemble)
     }
 
     /// Returns a new open extent that continues the log after `previous_end`.
@@ -106,7 +109,8 @@ impl Term {
         if self.reconfiguration.ensemble.is_none() {
             let current = self.replicator.as_ref().map(|replicator| &replicator.extent().ensemble);
             let selected = context.archive.select_ensemble(context.now, current);
-            self.reconfiguration.ensemble = selected.map(|set| Nomination::start(context, &mut self.roster, set));
+            self.reconfiguration.ensemble =
+                selected.map(|set| Nomination::start(context, &mut self.roster, set.members));
         }
         if self.reconfiguration.voters.is_none() && self.is_restore_point_committed() {
             let current: Vec<Member> = self.value().membership.iter_voters().collect();
