@@ -31,6 +31,12 @@ pub struct Ensemble {
     pub write_quorum: usize,
 }
 
+impl AsRef<[Member]> for Ensemble {
+    fn as_ref(&self) -> &[Member] {
+        &self.members
+    }
+}
+
 impl Ensemble {
     /// Returns the fragment index of `member`.
     pub fn find_member(&self, member: Member) -> Option<usize> {

@@ -21,7 +21,9 @@ const MAX_COLOCATED_COUNT: usize = 36;
 const BALANCING_FILL_PERCENT: u64 = 50;
 const FILL_STEP_PERCENT: u64 = 5;
 /// A fuller device gets only the fragments that no other can take, because every later seal needs distinct holders.
-const MAX_SURPLUS_FILL_PERCENT: u64 = 90;
+const MAX_SURPLUS_FILL_PERCENT: u64 = 88;
+/// Spreading a stripe over more devices may fill them further, because its other holders then drop as much.
+const MAX_SPREAD_FILL_PERCENT: u64 = 94;
 /// What a device's store needs for a fragment besides its bytes, roughly.
 const FRAGMENT_OVERHEAD_BYTES: u64 = 256;
 /// Only the manifest may use the last 1/64 of a device, because freeing space takes a new manifest.
@@ -97,9 +99,9 @@ impl Allocation<'_> {
             }
             let device = &mut self.devices[index];
             let reserve_bytes = if self.may_use_reserve { 0 } else { device.capacity_bytes / MANIFEST_RESERVE_DIVISOR };
+            let headroom_bytes = device.capacity_bytes / 100 * (100 - self.max_fill_percent);
             if self.counts[index] == level
-                && device.get_fill_percent() <= self.max_fill_percent
-                && device.free_bytes >= self.fragment_bytes + reserve_bytes
+                && device.free_bytes >= self.fragment_bytes + reserve_bytes.max(headroom_bytes)
             {
                 device.free_bytes -= self.fragment_bytes;
                 self.counts[index] += 1;
@@ -235,7 +237,8 @@ impl Planner {
             allocation.fill_class(|device| !device.is_stable, mobile_target, data_count);
         }
         allocation.fill(|_| true, target_count, 1);
-        for (max_fill_percent, target_holder_count) in [(MAX_SURPLUS_FILL_PERCENT, target_holder_count), (100, 0)] {
+        let spread_fill_percent = if stripe.is_placed() { MAX_SPREAD_FILL_PERCENT } else { MAX_SURPLUS_FILL_PERCENT };
+        for (max_fill_percent, target_holder_count) in [(spread_fill_percent, target_holder_count), (100, 0)] {
             allocation.max_fill_percent = max_fill_percent;
             let holder_count = allocation.counts.iter().filter(|&&count| count > 0).count();
             let lacking_holder_count = stripe.min_holder_count().max(target_holder_count).saturating_sub(holder_count);

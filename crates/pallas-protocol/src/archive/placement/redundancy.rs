@@ -72,10 +72,13 @@ impl Redundancy {
         ((f64::from(data_count) * self.expansion()) as usize).max(usize::from(data_count) + 2 * FAULT_BOUND)
     }
 
-    /// Returns n, given enough devices.
+    /// Returns n, given enough devices. No k has a smaller margin than k = 1.
     pub fn get_target_count(&self, data_count: u8) -> usize {
-        let extra_count = REFERENCE_DATA_COUNT.saturating_sub(data_count.into()) * 2 / 3;
-        self.get_base_count(data_count) + (extra_count as f64 * self.expansion() / FULL_EXPANSION) as usize
+        let compute_count = |data_count: u8| {
+            let extra_count = REFERENCE_DATA_COUNT.saturating_sub(data_count.into()) * 2 / 3;
+            self.get_base_count(data_count) + (extra_count as f64 * self.expansion() / FULL_EXPANSION) as usize
+        };
+        compute_count(data_count).max(compute_count(1) - 1 + usize::from(data_count))
     }
 
     /// Returns the limit on the fragments of a stripe, including those added to cover another shift.

@@ -48,6 +48,7 @@ pub struct Cluster {
     /// The number of messages that each device has sent.
     pub sent_counts: BTreeMap<usize, usize>,
     links: BTreeMap<ConnectionId, Link>,
+    max_voter_count: usize,
     connection_count: u64,
     in_flight: VecDeque<(ConnectionId, ServerMessage)>,
     delay_filter: Option<RequestFilter>,
@@ -56,7 +57,11 @@ pub struct Cluster {
 impl Cluster {
     /// Returns a site whose server 0 is serving, with 7 voters and an ensemble of n = 8, k = 2 and w = 6.
     pub fn start_site(device_count: u8) -> Self {
-        let mut cluster = Self::with_devices(device_count);
+        Self::start_site_with_voters(device_count, 7)
+    }
+
+    pub fn start_site_with_voters(device_count: u8, max_voter_count: usize) -> Self {
+        let mut cluster = Self { max_voter_count, ..Self::with_devices(device_count) };
         let primary = cluster.add_server(ServerDisk { genesis: GenesisState::Pending, ..ServerDisk::default() });
         cluster.connect_all(primary);
         cluster.wait_for_state(primary, ServerState::Serving);
@@ -65,12 +70,12 @@ impl Cluster {
     }
 
     pub fn with_devices(device_count: u8) -> Self {
-        Self { devices: (0..device_count).map(DeviceNode::new).collect(), ..Self::default() }
+        Self { devices: (0..device_count).map(DeviceNode::new).collect(), max_voter_count: 7, ..Self::default() }
     }
 
     /// Starts a server that no device has found yet.
     pub fn add_server(&mut self, disk: ServerDisk) -> usize {
-        self.servers.push(ServerNode::start(self.now, self.servers.len() as u8, disk));
+        self.servers.push(ServerNode::start(self.now, self.servers.len() as u8, disk, self.max_voter_count));
         self.servers.len() - 1
     }
 

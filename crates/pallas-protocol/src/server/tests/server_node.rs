@@ -40,7 +40,7 @@ pub struct ServerNode {
 }
 
 impl ServerNode {
-    pub fn start(now: Instant, index: u8, disk: ServerDisk) -> Self {
+    pub fn start(now: Instant, index: u8, disk: ServerDisk, max_voter_count: usize) -> Self {
         let signing_key = SigningKey::from_seed(&[200 + index; 32]);
         let peer = Peer::new(signing_key.public_key(), format!("server-{index}"), Role::Server);
         let config = ServerConfig {
@@ -48,7 +48,7 @@ impl ServerNode {
             signing_key,
             data_key: DATA_KEY,
             genesis: disk.genesis.clone(),
-            archive: ArchiveConfig { max_voter_count: 7, max_ensemble_size: 8, ..ArchiveConfig::default() },
+            archive: ArchiveConfig { max_voter_count, max_ensemble_size: 8, ..ArchiveConfig::default() },
             random_seed: [index; 32],
         };
         let workspace = MemoryWorkspace::new(MemoryFiles::default(), ENTRIES_PER_STRIPE);

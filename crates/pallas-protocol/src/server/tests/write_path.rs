@@ -160,3 +160,16 @@ fn a_seal_empties_the_tail_and_then_devices_without_a_role_send_nothing() {
     let members = [cluster.list_voters(0), cluster.list_ensemble(0)].concat();
     assert!(cluster.sent_counts.keys().all(|device| members.contains(device)), "{:?}", cluster.sent_counts);
 }
+
+#[test]
+fn the_sets_follow_a_shift_that_leaves_silently_at_one_device_a_second() {
+    const REMAINING_COUNT: usize = 12;
+    let mut cluster = Cluster::start_site_with_voters(70, 51);
+    cluster.wait_until(|cluster| cluster.list_voters(0).len() == 51);
+    for first_absent in (REMAINING_COUNT..70).rev() {
+        cluster.delay_requests(move |link, _| link.device >= first_absent);
+        cluster.run_for_seconds(1);
+    }
+    cluster.wait_until(|cluster| cluster.list_voters(0).iter().all(|&device| device < REMAINING_COUNT));
+    cluster.save_write(0);
+}
