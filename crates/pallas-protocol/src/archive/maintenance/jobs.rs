@@ -60,7 +60,11 @@ impl Job {
 
 impl Maintenance {
     pub(super) fn create_job(&mut self, context: &mut Context, purpose: Purpose) -> JobId {
-        let (id, job) = (context.allocate_job(), Job { purpose, built_hashes: Vec::new(), raw_bytes: 0 });
+        self.register_job(context, Job { purpose, built_hashes: Vec::new(), raw_bytes: 0 })
+    }
+
+    fn register_job(&mut self, context: &mut Context, job: Job) -> JobId {
+        let id = context.allocate_job();
         self.unfinished_jobs.insert(id, job.kind());
         self.running_jobs.insert(id, job);
         id
@@ -115,6 +119,14 @@ impl Maintenance {
         } else {
             self.placer.start_placement(placement);
         }
+    }
+
+    /// Gives the job a new placement number, because the deletion floor has passed the old one (rule D1).
+    pub(super) fn start_deferred_placement(&mut self, context: &mut Context, placement: Placement) {
+        let Some(state) = self.running_jobs.remove(&placement.job) else { return };
+        self.unfinished_jobs.remove(&placement.job);
+        let job = self.register_job(context, state);
+        self.placer.start_placement(Placement { job, ..placement });
     }
 
     pub(super) fn on_placement_ended(&mut self, context: &mut Context, outcome: PlacementOutcome) {

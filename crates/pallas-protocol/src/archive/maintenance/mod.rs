@@ -198,7 +198,7 @@ impl Maintenance {
         self.advance_import(context);
         let is_space_freed = self.publisher.is_idle() && !self.garbage.is_backlogged();
         if let Some(placement) = self.deferred_placement.take_if(|_| is_space_freed) {
-            self.placer.start_placement(placement);
+            self.start_deferred_placement(context, placement);
         }
         if context.is_due(self.drained_at) {
             self.scan_manifest_if_due(context);

@@ -126,7 +126,12 @@ impl Maintenance {
 
     pub fn take_proposal(&mut self, context: &Context) -> Option<ArchiveRoot> {
         let publication = self.publisher.current.as_mut().filter(|publication| publication.step == Step::Ready)?;
-        let mut still_unfinished = self.unfinished_jobs.keys().filter(|job| !publication.changes.jobs.contains(job));
+        // A deferred job has stamped nothing yet, and waits for deletions that need a floor above it.
+        let deferred_job = self.deferred_placement.as_ref().map(|placement| &placement.job);
+        let mut still_unfinished = self
+            .unfinished_jobs
+            .keys()
+            .filter(|&job| !publication.changes.jobs.contains(job) && Some(job) != deferred_job);
         let oldest_job = still_unfinished.next().copied().unwrap_or(context.next_job());
         let placement = if Mutation::NoDeletionFloor.is_enabled() { u64::MAX } else { oldest_job.0 };
         let deletion_floor = Stamp { epoch: self.epoch, placement };

@@ -128,8 +128,7 @@ fn a_history_fits_on_unequal_devices_with_two_and_a_half_times_its_size() {
         site.run_for(2 * MINUTE);
 
         let margins = site.archive.list_stripe_margins();
-        let weakest = site.manifest().iter_required_stripes().min_by_key(|stripe| stripe.compute_margin(|_| true));
-        assert!(margins.iter().all(|&margin| margin >= 10), "is_imported {is_imported}: {margins:?}, {weakest:?}");
+        assert!(margins.iter().all(|&margin| margin >= 10), "is_imported {is_imported}: {margins:?}");
         site.disconnect(0..25);
         site.rebuild_from_devices();
     }
