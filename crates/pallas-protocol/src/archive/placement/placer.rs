@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
+use rustc_hash::FxHashMap;
 
 use super::planner::Planner;
 use super::redundancy::Redundancy;
@@ -79,6 +80,8 @@ struct JobState {
     queued: VecDeque<Stripe>,
     active: Vec<ActiveStripe>,
     finished: Vec<Stripe>,
+    /// The bytes that each holder has acknowledged for this job.
+    stored_bytes: FxHashMap<HolderId, u64>,
 }
 
 pub struct Placer {
@@ -107,7 +110,13 @@ impl Placer {
     }
 
     pub fn start_placement(&mut self, Placement { job, kind, redundancy, stripes }: Placement) {
-        let state = JobState { redundancy, queued: stripes.into(), active: Vec::new(), finished: Vec::new() };
+        let state = JobState {
+            redundancy,
+            queued: stripes.into(),
+            active: Vec::new(),
+            finished: Vec::new(),
+            stored_bytes: FxHashMap::default(),
+        };
         self.jobs.insert((kind, job), state);
     }
 
@@ -142,6 +151,9 @@ impl Placer {
         active.round.has_failure |= !is_stored;
         let fragment_size = active.stripe.fragment_size();
         self.window.record_delivery(now, fragment_size, now - sent.sent_at);
+        if let Some(state) = self.find_job(JobId(stamp.placement)).filter(|_| is_stored) {
+            *state.stored_bytes.entry(holder).or_default() += fragment_size;
+        }
     }
 
     pub fn on_offline(&mut self, holder: HolderId) {
@@ -199,8 +211,11 @@ impl Placer {
     }
 
     fn find_active_stripe(&mut self, job: JobId, hash: Hash) -> Option<&mut ActiveStripe> {
-        let (_, state) = self.jobs.iter_mut().find(|((_, id), _)| *id == job)?;
-        state.active.iter_mut().find(|active| active.stripe.hash() == hash)
+        self.find_job(job)?.active.iter_mut().find(|active| active.stripe.hash() == hash)
+    }
+
+    fn find_job(&mut self, job: JobId) -> Option<&mut JobState> {
+        self.jobs.iter_mut().find(|((_, id), _)| *id == job).map(|(_, state)| state)
     }
 }
 
@@ -214,7 +229,7 @@ impl JobState {
                 let next_round_at = rounds.context.now;
                 self.active.push(ActiveStripe { stripe, round: Round::default(), round_count: 0, next_round_at });
             }
-            if rounds.advance_stripe(&mut self.active[index], self.redundancy) {
+            if rounds.advance_stripe(&mut self.active[index], self.redundancy, &self.stored_bytes) {
                 index += 1;
                 continue;
             }
@@ -241,7 +256,12 @@ struct RoundStarter<'a> {
 
 impl RoundStarter<'_> {
     /// Returns false once `active` needs no more rounds, or has had too many.
-    fn advance_stripe(&mut self, active: &mut ActiveStripe, redundancy: Redundancy) -> bool {
+    fn advance_stripe(
+        &mut self,
+        active: &mut ActiveStripe,
+        redundancy: Redundancy,
+        stored_bytes: &FxHashMap<HolderId, u64>,
+    ) -> bool {
         for expired in active.round.sent.extract_if(.., |sent| self.context.is_due(sent.expires_at)) {
             self.unresponsive.insert(expired.location.holder);
             active.round.has_failure = true;
@@ -263,13 +283,19 @@ impl RoundStarter<'_> {
             if !self.context.is_due(active.next_round_at) {
                 break;
             }
-            self.start_round(active, redundancy);
+            self.start_round(active, redundancy, stored_bytes);
         }
         true
     }
 
-    fn start_round(&mut self, active: &mut ActiveStripe, redundancy: Redundancy) {
+    fn start_round(
+        &mut self,
+        active: &mut ActiveStripe,
+        redundancy: Redundancy,
+        stored_bytes: &FxHashMap<HolderId, u64>,
+    ) {
         let mut planner = Planner::new(self.context, self.manifest, redundancy);
+        planner.add_unlisted_bytes(stored_bytes);
         planner.may_use_reserve = self.kind == JobKind::Manifest;
         let encoding = planner.plan_additions(&active.stripe, self.unresponsive);
         if encoding.is_empty() || active.round_count >= MAX_ROUNDS {

@@ -137,6 +137,15 @@ impl Planner {
         Self { redundancy, devices, device_indexes, present_count, online_count, stable_count, may_use_reserve: false }
     }
 
+    /// Counts fragments that no manifest lists yet as used capacity. Otherwise a device that one large job is filling
+    /// would look empty until it is full.
+    pub fn add_unlisted_bytes(&mut self, bytes_by_holder: &FxHashMap<HolderId, u64>) {
+        for device in &mut self.devices {
+            let unlisted_bytes = bytes_by_holder.get(&device.holder).copied().unwrap_or(0);
+            device.capacity_bytes = device.capacity_bytes.saturating_add(unlisted_bytes);
+        }
+    }
+
     pub fn device_count(&self) -> usize {
         self.devices.len()
     }
