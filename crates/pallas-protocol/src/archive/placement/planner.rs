@@ -163,7 +163,7 @@ impl Planner {
             let fragment_bytes = stripe_bytes / candidate + FRAGMENT_OVERHEAD_BYTES;
             let slot_count: u64 =
                 self.iter_usable_bytes().map(|bytes| (bytes / fragment_bytes).min(stripe_count)).sum();
-            slot_count >= stripe_count * (candidate + (candidate / 2).max(2 * FAULT_BOUND as u64))
+            slot_count >= stripe_count * get_safe_holder_count(candidate as usize) as u64
         };
         (1..=data_count).rev().find(is_fitting).unwrap_or(data_count)
     }
@@ -246,8 +246,11 @@ impl Planner {
             allocation.fill_class(|device| !device.is_stable, mobile_target, data_count);
         }
         allocation.fill(|_| true, target_count, 1);
+        let safe_holder_count = get_safe_holder_count(data_count).min(target_holder_count);
         let spread_fill_percent = if stripe.is_placed() { MAX_SPREAD_FILL_PERCENT } else { MAX_SURPLUS_FILL_PERCENT };
-        for (max_fill_percent, target_holder_count) in [(spread_fill_percent, target_holder_count), (100, 0)] {
+        for (max_fill_percent, target_holder_count) in
+            [(spread_fill_percent, target_holder_count), (100, safe_holder_count)]
+        {
             allocation.max_fill_percent = max_fill_percent;
             let holder_count = allocation.counts.iter().filter(|&&count| count > 0).count();
             let lacking_holder_count = stripe.min_holder_count().max(target_holder_count).saturating_sub(holder_count);
@@ -350,6 +353,11 @@ impl Planner {
     fn get_device(&self, holder: HolderId) -> Option<&Device> {
         self.device_indexes.get(&holder).map(|&index| &self.devices[index])
     }
+}
+
+/// Returns the number of distinct holders for which a stripe may take the last space of a device.
+fn get_safe_holder_count(data_count: usize) -> usize {
+    data_count + (data_count / 2).max(2 * FAULT_BOUND)
 }
 
 fn get_stable_target(target_count: usize) -> usize {
