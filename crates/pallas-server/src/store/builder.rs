@@ -9,6 +9,7 @@ use pallas_codec::block::{
 };
 use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
+use parking_lot::Mutex;
 
 use super::PositionRange;
 use super::block::{Block, is_entry_before, is_standalone_entry};
@@ -76,8 +77,9 @@ pub(super) fn build_segment(
     });
     let entries = merge_rows(sources.chain(is_seal.then(|| view.tail.scan_in_key_order())), is_entry_before);
     let entries = entries.filter_ok(|entry| positions.contains(&entry.position));
+    let limiter = EncoderLimiter::default();
     let mut blocks = map_in_parallel(BlockSplitter::new(Box::new(entries)), priority, |entries| {
-        let (hash, stripe) = encode_stripe(&files.data_key, &dictionary, &entries)?;
+        let (hash, stripe) = limiter.run_encoder(&entries, || encode_stripe(&files.data_key, &dictionary, &entries))?;
         let block = Block::create(files, FileName { kind: FileKind::Block, id: hash }, &entries, stripe.len())?;
         sink(hash, stripe)?;
         Ok(block)
@@ -107,10 +109,10 @@ fn train_dictionary(blocks: &[&Block], positions: &PositionRange, priority: Prio
         return Ok(None);
     }
     release_free_memory();
-    let builder = DictionaryBuilder::new(raw_bytes);
+    let (builder, limiter) = (DictionaryBuilder::new(raw_bytes), EncoderLimiter::default());
     map_in_parallel(blocks.iter().map(Ok), priority, |block| {
         let entries: Vec<_> = block.scan_all().filter_ok(|entry| positions.contains(&entry.position)).try_collect()?;
-        builder.add_entries(&entries);
+        limiter.run_encoder(&entries, || builder.add_entries(&entries));
         Ok(())
     })?;
     let encoded = builder.finish();
@@ -125,6 +127,23 @@ fn scan_shared_blocks<'a>(files: &'a FileSet, segment: &'a Segment, is_last_use:
         let removal_errors = consumed.into_iter().filter_map(|name| files.remove_file(name).err());
         block.scan_all().chain(removal_errors.map(|error| Err(error.into())))
     }))
+}
+
+/// Bounds the memory of a build's encoders. An encoder cannot split one value, and takes up to 40 times its size.
+#[derive(Default)]
+struct EncoderLimiter(Mutex<()>);
+
+impl EncoderLimiter {
+    const LARGE_VALUE_BYTES: usize = 3 << 20;
+
+    /// Runs `encode`, but for only one block with a large value at a time.
+    fn run_encoder<T>(&self, entries: &[LogEntry], encode: impl FnOnce() -> T) -> T {
+        let has_large_value = entries.iter().any(|entry| entry.value.len() >= Self::LARGE_VALUE_BYTES);
+        let _exclusive = has_large_value.then(|| self.0.lock());
+        let output = encode();
+        has_large_value.then(release_free_memory);
+        output
+    }
 }
 
 /// Groups sorted entries into blocks.
