@@ -1,0 +1,38 @@
+# Import and export
+
+## Resuming without duplicates
+
+| Option | Result |
+|---|---|
+| A progress file beside the input | Rejected: it can disagree with the log after a crash, and is lost with the server. |
+| Skip rows whose record has the same value | Not enough: a resumed import would revert what devices edited meanwhile, and repeat the increments of a history. |
+| Write ids from a hash of the rows | Not enough: importing a file again to undo a delete would do nothing. |
+| Both, and write a known row again only if its record is missing | Chosen. |
+
+## Chunks
+
+Rows go straight into sealed segments, so they cross the link once, compressed, instead of through the tail first. Live
+writes must wait meanwhile, because positions are assigned before the commit. One segment for a whole file would hold them
+for over ten minutes, so a chunk is 192 MB, just enough for a dictionary.
+
+Parsing, building and placing a chunk do not overlap, and the link is busy for about a third of an import. Overlapping
+them would leave no gap for live writes, and was not needed for 3 million records in 15 minutes.
+
+The first version committed each file separately. A commit took 1.7 s even for one row on the lossy reference link, and
+16 FHIR files took 40 s. Small files now share a commit. Repeating an import of 3 million rows took 477 s on a loaded
+machine, with lookups in file order; they are now sorted by key.
+
+## CSV types
+
+| Option | Result |
+|---|---|
+| Every cell is text | Lossless, but an imported stock count could not be incremented or queried by range. |
+| Infer each cell | A column of postal codes would mix `"01234"` and `12345`. |
+| Infer each column, and stop where two readings fit | Chosen. It costs one more pass over the file. |
+
+For exports, type suffixes in the header (`phone:text`) would break scripts that read columns by name, and quoting would
+change long ids. A last column lists the few ambiguous strings instead.
+
+About 190 respelled variants of three sample files found three misreads, now fixed: a final row of totals became a record,
+spaces after separators stayed in the text, and `(3.50)` turned a column into text. Dates saved as serial numbers still
+arrive as numbers, and numbers with units as text; the list of converted columns shows both.
