@@ -16,10 +16,18 @@ pub struct RecordState {
     pub value: Bytes,
     /// The position of the last effective write.
     pub version: WritePosition,
+}
+
+/// What the log so far has made of one key, including a deletion. The default is a key without an effective write.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct KeyState {
+    value: Option<Bytes>,
+    version: WritePosition,
     authorship: Authorship,
 }
 
-/// Who wrote a record since its last `put`. A device has read its own writes (rule W4), so it overwrites only others'.
+/// Who wrote a record since its last `put` or `delete`.
+/// A device has read its own writes (rule W4), so it overwrites only others'.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Authorship {
     last_author: Arc<str>,
@@ -27,8 +35,17 @@ struct Authorship {
     other_author_version: WritePosition,
 }
 
-impl RecordState {
+impl KeyState {
+    /// Returns `None` for a missing or deleted record.
+    pub fn to_record(&self) -> Option<RecordState> {
+        Some(RecordState { value: self.value.clone()?, version: self.version })
+    }
+
     fn has_unread_version(&self, device: &str, read_version: WritePosition) -> bool {
+        // "Not found" has no version, so an author who read that has read the deletion.
+        if self.value.is_none() && read_version == WritePosition(0) {
+            return false;
+        }
         let is_last_author = *self.authorship.last_author == *device;
         read_version < if is_last_author { self.authorship.other_author_version } else { self.version }
     }
@@ -43,12 +60,8 @@ pub struct RecordReplay {
 }
 
 impl RecordReplay {
-    pub fn new(initial_state: Option<RecordState>) -> Self {
-        initial_state.map_or_else(Self::default, |RecordState { value, version, authorship }| Self {
-            document: Some(Document::Text(value)),
-            version,
-            authorship,
-        })
+    pub fn new(KeyState { value, version, authorship }: KeyState) -> Self {
+        Self { document: value.map(Document::Text), version, authorship }
     }
 
     /// Applies `entry` if its outcome is effective.
@@ -60,15 +73,15 @@ impl RecordReplay {
         if self.authorship.last_author != entry.device {
             self.authorship = Authorship { last_author: entry.device.clone(), other_author_version: self.version };
         }
-        if entry.operation == Operation::Put {
+        if matches!(entry.operation, Operation::Put | Operation::Delete) {
             self.authorship.other_author_version = WritePosition(0);
         }
         self.version = entry.position;
         Ok(self)
     }
 
-    pub fn into_state(self) -> Option<RecordState> {
-        Some(RecordState { value: self.document?.into_bytes(), version: self.version, authorship: self.authorship })
+    pub fn into_state(self) -> KeyState {
+        KeyState { value: self.document.map(Document::into_bytes), version: self.version, authorship: self.authorship }
     }
 }
 
@@ -77,8 +90,8 @@ impl RecordReplay {
 pub struct EvaluatedWrite {
     /// One entry per position of the write.
     pub entries: Vec<LogEntry>,
-    /// The new state of each record that changed. `None` is a deleted record.
-    pub states: BTreeMap<RecordKey, Option<RecordState>>,
+    /// The new state of each record that changed.
+    pub states: BTreeMap<RecordKey, KeyState>,
     pub receipt: Receipt,
 }
 
@@ -89,7 +102,7 @@ pub struct EvaluatedWrite {
 pub fn evaluate_write<E>(
     admitted: &AdmittedWrite,
     first_position: WritePosition,
-    read_state: impl FnMut(&RecordKey) -> Result<Option<RecordState>, E>,
+    read_state: impl FnMut(&RecordKey) -> Result<KeyState, E>,
 ) -> Result<EvaluatedWrite, E> {
     let mut entries = create_entries(admitted, first_position);
     let effect = if admitted.write.changes.is_empty() {
@@ -134,8 +147,8 @@ fn create_entries(admitted: &AdmittedWrite, first_position: WritePosition) -> Ve
 fn apply_changes<E>(
     changes: &[Change],
     entries: &mut [LogEntry],
-    mut read_state: impl FnMut(&RecordKey) -> Result<Option<RecordState>, E>,
-) -> Result<Option<BTreeMap<RecordKey, Option<RecordState>>>, E> {
+    mut read_state: impl FnMut(&RecordKey) -> Result<KeyState, E>,
+) -> Result<Option<BTreeMap<RecordKey, KeyState>>, E> {
     let mut states = BTreeMap::new();
     for (change, entry) in changes.iter().zip(entries) {
         if validate_change(&change.key, change.operation, &change.value).is_err() {
@@ -143,7 +156,7 @@ fn apply_changes<E>(
         }
         // An author cannot know the positions of its own batch, so a precondition refers to the state before it.
         if let Some(expected_version) = change.if_version
-            && read_state(&change.key)?.map(|state| state.version).unwrap_or_default() != expected_version
+            && read_state(&change.key)?.to_record().map(|state| state.version).unwrap_or_default() != expected_version
         {
             return Ok(None);
         }
@@ -153,11 +166,9 @@ fn apply_changes<E>(
         let current = match states.remove(&change.key) {
             Some(state) => state,
             None if is_edit || read_version.is_some() => read_state(&change.key)?,
-            None => None,
+            None => KeyState::default(),
         };
-        if let (Some(state), Some(read_version)) = (&current, read_version)
-            && state.has_unread_version(&entry.device, read_version)
-        {
+        if read_version.is_some_and(|read_version| current.has_unread_version(&entry.device, read_version)) {
             entry.outcome = Outcome::Overwrote;
         }
         let Ok(replay) = RecordReplay::new(current).apply_entry(entry) else { return Ok(None) };

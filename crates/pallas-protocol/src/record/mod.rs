@@ -8,7 +8,7 @@ mod validation;
 mod tests;
 
 pub use document::{OperationConflict, apply_operation};
-pub use evaluation::{EvaluatedWrite, RecordReplay, RecordState, evaluate_write};
+pub use evaluation::{EvaluatedWrite, KeyState, RecordReplay, RecordState, evaluate_write};
 pub use validation::{
     InvalidChange, MAX_COLLECTION_BYTES, MAX_ID_BYTES, MAX_NESTING_DEPTH, validate_change, validate_collection,
     validate_key,

@@ -29,7 +29,7 @@ fn edit_text(current: &str, operation: Operation, value: &str) -> Result<String,
 
 #[derive(Default)]
 struct Log {
-    states: BTreeMap<RecordKey, Option<RecordState>>,
+    states: BTreeMap<RecordKey, KeyState>,
     position: u64,
     is_refusing: bool,
 }
@@ -39,7 +39,7 @@ impl Log {
         let id = WriteId { producer: ProducerId([0; 12]), sequence: self.position + 1 };
         let write = Write { id, previous_producer_write: None, time_ms: 0, changes: changes.into() };
         let admitted = AdmittedWrite { write, device: device.into(), is_refused: self.is_refusing };
-        let read_state = |key: &RecordKey| Ok::<_, Infallible>(self.states.get(key).cloned().flatten());
+        let read_state = |key: &RecordKey| Ok::<_, Infallible>(self.states.get(key).cloned().unwrap_or_default());
         let Ok(evaluated) = evaluate_write(&admitted, WritePosition(self.position + 1), read_state);
         self.states.extend(evaluated.states);
         self.position += evaluated.entries.len() as u64;
@@ -47,9 +47,9 @@ impl Log {
         evaluated.receipt.outcome
     }
 
-    fn get_record(&self, id: &str) -> Option<(&str, u64)> {
-        let state = self.states.get(&create_key(id))?.as_ref()?;
-        Some((std::str::from_utf8(&state.value).unwrap(), state.version.0))
+    fn get_record(&self, id: &str) -> Option<(Bytes, u64)> {
+        let state = self.states.get(&create_key(id))?.to_record()?;
+        Some((state.value, state.version.0))
     }
 }
 
@@ -92,7 +92,7 @@ fn a_precondition_compares_the_position_of_the_last_effective_write() {
         let change = Change { if_version: Some(WritePosition(version)), ..create_change("a", Put, "{}") };
         assert_eq!(log.append_write("ana", [change]), expected, "if_version {version}");
     }
-    assert_eq!(log.get_record("a"), Some(("{}", 5)));
+    assert_eq!(log.get_record("a"), Some(("{}".into(), 5)));
 }
 
 #[test]
@@ -101,7 +101,7 @@ fn a_batch_sees_its_own_changes_and_takes_effect_as_a_whole() {
     let increment = create_change("a", Increment, r#"{"n":1}"#);
     assert_eq!(log.append_write("ana", [create_change("a", Put, r#"{"n":1}"#), increment.clone()]), Applied);
     assert_eq!(log.append_write("ana", [increment, create_change("missing", Patch, "{}")]), Conflict);
-    assert_eq!((log.get_record("a"), log.position), (Some((r#"{"n":2}"#, 2)), 4));
+    assert_eq!((log.get_record("a"), log.position), (Some((r#"{"n":2}"#.into(), 2)), 4));
 }
 
 #[test]
@@ -114,7 +114,18 @@ fn a_put_overwrites_only_unread_versions_of_other_devices() {
         }
         let put = Change { read_version: Some(WritePosition(1)), ..create_change("a", Put, r#"{"n":9}"#) };
         assert_eq!(log.append_write("ana", [put]), expected, "{editors:?}");
-        assert_eq!(log.get_record("a"), Some((r#"{"n":9}"#, log.position)));
+        assert_eq!(log.get_record("a"), Some((r#"{"n":9}"#.into(), log.position)));
+    }
+}
+
+#[test]
+fn a_put_overwrites_an_unread_delete_of_another_device() {
+    for (deleter, read_version, expected) in [("bo", 1, Overwrote), ("bo", 0, Applied), ("ana", 1, Applied)] {
+        let mut log = Log::default();
+        log.append_write("ana", [create_change("a", Put, "{}")]);
+        log.append_write(deleter, [create_change("a", Delete, "")]);
+        let put = Change { read_version: Some(WritePosition(read_version)), ..create_change("a", Put, "{}") };
+        assert_eq!(log.append_write("ana", [put]), expected, "deleter {deleter}, read_version {read_version}");
     }
 }
 
@@ -185,6 +196,6 @@ proptest! {
         let outcome = log.append_write("ana", [Change::new(create_key("a"), operation, value)]);
         let (text, version) = log.get_record("a").unwrap();
         prop_assert_eq!(version, if outcome == Conflict { 1 } else { 2 });
-        prop_assert_eq!(validate_change(&create_key("a"), Put, text.as_bytes()), Ok(()));
+        prop_assert_eq!(validate_change(&create_key("a"), Put, &text), Ok(()));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_protocol::record::RecordState;
+use pallas_protocol::record::KeyState;
 use parking_lot::Mutex;
 
 use super::cache::SizedCache;
@@ -24,12 +24,12 @@ const CHECKPOINT_OVERHEAD_BYTES: usize = 300;
 #[derive(Clone, Default)]
 pub(super) struct Checkpoint {
     pub position: WritePosition,
-    pub state: Option<RecordState>,
+    pub state: KeyState,
 }
 
 impl Checkpoint {
     pub fn get_value_size(&self) -> usize {
-        self.state.as_ref().map_or(0, |state| state.value.len())
+        self.state.to_record().map_or(0, |state| state.value.len())
     }
 }
 

@@ -171,7 +171,8 @@ fn append_run(files: &FileSet, view: &View, writes: &mut [PositionedWrite]) -> R
 fn evaluate_record(view: &View, writes: &[PositionedWrite], entries: &mut Vec<LogEntry>) -> Result<()> {
     let mut changed_state = None;
     for (position, write) in writes {
-        let read_state = |key: &RecordKey| changed_state.clone().map_or_else(|| view.read_state(key), Ok);
+        let read_state =
+            |key: &RecordKey| changed_state.clone().map_or_else(|| view.read_key_state(key, view.get_position()), Ok);
         let evaluated = evaluate_write(write, *position, read_state)?;
         changed_state = evaluated.states.into_values().next().or(changed_state);
         entries.extend(evaluated.entries);

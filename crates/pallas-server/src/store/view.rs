@@ -6,7 +6,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_protocol::query::ChangeFilter;
-use pallas_protocol::record::{RecordReplay, RecordState, evaluate_write};
+use pallas_protocol::record::{KeyState, RecordReplay, RecordState, evaluate_write};
 use pallas_protocol::write::{AdmittedWrite, Receipt};
 
 use super::block::{Feed, replaces_record};
@@ -53,7 +53,9 @@ impl View {
         let start = get_next_position(self.get_position());
         let mut receipts = Vec::with_capacity(writes.len());
         for write in writes {
-            let evaluated = evaluate_write(write, get_next_position(self.get_position()), |key| self.read_state(key))?;
+            let evaluated = evaluate_write(write, get_next_position(self.get_position()), |key| {
+                self.read_key_state(key, self.get_position())
+            })?;
             evaluated.entries.into_iter().for_each(|entry| self.tail.push_entry(Arc::new(entry)));
             for (key, state) in evaluated.states {
                 self.tail.set_state(key, Some(Checkpoint { position: evaluated.receipt.position, state }));
@@ -83,6 +85,10 @@ impl View {
 
     /// Returns the record as it was after the entry at `as_of`, which must not exceed the view's position.
     pub fn read_state_at(&self, key: &RecordKey, as_of: WritePosition) -> Result<Option<RecordState>> {
+        Ok(self.read_key_state(key, as_of)?.to_record())
+    }
+
+    pub fn read_key_state(&self, key: &RecordKey, as_of: WritePosition) -> Result<KeyState> {
         if let Some(current) = self.tail.get_state(key).filter(|current| current.position <= as_of) {
             return Ok(current.state.clone());
         }

@@ -235,7 +235,7 @@ impl History {
                 return self.check_counter(environment, read, key, record);
             }
             (Query::Get { key }, ReadValue::Record(record)) => prefix.is_some_and(|prefix| {
-                let expected = replay_record(prefix, key).map(|state| (state.value, Some(state.version)));
+                let expected = replay_record(prefix, key).to_record().map(|state| (state.value, Some(state.version)));
                 record.map(|record| (record.value, record.version)) == expected
             }),
             (Query::Changes { .. }, ReadValue::Entries(page)) => prefix == Some(&page.items),

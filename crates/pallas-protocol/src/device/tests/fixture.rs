@@ -13,7 +13,7 @@ use crate::device::client::Client;
 use crate::device::{ClientError, Consistency, Event, Read, ReadId, ReadOutput, ReadValue, WriteRequest};
 use crate::ids::Epoch;
 use crate::query::{Page, Query, QueryAnswer, QueryResult, Record, RecordUpdate, Selection};
-use crate::record::{RecordState, evaluate_write};
+use crate::record::{KeyState, evaluate_write};
 use crate::simulation::MemoryStorage;
 use crate::time::Instant;
 use crate::write::{AdmittedWrite, Change, Receipt, Write};
@@ -45,7 +45,7 @@ pub fn convert_to_json(output: ReadOutput) -> Value {
 #[derive(Default)]
 pub struct Server {
     pub log: Vec<LogEntry>,
-    records: BTreeMap<RecordKey, Option<RecordState>>,
+    records: BTreeMap<RecordKey, KeyState>,
     receipts: BTreeMap<WriteId, Receipt>,
 }
 
@@ -102,8 +102,9 @@ impl Server {
             AdmittedWrite { write, device: device.into(), is_refused: false },
             WritePosition(self.get_position().0 + 1),
         );
-        let Ok(evaluated) =
-            evaluate_write(&admitted, position, |key| Ok::<_, Infallible>(self.records.get(key).cloned().flatten()));
+        let Ok(evaluated) = evaluate_write(&admitted, position, |key| {
+            Ok::<_, Infallible>(self.records.get(key).cloned().unwrap_or_default())
+        });
         self.log.extend(evaluated.entries);
         self.records.extend(evaluated.states);
         *self.receipts.entry(admitted.write.id).or_insert(evaluated.receipt)
@@ -111,9 +112,9 @@ impl Server {
 
     fn run_query(&self, query: Query) -> QueryResult {
         let read_record = |key: &RecordKey| {
-            self.records.get(key)?.as_ref().map(|state| Record {
+            self.records.get(key)?.to_record().map(|state| Record {
                 id: key.id.clone(),
-                value: state.value.clone(),
+                value: state.value,
                 version: state.version,
             })
         };

@@ -12,7 +12,7 @@ use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_protocol::query::{Query, QueryError, QueryResult};
-use pallas_protocol::record::{RecordState, evaluate_write};
+use pallas_protocol::record::{KeyState, evaluate_write};
 use pallas_protocol::write::{AdmittedWrite, Change, Receipt, Write};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
@@ -32,7 +32,7 @@ pub struct Fixture {
     pub rng: ChaCha8Rng,
     pub log: Vec<LogEntry>,
     pub receipts: Vec<Receipt>,
-    pub states: BTreeMap<RecordKey, Option<RecordState>>,
+    pub states: BTreeMap<RecordKey, KeyState>,
     pub last_sequences: BTreeMap<ProducerId, u64>,
 }
 
@@ -63,7 +63,7 @@ impl Fixture {
         let sequence = *self.last_sequences.entry(producer).and_modify(|sequence| *sequence += 1).or_insert(1);
         let write = Write { id: WriteId { producer, sequence }, previous_producer_write: None, time_ms: 5, changes };
         let admitted = AdmittedWrite { write, device: format!("device-{device_number}").into(), is_refused: false };
-        let read_state = |key: &RecordKey| Ok::<_, Infallible>(self.states.get(key).cloned().flatten());
+        let read_state = |key: &RecordKey| Ok::<_, Infallible>(self.states.get(key).cloned().unwrap_or_default());
         let Ok(evaluated) = evaluate_write(&admitted, get_next_position(self.get_position()), read_state);
         self.log.extend(evaluated.entries);
         self.states.extend(evaluated.states);

@@ -27,7 +27,7 @@ fn list_conditions() -> [(&'static str, IndexCondition); 5] {
 }
 
 fn compute_matches(fixture: &Fixture, name: &str, condition: &IndexCondition) -> Vec<Record> {
-    let state = fixture.states[&create_key(INDEX_COLLECTION, name)].as_ref().unwrap();
+    let state = fixture.states[&create_key(INDEX_COLLECTION, name)].to_record().unwrap();
     let definition = IndexDefinition::parse(&state.value).unwrap();
     let terms = definition.resolve_condition(condition).unwrap();
     let mut records = fixture.compute_records("patients", fixture.get_position());

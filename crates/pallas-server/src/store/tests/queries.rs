@@ -49,8 +49,11 @@ impl Fixture {
 
     fn assert_records_match(&self) {
         for (key, state) in &self.states {
-            let expected =
-                state.clone().map(|state| Record { id: key.id.clone(), value: state.value, version: state.version });
+            let expected = state.to_record().map(|state| Record {
+                id: key.id.clone(),
+                value: state.value,
+                version: state.version,
+            });
             assert_eq!(self.run_query(Query::Get { key: key.clone() }), Ok(QueryResult::Record(expected)));
             let history = read_all_pages!(self, Entries, |after| {
                 Query::History { key: key.clone(), after: after.unwrap_or_default(), limit: LIMIT }

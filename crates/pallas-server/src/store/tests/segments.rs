@@ -2,10 +2,10 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use pallas_codec::entry::{Operation, WritePosition};
+use pallas_codec::entry::{Operation, Outcome, WritePosition};
 use pallas_protocol::query::{Query, QueryResult};
 use pallas_protocol::record::CHUNK_COLLECTION;
-use pallas_protocol::write::MAX_WRITE_BYTES;
+use pallas_protocol::write::{Change, MAX_WRITE_BYTES};
 use rand::Rng;
 use rand::distr::{Alphanumeric, SampleString};
 
@@ -120,4 +120,19 @@ fn large_repetitive_and_random_values_survive_a_seal_a_merge_and_a_rebuild() {
     fixture.merge_segments(0..3);
     fixture.rebuild_store();
     fixture.assert_store_matches_model();
+}
+
+#[test]
+fn a_put_over_an_unread_delete_is_an_overwrite_before_and_after_a_rebuild() {
+    let mut fixture = Fixture::new(0);
+    let put = create_change("patients", "p", Operation::Put, "{}");
+    for is_rebuilt in [false, true].repeat(5) {
+        let read_version = Some(fixture.apply_write([put.clone()]).position);
+        let delete = fixture.apply_write([create_change("patients", "p", Operation::Delete, "")]);
+        if is_rebuilt {
+            fixture.rebuild_store();
+        }
+        let receipt = fixture.apply_write([Change { read_version, ..put.clone() }]);
+        assert_eq!(receipt.outcome == Outcome::Overwrote, receipt.write_id.producer != delete.write_id.producer);
+    }
 }

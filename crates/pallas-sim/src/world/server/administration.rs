@@ -59,7 +59,8 @@ impl World {
         self.history.submit_write(id, None, None, changes.clone());
         let write = Write { id, previous_producer_write: None, time_ms: 0, changes };
         let admitted = AdmittedWrite { write, device: "import".into(), is_refused: false };
-        let Ok(evaluated) = evaluate_write(&admitted, position, |_| Ok::<_, std::convert::Infallible>(None));
+        let Ok(evaluated) =
+            evaluate_write(&admitted, position, |_| Ok::<_, std::convert::Infallible>(Default::default()));
         process.workers.staged_entries = evaluated.entries;
         self.send_admin_request(
             index,

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use pallas_codec::entry::{LogEntry, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_protocol::client_message::ReadAnswer;
 use pallas_protocol::query::{Page, Query, QueryAnswer, QueryError, QueryResult, Record, RecordUpdate, Selection};
-use pallas_protocol::record::{RecordReplay, RecordState, evaluate_write};
+use pallas_protocol::record::{KeyState, RecordReplay, evaluate_write};
 use pallas_protocol::server::{StoreEffect, StoreEvent};
 use pallas_protocol::write::{AdmittedWrite, Receipt};
 
@@ -41,10 +41,10 @@ pub(super) fn run_store_effect(log: &mut Vec<LogEntry>, effect: StoreEffect) -> 
 }
 
 /// Returns the state of the record `key` at the end of `log`.
-pub(crate) fn replay_record(log: &[LogEntry], key: &RecordKey) -> Option<RecordState> {
+pub(crate) fn replay_record(log: &[LogEntry], key: &RecordKey) -> KeyState {
     let replay =
         log.iter().filter(|entry| entry.key == *key).try_fold(RecordReplay::default(), RecordReplay::apply_entry);
-    replay.ok()?.into_state()
+    replay.unwrap_or_default().into_state()
 }
 
 fn apply_writes(
@@ -83,7 +83,11 @@ fn list_last_writes(log: &[LogEntry], is_included: impl Fn(&ProducerId) -> bool)
 
 fn run_query(log: &[LogEntry], query: Query) -> Result<QueryResult, QueryError> {
     let read_record = |key: &RecordKey| {
-        replay_record(log, key).map(|state| Record { id: key.id.clone(), value: state.value, version: state.version })
+        replay_record(log, key).to_record().map(|state| Record {
+            id: key.id.clone(),
+            value: state.value,
+            version: state.version,
+        })
     };
     let get_entries_after = |after: WritePosition| log.get(after.0 as usize..).unwrap_or_default();
     let list_changed_keys = |collection: &str, prefix: &str, after: WritePosition| {
