@@ -61,7 +61,7 @@ impl Database {
         Ok(Self(connection))
     }
 
-    /// Opens a damaged file without changing its contents.
+    /// Opens a damaged file without creating tables in it. Closing it checkpoints its log.
     pub fn open_for_salvage(path: &Path) -> Result<Self> {
         let connection = Connection::open(path)?;
         connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA cell_size_check = ON;")?;

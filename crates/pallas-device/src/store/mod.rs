@@ -10,7 +10,8 @@ mod salvage;
 #[cfg(test)]
 mod tests;
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -55,8 +56,7 @@ impl Store {
             files.needs_salvage.set(true);
             return Err(StorageError::Corrupt);
         }
-        // After a crash or a failed fsync, the log may be readable but not durable. A checkpoint writes it again.
-        store.checkpoint_log()?;
+        store.persist_recovered_log()?;
         if has_lost_commits {
             tracing::error!("the store has lost its newest commits, and with them any write that was still pending");
             invalidate_member(&mut store)?;
@@ -131,10 +131,34 @@ impl Store {
                 self.measure_database()
             })?;
         }
-        self.checkpoint_log()
+        self.checkpoint_log().map(drop)
     }
 
-    fn checkpoint_log(&mut self) -> Result<(), StorageError> {
+    /// Makes every commit that SQLite has recovered from the log durable.
+    ///
+    /// A failed fsync leaves frames that are readable from the page cache, but that no later fsync writes. After a power
+    /// loss, SQLite would replay only the frames before them, even over the newer pages of a checkpoint.
+    fn persist_recovered_log(&mut self) -> Result<(), StorageError> {
+        let is_checkpointed = self.checkpoint_log()?;
+        let result = self.files.clone().run_operation(|| {
+            if is_checkpointed {
+                // The first commit after a checkpoint syncs a new log header, which invalidates the old frames.
+                self.database.set_pragma("user_version", self.commit_number.into())?;
+            } else {
+                self.log_file.write_all_at(&fs::read(self.files.directory.join(LOG_FILE))?, 0)?;
+                self.log_file.sync_data()?;
+            }
+            self.count_log_frames()
+        });
+        match result {
+            // A store on a full disk must open, so that the device can read and delete.
+            Err(StorageError::Full) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Returns `false` if the disk has no room for the checkpoint.
+    fn checkpoint_log(&mut self) -> Result<bool, StorageError> {
         // A log of the usual size is overwritten in place, so that an fsync need not update the file's metadata.
         let mode =
             if self.log_frame_count * LOG_FRAME_BYTES > self.quota.max_log_bytes() { "TRUNCATE" } else { "RESTART" };
@@ -147,8 +171,8 @@ impl Store {
         self.files.run_operation(|| Ok(self.files.adjust_disk_reserve(self.quota.disk_reserve_bytes())?))?;
         match result {
             // The log still holds everything, so the device goes on reading and deleting.
-            Err(StorageError::Full) => self.files.run_operation(|| Ok(self.log_file.sync_data()?)),
-            result => result,
+            Err(StorageError::Full) => self.files.run_operation(|| Ok(self.log_file.sync_data()?)).map(|()| false),
+            result => result.map(|()| true),
         }
     }
 

@@ -165,6 +165,30 @@ fn replace_database(directory: &Path, contents: &[u8]) {
     [LOG_FILE, "commit-marker"].iter().for_each(|name| fs::write(directory.join(name), "").unwrap());
 }
 
+fn get_log_end(store: &Store) -> u64 {
+    const LOG_HEADER_BYTES: u64 = 32;
+    LOG_HEADER_BYTES + store.log_frame_count * LOG_FRAME_BYTES
+}
+
+#[test]
+fn a_row_that_is_readable_after_a_failed_fsync_survives_a_power_loss() {
+    let directory = TempDir::new().unwrap();
+    let mut store = open_store(directory.path());
+    store.put(Table::Register, b"promise", b"epoch 1").unwrap();
+    store.commit().unwrap();
+    let (synced_log_end, log_file) = (get_log_end(&store), store.log_file.try_clone().unwrap());
+    store.put(Table::Register, b"promise", b"epoch 2").unwrap();
+    // The frames of this commit stay in the page cache, as they do after a failed fsync.
+    store.database.execute("COMMIT").unwrap();
+    drop(store);
+    let read_promise = || open_store(directory.path()).get(Table::Register, b"promise").unwrap().unwrap();
+    assert_eq!(read_promise(), "epoch 2");
+
+    log_file.set_len(synced_log_end).unwrap();
+
+    assert_eq!(read_promise(), "epoch 2");
+}
+
 #[test]
 fn a_truncated_log_makes_a_new_member_but_a_torn_append_does_not() {
     let directory = TempDir::new().unwrap();
@@ -177,21 +201,23 @@ fn a_truncated_log_makes_a_new_member_but_a_torn_append_does_not() {
         let load = |store: &mut Store| Ok(Acceptor::load(config.clone(), store, StoreId(rand::random()))?.member());
         open_files(directory.path()).open_store(load).unwrap()
     };
-    let (mut store, member) = open_member();
-    for key in 0..2 {
-        store.put(Table::Outbox, &[key], b"write").unwrap();
-        store.commit().unwrap();
-    }
-    let log_end = 32 + store.log_frame_count * LOG_FRAME_BYTES;
+    let commit_and_close = |mut store: Store, keys: [u8; 2]| {
+        for key in keys {
+            store.put(Table::Outbox, &[key], b"write").unwrap();
+            store.commit().unwrap();
+        }
+        get_log_end(&store)
+    };
+    let (store, member) = open_member();
     let log_file = store.log_file.try_clone().unwrap();
-    drop(store);
 
-    log_file.write_all_at(&[0xAA; 5000], log_end).unwrap();
-    assert_eq!(open_member().1, member);
-    log_file.set_len(log_end - 1).unwrap();
+    log_file.write_all_at(&[0xAA; 5000], commit_and_close(store, [0, 1])).unwrap();
+    let (store, reopened_member) = open_member();
+    assert_eq!(reopened_member, member);
+    log_file.set_len(commit_and_close(store, [2, 3]) - 1).unwrap();
     let (store, new_member) = open_member();
     assert_ne!(new_member, member);
-    assert_eq!(store.get(Table::Outbox, &[0]), Ok(Some("write".into())));
+    (0..3).for_each(|key| assert_eq!(store.get(Table::Outbox, &[key]), Ok(Some("write".into()))));
     assert_eq!(store.get_status().repair_count, 1);
     drop(store);
     assert_eq!(open_member().1, new_member);
