@@ -201,3 +201,29 @@ fn a_device_joins_a_server_whose_revocation_never_committed() {
     cluster.run_for_seconds(1);
     cluster.save_write(0);
 }
+
+#[test]
+fn a_device_and_its_clone_count_once_in_every_quorum() {
+    const DEVICE_COUNT: u8 = 12;
+    let mut cluster = Cluster::start_site(DEVICE_COUNT);
+    let (voters, ensemble) = (cluster.list_voters(0), cluster.list_ensemble(0));
+    for index in 0..DEVICE_COUNT {
+        let mut clone = DeviceNode::new(index);
+        clone.restart_with(cluster.devices[usize::from(index)].storage.clone());
+        cluster.devices.push(clone);
+    }
+    let list_clones = |devices: &[usize]| Vec::from_iter(devices.iter().map(|index| index + usize::from(DEVICE_COUNT)));
+
+    cluster.disconnect_devices(&cluster.list_devices_except(&ensemble[..4]));
+    cluster.connect_devices(0, &list_clones(&ensemble[..4]));
+    let write = cluster.offer_new_write(ensemble[0]);
+    cluster.run_for_seconds(20);
+    assert!(!cluster.is_saved(ensemble[0], &write) && cluster.get_log(0).is_empty());
+
+    cluster.isolate_server(0);
+    let spare = cluster.start_spare(&[&voters[..4], &list_clones(&voters[..4])].concat());
+    cluster.run_for_seconds(60);
+    assert!(cluster.devices.iter().all(|device| device.acceptor.known_epochs().certified.number == 1));
+    cluster.connect_devices(spare, &voters[4..5]);
+    cluster.wait_until(|cluster| cluster.get_status(spare).epoch >= 2);
+}
