@@ -13,11 +13,13 @@ use rusqlite::{Connection, ErrorCode};
 
 use super::{CompletionSender, run_timed_step};
 
-/// With `synchronous = FULL`, SQLite fsyncs the write-ahead log at each commit.
+/// With `synchronous = FULL`, SQLite fsyncs the write-ahead log at each commit. On macOS, only `fullfsync` makes an
+/// fsync flush the drive's cache.
 const SCHEMA: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
+    PRAGMA fullfsync = ON;
     CREATE TABLE IF NOT EXISTS batches (position INTEGER NOT NULL, ciphertext BLOB NOT NULL);";
 
 pub(super) enum BatchLogCommand {
