@@ -63,6 +63,15 @@ pub fn list_directory(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
     Ok(paths)
 }
 
+/// Treats the `removal_result` of a file or directory that does not exist as a success.
+pub fn ignore_not_found(removal_result: io::Result<()>) -> io::Result<()> {
+    removal_result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+pub fn remove_file_if_present(path: &Path) -> io::Result<()> {
+    ignore_not_found(fs::remove_file(path))
+}
+
 fn write_temporary_file(path: &Path, contents: &[u8]) -> io::Result<NamedTempFile> {
     let mut file = NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, get_parent(path))?;
     file.write_all(contents)?;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use pallas_codec::cipher::DataKey;
+use pallas_net::files::remove_file_if_present;
 use pallas_protocol::storage::StorageError;
 use rusqlite::ErrorCode;
 
@@ -118,12 +119,5 @@ impl StoreFiles {
             fs::write(&path, vec![u8::MAX; reserve_bytes as usize]).or_else(|_| remove_file_if_present(&path))?;
         }
         Ok(())
-    }
-}
-
-pub(super) fn remove_file_if_present(path: &Path) -> io::Result<()> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
     }
 }

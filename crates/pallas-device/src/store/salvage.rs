@@ -5,10 +5,11 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use pallas_net::files::remove_file_if_present;
 use pallas_protocol::storage::Table;
 
 use super::database::{Database, PAGE_BYTES};
-use super::files::{Failure, remove_file_if_present};
+use super::files::Failure;
 use super::row_codec::RowCodec;
 use super::{DATABASE_FILE, LOG_FILE};
 

@@ -5,14 +5,14 @@ use std::os::fd::AsRawFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 
+use pallas_net::files::remove_file_if_present;
+
 const SOCKET_NAME: &str = "admin.socket";
 
 /// Replaces the socket of an earlier process. The caller must hold the directory's lock.
 pub(super) fn bind_socket(directory: &Path) -> io::Result<UnixListener> {
-    match std::fs::remove_file(directory.join(SOCKET_NAME)) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        _ => with_socket_path(directory, UnixListener::bind),
-    }
+    remove_file_if_present(&directory.join(SOCKET_NAME))?;
+    with_socket_path(directory, UnixListener::bind)
 }
 
 pub(super) fn connect_socket(directory: &Path) -> io::Result<UnixStream> {

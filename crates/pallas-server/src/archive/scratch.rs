@@ -1,10 +1,11 @@
 //! The workspace of a drill.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use pallas_codec::cipher::DataKey;
+use pallas_net::files::ignore_not_found;
 use pallas_protocol::archive::worker::{WorkResult, run_work};
 use pallas_protocol::archive::{Work, WorkError, WorkOutput};
 
@@ -44,10 +45,7 @@ impl ScratchWorkspace {
 
     fn discard_files(&mut self) -> io::Result<()> {
         self.workspace = None;
-        match std::fs::remove_dir_all(&self.directory) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => result,
-        }
+        ignore_not_found(std::fs::remove_dir_all(&self.directory))
     }
 }
 

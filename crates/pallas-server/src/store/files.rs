@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use itertools::Itertools;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
+use pallas_net::files::remove_file_if_present;
 use parking_lot::Mutex;
 
 use super::error::StoreError;
@@ -107,7 +108,7 @@ impl FileSet {
             std::fs::rename(&temporary_path, self.get_path(name))
         };
         // On a full disk, the partial file must not keep the space that is left.
-        write_and_rename().or_else(|error| remove_if_present(&temporary_path).and(Err(error)))
+        write_and_rename().or_else(|error| remove_file_if_present(&temporary_path).and(Err(error)))
     }
 
     pub fn list_ids(&self, kind: FileKind) -> io::Result<Vec<Hash>> {
@@ -118,7 +119,7 @@ impl FileSet {
     }
 
     pub fn remove_file(&self, name: FileName) -> io::Result<()> {
-        remove_if_present(&self.get_path(name))
+        remove_file_if_present(&self.get_path(name))
     }
 
     /// Fails unless the disk has room for a copy of the files `names` and its stripes.
@@ -139,7 +140,7 @@ impl FileSet {
         if handles.get(&path).is_some_and(|handle| handle.strong_count() > 0) {
             Ok(())
         } else {
-            remove_if_present(&path)
+            remove_file_if_present(&path)
         }
     }
 
@@ -150,7 +151,7 @@ impl FileSet {
             let path = directory_entry?.path();
             let handles = self.handles.lock();
             if !handles.contains_key(&path) {
-                remove_if_present(&path)?;
+                remove_file_if_present(&path)?;
             }
         }
         Ok(())
@@ -159,9 +160,4 @@ impl FileSet {
     fn get_path(&self, name: FileName) -> PathBuf {
         self.directory.join(name.to_string())
     }
-}
-
-fn remove_if_present(path: &Path) -> io::Result<()> {
-    std::fs::remove_file(path)
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
