@@ -60,7 +60,7 @@ impl ServerOverview {
         if status.state == ServerState::Serving {
             findings.push(describe_readiness(status.archive.readiness.as_ref()));
         } else if let Some(refusal) = refusal {
-            // Any stranger can cause a refusal, so it matters only while the server lacks devices.
+            // Any host can cause a refusal, so it matters only while the server lacks devices.
             findings
                 .push(Finding::new(Level::Critical, "Devices cannot connect to this server.").with_details([refusal]));
         }
@@ -190,7 +190,7 @@ mod tests {
     }
 
     #[test]
-    fn outdated_spare_says_so_but_a_serving_server_ignores_strangers() {
+    fn outdated_spare_says_so_but_a_serving_server_ignores_refused_peers() {
         let refusal = Some(Refusal::PeerTooNew(2));
         assert!(format_findings(ServerStatus::default(), refusal.clone()).contains("upgrade pallas here"));
         let serving = ServerStatus { state: ServerState::Serving, ..ServerStatus::default() };

@@ -22,7 +22,7 @@ use crate::time::Instant;
 
 /// A device is stable if it was online for at least this share of the observation window.
 const STABLE_AVAILABILITY: f64 = 0.8;
-/// A newcomer's availability is measured over at least this many slots, so that its first shift does not make it stable.
+/// Availability is measured over at least this many slots, so that a device's first shift does not make it stable.
 const MIN_OBSERVATION_SLOTS: u64 = 24;
 /// Counts as time online for every device, so that the order of connection does not matter in a new site.
 const PRIOR_ONLINE_SECONDS: u64 = 60;

@@ -22,7 +22,7 @@ define_listed_enum! {
         /// The next server to reach a random phase dies in it.
         PhaseDeath,
         ServerPause,
-        /// The server is cut off with a few loyal devices while a spare starts, and comes back later.
+        /// The server is cut off with a few devices while a spare starts, and comes back later.
         Zombie,
         RivalSpares,
         ServerDiskFailure,
@@ -174,24 +174,24 @@ impl World {
         self.network.cuts.push(cut);
     }
 
-    fn create_zombie(&mut self, zombie: usize, mut loyal_devices: Vec<usize>, end_time: Duration) -> Option<()> {
+    fn create_zombie(&mut self, zombie: usize, mut minority_devices: Vec<usize>, end_time: Duration) -> Option<()> {
         self.start_spare(Duration::ZERO)?;
         if self.environment.rng.random() {
             // The zombie keeps every device that its successor's election can do without.
             let membership = &self.monitor.register.get_committed_value()?.membership;
-            loyal_devices = (0..self.devices.len()).collect();
-            loyal_devices.shuffle(&mut self.environment.rng);
-            loyal_devices.sort_by_key(|&device| membership.is_voter(&self.devices[device].member));
+            minority_devices = (0..self.devices.len()).collect();
+            minority_devices.shuffle(&mut self.environment.rng);
+            minority_devices.sort_by_key(|&device| membership.is_voter(&self.devices[device].member));
             while !has_voter_quorum(membership, |voter| {
-                loyal_devices.iter().all(|&device| self.devices[device].member != *voter)
+                minority_devices.iter().all(|&device| self.devices[device].member != *voter)
             }) {
-                loyal_devices.pop()?;
+                minority_devices.pop()?;
             }
         }
-        let devices = (0..self.devices.len()).filter(|device| !loyal_devices.contains(device)).collect();
+        let devices = (0..self.devices.len()).filter(|device| !minority_devices.contains(device)).collect();
         self.add_cut(Cut { servers: vec![zombie], devices, reachable_side: None, end_time });
         let servers = (0..SERVER_COUNT).filter(|&server| server != zombie).collect();
-        self.add_cut(Cut { servers, devices: loyal_devices, reachable_side: None, end_time });
+        self.add_cut(Cut { servers, devices: minority_devices, reachable_side: None, end_time });
         Some(())
     }
 

@@ -187,15 +187,15 @@ impl World {
 
     /// Promise 1. If earlier faults have damaged stores, repair must first bring back a margin of two devices.
     fn destroy_server_and_two_devices(&mut self) -> StageResult {
-        let victims = index::sample(&mut self.environment.rng, self.devices.len(), FAULT_BOUND).into_vec();
-        let survivors = Vec::from_iter((0..self.devices.len()).filter(|index| !victims.contains(index)));
-        self.environment.print_trace(format_args!("stage: destroying the servers and devices {victims:?}"));
+        let destroyed_devices = index::sample(&mut self.environment.rng, self.devices.len(), FAULT_BOUND).into_vec();
+        let survivors = Vec::from_iter((0..self.devices.len()).filter(|index| !destroyed_devices.contains(index)));
+        self.environment.print_trace(format_args!("stage: destroying the servers and devices {destroyed_devices:?}"));
         self.run_for(self.environment.settings.request_interval * 4)?;
         if !self.monitor.archive.damaged_keys.is_empty() {
             self.has_workload = false;
             self.wait_until("the site can lose two devices", |world| world.can_rebuild(&survivors))?;
         }
-        victims.into_iter().for_each(|index| self.destroy_device(index));
+        destroyed_devices.into_iter().for_each(|index| self.destroy_device(index));
         self.replace_all_servers();
         Ok(())
     }

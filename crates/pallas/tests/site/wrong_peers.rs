@@ -31,34 +31,34 @@ fn nodes_of_another_site_or_fleet_get_nothing_and_interrupt_nothing() {
     site.run_command("fleet init --fleet-dir other");
     site.run_command("site create north --fleet-dir other");
 
-    // The stranger listens at an address that the site's devices probe, and the visitor probes the site's server.
-    let (mut stranger, mut visitor) = (site.create_server("stranger", ""), site.create_device("visitor", ""));
-    std::fs::remove_file(site.get_path("stranger.credential")).unwrap();
+    // The site's devices probe the address of `foreign_server`, and `foreign_device` probes the site's server.
+    let (mut foreign_server, mut foreign_device) = (site.create_server("south", ""), site.create_device("foreign", ""));
+    std::fs::remove_file(site.get_path("south.credential")).unwrap();
     site.run_command(
-        "credential issue --fleet-dir fleet --site south --role server --name s --output stranger.credential",
+        "credential issue --fleet-dir fleet --site south --role server --name s --output south.credential",
     );
     site.run_command(
-        "credential issue --fleet-dir other --site north --role device --name v --output visitor.credential",
+        "credential issue --fleet-dir other --site north --role device --name v --output foreign.credential",
     );
-    stranger.start();
-    visitor.start();
-    visitor.enqueue_write("PUT", "patients/p-1", &json!({"name": "Eva"}));
-    visitor.wait_for_page_text("belongs to another site");
-    assert_eq!(visitor.send_get("/v1/records/patients/p-1?consistency=confirmed").0, 503);
+    foreign_server.start();
+    foreign_device.start();
+    foreign_device.enqueue_write("PUT", "patients/p-1", &json!({"name": "Eva"}));
+    foreign_device.wait_for_page_text("belongs to another site");
+    assert_eq!(foreign_device.send_get("/v1/records/patients/p-1?consistency=confirmed").0, 503);
     devices[1].save_write("PUT", "patients/p-2", &json!({}));
     assert_eq!(primary.get_status()["epoch"], epoch);
 
-    // Devices refuse the stranger when it is the only server, too. No node has a system trust store to consult.
+    // Devices refuse `foreign_server` when it is the only server, too. No node has a system trust store to consult.
     primary.kill();
     devices.iter().for_each(|device| device.wait_for_page_text("belongs to another site"));
-    let status = stranger.get_status();
+    let status = foreign_server.get_status();
     assert_eq!([&status["epoch"], &status["connected_device_count"], &status["archive"]["stored_bytes"]], [0; 3]);
     let mut spare = site.create_server("spare", "");
     spare.command.env("SSL_CERT_FILE", "/dev/null").env("SSL_CERT_DIR", "/nonexistent");
     spare.start();
     assert_eq!(devices[2].read_confirmed("patients/p-1"), json!({"name": "Ana"}));
     assert_eq!(spare.get_status()["epoch"], epoch + 1);
-    assert_eq!(visitor.get_status()["pending_writes"], 1);
+    assert_eq!(foreign_device.get_status()["pending_writes"], 1);
 }
 
 /// The commands refuse a credential of the wrong role, so this test opens its endpoints through the library.
@@ -83,13 +83,14 @@ fn device_credential_cannot_act_as_a_server_nor_an_administrator_as_a_device() {
     let epoch = primary.get_status()["epoch"].clone();
 
     primary.kill();
-    let options = get_network_options(&site.create_server("impostor", ""));
-    let (_impostor, impostor_events) = pallas_net::start_server(&load_credential(&site, "device-0"), options).unwrap();
+    let options = get_network_options(&site.create_server("wrong-role", ""));
+    let (_wrong_role_server, wrong_role_server_events) =
+        pallas_net::start_server(&load_credential(&site, "device-0"), options).unwrap();
     for device in &devices {
         device.wait_for_page_text("authentication failed");
         assert_eq!(device.get_status()["epoch"], epoch);
     }
-    assert!(impostor_events.is_empty());
+    assert!(wrong_role_server_events.is_empty());
     primary.start();
     assert_eq!(devices[1].read_confirmed("patients/p-1"), json!({"name": "Ana"}));
 }

@@ -1,6 +1,6 @@
 //! Audits: each device in turn verifies and lists its fragments, and the server compares the list with the manifest.
 //!
-//! A listed fragment that is missing or rotten is unlisted, so that repair replaces it. A fragment that is not listed
+//! A listed fragment that is missing or corrupt is unlisted, so that repair replaces it. A fragment that is not listed
 //! is deleted: it is left over from an abandoned placement or from an earlier server.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -72,7 +72,7 @@ fn narrow_stripes_are_widened_within_the_budget() {
 }
 
 #[test]
-fn audits_find_rotten_fragments_and_repair_replaces_them() {
+fn audits_find_corrupt_fragments_and_repair_replaces_them() {
     let mut site = Site::start(12);
     site.seal_stripes(3);
     site.corrupt_fragments(0..6);

@@ -16,7 +16,7 @@ fn a_rebuild_pulls_each_byte_once_and_spreads_the_upload() {
 }
 
 #[test]
-fn a_rebuild_passes_over_silent_corrupting_rotten_and_leaving_holders() {
+fn a_rebuild_passes_over_silent_corrupting_damaged_and_leaving_holders() {
     let mut site = Site::start(100);
     site.seal_stripes(20);
     site.devices[..15].iter_mut().for_each(|device| device.behavior = Behavior::Silent);

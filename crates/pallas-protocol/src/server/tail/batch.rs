@@ -71,7 +71,7 @@ fn decode_compressed<T: DeserializeOwned>(compressed: &[u8]) -> Result<T, Decode
     FORMAT.decode(&decompress(compressed, MAX_MESSAGE_BYTES).map_err(|error| FORMAT.report_corruption(error))?)
 }
 
-/// A batch in its place in the log.
+/// A batch with its position in the log.
 #[derive(Clone, Debug)]
 pub struct LoggedBatch {
     pub end: LogPoint,

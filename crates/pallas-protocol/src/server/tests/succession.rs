@@ -59,47 +59,47 @@ fn rivals_that_split_the_promises_of_an_epoch_elect_one_server() {
 }
 
 #[test]
-fn a_zombie_with_loyal_and_rolled_back_members_saves_and_confirms_nothing() {
+fn a_zombie_with_minority_and_rolled_back_members_saves_and_confirms_nothing() {
     let mut cluster = Cluster::start_site(20);
     let voters = cluster.list_voters(0);
     let mut ensemble = cluster.list_ensemble(0);
     ensemble.sort_by_key(|member| voters.contains(member));
-    let (loyal, rolled_back) = (&ensemble[..3], [ensemble[3], ensemble[4]]);
+    let (minority, rolled_back) = (&ensemble[..3], [ensemble[3], ensemble[4]]);
     let snapshots = rolled_back.map(|device| (device, cluster.devices[device].storage.clone()));
-    cluster.disconnect_devices(&cluster.list_devices_except(loyal));
-    let spare = cluster.start_spare(&cluster.list_devices_except(loyal));
+    cluster.disconnect_devices(&cluster.list_devices_except(minority));
+    let spare = cluster.start_spare(&cluster.list_devices_except(minority));
     cluster.wait_for_state(spare, Serving);
 
     snapshots.into_iter().for_each(|(device, snapshot)| cluster.restart_device(device, snapshot));
     cluster.connect_devices(0, &rolled_back);
-    let write = cluster.offer_new_write(loyal[0]);
+    let write = cluster.offer_new_write(minority[0]);
     cluster.run_for_seconds(20);
 
-    assert!(!cluster.is_saved(loyal[0], &write));
-    assert_eq!(cluster.read_position(loyal[0], false), Err(ReadRefusal::NoQuorum));
-    assert!(!cluster.read_position(loyal[0], true).unwrap().is_confirmed);
-    cluster.connect_devices(spare, &loyal[..1]);
+    assert!(!cluster.is_saved(minority[0], &write));
+    assert_eq!(cluster.read_position(minority[0], false), Err(ReadRefusal::NoQuorum));
+    assert!(!cluster.read_position(minority[0], true).unwrap().is_confirmed);
+    cluster.connect_devices(spare, &minority[..1]);
     cluster.wait_for_state(0, Standby);
 }
 
 #[test]
 fn a_server_wins_a_new_epoch_for_a_device_that_promised_a_dead_candidate() {
     let mut cluster = Cluster::start_site(12);
-    let stranded = cluster.list_voters(0)[0];
-    let earlier = cluster.save_write(stranded);
+    let promised_voter = cluster.list_voters(0)[0];
+    let earlier = cluster.save_write(promised_voter);
     cluster.isolate_server(0);
     cluster.delay_requests(move |link, request| {
-        matches!(request, AcceptorRequest::Claim { .. }) && link.device != stranded
+        matches!(request, AcceptorRequest::Claim { .. }) && link.device != promised_voter
     });
     let candidate = cluster.start_spare(&cluster.list_devices_except(&[]));
-    cluster.wait_until(|cluster| cluster.devices[stranded].acceptor.known_epochs().highest.number == 2);
+    cluster.wait_until(|cluster| cluster.devices[promised_voter].acceptor.known_epochs().highest.number == 2);
     cluster.isolate_server(candidate);
     cluster.release_requests();
 
     cluster.connect_all(0);
 
     cluster.wait_until(|cluster| cluster.get_status(0).epoch == 3 && cluster.get_state(0) == Serving);
-    let later = cluster.save_write(stranded);
+    let later = cluster.save_write(promised_voter);
     assert_eq!(cluster.get_log(0), [earlier.id, later.id]);
 }
 
