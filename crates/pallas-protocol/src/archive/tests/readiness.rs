@@ -26,6 +26,17 @@ fn a_check_counts_only_devices_that_answer_with_data() {
 }
 
 #[test]
+fn the_status_warns_while_a_stripe_lacks_one_reachable_fragment() {
+    let mut site = Site::start(20);
+    site.seal_stripes(1);
+    let data_count = site.manifest().get_stripe(site.manifest().segments[0].stripes[0]).unwrap().data_count;
+    site.disconnect(usize::from(data_count) - 1..20);
+    site.run_for(MINUTE);
+    let report = site.get_status().readiness.unwrap();
+    assert_eq!((report.verdict, report.now.margin), (Verdict::Blocked, -1));
+}
+
+#[test]
 fn a_check_asks_for_stable_devices_if_the_emptiest_hour_lacks_margin() {
     let mut site = Site::start(40);
     site.disconnect(3..40);

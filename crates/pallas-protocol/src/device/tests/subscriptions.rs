@@ -93,6 +93,34 @@ fn a_sync_that_restarts_at_every_step_has_no_gap() {
 }
 
 #[test]
+fn a_first_sync_finishes_after_the_link_is_cut_at_any_round_trip() {
+    const RECORD_COUNT: usize = 1500;
+    for round_trip_count in 0.. {
+        let mut fixture = Fixture::create_offline();
+        for index in 0..RECORD_COUNT {
+            fixture.server.save_change(create_change(&index.to_string(), Put, json!({})));
+        }
+        subscribe_to_prefix(&mut fixture, "");
+        fixture.connect();
+        for _ in 0..round_trip_count {
+            fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+        }
+        let lost_replies = fixture.take_replies();
+        if lost_replies.is_empty() {
+            return assert!(round_trip_count >= 2, "the sync had only {round_trip_count} round trips to interrupt");
+        }
+
+        fixture.client.replace_session(&mut fixture.storage, None).unwrap();
+        fixture.connect();
+        fixture.exchange_messages();
+
+        fixture.client.replace_session(&mut fixture.storage, None).unwrap();
+        let offline_records = list_records(&mut fixture, "").unwrap();
+        assert_eq!(offline_records.as_array().unwrap().len(), RECORD_COUNT, "cut after {round_trip_count} round trips");
+    }
+}
+
+#[test]
 fn a_corrupt_row_never_shortens_a_list() {
     let mut fixture = create_subscriber(&["a", "b", "c"], "");
     let expected = list_records(&mut fixture, "");
