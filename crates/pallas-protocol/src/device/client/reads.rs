@@ -150,7 +150,7 @@ impl Client {
         match (app_read, answer) {
             (None, answer) => self.handle_subscription_answer(now, storage, read_id, answer),
             (app_read, Err(error)) => self.fail_read(storage, app_read, error),
-            (Some(app_read), Ok(answer)) if self.is_overtaken_by_release(&answer) => {
+            (Some(app_read), Ok(answer)) if !self.can_overlay(&answer) => {
                 self.send_read(app_read.read.query.clone(), Some(app_read));
                 Ok(())
             }
@@ -158,8 +158,15 @@ impl Client {
         }
     }
 
+    /// Returns whether the overlay adds exactly the writes that `answer` lacks. If not, the read is repeated.
+    pub(super) fn can_overlay(&self, answer: &Answer) -> bool {
+        let Snapshot { position, outbox_end_index } = answer.snapshot;
+        !self.is_overtaken_by_release(answer)
+            && !self.outbox.may_have_gap(outbox_end_index.min(self.offered_end_index), position)
+    }
+
     /// Returns whether `answer` lacks writes that have left the outbox since, and so can no longer be overlaid.
-    pub(super) fn is_overtaken_by_release(&self, answer: &Answer) -> bool {
+    fn is_overtaken_by_release(&self, answer: &Answer) -> bool {
         let is_overtaken = answer.snapshot.outbox_end_index < self.outbox.indexes().start;
         if is_overtaken {
             RareState::ReadOvertakenByRelease.record();

@@ -65,7 +65,7 @@ impl Client {
         subscription.read_id = None;
         match answer {
             Err(error) => subscription.record_failure(now, error),
-            Ok(answer) if self.is_overtaken_by_release(&answer) => {}
+            Ok(answer) if !self.can_overlay(&answer) => {}
             Ok(answer) => self.cache.apply_page(now, storage, slot, answer.result, answer.snapshot)?,
         }
         Ok(())

@@ -94,7 +94,7 @@ impl Server {
         })
     }
 
-    fn save_write(&mut self, write: Write, device: &str) -> Receipt {
+    pub fn save_write(&mut self, write: Write, device: &str) -> Receipt {
         if let Some(&receipt) = self.receipts.get(&write.id) {
             return receipt;
         }

@@ -6,7 +6,9 @@ use rand::Rng;
 use serde_json::{Value, json};
 
 use super::fixture::{Fixture, convert_to_json, create_change, create_key};
+use crate::client_message::ClientRequest;
 use crate::device::{ClientError, Consistency, Read, Source};
+use crate::ids::Epoch;
 use crate::query::Query;
 use crate::write::Change;
 
@@ -94,4 +96,18 @@ fn a_full_cache_evicts_old_records() {
     fixture.restart();
     assert_eq!(fixture.read_record("0"), Err(ClientError::Offline));
     assert!(fixture.read_record("999").is_ok());
+}
+
+#[test]
+fn a_write_is_read_although_only_its_successor_was_salvaged() {
+    let mut fixture = Fixture::create_online();
+    fixture.submit_write("a", Put, json!({"n": 1}));
+    fixture.submit_write("b", Put, json!({"n": 2}));
+    let [ClientRequest::Offer { writes, .. }] = &fixture.take_requests()[..] else { panic!("expected one offer") };
+    fixture.server.save_write(writes[1].clone(), "own");
+
+    fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 2 })).unwrap();
+    fixture.send_notice();
+
+    assert_eq!(fixture.read_record("a"), Ok(json!({"n": 1})));
 }
