@@ -19,8 +19,8 @@ Parsing, building and placing a chunk do not overlap, and the link is busy for a
 them would leave no gap for live writes, and was not needed for 3 million records in 15 minutes.
 
 The first version committed each file separately. A commit took 1.7 s even for one row on the lossy reference link, and
-16 FHIR files took 40 s. Small files now share a commit. Repeating an import of 3 million rows took 477 s on a loaded
-machine, with lookups in file order; they are now sorted by key.
+16 FHIR files took 40 s. Small files now share a commit, which takes 11 s. Repeating an import of 3 million rows took 477 s on a loaded
+machine, with lookups in file order; sorted by key, it takes 243 s on a quieter one.
 
 ## CSV types
 

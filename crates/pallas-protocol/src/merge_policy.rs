@@ -36,7 +36,7 @@ pub enum MergePolicy {
     /// A full merge is due when the history exceeds the base by `growth_percent`.
     Merged { growth_percent: u16 },
     /// No base: a segment of 64 MiB is never rewritten. This saves most merge traffic, and an old disk or a long-absent
-    /// device keeps all its stripes. It is not the default, because a rebuild takes more than twice as long. Choose it for
+    /// device keeps all its stripes. It is not the default, because a rebuild takes three times as long. Choose it for
     /// data whose records are never edited, which gains nothing from merging. See journal/merge-policy.md.
     TimeOrdered,
 }

@@ -89,3 +89,20 @@ fn the_server_replaces_its_own_damaged_files() {
     let intact = site.live.files.stripes.insert(hash, "damaged".into()).unwrap();
     site.run_until(|site| site.live.files.stripes[&hash] == intact);
 }
+
+#[test]
+fn a_merge_completes_although_few_stable_devices_hold_several_fragments_each() {
+    // The first input is placed on n distinct devices, before any device is known to be stable.
+    let mut site = Site::start(100);
+    site.seal_stripes(1);
+    site.disconnect(12..100);
+    site.run_for(30 * MINUTE);
+    site.connect(12..100);
+    // Full stripes would be reused by the merge instead of placed again.
+    for _ in 0..3 {
+        site.save_entries(ENTRIES_PER_STRIPE - 5);
+        site.run_until(Site::is_sealed);
+    }
+    site.run_for(5 * MINUTE);
+    assert_eq!((site.manifest().segments.len(), site.manifest().staged_segments.len()), (1, 0));
+}
