@@ -129,8 +129,7 @@ impl Maintenance {
     ) -> bool {
         let site_margin = planner.device_count() as i32 - i32::from(get_site_data_count(context, planner));
         let compute_margin = |stripe: &Arc<Stripe>| {
-            let target_margin =
-                planner.redundancy.get_target_count(stripe.data_count) as i32 - i32::from(stripe.data_count);
+            let target_margin = planner.get_target_holder_count(stripe) as i32 - i32::from(stripe.data_count);
             let target_margin = if planner.redundancy.is_scarce() { target_margin / 2 } else { target_margin };
             planner.compute_durable_margin(stripe).min(target_margin.max(2 * FAULT_BOUND as i32)).min(site_margin)
         };

@@ -204,7 +204,7 @@ impl Planner {
     }
 
     /// Returns n, less the extra fragments that the stable devices hold if they are few.
-    fn get_target_holder_count(&self, stripe: &Stripe) -> usize {
+    pub fn get_target_holder_count(&self, stripe: &Stripe) -> usize {
         let target_count = self.redundancy.get_target_count(stripe.data_count);
         let stable_share = if self.stable_count > 0 { get_stable_target(target_count) } else { 0 };
         (target_count - stable_share.saturating_sub(self.stable_count)).min(self.devices.len())
