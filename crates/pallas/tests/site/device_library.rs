@@ -181,3 +181,42 @@ fn other_origins_hosts_and_tokens_are_refused() {
     let limited_device = site.start_device("--max-request-rate 1");
     wait_until("the rate limit applies", || limited_device.send_get("/v1/writes").1["error"] == "rate_limited");
 }
+
+#[test]
+fn a_record_outside_an_index_subscription_is_neither_missing_nor_current() {
+    const WARD_QUERY: &str = "/v1/indexes/ward/records?equal=1&type=number";
+    let (_site, _primary, devices) = Site::start(7);
+    let [author, nurse, doctor, ..] = &devices[..] else { unreachable!() };
+    author.send_request("PUT", "/v1/indexes/ward", &json!({"collection": "patients", "field": "ward"}));
+    author.save_write("PUT", "patients/moved", &json!({"ward": 1}));
+    let cached_position = author.save_write("PUT", "patients/cached", &json!({"ward": 2}))["position"].take();
+    nurse.read_confirmed("patients/cached");
+    doctor.send_request("PUT", "/v1/subscriptions/all", &json!({"collection": "patients"}));
+    let wait_for_position = |device: &Node, position: &Value| {
+        wait_until("the subscriptions are current", || {
+            list_members(device, "/v1/subscriptions?", "position").iter().all(|actual| actual == position)
+        });
+    };
+    for device in [nurse, doctor] {
+        device.send_request("PUT", "/v1/subscriptions/ward", &json!({"index": "ward", "equal": 1}));
+        wait_for_position(device, &cached_position);
+    }
+    author.save_write("PATCH", "patients/moved", &json!({"ward": 2}));
+    let position = author.save_write("PATCH", "patients/cached", &json!({"allergy": "nuts"}))["position"].take();
+    [nurse, doctor].iter().for_each(|device| wait_for_position(device, &position));
+    for device in [nurse, doctor] {
+        device.send_request("POST", "/v1/host", &json!({"suspended": true}));
+    }
+
+    assert_eq!(nurse.send_get("/v1/records/patients/moved").1["error"], "offline");
+    assert_eq!(list_members(doctor, "/v1/records/patients?", "id"), ["cached", "moved"]);
+    assert_eq!(nurse.send_get(WARD_QUERY).1["position"], position);
+    nurse.enqueue_write("PATCH", "patients/cached", &json!({"ward": 1}));
+    let page = nurse.send_get(WARD_QUERY).1;
+    assert_eq!((&page["items"][0]["id"], &page["position"]), (&json!("cached"), &cached_position));
+    for device in [nurse, doctor] {
+        device.enqueue_write("PATCH", "patients/moved", &json!({"ward": 1}));
+    }
+    assert_eq!(nurse.send_get(WARD_QUERY).1["error"], "offline");
+    assert_eq!(list_members(doctor, WARD_QUERY, "id"), ["moved"]);
+}

@@ -195,7 +195,9 @@ impl Cache {
         if entry.state.value().is_some_and(|value| value.len() > MAX_EVICTABLE_VALUE_BYTES) {
             (entry.state, entry.snapshot) = Default::default();
         }
-        let is_useful = entry.state != CachedState::Unknown || entry.read_version.is_some();
+        let is_useful = entry.state != CachedState::Unknown
+            || entry.read_version.is_some()
+            || entry.snapshot.position > WritePosition(0);
         if !(is_useful && store_with_eviction(storage, Table::Cache, &row_key, &entry)?) {
             storage.delete(Table::Cache, &row_key)?;
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use serde::{Deserialize, Serialize};
 
 use super::{CacheEntry, Snapshot};
@@ -12,6 +12,7 @@ use crate::device::{ClientError, ReadId};
 use crate::index::{IndexCursor, IndexDefinition, Term, TermRange};
 use crate::query::{Query, Selection};
 use crate::time::Instant;
+use crate::write::Change;
 
 const PAGE_ITEM_COUNT: u32 = 256;
 
@@ -60,6 +61,16 @@ impl Selector {
         match self {
             Self::Prefix { .. } => self.covers_key(&entry.key).then(Term::default),
             Self::Index { definition, terms } => definition.find_matching_term(value, terms),
+        }
+    }
+
+    /// Returns whether `change` is an edit that could move a record into the selection.
+    pub fn may_select_by_edit(&self, change: &Change) -> bool {
+        let Self::Index { definition, terms } = self else { return false };
+        match change.operation {
+            Operation::Patch => definition.find_matching_term(&change.value, terms).is_some(),
+            Operation::Increment => !definition.extract_terms(&change.value).is_empty(),
+            Operation::Put | Operation::Delete => false,
         }
     }
 

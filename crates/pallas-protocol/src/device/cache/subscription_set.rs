@@ -50,6 +50,15 @@ impl Cache {
         Ok(store_row(storage, Table::ClientState, SELECTIONS_KEY, &Vec::from_iter(selections))?)
     }
 
+    /// Returns whether a working index subscription has yet to reach `position`. Until then, only the outbox shows
+    /// that an edit at that position may have moved a record into it.
+    pub fn is_awaiting_position(&self, position: WritePosition) -> bool {
+        let working = self.subscriptions.values().filter(|subscription| subscription.error.is_none());
+        working
+            .filter_map(Subscription::get_complete_state)
+            .any(|(selector, snapshot)| selector.index().is_some() && snapshot.position < position)
+    }
+
     pub fn find_slot(&self, name: &str) -> Option<Slot> {
         self.subscriptions.iter().find(|(_, subscription)| subscription.name == name).map(|(&slot, _)| slot)
     }
@@ -86,19 +95,45 @@ impl Cache {
         let Some(progress) = &mut subscription.progress else { return Ok(()) };
         let updates = advance_phase(&mut progress.phase, result, snapshot);
         let collection = progress.selector.collection().to_owned();
+        let has_index = progress.selector.index().is_some();
         subscription.error = None;
         if subscription.get_complete_state().is_some_and(|(_, complete)| complete == snapshot) {
             subscription.schedule_poll(now, !updates.is_empty());
         }
         let has_updates = !updates.is_empty();
+        let create_key = |id| RecordKey { collection: collection.clone(), id };
         for update in updates {
-            let (id, state) = match update {
-                RecordUpdate::Selected(record) => (record.id.clone(), Some(record).into()),
-                RecordUpdate::Removed { id } => (id, CachedState::Missing),
-            };
-            self.store_state(storage, &RecordKey { collection: collection.clone(), id }, state, snapshot, false)?;
+            match update {
+                RecordUpdate::Selected(record) => {
+                    self.store_state(storage, &create_key(record.id.clone()), Some(record).into(), snapshot, false)?
+                }
+                RecordUpdate::Removed { id } if has_index => {
+                    self.deselect_record(storage, slot, &create_key(id), snapshot)?
+                }
+                RecordUpdate::Removed { id } => {
+                    self.store_state(storage, &create_key(id), CachedState::Missing, snapshot, false)?
+                }
+            }
         }
         self.store_progress(storage, slot, has_updates)
+    }
+
+    /// A record that leaves an index selection may still exist. Its state is unknown, unless another subscription holds it.
+    fn deselect_record(
+        &mut self,
+        storage: &mut dyn Storage,
+        slot: Slot,
+        key: &RecordKey,
+        snapshot: Snapshot,
+    ) -> Result<(), StorageError> {
+        self.update_entry(storage, key, |entry| {
+            if entry.snapshot.position < snapshot.position {
+                entry.subscription_mask &= !slot.mask();
+                if entry.subscription_mask == 0 {
+                    (entry.state, entry.snapshot) = (CachedState::Unknown, snapshot);
+                }
+            }
+        })
     }
 
     /// A poll that finds nothing writes nothing: resuming from the older position gives the same records.

@@ -1,7 +1,7 @@
 //! Answers reads from the cache, with the device's own later writes on top (rule W4).
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use pallas_codec::entry::{RecordKey, WritePosition};
@@ -27,6 +27,13 @@ struct Scope {
     slot: Slot,
     selector: Selector,
     snapshot: Snapshot,
+}
+
+/// The records of one collection that the outbox changes, by id.
+struct EditedRecords {
+    entries: BTreeMap<String, CacheEntry>,
+    /// That of the subscription, or of the oldest cached copy that an edit may move into it.
+    position: WritePosition,
 }
 
 impl Client {
@@ -108,11 +115,13 @@ impl Client {
         Ok(entry)
     }
 
+    /// Prefers a prefix subscription, which also holds the records that an edit moves between indexed values.
     fn find_scope(&self, is_suitable: impl Fn(Slot, &Selector) -> bool) -> Option<Scope> {
-        self.cache.subscriptions.iter().find_map(|(&slot, subscription)| {
+        let scopes = self.cache.subscriptions.iter().filter_map(|(&slot, subscription)| {
             let (selector, snapshot) = subscription.get_complete_state()?;
             is_suitable(slot, selector).then(|| Scope { slot, selector: selector.clone(), snapshot })
-        })
+        });
+        scopes.min_by_key(|scope| scope.selector.index().is_some())
     }
 
     fn resolve_query(&mut self, storage: &mut dyn Storage, query: &Query) -> Result<PageQuery, ClientError> {
@@ -132,7 +141,7 @@ impl Client {
         Ok(PageQuery { selector: self.resolve_selection(storage, selection, true)?.0, after, limit })
     }
 
-    /// Returns `None` if a record of `scope` turns out to be corrupt.
+    /// Returns `None` if a record of `scope` turns out to be corrupt or unknown.
     fn read_cached_page(
         &mut self,
         storage: &mut dyn Storage,
@@ -144,7 +153,9 @@ impl Client {
             Some(IndexCursor { term: query.selector.find_term(entry)?, id: entry.key.id.clone() })
         };
         let is_after_start = |cursor: &IndexCursor| query.after.as_ref().is_none_or(|after| cursor > after);
-        let edited_entries = self.overlay_collection(storage, scope)?;
+        let Some(EditedRecords { entries: edited_entries, position }) = self.overlay_collection(storage, scope)? else {
+            return Ok(None);
+        };
         let edited_rows = edited_entries.values().filter_map(find_cursor).filter(is_after_start).sorted().collect_vec();
         let stored_rows = self.cache.get_sorted_rows(storage, scope.slot, query.selector.index())?;
         let stored_rows =
@@ -171,22 +182,23 @@ impl Client {
                 break;
             }
         }
-        let output =
-            ReadOutput { value: ReadValue::Records(page), source: Source::Local, position: scope.snapshot.position };
+        let output = ReadOutput { value: ReadValue::Records(page), source: Source::Local, position };
         Ok(self.find_scope(|slot, _| slot == scope.slot).map(|_| output))
     }
 
-    /// Returns, by id, the records of the collection of `scope` that the outbox changes.
+    /// Returns `None` if an edit may move a record into `scope` of which the device has no copy.
     fn overlay_collection(
         &mut self,
         storage: &mut dyn Storage,
         scope: &Scope,
-    ) -> Result<BTreeMap<String, CacheEntry>, StorageError> {
-        let (collection, mut entries) = (scope.selector.collection(), BTreeMap::new());
+    ) -> Result<Option<EditedRecords>, StorageError> {
+        let (collection, mut entries, mut entering_ids) =
+            (scope.selector.collection(), BTreeMap::new(), BTreeSet::new());
         for index in self.outbox.keys.find_by_collection(collection) {
-            let write = self.outbox.read_write(storage, index)?;
-            let record_writes = split_write(index, &write, self.outbox.get_receipt(index));
-            for (key, record_write) in record_writes.into_iter().filter(|(key, _)| key.collection == collection) {
+            let (write, receipt) = (self.outbox.read_write(storage, index)?, self.outbox.get_receipt(index));
+            for (key, record_write) in
+                split_write(index, &write, receipt).into_iter().filter(|(key, _)| key.collection == collection)
+            {
                 let entry = match entries.entry(key.id.clone()) {
                     Entry::Occupied(occupied) => occupied.into_mut(),
                     Entry::Vacant(vacant) => {
@@ -197,20 +209,40 @@ impl Client {
                 };
                 entry.overlay_write(&record_write);
             }
+            if index >= scope.snapshot.outbox_end_index && receipt.is_none_or(|receipt| receipt.outcome.is_effective())
+            {
+                let edits = write
+                    .changes
+                    .iter()
+                    .filter(|change| change.key.collection == collection && scope.selector.may_select_by_edit(change));
+                entering_ids.extend(edits.map(|change| change.key.id.clone()));
+            }
         }
-        Ok(entries)
+        let mut position = scope.snapshot.position;
+        for entry in
+            entering_ids.iter().map(|id| &entries[id]).filter(|entry| !scope.slot.is_in_mask(entry.subscription_mask))
+        {
+            if entry.state == CachedState::Unknown {
+                return Ok(None);
+            }
+            position = position.min(entry.snapshot.position);
+        }
+        Ok(Some(EditedRecords { entries, position }))
     }
 }
 
 impl Scope {
-    /// A record that the subscription does not hold was not in its selection at its snapshot.
+    /// A record that the subscription does not hold was outside its selection at its snapshot. Only under a prefix does
+    /// that prove it missing.
     fn exclude_outdated_entry(&self, entry: &mut CacheEntry) {
-        let is_newer = entry.state != CachedState::Unknown && entry.snapshot.position >= self.snapshot.position;
-        let is_contradicted = self.selector.covers_key(&entry.key)
-            || entry.state == CachedState::Unknown
-            || self.selector.find_term(entry).is_some();
-        if is_contradicted && !is_newer && !self.slot.is_in_mask(entry.subscription_mask) {
+        if self.slot.is_in_mask(entry.subscription_mask) {
+            return;
+        }
+        let is_older = entry.snapshot.position < self.snapshot.position;
+        if self.selector.covers_key(&entry.key) && (is_older || entry.state == CachedState::Unknown) {
             (entry.state, entry.snapshot) = (CachedState::Missing, self.snapshot);
+        } else if is_older && self.selector.find_term(entry).is_some() {
+            (entry.state, entry.snapshot) = (CachedState::Unknown, self.snapshot);
         }
     }
 }

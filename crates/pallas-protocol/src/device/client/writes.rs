@@ -86,6 +86,9 @@ impl Client {
                 session.watch_sealed_position(receipt.position);
                 break;
             }
+            if self.cache.is_awaiting_position(receipt.position) {
+                break;
+            }
             if change_count >= MAX_RELEASED_CHANGES {
                 return Ok(true);
             }
