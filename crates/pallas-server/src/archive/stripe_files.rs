@@ -1,6 +1,6 @@
 //! The server's local copies of stripes, and the fragments of stripes that it is still pulling.
 //!
-//! The files are not fsynced: each is verified when it is read, and the devices can supply it again.
+//! Safety does not depend on these files: each is verified when it is read, and the devices can supply it again.
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
@@ -88,6 +88,10 @@ impl StripeFiles {
     pub fn write_file(&self, id: FileId, content: &[u8]) -> io::Result<()> {
         let mut file = NamedTempFile::new_in(&self.directory)?;
         file.write_all(content)?;
+        if matches!(id, FileId::Stripe(_)) {
+            // Without this, a power loss discards the last 30 s of a rebuild, which is half of it.
+            file.as_file().sync_data()?;
+        }
         file.persist(self.directory.join(id.format_name()))?;
         Ok(())
     }
