@@ -42,3 +42,14 @@ first answer after the outage before it saved the pending writes. The corrected 
 
 With `hot-key` and local reads that stated no version, the check did not end within 90 s. With the cached version in the
 answer, which is tried first, it ends in well under that.
+
+## Narrowing the undecided cases
+
+A review found three of the corrections above weaker than the promises. The model site was the cause: its corruption
+removed arbitrary outbox entries silently, which the guarantees do not allow. It now turns entries into `lost`
+placeholders, or truncates the outbox and reports a repair. The checker requires the same of the product, so a reordered
+or silently dropped write is a violation after a corruption too.
+
+An open order of concurrent writes made every wrong value undecided. The checker now searches the possible orders when
+the first one fails. It merges states with equal content and remaining writes, so 8 concurrent puts (40,320 orders) fit
+the limit of 50,000 steps.

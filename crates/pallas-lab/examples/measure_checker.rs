@@ -112,7 +112,7 @@ impl Site {
         self.recorder.record(Event::ServerStatus { node: format!("server-{epoch}"), sent_us, status });
         for device in 0..DEVICE_COUNT {
             let state = if is_serving { DeviceState::Online } else { DeviceState::Restoring };
-            let status = DeviceStatus { state, epoch, pending_writes: self.pending_writes.len() as u64 };
+            let status = DeviceStatus { state, epoch, pending_writes: self.pending_writes.len() as u64, storage: None };
             self.recorder.record(Event::DeviceStatus { node: format_device_name(device), sent_us, status });
         }
     }

@@ -26,7 +26,7 @@ pub use promise::{Check, Promise};
 pub use recorder::{Recorder, Shard, get_record_directory};
 pub use response::{
     DeviceState, DeviceStatus, LogItem, LogPage, Outcome, ReadAnswer, ReadReply, ServerState, ServerStatus, Source,
-    WriteReply,
+    StorageStatus, WriteReply,
 };
 pub use verdict::{CheckReport, PromiseReport, PromiseResult, Verdict, Violation};
 

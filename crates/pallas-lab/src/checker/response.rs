@@ -189,6 +189,15 @@ pub struct DeviceStatus {
     pub state: DeviceState,
     pub epoch: u64,
     pub pending_writes: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub storage: Option<StorageStatus>,
+}
+
+/// The `storage` object of a device's status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageStatus {
+    /// How often the device found its store corrupt or truncated, and kept only the intact rows.
+    pub repair_count: u64,
 }
 
 #[cfg(test)]

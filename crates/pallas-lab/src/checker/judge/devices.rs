@@ -1,10 +1,12 @@
 //! Follows each device's store through the lab's actions, and checks order, retention and epochs against it.
 //!
-//! A snapshot or a clone copies the tracked state, a rollback restores it, and a wipe or corruption resets it. Each
-//! action thus waives exactly the obligations of the data that it removed.
+//! A snapshot or a clone copies the tracked state, a rollback restores it, and a wipe resets it. Each action thus
+//! waives exactly the obligations of the data that it removed. Corruption keeps the order of writes, and moves the
+//! unlogged ones to a [`CorruptedOutbox`].
 
 use std::collections::{HashMap, HashSet};
 
+use super::corruption::{CorruptedOutbox, Corruptions};
 use super::log::Log;
 use super::reads::{OwnWrite, Read};
 use super::servers::Servers;
@@ -17,7 +19,7 @@ use crate::checker::{Check, Consistency, DeviceState, DeviceStatus, Event, Fault
 #[derive(Clone, Copy, Default)]
 struct Predecessors {
     last_logged: Option<WriteIndex>,
-    first_unlogged: Option<WriteIndex>,
+    last_unlogged: Option<WriteIndex>,
     /// The highest epoch that the device reported, and when it first did.
     epoch: Option<(u64, Timestamp)>,
     is_offline: bool,
@@ -33,6 +35,8 @@ struct Store {
     sampled_unlogged_count: usize,
     predecessors: Predecessors,
     replaced: Option<Timestamp>,
+    /// The index in `DeviceJudge::corrupted_outboxes` of this store's last corruption.
+    corruption_index: Option<usize>,
 }
 
 impl Store {
@@ -57,8 +61,8 @@ struct DeviceJudge<'a, 'b> {
     nodes: HashMap<&'a str, Node<'a>>,
     /// Indexed by write. Reset for a write whose store is not certain.
     predecessors: Vec<Predecessors>,
-    /// Keyed by device name, because a clone may hold the same writes.
-    corruptions: HashMap<&'a str, Vec<Timestamp>>,
+    corruptions: Corruptions<'a>,
+    corrupted_outboxes: Vec<CorruptedOutbox>,
 }
 
 /// Returns the history's reads, each with the own writes that its store held.
@@ -69,8 +73,9 @@ pub fn check_devices<'a>(
     servers: &Servers,
     observations: &mut Observations,
 ) -> Vec<Read<'a>> {
-    let (nodes, predecessors, corruptions) = Default::default();
-    let mut judge = DeviceJudge { writes, log, observations, nodes, predecessors, corruptions };
+    let (nodes, predecessors, corrupted_outboxes) = Default::default();
+    let corruptions = Corruptions::new(history, log);
+    let mut judge = DeviceJudge { writes, log, observations, nodes, predecessors, corruptions, corrupted_outboxes };
     let mut reads = Vec::new();
     for &(time, ref event) in &history.events {
         match event {
@@ -96,8 +101,13 @@ pub fn check_devices<'a>(
         }
     }
     for own in reads.iter_mut().flat_map(|read| &mut read.own_writes) {
-        own.may_be_corrupted = judge.may_be_corrupted(&writes.all[own.index]);
+        let write = &writes.all[own.index];
+        own.may_be_skipped = match write.logged {
+            Some(_) => judge.corruptions.may_be_redelivered(write),
+            None => judge.corruptions.may_be_corrupted(write),
+        };
     }
+    judge.check_corrupted_outboxes();
     judge.count_unsampled_writes();
     judge.check_losses();
     (0..writes.all.len()).for_each(|index| judge.check_predecessors(index, servers));
@@ -107,12 +117,23 @@ pub fn check_devices<'a>(
 impl<'a> DeviceJudge<'a, '_> {
     fn apply_fault(&mut self, name: &'a str, fault: &'a Fault, time: Timestamp) {
         let node = self.nodes.entry(name).or_default();
-        if *fault == Fault::Corrupt {
-            self.corruptions.entry(node.device).or_default().push(time);
+        self.corruptions.add_fault(name, node.device, fault, time);
+        if let Some(index) = node.store.corruption_index {
+            self.corrupted_outboxes[index].has_restarted |= !matches!(fault, Fault::Start | Fault::Other { .. });
         }
         match fault {
-            Fault::Destroy | Fault::Wipe | Fault::Corrupt => {
-                node.store = Store { replaced: Some(time), ..Store::default() }
+            Fault::Destroy | Fault::Wipe => node.store = Store { replaced: Some(time), ..Store::default() },
+            Fault::Corrupt => {
+                let Store { accepted, unlogged, predecessors, .. } = std::mem::take(&mut node.store);
+                node.store.predecessors.last_logged = accepted
+                    .into_iter()
+                    .chain(predecessors.last_logged)
+                    .filter(|&index| !self.corruptions.may_be_redelivered(&self.writes.all[index]))
+                    .filter(|&index| self.writes.all[index].logged.is_some())
+                    .max_by_key(|&index| self.writes.all[index].get_position());
+                node.store.replaced = Some(time);
+                node.store.corruption_index = Some(self.corrupted_outboxes.len());
+                self.corrupted_outboxes.push(CorruptedOutbox::new(unlogged));
             }
             Fault::Snapshot => node.snapshot = node.store.clone(),
             Fault::Rollback => node.store = Store { replaced: Some(time), ..node.snapshot.clone() },
@@ -134,10 +155,13 @@ impl<'a> DeviceJudge<'a, '_> {
         if !store.is_current_at(write.sent) {
             self.predecessors[index] = Predecessors::default();
         } else if store.accepted.insert(index) {
+            if let (Some(corruption_index), Some(position)) = (store.corruption_index, write.get_position()) {
+                self.corrupted_outboxes[corruption_index].add_logged_successor(position);
+            }
             let last_position = store.predecessors.last_logged.and_then(|last| self.writes.all[last].get_position());
             if write.logged.is_none() {
                 store.unlogged.push(index);
-                store.predecessors.first_unlogged.get_or_insert(index);
+                store.predecessors.last_unlogged = Some(index);
             } else if write.get_position() > last_position {
                 store.predecessors.last_logged = Some(index);
             }
@@ -163,6 +187,10 @@ impl<'a> DeviceJudge<'a, '_> {
         let is_earlier = |&index: &WriteIndex| self.writes.all[index].accepted.is_some_and(|time| time.precedes(sent));
         let unlogged_count = store.unlogged.partition_point(is_earlier);
         store.sampled_unlogged_count = unlogged_count;
+        if let Some(outbox) = store.corruption_index.map(|index| &mut self.corrupted_outboxes[index]) {
+            let is_retained = status.pending_writes >= (outbox.unlogged.len() + unlogged_count) as u64;
+            outbox.add_status(status, self.log.limit_judgement(is_retained, received));
+        }
         let judgement = self.log.limit_judgement(status.pending_writes >= unlogged_count as u64, received);
         self.observations.add(Check::UnloggedWritePending, judgement, || {
             let first = &self.writes.all[store.unlogged[0]];
@@ -182,7 +210,7 @@ impl<'a> DeviceJudge<'a, '_> {
                 let is_certain = store.is_current_at(read.sent)
                     && write.accepted.is_some_and(|accepted| accepted.precedes(read.sent))
                     && store.accepted.contains(&index);
-                read.own_writes.push(OwnWrite { index, is_certain, may_be_corrupted: false });
+                read.own_writes.push(OwnWrite { index, is_certain, may_be_skipped: false });
             }
         }
         read
@@ -197,47 +225,72 @@ impl<'a> DeviceJudge<'a, '_> {
         }
     }
 
-    /// Whether a store of the write's device was corrupted after the request and before any receipt.
-    fn may_be_corrupted(&self, write: &Write<'_>) -> bool {
-        let mut corruptions = self.corruptions.get(write.request.device.as_str()).into_iter().flatten();
-        corruptions.any(|&time| {
-            !time.precedes(write.sent) && !write.receipts.iter().any(|receipt| receipt.received.precedes(time))
-        })
+    /// Whether a `lost` entry after the predecessors of write `index`, and up to `max_position`, may stand for it.
+    fn has_lost_entry(&self, index: WriteIndex, max_position: u64) -> bool {
+        let predecessor = self.predecessors[index].last_logged.map(|index| &self.writes.all[index]);
+        let predecessor = predecessor.filter(|write| !self.corruptions.may_be_redelivered(write));
+        let min_position = predecessor.and_then(Write::get_position).map_or(0, |position| position + 1);
+        self.corruptions.has_lost_entry(&self.writes.all[index], min_position..=max_position)
+    }
+
+    fn check_corrupted_outboxes(&mut self) {
+        for outbox in &self.corrupted_outboxes {
+            for &index in &outbox.unlogged {
+                let has_lost_entry = self.has_lost_entry(index, outbox.successor_position.unwrap_or(u64::MAX));
+                let judgement = if has_lost_entry { Judgement::Passed } else { outbox.judge_retention() };
+                let write = &self.writes.all[index];
+                self.observations.add(Check::UnloggedWritePending, judgement, || {
+                    format!("{write} was dropped after a corruption, with no `lost` entry and with repair_count 0")
+                });
+            }
+        }
     }
 
     fn check_losses(&mut self) {
         for item in self.log.items.iter().filter(|item| item.outcome == Outcome::Lost) {
             let is_explained = match self.writes.find_logged(item.position) {
-                Some(write) => self.may_be_corrupted(write),
+                Some(write) => self.corruptions.may_be_corrupted(write),
                 None => !self.corruptions.is_empty(),
             };
             self.observations.add(Check::LossExplained, is_explained, || format!("no corruption explains {item:?}"));
         }
     }
 
-    /// Corruption may break an outbox's chain (W3), or erase the store's epoch and keep its outbox (I2). A violation
-    /// by a write that was pending at that time is therefore undecided.
     fn check_predecessors(&mut self, index: WriteIndex, servers: &Servers) {
         let (write, predecessors) = (&self.writes.all[index], self.predecessors[index]);
         let (Some(_), Some(position)) = (write.accepted, write.get_position()) else { return };
-        let failure = if self.may_be_corrupted(write) { Judgement::Undecided } else { Judgement::Violated };
-        let judge_condition = |is_correct| if is_correct { Judgement::Passed } else { failure };
-        if let Some(earlier) = predecessors.last_logged.map(|index| &self.writes.all[index]) {
-            self.observations.add(Check::IssueOrder, judge_condition(earlier.get_position() < Some(position)), || {
+        if let Some(earlier_index) = predecessors.last_logged {
+            let earlier = &self.writes.all[earlier_index];
+            let judgement = if earlier.get_position() < Some(position) {
+                Judgement::Passed
+            } else if self.corruptions.may_be_redelivered(earlier) && self.has_lost_entry(earlier_index, position) {
+                Judgement::Undecided
+            } else {
+                Judgement::Violated
+            };
+            self.observations.add(Check::IssueOrder, judgement, || {
                 format!("{write} is logged at position {position}, before the earlier {earlier}")
             });
         }
         let check = if predecessors.is_offline { Check::OfflineWriteLogged } else { Check::NoGap };
-        match predecessors.first_unlogged.map(|index| &self.writes.all[index]) {
-            Some(earlier) => {
-                self.observations.add(check, failure, || format!("{write} is logged, but not the earlier {earlier}"))
+        match predecessors.last_unlogged {
+            Some(earlier_index) => {
+                let has_lost_entry = self.has_lost_entry(earlier_index, position);
+                let earlier = &self.writes.all[earlier_index];
+                self.observations
+                    .add(check, has_lost_entry, || format!("{write} is logged, but not the earlier {earlier}"))
             }
             None => self.observations.add(check, true, String::new),
         }
         if let Some((epoch, _)) = predecessors.epoch
             && let Some(old_position) = servers.find_saved_position_before(epoch)
         {
-            self.observations.add(Check::NoWriteInOldEpoch, judge_condition(position > old_position), || {
+            // Corruption may erase the store's epoch and keep its outbox (I2).
+            let judgement = match position > old_position {
+                false if self.corruptions.may_be_corrupted(write) => Judgement::Undecided,
+                is_correct => is_correct.into(),
+            };
+            self.observations.add(Check::NoWriteInOldEpoch, judgement, || {
                 format!("{write} was issued in epoch {epoch}, but an older epoch saved its position {position}")
             });
         }

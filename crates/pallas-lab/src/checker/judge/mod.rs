@@ -1,5 +1,6 @@
 //! Judges a history. The change feed gives the commit order, so no check has to search for a linearization.
 
+mod corruption;
 mod devices;
 mod frontier;
 mod log;

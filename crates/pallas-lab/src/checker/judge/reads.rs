@@ -26,8 +26,8 @@ pub struct OwnWrite {
     pub index: WriteIndex,
     /// Whether the reading store had certainly accepted the write before the read began.
     pub is_certain: bool,
-    /// Whether corruption, before or after the read, may have removed the write from its outbox.
-    pub may_be_corrupted: bool,
+    /// Whether corruption, before or after the read, may have let the write's successors enter the log without it.
+    pub may_be_skipped: bool,
 }
 
 pub struct Read<'a> {

@@ -51,7 +51,6 @@ fn pending_write_may_vanish_only_with_its_store() {
         (vec![Fault::Snapshot, Fault::Wipe, Fault::Rollback], true),
         (vec![Fault::Rollback], false),
         (vec![Fault::Wipe], false),
-        (vec![Fault::Corrupt], false),
     ] {
         let mut script = Script::new();
         script.inject_fault("a", Fault::Snapshot);
@@ -129,29 +128,6 @@ fn storage_above_the_cap_is_caught() {
     for (used_bytes, expected) in [(100, &[][..]), (101, &[Check::StorageWithinCap])] {
         let mut script = Script::new();
         script.record(Event::StorageUse { node: "a".into(), used_bytes, cap_bytes: 100 });
-        script.assert_violations(expected);
-    }
-}
-
-#[test]
-fn corruption_waives_the_order_only_of_writes_that_were_pending_in_that_store() {
-    let violation = &[Check::IssueOrder][..];
-    for (node, fault_step, expected) in [("a", 0, violation), ("a", 1, &[]), ("b", 1, violation), ("a", 2, violation)] {
-        let corrupt_at_step = |script: &mut Script, step| {
-            if step == fault_step {
-                script.inject_fault(node, Fault::Corrupt);
-            }
-        };
-        let mut script = Script::new();
-        script.save_write("a", Put, "x", 0);
-        corrupt_at_step(&mut script, 0);
-        let [first, second] = [1, 2].map(|number| script.accept_write("a", Put, "x", number));
-        corrupt_at_step(&mut script, 1);
-        script.commit_write(second);
-        script.commit_write(first);
-        let reply = WriteReply::Saved { write_id: "w2".into(), position: 2, outcome: Outcome::Applied };
-        script.record(Event::WriteReply { request: second, reply });
-        corrupt_at_step(&mut script, 2);
         script.assert_violations(expected);
     }
 }

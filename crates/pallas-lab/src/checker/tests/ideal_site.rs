@@ -22,12 +22,15 @@ struct Write {
     op: Operation,
     id: &'static str,
     number: i64,
+    /// The outbox entry is unreadable.
+    is_lost: bool,
 }
 
 impl Write {
-    /// Returns `None` for a conflict.
+    /// Returns `None` for a conflict or an unreadable entry.
     fn apply_to(self, current: Option<i64>) -> Option<Option<i64>> {
         match self.op {
+            _ if self.is_lost => None,
             Put => Some(Some(self.number)),
             Delete => Some(None),
             Patch => current.map(|_| Some(self.number)),
@@ -42,6 +45,7 @@ struct Store {
     /// Each record as it was read, with the log's length at that time.
     cache: HashMap<&'static str, (Counter, u64)>,
     epoch: u64,
+    repair_count: u64,
 }
 
 struct Site {
@@ -86,7 +90,7 @@ impl Site {
         let op = *[Put, Put, Patch, Increment, Increment, Delete].choose(&mut self.random).unwrap();
         let (id, number) = (*IDS.choose(&mut self.random).unwrap(), self.random.random_range(1..4));
         let request = self.script.send_write(NODES[index].0, op, id, number);
-        self.stores[index].outbox.push(Write { request, op, id, number });
+        self.stores[index].outbox.push(Write { request, op, id, number, is_lost: false });
         Event::WriteReply { request, reply: WriteReply::Pending { write_id: format!("w{}", request.0) } }
     }
 
@@ -102,6 +106,7 @@ impl Site {
         self.positions.insert(write.request, item.position);
         match write.apply_to(record.0) {
             Some(number) => *record = (number, item.position),
+            None if write.is_lost => (item.outcome, item.key, item.op, item.value) = (Outcome::Lost, None, None, None),
             None => item.outcome = Outcome::Conflict,
         }
         let reply =
@@ -131,7 +136,8 @@ impl Site {
     fn sample_device(&mut self, index: usize) -> Event {
         let pending_writes = self.list_writes_after(index, u64::MAX).len() as u64;
         let state = *[DeviceState::Online, DeviceState::Offline].choose(&mut self.random).unwrap();
-        let status = DeviceStatus { state, epoch: self.stores[index].epoch, pending_writes };
+        let storage = Some(StorageStatus { repair_count: self.stores[index].repair_count });
+        let status = DeviceStatus { state, epoch: self.stores[index].epoch, pending_writes, storage };
         Event::DeviceStatus { node: NODES[index].0.into(), sent_us: self.script.advance_time(), status }
     }
 
@@ -143,8 +149,14 @@ impl Site {
             Fault::Rollback => self.stores[index] = self.snapshots[index].clone(),
             Fault::Wipe => self.stores[index] = Store::default(),
             Fault::Corrupt => {
-                self.stores[index].outbox.retain(|_| self.random.random_bool(0.7));
-                self.stores[index].epoch = 0;
+                let pending_count = self.list_writes_after(index, u64::MAX).len();
+                let store = &mut self.stores[index];
+                store.outbox.iter_mut().for_each(|write| write.is_lost |= self.random.random_bool(0.3));
+                if self.random.random_bool(0.5) {
+                    store.outbox.truncate(store.outbox.len() - self.random.random_range(0..=pending_count));
+                    store.repair_count += 1;
+                }
+                store.epoch = 0;
             }
             _ => {}
         }

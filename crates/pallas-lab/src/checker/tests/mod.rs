@@ -1,5 +1,6 @@
 //! Scripted records: each check must catch a planted violation, and must accept the nearest legal history.
 
+mod corruption;
 mod devices;
 mod epochs;
 mod exactly_once;

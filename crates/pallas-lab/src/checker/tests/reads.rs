@@ -178,3 +178,36 @@ fn concurrent_requests_are_overlaid_in_log_order_or_in_any_order_if_unlogged() {
         script.assert_violations(expected);
     }
 }
+
+#[test]
+fn value_that_no_order_of_concurrent_writes_produces_is_caught() {
+    for is_corrupted in [false, true] {
+        for (number, is_correct) in
+            [(110, true), (111, true), (112, true), (113, true), (13, false), (114, false), (1103, false)]
+        {
+            let mut script = Script::new();
+            script.save_write("a", Put, "x", 1000);
+            let requests =
+                [(Put, 10), (Increment, 1), (Increment, 2)].map(|(op, number)| script.send_write("a", op, "x", number));
+            requests.into_iter().for_each(|request| script.reply_pending(request));
+            script.accept_write("a", Increment, "x", 100);
+            script.read_local("a", "x", number);
+            if is_corrupted {
+                script.inject_fault("a", Fault::Corrupt);
+            }
+            let verdict = script.assert_violations(if is_correct { &[] } else { &[Check::OwnWrite] });
+            assert_eq!(get_report(&verdict, Check::OwnWrite).undecided, 0);
+        }
+    }
+}
+
+#[test]
+fn search_of_orders_is_undecided_only_above_its_step_limit() {
+    for (write_count, expected, undecided_count) in [(8, &[Check::OwnWrite][..], 0), (40, &[], 1)] {
+        let mut script = Script::new();
+        let requests: Vec<_> = (0..write_count).map(|number| script.send_write("a", Put, "x", number)).collect();
+        requests.into_iter().for_each(|request| script.reply_pending(request));
+        script.read_local("a", "x", -1);
+        assert_eq!(get_report(&script.assert_violations(expected), Check::OwnWrite).undecided, undecided_count);
+    }
+}

@@ -168,7 +168,12 @@ impl Script {
     }
 
     pub fn sample_device(&mut self, node: &str, state: DeviceState, epoch: u64, pending_writes: u64) {
-        let (sent_us, status) = (self.advance_time(), DeviceStatus { state, epoch, pending_writes });
+        let storage = Some(StorageStatus { repair_count: 0 });
+        self.record_device_status(node, DeviceStatus { state, epoch, pending_writes, storage });
+    }
+
+    pub fn record_device_status(&mut self, node: &str, status: DeviceStatus) {
+        let sent_us = self.advance_time();
         self.record(Event::DeviceStatus { node: node.into(), sent_us, status });
     }
 
