@@ -369,6 +369,13 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/status/findings:
+    get:
+      operationId: listFindings
+      summary: Query the servers, and list the findings that the status page shows
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Findings"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status/stream:
     get:
       operationId: streamStatus
@@ -694,6 +701,19 @@ components:
         charging: {type: boolean}
         suspended: {type: boolean}
         network_changed: {type: boolean}
+    Findings:
+      description: The first says whether work is being saved.
+      type: array
+      items: {$ref: "#/components/schemas/Finding"}
+    Finding:
+      type: object
+      required: [level, headline, details, device_names, progress_percent]
+      properties:
+        level: {type: string, enum: [ok, warning, critical]}
+        headline: {type: string}
+        details: {type: array, items: {type: string}}
+        device_names: {type: array, items: {type: string}}
+        progress_percent: {type: [integer, "null"]}
     Status:
       type: object
       required:

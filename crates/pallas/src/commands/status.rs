@@ -11,6 +11,7 @@ use pallas_status::finding::Finding;
 use pallas_status::server::ServerOverview;
 use reqwest::{Client, StatusCode};
 use serde::Deserialize;
+use serde_json::{Map, Value};
 
 use super::serve::DEFAULT_HTTP_ADDRESS;
 use crate::device_api::{TOKEN_FILE, status_page};
@@ -37,7 +38,11 @@ pub struct StatusArguments {
 #[serde(untagged)]
 enum NodeStatus {
     Server(Box<ServerOverview>),
-    Device(Box<pallas_device::Status>),
+    Device {
+        #[serde(flatten)]
+        status: Box<pallas_device::Status>,
+        findings: Vec<Finding>,
+    },
 }
 
 impl StatusArguments {
@@ -48,18 +53,24 @@ impl StatusArguments {
             let report = self.fetch_body("/v1/report").await.context("only a server writes a --report")?;
             files::replace_file(path, report.as_bytes())?;
         }
+        let mut document: Map<String, Value> = serde_json::from_str(&body)?;
+        if document.contains_key("device") {
+            document.insert("findings".to_owned(), self.fetch_body("/v1/status/findings").await?.parse()?);
+        }
         if self.json {
-            println!("{:#}", body.parse::<serde_json::Value>()?);
+            println!("{:#}", Value::Object(document));
             return Ok(());
         }
-        match serde_json::from_str(&body).ok().context("the status is from another version of pallas; use --json")? {
+        match serde_json::from_value(document.into())
+            .ok()
+            .context("the status is from another version of pallas; use --json")?
+        {
             NodeStatus::Server(overview) => {
                 println!("Site {}, server {}", overview.site, overview.name);
                 print_status(&overview.findings, &overview.list_figures());
             }
-            NodeStatus::Device(status) => {
+            NodeStatus::Device { status, findings } => {
                 println!("Site {}, device {}", status.site, status.device);
-                let findings = status_page::add_device_findings(&status, vec![status_page::describe_site(&status)]);
                 print_status(&findings, &status_page::list_figures(&status));
             }
         }

@@ -54,6 +54,7 @@ pub fn create_router(device: Device, data_directory: &Path, access: AccessArgume
             get(indexes::get_subscription).put(indexes::put_subscription).delete(indexes::delete_subscription),
         )
         .route("/v1/status", get(host::get_status))
+        .route("/v1/status/findings", get(status_page::list_findings))
         .route("/v1/status/stream", get(events::stream_status))
         .route("/v1/host", post(host::update_host));
     let public_routes = Router::new()

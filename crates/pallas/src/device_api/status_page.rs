@@ -1,5 +1,6 @@
 //! The device's status page. It needs no token, and shows no record.
 
+use axum::Json;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use pallas_device::{ConnectionState, Device, Status};
@@ -9,6 +10,18 @@ use pallas_status::page::{HEADERS, render_device_page};
 use pallas_status::server::ServerSnapshot;
 
 pub async fn get_status_page(State(device): State<Device>) -> impl IntoResponse {
+    let (status, findings, snapshot) = query_findings(&device).await;
+    let title = format!("Site {}, device {}", status.site, status.device);
+    (HEADERS, render_device_page(&title, &findings, &list_figures(&status), snapshot.as_ref()))
+}
+
+pub async fn list_findings(State(device): State<Device>) -> Json<Vec<Finding>> {
+    let (_, findings, _) = query_findings(&device).await;
+    Json(findings)
+}
+
+/// Queries the servers, because an idle device's own status outlives its server until the connection times out.
+async fn query_findings(device: &Device) -> (Status, Vec<Finding>, Option<ServerSnapshot>) {
     let answers = device.query_server_statuses().await;
     let status = device.get_status();
     let snapshot = select_snapshot(&answers, status.epoch).filter(|_| !status.is_revoked);
@@ -22,9 +35,8 @@ pub async fn get_status_page(State(device): State<Device>) -> impl IntoResponse 
         }
         _ => vec![describe_site(&status)],
     };
-    let title = format!("Site {}, device {}", status.site, status.device);
     let findings = add_device_findings(&status, site_findings);
-    (HEADERS, render_device_page(&title, &findings, &list_figures(&status), snapshot.as_ref()))
+    (status, findings, snapshot)
 }
 
 /// Selects the server that is in charge or trying to be. One of an epoch before `min_epoch` never counts (rule R4).
@@ -42,7 +54,7 @@ fn select_snapshot(answers: &[Vec<u8>], min_epoch: u64) -> Option<ServerSnapshot
 }
 
 /// Describes the site from the last notice that the device received.
-pub fn describe_site(status: &Status) -> Finding {
+fn describe_site(status: &Status) -> Finding {
     match (status.state, status.restore) {
         (_, Some(restore)) => {
             let remaining_seconds = restore.remaining_seconds.map(u64::from);
@@ -58,7 +70,7 @@ pub fn describe_site(status: &Status) -> Finding {
 }
 
 /// The first of `findings` says whether work is being saved. A fault of the device replaces it.
-pub fn add_device_findings(status: &Status, mut findings: Vec<Finding>) -> Vec<Finding> {
+fn add_device_findings(status: &Status, mut findings: Vec<Finding>) -> Vec<Finding> {
     if let Some(first) = findings.first_mut() {
         if let Some(error) = &status.storage.error {
             *first = Finding::new(Level::Critical, "This device cannot store work.")

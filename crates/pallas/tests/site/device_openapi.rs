@@ -140,6 +140,7 @@ fn every_operation_behaves_as_described() {
         ("unsubscribe", json!({}), 200),
         ("dropIndex", json!({}), 202),
         ("getStatus", json!({}), 200),
+        ("listFindings", json!({}), 200),
         ("streamStatus", json!({}), 200),
         ("updateHost", json!({"body": {"suspended": true}}), 200),
         ("deleteRecord", json!({}), 202),

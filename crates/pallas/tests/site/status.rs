@@ -20,6 +20,7 @@ fn status_metrics_and_logs_describe_the_site_and_reveal_no_record() {
     for arguments in ["--data-dir primary", "--data-dir device-0", &format!("--http {}", primary.http_address)] {
         assert!(site.run_command(&format!("status {arguments}")).contains("Work is being saved."), "{arguments}");
     }
+    assert!(site.run_command("status --data-dir device-0").contains("rebuild"), "expected the server's findings");
     let status: Value = site.run_command("status --data-dir primary --json").parse().unwrap();
     assert_eq!((&status["state"], &status["sealed_position"]), (&json!("serving"), &json!(1)));
     site.assert_command_fails(&format!("status --http {}", devices[0].http_address), "pass its --data-dir");
@@ -40,6 +41,9 @@ fn status_metrics_and_logs_describe_the_site_and_reveal_no_record() {
         std::process::Command::new("grep").args(["-r", "secret-"]).arg(&primary.data_directory).status().unwrap();
     assert_eq!(search.code(), Some(1), "the server's data directory contains plaintext");
     assert!(devices[0].get_text("/").contains("Work is not being saved."));
+    assert!(site.run_command("status --data-dir device-1").contains("Work is not being saved."));
+    let status: Value = site.run_command("status --data-dir device-2 --json").parse().unwrap();
+    assert_eq!(status["findings"][0]["level"], "critical");
     site.assert_command_fails("status --data-dir primary", "no server or device answers");
 }
 
