@@ -61,14 +61,17 @@ impl Finding {
         Self { progress_percent: Some(percent), ..finding }.with_details(estimate).with_details([OUTBOX_ADVICE])
     }
 
-    /// Asks for `count` of the devices in `names`. Returns `None` if `count` is 0.
+    /// Asks for `count` of the devices in `names`, or for any devices if it is empty. Returns `None` if `count` is 0.
     pub(crate) fn request_devices(count: usize, names: &[impl ToString]) -> Option<Self> {
         let selection = if count < names.len() { format!("any {count} of these") } else { "these".to_owned() };
+        let advice = if names.is_empty() {
+            format!("Enrol or connect {}. Any will do, also new ones.", format_count(count as u64, "more device"))
+        } else {
+            format!("Bring {selection} within reach of the Wi-Fi, switched on and with the app open:")
+        };
         let finding =
             Self::new(Level::Critical, format!("The server needs {}.", format_count(count as u64, "more device")))
-                .with_details([format!(
-                    "Bring {selection} within reach of the Wi-Fi, switched on and with the app open:"
-                )]);
+                .with_details([advice]);
         (count > 0).then(|| Self { device_names: names.iter().map(ToString::to_string).collect(), ..finding })
     }
 

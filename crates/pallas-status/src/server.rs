@@ -116,7 +116,12 @@ fn describe_state(status: &ServerStatus) -> Finding {
                 return Finding::describe_outage(&format!("The rebuild failed, and the server will retry: {error}."));
             }
             let restore = status.archive.restore.clone().unwrap_or_default();
-            Finding::describe_rebuild(restore.verified_bytes, restore.total_bytes, restore.remaining_seconds)
+            let is_blocked = status.needed_devices.is_some();
+            if is_blocked && restore.verified_bytes >= restore.total_bytes {
+                return Finding::describe_outage("The rebuild is waiting for more devices.");
+            }
+            let remaining_seconds = restore.remaining_seconds.filter(|_| !is_blocked);
+            Finding::describe_rebuild(restore.verified_bytes, restore.total_bytes, remaining_seconds)
         }
     }
 }

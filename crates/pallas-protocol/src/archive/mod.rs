@@ -298,6 +298,11 @@ impl Archive {
         selector.select_ensemble(members, max_size, &mut self.context.rng)
     }
 
+    /// Counts the devices from which voters and ensembles are selected.
+    pub fn count_eligible_devices(&self) -> usize {
+        self.context.presence.count_eligible_devices()
+    }
+
     /// Records that a sample of devices has been pinged, so that the ensemble can be compared with them.
     pub fn start_survey(&mut self, now: Instant) {
         self.context.presence.ensemble_ranking.start_survey(now);

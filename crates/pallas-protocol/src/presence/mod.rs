@@ -351,4 +351,8 @@ impl Presence {
     fn current_slot(&self) -> u64 {
         self.site_second / u64::from(self.slot_seconds)
     }
+
+    pub fn count_eligible_devices(&self) -> usize {
+        self.devices.values().filter(|device| device.is_eligible()).count()
+    }
 }

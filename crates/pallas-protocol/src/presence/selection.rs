@@ -14,7 +14,7 @@ use crate::time::Instant;
 /// With this many stable devices online, a set consists of stable devices, padded to [`PADDED_SIZE`].
 const MIN_STABLE_COUNT: usize = 5;
 const PADDED_SIZE: usize = GENESIS_VOTER_COUNT;
-const MIN_ENSEMBLE_SIZE: usize = 1 + 2 * FAULT_BOUND;
+pub(crate) const MIN_ENSEMBLE_SIZE: usize = 1 + 2 * FAULT_BOUND;
 /// A member that has been absent for this long is replaced even if its set has enough margin.
 const ABSENCE_LIMIT: Duration = Duration::from_secs(60);
 /// At the start of an epoch, members need this long to connect. Until then their absence says nothing.

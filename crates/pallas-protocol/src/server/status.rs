@@ -13,6 +13,7 @@ use crate::archive::status::PrefetchStatus;
 use crate::archive::{Archive, ArchiveStatus};
 use crate::forced_recovery::LossReport;
 use crate::ids::Member;
+use crate::presence::selection::MIN_ENSEMBLE_SIZE;
 use crate::quorum::get_voter_quorum;
 use crate::register::{EpochStart, Membership, VoterSet};
 use crate::time::Instant;
@@ -85,7 +86,7 @@ pub enum ServerFault {
     TooOld { required: u32, supported: u32 },
 }
 
-/// The server needs at least `count` of the devices in `names`.
+/// The server needs at least `count` of the devices in `names`. If `names` is empty, any devices will do, also new ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NeededDevices {
     pub count: usize,
@@ -93,6 +94,12 @@ pub struct NeededDevices {
 }
 
 impl NeededDevices {
+    /// Returns the shortfall if `device_count` devices are too few to form a new ensemble.
+    pub fn find_site_shortfall(device_count: usize) -> Option<Self> {
+        let count = MIN_ENSEMBLE_SIZE.saturating_sub(device_count);
+        (count > 0).then(|| Self { count, names: Vec::new() })
+    }
+
     /// Returns the shortfall if fewer than `quorum` of `members` are online.
     pub(super) fn find_shortfall(members: Vec<MemberStatus>, quorum: usize) -> Option<Self> {
         let (online, offline): (Vec<_>, Vec<_>) = members.into_iter().partition(|member| member.is_online);
@@ -162,12 +169,14 @@ impl Server {
             prefetch: self.term.is_none().then(|| self.standby.prefetcher.get_status(now)),
             ..ServerStatus::default()
         };
+        let order = self.recovery_order.as_ref();
+        let is_excluded = |member: &Member| order.is_some_and(|order| order.request.excluded.contains_key(member));
         let term_membership = self.term.as_ref().map(|term| &term.value().membership);
         if let Some(membership) = term_membership.or(self.discovery.membership.as_deref()) {
             let voters: VoterSet = membership.voter_sets.iter().flat_map(VoterSet::clone).collect();
             status.voters = list_member_statuses(&voters, is_online);
             status.revoked_keys = membership.revocations.keys().map(|key| key.to_string()).collect();
-            status.needed_devices = find_needed_voters(membership, is_online);
+            status.needed_devices = find_needed_voters(membership, |voter| is_online(voter) || is_excluded(voter));
         }
         if let Some(value) = self.get_newest_value() {
             let open_extent = value.extents.last().into_iter();
@@ -177,9 +186,13 @@ impl Server {
             status.forced_recoveries =
                 value.loss_reports.iter().map(|report| ForcedRecoveryStatus::new(report, self.term.as_ref())).collect();
         }
+        if order.is_some() {
+            status.needed_devices =
+                status.needed_devices.or_else(|| NeededDevices::find_site_shortfall(connected.len()));
+        }
         if let Some(term) = &self.term {
             (status.saved_position, status.sealed_position) = term.get_positions();
-            status.needed_devices = status.needed_devices.or_else(|| term.find_needed_devices());
+            status.needed_devices = status.needed_devices.or_else(|| term.find_needed_devices(&self.context));
         }
         status
     }

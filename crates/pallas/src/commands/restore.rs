@@ -13,8 +13,9 @@ use pallas_net::document::Document;
 use pallas_net::fleet::FleetDirectory;
 use pallas_protocol::forced_recovery::{LostStripes, RecoveryOrder, RecoveryRequest};
 use pallas_protocol::ids::Epoch;
-use pallas_protocol::server::{ForcedRecoveryStatus, ServerState, ServerStatus};
+use pallas_protocol::server::{ForcedRecoveryStatus, NeededDevices, ServerState, ServerStatus};
 use pallas_server::admin::AdminClient;
+use pallas_status::finding::format_count;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -110,30 +111,44 @@ fn force_recovery(order_path: &Path, data_directory: &Path) -> Result<ServerStat
         }
         match describe_blockage(&status) {
             None => last_unblocked_time = Instant::now(),
-            Some(cause) if last_unblocked_time.elapsed() >= BLOCKED_TIMEOUT => bail!(
-                "the spare is still blocked: {cause}; `pallas status` names the devices to bring back, and a new \
-                 `pallas restore request` gives them up too"
-            ),
+            Some(cause) if last_unblocked_time.elapsed() >= BLOCKED_TIMEOUT => {
+                bail!("the spare is still blocked: {cause}")
+            }
             Some(_) => {}
         }
         std::thread::sleep(POLL_INTERVAL);
     }
 }
 
+/// Returns the cause and its remedy.
 fn describe_blockage(status: &ServerStatus) -> Option<String> {
+    const REMEDY: &str =
+        "`pallas status` names the devices to bring back, and a new `pallas restore request` gives them up too";
     let blocked_stripe_count = status.archive.restore.as_ref().map_or(0, |restore| restore.blocked_stripe_count);
     if blocked_stripe_count > 0 {
-        Some(format!("the connected devices cannot complete {blocked_stripe_count} stripes"))
+        Some(format!("the connected devices cannot complete {blocked_stripe_count} stripes; {REMEDY}"))
     } else if status.state == ServerState::Standby {
         Some(status.fault.as_ref().map_or("another server is in charge".to_owned(), ToString::to_string))
     } else {
-        status.needed_devices.as_ref().map(|needed| format!("it needs {} more devices", needed.count))
+        let needed = status.needed_devices.as_ref()?;
+        Some(if needed.names.is_empty() {
+            format!("{}; it then serves without a new order", format_enrolment_advice(needed))
+        } else {
+            format!("it needs {}; {REMEDY}", format_count(needed.count as u64, "more device"))
+        })
     }
+}
+
+fn format_enrolment_advice(needed: &NeededDevices) -> String {
+    format!("enrol {}, any will do", format_count(needed.count as u64, "more device"))
 }
 
 fn print_request(request: &RecoveryRequest) {
     println!("Site:              {}", request.site_name);
     println!("Connected devices: {}", request.connected_device_count);
+    if let Some(needed) = NeededDevices::find_site_shortfall(request.connected_device_count) {
+        println!("Too few to serve:  {}", format_enrolment_advice(&needed));
+    }
     println!("Devices given up:  {}", format_names(request.excluded.values()));
     println!("At risk:           writes after position {} whose authors are gone too", request.sealed_position.0);
     let LostStripes { hashes, segment_ranges } = &request.lost_stripes;

@@ -133,6 +133,27 @@ fn flood_loses_no_sealed_write_and_no_write_of_a_surviving_author() {
     wait_for_visit_count(reader, 2 * TABLET_COUNT + 4 * PHONE_COUNT);
 }
 
+#[test]
+fn order_with_three_survivors_asks_for_two_new_devices() {
+    const ADVICE: &str = "enrol 2 more devices, any will do";
+    let (mut site, mut primary, mut devices) = Site::start_with_server_arguments(TABLET_COUNT, SERVER_ARGUMENTS);
+    devices[0].save_write("PUT", "stock/ors", &json!({"count": 5}));
+    primary.kill();
+    devices.truncate(3);
+    enqueue_visits(&devices);
+    let spare = start_connected_spare(&mut site, devices.len());
+    create_order(&site);
+    assert!(site.run_command("restore request --data-dir spare --output second-request").contains(ADVICE));
+    site.assert_command_fails("restore force order --data-dir spare", ADVICE);
+    let status = site.run_command("status --data-dir spare");
+    assert!(status.contains("Enrol or connect 2 more devices."), "{status}");
+    assert!(!status.contains("device-6") && !status.contains("% done"), "{status}");
+
+    devices.extend([site.start_device(""), site.start_device("")]);
+    spare.wait_for_state("serving");
+    wait_for_visit_count(&devices[0], 8);
+}
+
 /// Runs `sql` on the store of each device, while its process is stopped.
 fn edit_stores(devices: &mut [Node], sql: &str) {
     for device in devices {

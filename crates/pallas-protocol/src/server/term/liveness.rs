@@ -171,9 +171,14 @@ impl Term {
     }
 
     /// Names the devices that the tail's recovery, the outstanding proposal or the ensemble is waiting for.
-    pub fn find_needed_devices(&self) -> Option<NeededDevices> {
+    pub fn find_needed_devices(&self, context: &Context) -> Option<NeededDevices> {
         if let Phase::RecoveringTail(recovery) = &self.phase {
             return recovery.find_needed_devices(&self.roster);
+        }
+        if matches!(self.phase, Phase::CommittingRestorePoint(_)) && self.proposer.is_idle() {
+            // The epoch's first value is not proposed yet, so any eligible device can join its sets.
+            return NeededDevices::find_site_shortfall(context.archive.count_eligible_devices())
+                .or_else(|| self.find_needed_ensemble_members());
         }
         find_needed_voters(&self.proposer.newest_value().membership, |voter| self.is_online(voter))
             .or_else(|| self.find_needed_ensemble_members())
