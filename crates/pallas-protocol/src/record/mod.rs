@@ -26,6 +26,15 @@ pub const CHUNK_COLLECTION: &str = "_attachment_chunks";
 /// Holds one record per resolved conflict, under the decimal position of the conflicting entry.
 pub const RESOLVED_CONFLICT_COLLECTION: &str = "_resolved_conflicts";
 
+/// Holds two records per used invitation. Only the server writes them.
+pub const ENROLMENT_COLLECTION: &str = "_enrolments";
+
+/// Returns whether `collection` holds the records, attachments or index definitions of apps, which can move to another site.
+pub fn is_portable_collection(collection: &str) -> bool {
+    !is_reserved_collection(collection)
+        || matches!(collection, INDEX_COLLECTION | ATTACHMENT_COLLECTION | CHUNK_COLLECTION)
+}
+
 /// Returns the collection whose permissions apply to `key`. The id of an attachment or of one of its chunks starts
 /// with the collection of its record and a NUL character, which no collection name contains.
 pub fn get_owning_collection(key: &pallas_codec::entry::RecordKey) -> &str {

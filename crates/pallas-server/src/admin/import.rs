@@ -3,9 +3,10 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use pallas_codec::entry::WritePosition;
 use pallas_protocol::merge_policy::MergePolicy;
+use pallas_protocol::record::is_portable_collection;
 use pallas_protocol::write::AdmittedWrite;
 use parking_lot::Mutex;
 
@@ -52,6 +53,10 @@ impl Importer {
     /// Adds `writes` to the client's `current_load`. A failure ends that load.
     pub fn stage_writes(&self, current_load: &mut Option<BulkLoad>, writes: Vec<AdmittedWrite>) -> Result<()> {
         let load = self.open_load(current_load.take())?;
+        for change in writes.iter().flat_map(|admitted| &admitted.write.changes) {
+            let collection = &change.key.collection;
+            ensure!(is_portable_collection(collection), "collection name {collection:?} is reserved");
+        }
         self.store.stage_writes(writes)?;
         *current_load = Some(load);
         Ok(())

@@ -11,11 +11,16 @@ use crate::runtime::ServerHandle;
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Ignores letter case, unless a device has exactly this `name`.
 pub(super) async fn find_devices(handle: &ServerHandle, name: &str) -> Result<Vec<HolderStatus>> {
     let revoked_keys = handle.get_status().await?.revoked_keys;
-    let devices = handle.call(|server, _| server.archive().list_holders()).await?;
+    let mut devices = handle.call(|server, _| server.archive().list_holders()).await?;
+    devices.retain(|device| device.name.to_lowercase() == name.to_lowercase());
+    if devices.iter().any(|device| device.name == name) {
+        devices.retain(|device| device.name == name);
+    }
     let (revoked, unrevoked): (Vec<_>, Vec<_>) =
-        devices.into_iter().filter(|device| device.name == name).partition(|device| revoked_keys.contains(&device.key));
+        devices.into_iter().partition(|device| revoked_keys.contains(&device.key));
     Ok(if unrevoked.is_empty() { revoked } else { unrevoked })
 }
 

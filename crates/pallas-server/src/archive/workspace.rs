@@ -34,7 +34,11 @@ impl WorkspaceIo for DiskWorkspace {
         let mut inventory = self.files.list_inventory().map_err(WorkError::from_cause)?;
         if let Some(directory) = &self.seed_directory {
             match StripeFiles::open_seed(directory).list_inventory() {
-                Ok(seed) => inventory.stripes.extend(seed.stripes),
+                Ok(seed) => {
+                    let stripe_count = seed.stripes.len();
+                    tracing::info!(path = %directory.display(), stripe_count, "listed the seed directory");
+                    inventory.stripes.extend(seed.stripes);
+                }
                 Err(error) => tracing::warn!(path = %directory.display(), %error, "cannot read the seed directory"),
             }
         }

@@ -7,6 +7,7 @@ use anyhow::Context;
 use clap::Args;
 use pallas_net::{Credential, files};
 use pallas_protocol::identity::Role;
+use pallas_status::finding::format_count;
 
 use super::authority::AuthorityArguments;
 use super::credential::{AccessArguments, create_credential_file};
@@ -49,7 +50,7 @@ impl InviteArguments {
             });
             println!("{:#}", serde_json::Value::from_iter(entries));
         } else {
-            println!("Wrote {} invitations to {}.", invitations.len(), self.output.display());
+            println!("Wrote {} to {}.", format_count(invitations.len() as u64, "invitation"), self.output.display());
             println!("Print the file, then delete it: anyone who has an unused invitation can join the site.");
         }
         Ok(())

@@ -27,7 +27,6 @@ pub enum Command {
     Serve(serve::ServeCommand),
     /// Show whether work is being saved, and whether the site could rebuild
     Status(status::StatusArguments),
-    /// Load existing data into a running server
     /// Load NDJSON, FHIR bulk or CSV files into a running server
     Import(import::ImportCommand),
     /// Check whether the site could rebuild now, and at its emptiest hour of the past week

@@ -63,27 +63,28 @@ fn parse_key(text: &str) -> Option<PublicKey> {
     hex::FromHex::from_hex(text).ok().map(PublicKey)
 }
 
-/// A revocation is permanent, so a name must denote exactly one key.
+/// A revocation is permanent, so a name must denote exactly one key. Letter case counts only if a name matches exactly.
 fn resolve_target(target: &str, authority: &Authority, server: Option<&mut AdminClient>) -> anyhow::Result<PublicKey> {
     if let Some(key) = parse_key(target) {
         return Ok(key);
     }
-    let mut keys = BTreeMap::new();
-    if let Some(server) = server {
-        for device in server.find_devices(target)? {
-            let presence = if device.is_online {
-                "online".to_owned()
-            } else {
-                format!("absent for {}", format_duration(device.absent_seconds))
-            };
-            keys.extend(parse_key(&device.key).map(|key| (key, presence)));
-        }
-    }
-    if keys.is_empty()
-        && let Authority::Fleet { fleet, site } = authority
-    {
-        let subjects = fleet.list_issued(&site.name)?.into_iter().filter(|subject| subject.name == target);
-        keys.extend(subjects.map(|subject| (subject.key, subject.role.to_string())));
+    let devices = server.map(|server| server.find_devices(target)).transpose()?.unwrap_or_default();
+    let has_exact_device = devices.iter().any(|device| device.name == target);
+    let subjects = match authority {
+        Authority::Fleet { fleet, site } if !has_exact_device => fleet.list_issued(&site.name)?,
+        _ => Vec::new(),
+    };
+    let has_exact_name = has_exact_device || subjects.iter().any(|subject| subject.name == target);
+    let is_match = |name: &str| name == target || !has_exact_name && name.to_lowercase() == target.to_lowercase();
+    let subjects = subjects.iter().filter(|subject| is_match(&subject.name));
+    let mut keys: BTreeMap<_, _> = subjects.map(|subject| (subject.key, subject.role.to_string())).collect();
+    for device in devices.iter().filter(|device| is_match(&device.name)) {
+        let presence = if device.is_online {
+            "online".to_owned()
+        } else {
+            format!("absent for {}", format_duration(device.absent_seconds))
+        };
+        keys.extend(parse_key(&device.key).map(|key| (key, presence)));
     }
     if keys.len() > 1 {
         let lines: String = keys.iter().map(|(key, description)| format!("\n  {key} ({description})")).collect();

@@ -56,6 +56,10 @@ pub fn read_device_list(
     let name_index = reader.find_column(NAME_COLUMNS).expect("the header contains a key column");
     let role_index = reader.find_column(ROLE_COLUMNS);
     ensure!(role_index.is_some() || roles.0.is_empty(), "the header has no column \"role\"; add it, or omit --roles");
+    ensure!(
+        role_index.is_none() || !roles.0.is_empty(),
+        "the file has a role column, but no role is defined; pass --roles FILE, or delete the column"
+    );
     let (mut devices, mut lines_by_name) = (Vec::new(), HashMap::new());
     for row in reader {
         let row = row?;
@@ -93,6 +97,12 @@ mod tests {
         let devices = read_with_roles("Name;Device_Name;Role\nAna; Store\u{a0}1 ;CLERK\n").unwrap();
         let access = Access { write: ["stock".to_owned()].into_iter().collect(), ..Access::default() };
         assert_eq!(devices, [ListedDevice { name: "Store 1".into(), role: "clerk".into(), access }]);
+    }
+
+    #[test]
+    fn role_column_without_definitions_asks_for_the_roles_file() {
+        let result = read_device_list("name,role\na,Nurse\n".as_bytes(), &Roles::default(), &Access::default());
+        assert!(result.unwrap_err().to_string().contains("pass --roles FILE"));
     }
 
     #[test]

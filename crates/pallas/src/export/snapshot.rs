@@ -4,7 +4,7 @@ use anyhow::{Result, bail, ensure};
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_protocol::query::{ChangeFilter, MAX_PAGE_ITEMS, Page, Query, QueryResult, Record};
 use pallas_protocol::record::{
-    ATTACHMENT_COLLECTION, CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, is_reserved_collection,
+    ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, is_portable_collection, is_reserved_collection,
 };
 use pallas_server::admin::AdminClient;
 
@@ -50,8 +50,8 @@ impl Snapshot {
         visit_pages!(self.client, Collections, |after| Query::Collections { after, limit: MAX_PAGE_ITEMS }, |name| {
             existing.push(name)
         });
+        existing.retain(|name| is_portable_collection(name));
         if collections.is_empty() {
-            existing.retain(|name| name != RESOLVED_CONFLICT_COLLECTION);
             return Ok(existing.into_iter().map(|name| (name, String::new())).collect());
         }
         let mut scopes = Vec::new();
@@ -86,7 +86,7 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Visits the entries after position `start` that `filter` matches, in commit order.
+    /// Visits the entries after position `start` that `filter` matches, in commit order. Enrolments are omitted.
     pub fn visit_entries(
         &mut self,
         filter: &ChangeFilter,
@@ -97,7 +97,11 @@ impl Snapshot {
             self.client,
             Entries,
             |after| Query::Changes { filter: filter.clone(), after: after.unwrap_or(start), limit: MAX_PAGE_ITEMS },
-            |entry| if entry.position > self.position { return Ok(()) } else { visit(&entry)? }
+            |entry| if entry.position > self.position {
+                return Ok(());
+            } else if entry.key.collection != ENROLMENT_COLLECTION {
+                visit(&entry)?
+            }
         );
         Ok(())
     }

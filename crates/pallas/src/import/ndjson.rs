@@ -6,7 +6,9 @@ use std::io::{BufRead, Read};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indexmap::IndexMap;
 use pallas_codec::entry::{Operation, Outcome, RecordKey};
-use pallas_protocol::record::{RESOLVED_CONFLICT_COLLECTION, is_reserved_collection};
+use pallas_protocol::record::{
+    ENROLMENT_COLLECTION, RESOLVED_CONFLICT_COLLECTION, is_portable_collection, is_reserved_collection,
+};
 use pallas_protocol::write::{Change, MAX_WRITE_BYTES};
 use serde_json::value::RawValue;
 
@@ -86,10 +88,12 @@ fn read_text_member(members: &Members<'_>, name: &str) -> Result<String> {
 }
 
 fn convert_export_line(line: ExportLine<'_>, options: &RowOptions) -> Result<Option<Row>> {
-    // The marker of a resolved conflict names a position, which means something else in this site.
-    if !line.outcome.is_none_or(Outcome::is_effective) || line.collection == RESOLVED_CONFLICT_COLLECTION {
+    // Resolved conflicts and enrolments name positions and keys of the site that exported them.
+    let is_site_state = matches!(&*line.collection, RESOLVED_CONFLICT_COLLECTION | ENROLMENT_COLLECTION);
+    if !line.outcome.is_none_or(Outcome::is_effective) || is_site_state {
         return Ok(None);
     }
+    ensure!(is_portable_collection(&line.collection), "collection name {:?} is reserved", line.collection);
     let value = line.decode_value()?;
     let renamed = options.collection.as_deref().filter(|_| !is_reserved_collection(&line.collection));
     let key = RecordKey { collection: renamed.map_or(line.collection, Cow::from).into(), id: line.id.into() };

@@ -118,3 +118,40 @@ fn revoking_an_administrator_voids_only_unused_invitations() {
     early.save_write("PUT", "stock/ors", &json!({"count": 5}));
     assert_blocked(&start_invited_device(&mut site, "late"));
 }
+
+#[test]
+fn enrolments_are_neither_exported_nor_imported() {
+    let (mut site, primary, _devices) = Site::start(7);
+    invite_devices(&site, "--fleet-dir fleet --site north", "name\nstore\n");
+    let _store = start_invited_device(&mut site, "store");
+    wait_until("the enrolment is saved", || primary.get_status()["saved_position"] == 2);
+    assert_eq!(site.run_command("export --data-dir primary"), "");
+    assert_eq!(site.run_command("export --data-dir primary --history"), "");
+    site.assert_command_fails("export --data-dir primary --collection _enrolments", "has no collection");
+
+    let write_line = |collection: &str| {
+        let line = json!({"time_ms": 1, "device": 0, "collection": collection, "id": "a", "op": "put", "value": {}});
+        fs::write(site.get_path("rows.ndjson"), format!("{line}\n")).unwrap();
+    };
+    write_line("_enrolments");
+    assert!(site.run_command("import --data-dir primary rows.ndjson").contains("Imported 0 rows"));
+    site.assert_command_fails("import --data-dir primary --format trace rows.ndjson", "is reserved");
+    write_line("_other");
+    site.assert_command_fails(
+        "import --data-dir primary rows.ndjson",
+        "line 1: collection name \"_other\" is reserved",
+    );
+    assert_eq!(primary.get_status()["saved_position"], 2);
+}
+
+#[test]
+fn revocation_ignores_letter_case_unless_a_name_matches_exactly() {
+    let (site, _primary, devices) = Site::start(8);
+    site.issue_credential("administrator", "admin");
+    site.issue_credential("server", "Device-1");
+    site.run_command("revoke Device-1 --fleet-dir fleet --site north --data-dir primary");
+    site.run_command("revoke DEVICE-0 --credential admin.credential --data-dir primary");
+    site.assert_command_fails("revoke DEVICE-1 --fleet-dir fleet --site north --output revocation", "several keys");
+    assert_blocked(&devices[0]);
+    assert_eq!(devices[1].save_write("PUT", "stock/ors", &json!({"count": 5}))["outcome"], "applied");
+}

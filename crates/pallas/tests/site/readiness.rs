@@ -86,4 +86,5 @@ fn spare_takes_intact_stripes_from_a_seed_directory_and_pulls_damaged_ones() {
         std::fs::write(entry.unwrap().path(), "damaged").unwrap();
     }
     assert!(rebuild_from_seed("second-spare") >= stored_bytes);
+    assert!(std::fs::read_to_string(site.get_path("first-spare.log")).unwrap().contains("listed the seed directory"));
 }

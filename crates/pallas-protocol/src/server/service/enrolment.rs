@@ -12,9 +12,8 @@ use pallas_codec::signing::PublicKey;
 
 use super::producer_table::ProducerTable;
 use crate::identity::{Peer, RevocationList};
+use crate::record::ENROLMENT_COLLECTION;
 use crate::write::{AdmittedWrite, Change, Write};
-
-const ENROLMENT_COLLECTION: &str = "_enrolments";
 
 #[derive(Debug, Default)]
 pub struct Enrolments {
