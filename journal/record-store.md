@@ -50,4 +50,5 @@ the overlap. Smaller runs cost more filter lookups for each `patch`.
 
 Building three indexes takes 28 core-seconds. During ingest that would add a fifth to a rebuild on two cores, and storing
 them in stripes would add bytes to the link. They are built after serving starts, at low priority. The cost is that index
-queries are refused for 11 s on four cores and 15 s on two.
+queries are refused for 11 s on four cores and 15 s on two. With them the reference site was ready after 68.6 s, against
+70.1 s for an earlier build without them.
