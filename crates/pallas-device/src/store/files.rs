@@ -12,7 +12,7 @@ use pallas_protocol::storage::StorageError;
 use rusqlite::ErrorCode;
 
 use super::Store;
-use super::key::load_store_key;
+use super::key::StoreKey;
 use super::quota::MIN_FREE_DISK_BYTES;
 use super::row_codec::RowCodec;
 use crate::OpenError;
@@ -52,6 +52,7 @@ impl Failure {
 /// What outlives a [`Store`], which is opened anew after every failure.
 pub struct StoreFiles {
     pub(super) directory: PathBuf,
+    pub(super) key: StoreKey,
     pub(super) codec: RowCodec,
     pub(super) cap_bytes: u64,
     pub(super) needs_salvage: Cell<bool>,
@@ -63,9 +64,11 @@ pub struct StoreFiles {
 
 impl StoreFiles {
     pub fn new(directory: &Path, cap_bytes: u64, host_key: Option<&DataKey>) -> Result<Rc<Self>, OpenError> {
+        let key = StoreKey::load(directory, host_key)?;
         Ok(Rc::new(Self {
             directory: directory.to_owned(),
-            codec: RowCodec(load_store_key(directory, host_key)?),
+            codec: RowCodec(key.key.clone()),
+            key,
             cap_bytes,
             needs_salvage: Cell::default(),
             disk_full_time: Cell::default(),

@@ -16,26 +16,41 @@ const DOMAIN: &str = "pallas device store key";
 /// Takes the place of the host's key if it supplies none. It protects nothing.
 const DEFAULT_HOST_KEY: DataKey = DataKey([0; 32]);
 
-/// Loads or creates the store key. A store that had no `host_key` so far is put under it.
-pub fn load_store_key(directory: &Path, host_key: Option<&DataKey>) -> Result<DataKey, OpenError> {
-    let host_key = host_key.unwrap_or(&DEFAULT_HOST_KEY);
-    let paths = KEY_FILES.map(|name| directory.join(name));
-    let copies = paths.iter().map(|path| read_copy(path)).collect::<Result<Vec<_>, _>>()?;
-    let store_key = match copies.iter().find_map(|copy| strip_checksum(0, copy)) {
-        Some(wrapped) => [host_key, &DEFAULT_HOST_KEY]
-            .into_iter()
-            .find_map(|key| key.decrypt(DOMAIN, wrapped).ok()?.try_into().ok().map(DataKey))
-            .ok_or(OpenError::WrongEncryptionKey)?,
-        None => DataKey::generate(&mut rand::rng()),
-    };
-    let contents = append_checksum(0, &host_key.encrypt(DOMAIN, &store_key.0));
-    for (path, _) in paths.iter().zip(&copies).filter(|(_, copy)| **copy != contents) {
-        match replace_file(path, &contents) {
-            Err(error) if copies.contains(&contents) => tracing::warn!(%error, "the store key has only one copy"),
-            result => result?,
-        }
+pub struct StoreKey {
+    pub key: DataKey,
+    /// What each of [`KEY_FILES`] should hold.
+    file_contents: Vec<u8>,
+}
+
+impl StoreKey {
+    /// Loads or generates the store key, and writes nothing. A store that had no `host_key` so far is put under it.
+    pub fn load(directory: &Path, host_key: Option<&DataKey>) -> Result<Self, OpenError> {
+        let host_key = host_key.unwrap_or(&DEFAULT_HOST_KEY);
+        let key = match read_copies(directory)?.iter().find_map(|copy| strip_checksum(0, copy)) {
+            Some(wrapped) => [host_key, &DEFAULT_HOST_KEY]
+                .into_iter()
+                .find_map(|key| key.decrypt(DOMAIN, wrapped).ok()?.try_into().ok().map(DataKey))
+                .ok_or(OpenError::WrongEncryptionKey)?,
+            None => DataKey::generate(&mut rand::rng()),
+        };
+        Ok(Self { file_contents: append_checksum(0, &host_key.encrypt(DOMAIN, &key.0)), key })
     }
-    Ok(store_key)
+
+    /// Replaces each copy that is missing, damaged or outdated. Call this before the key encrypts any row.
+    pub fn write_copies(&self, directory: &Path) -> Result<(), FileError> {
+        let (copies, contents) = (read_copies(directory)?, &self.file_contents);
+        for (name, _) in KEY_FILES.iter().zip(&copies).filter(|(_, copy)| *copy != contents) {
+            match replace_file(&directory.join(name), contents) {
+                Err(error) if copies.contains(contents) => tracing::warn!(%error, "the store key has only one copy"),
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+}
+
+fn read_copies(directory: &Path) -> Result<Vec<Vec<u8>>, FileError> {
+    KEY_FILES.iter().map(|name| read_copy(&directory.join(name))).collect()
 }
 
 fn read_copy(path: &Path) -> Result<Vec<u8>, FileError> {

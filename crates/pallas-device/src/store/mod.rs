@@ -68,6 +68,7 @@ impl Store {
     fn open_files(files: &Rc<StoreFiles>) -> Result<Self, Failure> {
         let mut quota = Quota::new(files.cap_bytes);
         files.adjust_disk_reserve(quota.disk_reserve_bytes())?;
+        files.key.write_copies(&files.directory).map_err(|error| error.cause)?;
         if files.needs_salvage.take() {
             tracing::error!("the store is damaged; copying its intact rows into a new one");
             salvage::salvage_database(&files.directory, &files.codec)?;

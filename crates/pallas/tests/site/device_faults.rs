@@ -73,6 +73,26 @@ fn rolled_back_and_cloned_stores_lose_and_repeat_no_write() {
 }
 
 #[test]
+fn a_device_with_a_damaged_key_waits_for_disk_space() {
+    let (site, _primary, mut devices) = Site::start(8);
+    let mut device = devices.pop().unwrap();
+    let shim = restart_under_shim(&site, &mut device, 0);
+    device.kill();
+    for name in ["site-binding", "store-key", "store-key-copy"] {
+        let path = site.get_path("device-7").join(name);
+        let mut contents = fs::read(&path).unwrap();
+        let middle_index = contents.len() / 2;
+        contents[middle_index] ^= 1;
+        fs::write(&path, contents).unwrap();
+    }
+    shim.set_disk_fault(DiskFault::Full, true).unwrap();
+    device.start();
+    assert_eq!(send_write(&device).0, 507);
+    shim.set_disk_fault(DiskFault::Full, false).unwrap();
+    assert_saved_in_order(&device, &[retry_write(&device)]);
+}
+
+#[test]
 fn a_damaged_database_is_repaired_and_its_outbox_is_saved() {
     let (site, _primary, mut devices) = Site::start(8);
     let mut device = devices.pop().unwrap();
