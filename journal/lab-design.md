@@ -35,3 +35,20 @@ machines cover the real file system. Only nodes that an event may hit load the s
 
 The price is one machine per site that must stay up. A step names a node and one of a fixed set of actions; a follower
 builds every command line from its own copy of the scenario.
+
+## What the first runs found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With 600 devices, some exited with "address in use". | The machine assigned ephemeral ports from 16384, inside the lab's range. | The range is 8500 to 16383. |
+| The primary restarted with 2,032 fewer writes than the model. | The last `pallas import` overstated the bytes still to come, so the server kept that part staged. | The last part declares none. |
+| The preload idled for 70 s after a group left. | The server notices a silent, idle device only at its idle timeout. | Leaving devices close their connections: 0.5 s. |
+| In the stampede, 1% of the requests were issued 7 s late. | 600 backlogs queued on the trace's fair lock ahead of the arrivals. | One backlog reads at a time. |
+| With 3,000 devices, 1% of the packets were 38 to 73 ms late. | First guess: the 2,100 copies of a beacon, sent at once. Staggering them did not help (65 ms). The relay thread was competing with the processes that it woke. | A higher priority for that thread, where permitted: 15 ms at 2 GB and 35 ms at 20 GB, still above the 5 ms limit. Time to ready at 20 GB stayed the same (84.7 and 84.5 s). |
+| Two random runs failed: a device exited at its start. | In the product. The device's files were corrupt, and its disk too full for new ones. Fixing the site binding, the first file in the log, only exposed the store key. | The device starts, and waits for space. |
+| 24 random runs on 8 cores, and 600 devices on 2 cores, did not drain. | The host was saturated. | 12 runs on 8 cores; 8 cores for 600 devices. |
+
+The preload of 20 GB is bound by the processor: generation and the checker's model take about 2.5 cores, and the import
+and the server take over 3, at about 150 MB/s. Building and placing the segments takes about as long again. Its last
+wait, of up to 60 s until absent voters are replaced, could be avoided by connecting the groups that will leave later
+than the others. That would also lower their share of the fragments and make the rebuild easier, so the wait stays.
