@@ -11,6 +11,11 @@ use std::path::Path;
 
 use super::row_codec::{append_checksum, strip_checksum};
 
+/// A commit number and its checksum.
+const COPY_BYTES: usize = 12;
+/// All copies fit into one sector. They keep a bit flip in the marker from costing the device its membership.
+const COPY_COUNT: usize = 8;
+
 pub struct CommitMarker(File);
 
 impl CommitMarker {
@@ -24,17 +29,19 @@ impl CommitMarker {
             .map(Self)
     }
 
-    /// Commit numbers wrap around.
+    /// Commit numbers wrap around. A marker without an intact copy may have been ahead, and so counts as ahead.
     pub fn is_ahead_of(&mut self, commit_number: i32) -> io::Result<bool> {
         let mut contents = Vec::new();
         self.0.read_to_end(&mut contents)?;
-        let marked_number =
-            strip_checksum(0, &contents).and_then(|bytes| bytes.try_into().ok()).map(i32::from_le_bytes);
-        Ok(marked_number.is_some_and(|marked_number| marked_number.wrapping_sub(commit_number) > 0))
+        if contents.is_empty() && commit_number == 0 {
+            return self.record_commit(0).and_then(|()| self.0.sync_data()).map(|()| false);
+        }
+        let mut copies = contents.chunks(COPY_BYTES).filter_map(|copy| strip_checksum(0, copy)?.try_into().ok());
+        Ok(copies.next().is_none_or(|copy| i32::from_le_bytes(copy).wrapping_sub(commit_number) > 0))
     }
 
     /// Has no fsync of its own, which would double the latency of every write.
     pub fn record_commit(&self, commit_number: i32) -> io::Result<()> {
-        self.0.write_all_at(&append_checksum(0, &commit_number.to_le_bytes()), 0)
+        self.0.write_all_at(&append_checksum(0, &commit_number.to_le_bytes()).repeat(COPY_COUNT), 0)
     }
 }

@@ -52,13 +52,15 @@ impl Store {
         let mut store = files.run_operation(|| Self::open_files(files))?;
         let has_lost_commits = files.run_operation(|| Ok(store.marker.is_ahead_of(store.commit_number)?))?;
         if has_lost_commits && !was_salvaged {
-            // A part of the log may now lie over newer pages of the database.
+            let commit_number = store.commit_number;
+            drop(store);
+            files.run_operation(|| Ok(salvage::replay_damaged_log(&files.directory, commit_number)?))?;
             files.needs_salvage.set(true);
             return Err(StorageError::Corrupt);
         }
         store.persist_recovered_log()?;
         if has_lost_commits {
-            tracing::error!("the store has lost its newest commits, and with them any write that was still pending");
+            tracing::error!("the log of the store was damaged or truncated; some pending writes may be lost");
             invalidate_member(&mut store)?;
         }
         files.repair_count.update(|count| count + u64::from(was_salvaged || has_lost_commits));

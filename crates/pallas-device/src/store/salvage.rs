@@ -11,8 +11,9 @@ use pallas_protocol::storage::Table;
 use super::database::{Database, PAGE_BYTES};
 use super::files::Failure;
 use super::row_codec::RowCodec;
-use super::{DATABASE_FILE, LOG_FILE};
+use super::{DATABASE_FILE, LOG_FILE, LOG_FRAME_BYTES};
 
+const LOG_HEADER_BYTES: usize = 32;
 const COPY_FILE: &str = "salvage.sqlite";
 const COPY_LOG_FILE: &str = "salvage.sqlite-wal";
 
@@ -38,6 +39,43 @@ const SALVAGED_TABLES: [Table; 8] = [
     Table::FragmentStamps,
     Table::Fragments,
 ];
+
+/// Copies the committed frames of the write-ahead log into the database, which must be salvaged next.
+///
+/// SQLite drops every frame after a damaged one, although the rows in them have checksums of their own. The database
+/// keeps `commit_number`, so that it still counts as one that has lost commits.
+pub fn replay_damaged_log(directory: &Path, commit_number: i32) -> io::Result<()> {
+    let log = fs::read(directory.join(LOG_FILE))?;
+    let Some((header, frames)) = log.split_at_checked(LOG_HEADER_BYTES) else { return Ok(()) };
+    let read_field = |header: &[u8], index: usize| u32::from_be_bytes(header.as_chunks().0[index]);
+    // A frame starts with its page number, a page count if it ends a commit, and the two salts of the log's header.
+    // Frames from before the last checkpoint have other salts.
+    let is_current = |frame: &&[u8]| (0..2).any(|salt| read_field(frame, 2 + salt) == read_field(header, 4 + salt));
+    let frames = Vec::from_iter(frames.chunks_exact(LOG_FRAME_BYTES as usize));
+    let first_salts = frames.first().map(|frame| [read_field(frame, 2), read_field(frame, 3)]).unwrap_or_default();
+    // The first salt only counts up, so a bit flip in the header could match an older frame's.
+    let is_like_first = |frame: &&[u8]| (0..2).any(|salt| read_field(frame, 2 + salt) == first_salts[salt]);
+    let frames = Vec::from_iter(
+        frames
+            .into_iter()
+            .filter(|frame| frame[8..16] == header[16..24] || (is_current(frame) && is_like_first(frame))),
+    );
+    let committed_count = frames.iter().rposition(|frame| read_field(frame, 1) != 0).map_or(0, |index| index + 1);
+    let database = File::options().write(true).open(directory.join(DATABASE_FILE))?;
+    let max_page_count = database.metadata()?.len() / PAGE_BYTES + 2 * frames.len() as u64;
+    for frame in &frames[..committed_count] {
+        let (page_number, mut page) =
+            (u64::from(read_field(frame, 0)), frame[frame.len() - PAGE_BYTES as usize..].to_vec());
+        if page_number == 1 {
+            page[HEADER_USER_VERSION_RANGE].copy_from_slice(&commit_number.to_be_bytes());
+        }
+        if (1..=max_page_count).contains(&page_number) {
+            database.write_all_at(&page, (page_number - 1) * PAGE_BYTES)?;
+        }
+    }
+    database.sync_all()?;
+    fs::remove_file(directory.join(LOG_FILE))
+}
 
 /// An interrupted salvage leaves the damaged database in place, so the next one starts again.
 pub fn salvage_database(directory: &Path, codec: &RowCodec) -> Result<(), Failure> {

@@ -162,7 +162,8 @@ fn bit_flips_and_truncation_never_yield_a_wrong_value() {
 
 fn replace_database(directory: &Path, contents: &[u8]) {
     fs::write(directory.join(DATABASE_FILE), contents).unwrap();
-    [LOG_FILE, "commit-marker"].iter().for_each(|name| fs::write(directory.join(name), "").unwrap());
+    fs::write(directory.join(LOG_FILE), "").unwrap();
+    CommitMarker::open(directory).unwrap().record_commit(0).unwrap();
 }
 
 fn get_log_end(store: &Store) -> u64 {
@@ -221,4 +222,25 @@ fn a_truncated_log_makes_a_new_member_but_a_torn_append_does_not() {
     assert_eq!(store.get_status().repair_count, 1);
     drop(store);
     assert_eq!(open_member().1, new_member);
+}
+
+#[test]
+fn a_bit_flip_in_the_log_is_reported_and_spares_the_later_commits_even_without_a_marker() {
+    for marker in ["", "damaged marker"] {
+        let directory = TempDir::new().unwrap();
+        let mut store = open_store(directory.path());
+        for index in 0..20_u32 {
+            store.put(Table::Outbox, &index.to_be_bytes(), &create_value(index)).unwrap();
+            store.commit().unwrap();
+        }
+        let (path, offset) = (directory.path().join(LOG_FILE), get_log_end(&store) as usize / 3);
+        drop(store);
+        let mut log = fs::read(&path).unwrap();
+        log[offset] ^= 1;
+        fs::write(path, log).unwrap();
+        fs::write(directory.path().join("commit-marker"), marker).unwrap();
+        let files = open_files(directory.path());
+        assert!(count_readable_rows(&files) >= 19);
+        assert_eq!(files.repair_count.get(), 1);
+    }
 }
