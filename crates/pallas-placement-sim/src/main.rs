@@ -27,7 +27,7 @@ struct Options {
     #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u64).range(1..))]
     days: u64,
     /// The number of sampled moments of the server's death in each case.
-    #[arg(long, default_value_t = 20_000)]
+    #[arg(long, default_value_t = 10_000)]
     samples: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
