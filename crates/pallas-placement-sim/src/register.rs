@@ -133,9 +133,11 @@ impl Site {
         self.archive.set_register_value(&self.register.value);
     }
 
-    /// Returns whether all `nominees` answer.
+    /// Returns whether all `nominees` answer that the server counts as online.
     fn ping_nominees(&mut self, nominees: &[Member]) -> bool {
-        let have_answered = nominees.iter().all(|member| self.is_online(member));
+        let have_answered = nominees
+            .iter()
+            .all(|member| self.is_online(member) || !self.devices[self.indexes_by_member[member]].is_connected);
         for index in (0..self.devices.len()).filter(|_| !have_answered) {
             if self.devices[index].is_connected && !self.devices[index].is_online {
                 self.schedule_event(NOMINATION_TIMEOUT, Event::ConnectionTimeout(index));

@@ -343,6 +343,11 @@ impl Archive {
         stripes.map(|stripe| stripe.compute_margin(|holder| self.context.presence.is_online(holder))).collect()
     }
 
+    /// Returns the name of a device, online or not.
+    pub fn get_device_name(&self, member: Member) -> String {
+        self.context.presence.get_name(member.into())
+    }
+
     /// Returns one row for each known device.
     pub fn list_holders(&self) -> Vec<HolderStatus> {
         let presence = &self.context.presence;

@@ -21,12 +21,14 @@ const ABSENCE_LIMIT: Duration = Duration::from_secs(60);
 const CONNECTION_GRACE: Duration = Duration::from_secs(2);
 /// Availabilities that differ by less are equal, so that chance spreads the burden of membership.
 const AVAILABILITY_STEP: f64 = 0.01;
+/// An absent member gives way to another absent device only if the availability of that is higher by this much.
+const MEMBER_AVAILABILITY_BONUS: f64 = 0.2;
 
 /// The sizes and quorum of one kind of set.
 struct SetRules<'a> {
     /// With fewer devices online, no set is selected.
     min_online_count: usize,
-    /// Absent members are kept if the set would otherwise be smaller.
+    /// Absent devices are added if the set would otherwise be smaller.
     min_size: usize,
     max_size: usize,
     /// Returns, for the size of a set, how many absences use up its margin.
@@ -181,11 +183,25 @@ impl SetSelector<'_> {
         absent_count > 0 && 2 * absent_count >= margin && observed >= CONNECTION_GRACE
     }
 
+    /// Prefers the devices that are online most. If the last members of the evening stayed in the set, the night's members
+    /// would find no quorum in the morning, and the site would save nothing all day.
     fn pad_with_absent_members(&self, selected: &mut Vec<Member>, current: &[Member], min_size: usize) {
+        // A forced recovery starts without a set, and must not bring back the devices that it excludes.
+        if selected.len() >= min_size || current.is_empty() {
+            return;
+        }
         let get_availability = |member: &Member| {
-            self.presence.get_device((*member).into()).map_or(0.0, |device| self.presence.get_availability(device))
+            let device = self.presence.get_device((*member).into()).filter(|device| !device.is_excluded());
+            let bonus = if current.contains(member) { MEMBER_AVAILABILITY_BONUS } else { 0.0 };
+            bonus + device.map_or(0.0, |device| self.presence.get_availability(device))
         };
-        let mut absent = current.to_vec();
+        let known =
+            self.presence.devices.values().filter(|device| self.has_statistics && !self.presence.is_lost(device));
+        let is_new_key = |member: &Member| current.iter().all(|other| other.device_key != member.device_key);
+        let mut absent: Vec<Member> = known.map(|device| device.member).filter(is_new_key).collect();
+        absent.sort_unstable();
+        absent.dedup_by_key(|member| member.device_key);
+        absent.extend(current);
         absent.retain(|member| selected.iter().all(|other| other.device_key != member.device_key));
         absent.sort_by(|left, right| get_availability(right).total_cmp(&get_availability(left)));
         absent.truncate(min_size.saturating_sub(selected.len()));

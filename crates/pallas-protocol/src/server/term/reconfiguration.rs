@@ -25,13 +25,16 @@ use crate::time::Instant;
 #[derive(Debug)]
 struct Nomination {
     members: Vec<Member>,
+    /// The absent devices that fill up a voter set while fewer than 7 devices are online.
+    padding: Vec<Member>,
     pinged_at: Instant,
 }
 
 impl Nomination {
     fn start(context: &mut Context, roster: &mut Roster, members: Vec<Member>) -> Self {
+        let (members, padding): (Vec<_>, _) = members.into_iter().partition(|member| roster.is_online(member));
         roster.ping_members(context, &members);
-        Self { members, pinged_at: context.now }
+        Self { members, padding, pinged_at: context.now }
     }
 
     /// Once every member has answered or timed out, takes those that have answered, unless they are too few.
@@ -40,11 +43,11 @@ impl Nomination {
     /// current one lose its quorum.
     fn poll(slot: &mut Option<Self>, context: &mut Context, roster: &mut Roster) -> Option<Vec<Member>> {
         slot.take_if(|nomination| context.now - nomination.pinged_at > QUORUM_CONTACT_TIMEOUT);
-        let Self { mut members, .. } = slot.take_if(|Self { members, pinged_at }| {
+        let Self { mut members, padding, .. } = slot.take_if(|Self { members, pinged_at, .. }| {
             members.iter().all(|member| !roster.is_online(member) || roster.is_heard_since(member, *pinged_at))
         })?;
         if members.extract_if(.., |member| !roster.is_online(member)).count() == 0 {
-            return Some(members);
+            return Some([members, padding].concat());
         }
         // Devices leave in groups. Testing them all at once keeps the absent ones out of the next nomination.
         roster.ping_members(context, &roster.list_online_members());
@@ -162,7 +165,7 @@ impl Term {
 
     fn propose_voters(&mut self, context: &mut Context, voters: &[Member]) {
         if self.can_commit_now() {
-            let voters = self.create_voter_set(voters);
+            let voters = Self::create_voter_set(context, voters);
             self.proposer.propose(context, &self.roster, Change::JointVoters, |value| {
                 value.membership.voter_sets.retain(|_| !Mutation::SkipJointVoters.is_enabled());
                 value.membership.voter_sets.push(voters);
@@ -170,8 +173,8 @@ impl Term {
         }
     }
 
-    pub(super) fn create_voter_set(&self, members: &[Member]) -> VoterSet {
-        members.iter().map(|member| (*member, self.roster.get_name(member))).collect()
+    pub(super) fn create_voter_set(context: &Context, members: &[Member]) -> VoterSet {
+        members.iter().map(|member| (*member, context.archive.get_device_name(*member).into())).collect()
     }
 
     pub(super) fn on_committed(&mut self, context: &mut Context, change: Change) {

@@ -108,7 +108,8 @@ impl Term {
         if request.is_none_or(|request| membership.has_quorum(|voter| !request.excluded.contains_key(voter))) {
             return Some(membership.voter_sets.clone());
         }
-        Some(vec![self.create_voter_set(&context.archive.select_voters(context.now, &[])?)])
+        let voters = context.archive.select_voters(context.now, &[])?;
+        Some(vec![Self::create_voter_set(context, &voters)])
     }
 
     pub(super) fn on_restore_point_committed(&mut self, context: &mut Context) {
