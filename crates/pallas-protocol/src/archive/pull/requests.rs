@@ -13,6 +13,8 @@ use crate::time::Instant;
 /// A request is stalled after this multiple of the smoothed latency, but no sooner than [`MIN_STALL_TIMEOUT`].
 const STALL_LATENCY_MULTIPLE: u32 = 2;
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(200);
+/// The airtime of a byte at 50 Mbit/s. It is charged to responses that are handled in one burst, and so show no gap.
+const MIN_BYTE_AIRTIME: Duration = Duration::from_nanos(160);
 
 pub(super) struct Request {
     pub request_id: u64,
@@ -25,7 +27,8 @@ pub(super) struct Request {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sender {
     pub outstanding_bytes: u64,
-    pub uploaded_bytes: u64,
+    /// An estimate of how long its responses have occupied the shared link.
+    pub airtime: Duration,
     /// When the first of the currently stalled requests stalled.
     pub stalled_at: Option<Instant>,
     stalled_count: usize,
@@ -41,12 +44,20 @@ pub(super) struct RequestTable {
     /// A stalled sender waits for a retransmission timer and uses no airtime, so others get its share of the window.
     stalled: BTreeMap<u64, Request>,
     senders: BTreeMap<HolderId, Sender>,
+    last_response_at: Instant,
 }
 
 impl RequestTable {
     pub fn new(now: Instant, urgency: Urgency) -> Self {
         let window = TransferWindow::new(now, urgency);
-        Self { window, active: BTreeMap::new(), active_bytes: 0, stalled: BTreeMap::new(), senders: BTreeMap::new() }
+        Self {
+            window,
+            active: BTreeMap::new(),
+            active_bytes: 0,
+            stalled: BTreeMap::new(),
+            senders: BTreeMap::new(),
+            last_response_at: now,
+        }
     }
 
     pub fn get_sender(&self, holder: HolderId) -> Sender {
@@ -86,7 +97,9 @@ impl RequestTable {
         self.active.get(&request_id).or(self.stalled.get(&request_id)).filter(|request| request.holder == holder)?;
         let request = self.remove_request(request_id)?;
         self.window.record_delivery(now, received_bytes, now - request.sent_at);
-        self.senders.entry(holder).or_default().uploaded_bytes += received_bytes;
+        // All senders wait in one queue, so latency does not expose a slow station, but the gap before its response does.
+        let gap = now - std::mem::replace(&mut self.last_response_at, now).max(request.sent_at);
+        self.senders.entry(holder).or_default().airtime += gap.max(MIN_BYTE_AIRTIME * received_bytes as u32);
         Some(request)
     }
 

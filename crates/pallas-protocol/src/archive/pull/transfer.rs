@@ -101,7 +101,7 @@ impl Transfer {
         }
     }
 
-    /// Selects one more fragment if fewer than k are expected, from the sender that has uploaded the least.
+    /// Selects one more fragment if fewer than k are expected, from the sender that has used the least airtime.
     fn select_next_source(&mut self, context: &Context, requests: &RequestTable) -> bool {
         let expected_count = self.buffers.iter().filter(|buffer| buffer.is_expected()).count();
         let lacking_count = self.required_count().saturating_sub(expected_count);
@@ -119,7 +119,7 @@ impl Transfer {
             .filter(|&(_, sender)| requests.has_capacity(context, sender) && (needs_avoided || !sender.is_avoided))
             .min_by_key(|&(location, sender)| {
                 let is_new = self.find_buffer(location.index).is_none();
-                (sender.is_avoided, is_new, sender.outstanding_bytes, sender.uploaded_bytes)
+                (sender.is_avoided, is_new, sender.outstanding_bytes, sender.airtime)
             });
         let Some((location, _)) = best else { return false };
         match self.find_buffer(location.index) {
