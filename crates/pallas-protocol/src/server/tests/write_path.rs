@@ -173,3 +173,15 @@ fn the_sets_follow_a_shift_that_leaves_silently_at_one_device_a_second() {
     cluster.wait_until(|cluster| cluster.list_voters(0).iter().all(|&device| device < REMAINING_COUNT));
     cluster.save_write(0);
 }
+
+#[test]
+fn the_voters_shrink_to_seven_while_only_six_devices_are_online() {
+    let mut cluster = Cluster::start_site_with_voters(9, 51);
+    cluster.wait_until(|cluster| cluster.list_voters(0).len() == 9);
+    cluster.disconnect_devices(&[6, 7, 8]);
+    cluster.wait_until(|cluster| cluster.list_voters(0).len() == 7);
+    cluster.run_for_seconds(2);
+    cluster.disconnect_devices(&[5]);
+    cluster.run_for_seconds(10);
+    cluster.save_write(0);
+}
