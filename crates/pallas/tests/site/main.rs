@@ -1,6 +1,7 @@
 //! Tests that run whole sites of real `pallas` processes, through the command line and the HTTP APIs.
 
 mod bad_input;
+mod compatibility;
 mod device_faults;
 mod device_library;
 mod device_openapi;
