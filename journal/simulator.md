@@ -34,14 +34,16 @@ in flight as typed trees, so that they arrive in the state that expects them.
 | 2 | 2 of 20,000 seeds, progress | An outdated clone joined on an older connection. The proposer forgot that voter's acceptance and never asked again. | Send the value again. |
 | 3 | 1 of 20,000, progress | A failed write of the genesis value was never repeated. | Repeat it after the fault backoff. |
 | 4 | 1 of 20,000, progress | A device refused a server's only probe under a revocation that never committed, and was left out when that server won. | Probe unreported devices on winning. |
-| 5 | about 1 in 10, livelock | With a drain period of zero, a standby repeated a declined prefetch at once. | Wait at least the retry delay. |
+| 5 | 4 seeds between 200 and 225, livelock | With a drain period of zero, a standby repeated a declined prefetch at once. | Wait at least the retry delay. |
 | 6 | fuzzing | An outbox row with an impossible sequence or range made the device panic or loop at every start. | Treat such rows as unreadable. |
 | 7 | fuzzing | Positions near 2^64 in a register value overflowed. | Refuse the message when it is decoded. |
 | 8 | fuzzing | After a notice with a huge number, a device ignored all later ones and renewed its watch without end. | Take the sealed position from every notice. |
 | 9 | fuzzing | A tail index that named 2^64 positions made the device look up each. | Loop over the stored keys. |
 | 10 | about 1 in a million, progress | A device that returned after a forced recovery applied its old sealed position to a new extent, which reused that position. It answered *unknown* instead of *absent*. | A trim covers only its own generation. |
+| 11 | about 1 in a million, own writes | Salvage logged a write without its predecessor. The returning author took both for included, and read a counter that was one too low. | After a forced recovery, repeat a read until receipts show that it has no gap. |
 
-No seed lost a saved write or gave a client a wrong answer within the fault bound.
+No seed lost a saved write or gave a client a wrong answer within the fault bound. The first run of 1,080,000 seeds had four
+failures: bug 10, the second hole below, and one false alarm twice. The next 240,000 found bug 11.
 
 ## Holes in the design
 
@@ -49,7 +51,7 @@ No seed lost a saved write or gave a client a wrong answer within the fault boun
 spare dies before a reachable device has stored the certificate, the next spare requests the same generation and claims
 the same epoch. No set of devices can prevent this, because the order exists to do without a quorum. A random epoch
 number would avoid the equal versions, but leave two histories in one generation. So the signer must never sign a
-generation twice, and the simulated operator does not.
+generation twice, which `pallas restore sign` and the simulated operator now ensure.
 
 **An order fences nobody** (predicted, then seen in 1 of a million seeds). Five of the seven excluded voters returned
 just as the recovered server died, and elected a server of the old generation before it met any other device. This is
@@ -64,7 +66,7 @@ left.
 
 - A holder that crashed between its fsync and its acknowledgement was not counted, so rule S6 seemed broken. The monitor
   now also counts what a member lists. The first version of that missed such a fragment if it was damaged afterwards, so
-  one seed in a million healed one device too few.
+  two seeds in a million healed one device too few.
 - A device may promise an epoch to the winner after the certificate has overridden its promise to a loser (rule S4). The
   check of rule S3 now applies until the epoch is certified.
 - Three armed deaths in a row, each at the first seal after 60 s, used up the progress timeout. It now counts from the
