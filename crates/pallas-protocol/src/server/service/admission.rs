@@ -160,7 +160,9 @@ impl Admission {
                 || self.producers.has_reached(write.id)
                 || offered.is_predecessor_waived
                 || Mutation::NoPredecessorCheck.is_enabled();
-            is_in_order && !(self.large_write.is_some() && write.needs_credit_request())
+            // The large write is not yet in `producers`, and its author may now offer a placeholder under its id.
+            let waits_for = |large: &LargeWrite| write.needs_credit_request() || write.id == large.id;
+            is_in_order && !self.large_write.as_ref().is_some_and(waits_for)
         })
     }
 

@@ -185,3 +185,17 @@ fn the_voters_shrink_to_seven_while_only_six_devices_are_online() {
     cluster.run_for_seconds(10);
     cluster.save_write(0);
 }
+
+#[test]
+fn a_placeholder_for_a_large_write_in_progress_is_a_duplicate() {
+    let mut cluster = Cluster::start_site(12);
+    let large = create_random_write(&mut cluster, 0, 1 << 20);
+    offer_large_write(&mut cluster, 0, &large);
+    let other = cluster.save_write(1);
+
+    cluster.devices[0].offer_write(&Write { changes: Vec::new(), ..large.clone() });
+    cluster.run_for_seconds(10);
+
+    assert_eq!(cluster.get_log(0), [other.id, large.id]);
+    assert!(cluster.servers[0].workspace.log[1].write == large);
+}
