@@ -21,7 +21,8 @@ The changes of one column were not measured separately.
 - The few devices of a night got one fragment each, which cannot decode k = 24.
 - The remaining daytime waits were for the tail. An ensemble of 12 needs 9 answers; with two members destroyed, it could
   not afford the absent member that it tolerated for a minute.
-- Unsolved: 25 night devices of 600 still rarely cover every stripe. The guess was that the first arrivals of a shift used
+- Unexplained: in those 10 days the 25 night devices of 600 rarely cover every stripe, although the whole year reaches
+  96.7%. The guess was that the first arrivals of a shift used
   up each stripe's limit of 192 fragments. Excluding them changed nothing.
 - Ten days flatter the cases with 5 stable devices: over a year, 150 devices reach only 90.8%. The likely cause is
   storage, because each of the five would have to hold a third of a growing history.
