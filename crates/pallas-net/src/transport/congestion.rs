@@ -18,7 +18,7 @@ const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(20);
 const MIN_WINDOW_BYTES: u64 = 12_000;
 
 /// About 20 ms of a 50 Mbit/s link, so that one large upload cannot fill the queue that all devices share.
-const MAX_WINDOW_BYTES: u64 = 128 << 10;
+pub const MAX_WINDOW_BYTES: u64 = 128 << 10;
 
 pub struct LossTolerantCubicFactory;
 

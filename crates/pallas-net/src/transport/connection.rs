@@ -62,6 +62,11 @@ pub fn create_send_queue() -> (SendQueue, Transmitter) {
 }
 
 impl SendQueue {
+    /// Returns the size of the messages that the peer has not acknowledged.
+    pub fn get_queued_bytes(&self) -> usize {
+        MAX_QUEUED_BYTES - self.budget.available_permits()
+    }
+
     pub fn push(&self, priority: Priority, bytes: Bytes) -> Result<(), ConnectionFailure> {
         if bytes.len() > MAX_MESSAGE_BYTES {
             return Err(ConnectionFailure::MessageTooLarge);

@@ -18,6 +18,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::AbortHandle;
 
 use super::Refusal;
+use super::congestion::MAX_WINDOW_BYTES;
 use super::connection::{self, ConnectionFailure, MAX_QUEUED_BYTES, SendQueue};
 use super::liveness::{self, Liveness, PacketCounts, Verdict};
 use super::status_query::{self, StatusQuery};
@@ -28,7 +29,9 @@ const EVENT_CHANNEL_CAPACITY: usize = 1024;
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 const CLOSE_CODE: VarInt = VarInt::from_u32(0);
 
-/// Shared by all endpoints, because a device replaces its endpoint on resume and must not see an id twice.
+/// Shared by all endpoints, because a device replaces its endpoint on resume and must not see an id twice./// About 170 ms of a 50 Mbit/s link.
+const SATURATION_BYTES: u64 = 8 * MAX_WINDOW_BYTES;
+
 static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(1);
 
 /// Each connection yields one `Connected`, then its messages, then one `Disconnected`.
@@ -227,6 +230,14 @@ impl Endpoint {
             tracing::warn!(connection = id.0, %failure, "closing the connection");
             self.close(id);
         }
+    }
+
+    /// Returns whether the connections together may have more bytes in flight than a Wi-Fi link can queue. One slow
+    /// peer counts for at most its congestion window.
+    pub fn is_saturated(&self) -> bool {
+        let connections = self.0.table.connections.lock();
+        let in_flight = connections.values().map(|open| MAX_WINDOW_BYTES.min(open.queue.get_queued_bytes() as u64));
+        in_flight.sum::<u64>() > SATURATION_BYTES
     }
 
     /// Closes a connection after a short wait for its queued messages. [`Event::Disconnected`] follows.

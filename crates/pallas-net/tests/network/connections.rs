@@ -106,6 +106,24 @@ async fn searching_device_probes_a_connected_address_to_detect_a_restart() {
     assert!(pair.device.events.try_recv().is_err(), "the probes must not disturb the connection");
 }
 
+/// The runtime has one thread, so nothing is transmitted between the calls of `send`.
+#[tokio::test]
+async fn many_busy_connections_saturate_an_endpoint_but_one_does_not() {
+    let fleet = TestFleet::new();
+    let mut server = Node::start_server(&fleet.issue_credential("north", Role::Server), ANY_LOOPBACK_PORT, &[]).await;
+    let credential = fleet.issue_credential("north", Role::Device);
+    let (mut devices, mut ids) = (Vec::new(), Vec::new());
+    for _ in 0..9 {
+        devices.push(Node::start_device(&credential, &[server.address()]));
+        ids.push(server.expect_connected().await.0);
+    }
+    server.endpoint.send(ids[0], Priority::Bulk, create_payload(2 << 20));
+    assert!(!server.endpoint.is_saturated());
+    ids.iter().for_each(|&id| server.endpoint.send(id, Priority::Bulk, create_payload(200_000)));
+    assert!(server.endpoint.is_saturated());
+    wait_for_value(|| (!server.endpoint.is_saturated()).then_some(())).await;
+}
+
 #[tokio::test]
 async fn unanswered_message_ends_the_connection_before_the_idle_timeout() {
     let mut is_link_up = true;

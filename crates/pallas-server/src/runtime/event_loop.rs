@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use pallas_net::Endpoint;
-use pallas_protocol::message::DeviceMessage;
+use pallas_protocol::client_message::{ClientReply, ReadRefusal};
+use pallas_protocol::ids::ConnectionId;
+use pallas_protocol::message::{DeviceMessage, ServerBody, ServerMessage};
 use pallas_protocol::server::{Effect, Event, Server};
 use pallas_protocol::time::Instant;
 use tokio::sync::mpsc;
@@ -13,6 +15,8 @@ use super::handle::Call;
 use super::run_timed_step;
 use super::store_worker::StoreWorker;
 use crate::archive::ArchiveExecutor;
+
+const LARGE_ANSWER_BYTES: usize = 16 << 10;
 
 pub(super) struct Inputs {
     pub network_events: mpsc::Receiver<pallas_net::Event>,
@@ -74,11 +78,23 @@ impl EventLoop {
         }
     }
 
+    /// Refuses a read with a large answer while the link is saturated. Otherwise readers that time out and retry would
+    /// queue answers without end, and no write would be saved.
+    fn send_message(&self, connection: ConnectionId, mut message: ServerMessage) {
+        let mut encoded = message.encode();
+        if let ServerMessage::Fenced { body: ServerBody::Client(ClientReply::Read { result, .. }), .. } = &mut message
+            && encoded.len() > LARGE_ANSWER_BYTES
+            && self.endpoint.is_saturated()
+        {
+            *result = Err(ReadRefusal::Overloaded);
+            encoded = message.encode();
+        }
+        self.endpoint.send(connection, message.priority(), encoded.into());
+    }
+
     fn dispatch_effect(&mut self, effect: Effect) -> Result<()> {
         match effect {
-            Effect::Send { connection, message } => {
-                self.endpoint.send(connection, message.priority(), message.encode().into());
-            }
+            Effect::Send { connection, message } => self.send_message(connection, message),
             Effect::Close(connection) => self.endpoint.close(connection),
             Effect::StoreGenesis(genesis) => {
                 self.genesis_file.store(Some(&genesis))?;
