@@ -164,6 +164,9 @@ impl Term {
         };
         self.roster.record_message(context, connection, member);
         match body {
+            // Fragments are requested on the active connection, so the inventory of a clone on another does not apply.
+            DeviceBody::Acceptor(AcceptorResponse::TailInventory { .. })
+                if !self.roster.is_active(connection, &member) => {}
             DeviceBody::Acceptor(response) => self.handle_response(context, member, response),
             DeviceBody::Holder(response) => context.archive.on_message(context.now, member, response),
             DeviceBody::Client(request) => self.handle_client_request(context, connection, request),

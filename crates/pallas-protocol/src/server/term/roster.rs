@@ -77,6 +77,10 @@ impl Roster {
         self.contacts.get(member).map(|contact| contact.name.clone()).unwrap_or_default()
     }
 
+    pub fn is_active(&self, connection: ConnectionId, member: &Member) -> bool {
+        self.contacts.get(member).is_some_and(|contact| contact.connection == connection)
+    }
+
     pub fn is_online(&self, member: &Member) -> bool {
         self.contacts.get(member).is_some_and(|contact| contact.is_online)
     }

@@ -227,3 +227,29 @@ fn a_device_and_its_clone_count_once_in_every_quorum() {
     cluster.connect_devices(spare, &voters[4..5]);
     cluster.wait_until(|cluster| cluster.get_status(spare).epoch >= 2);
 }
+
+#[test]
+fn the_late_inventory_of_a_clone_does_not_block_the_tail_recovery() {
+    let mut cluster = Cluster::start_site(7);
+    let mut clone = DeviceNode::new(0);
+    clone.restart_with(cluster.devices[0].storage.clone());
+    cluster.devices.push(clone);
+    cluster.delay_requests(|link, request| match request {
+        AcceptorRequest::Append { .. } => link.server == 0 && link.device > 0,
+        AcceptorRequest::ListTail(_) => [0, 4].contains(&link.device),
+        _ => false,
+    });
+    cluster.offer_new_write(1);
+    cluster.run_for_seconds(1);
+    cluster.isolate_server(0);
+    let spare = cluster.start_spare(&[0, 1, 2, 3, 4]);
+    cluster.run_for_seconds(15);
+    cluster.connect_devices(spare, &[7]);
+    cluster.run_for_seconds(1);
+
+    cluster.delay_requests(|link, request| link.device == 4 && matches!(request, AcceptorRequest::ListTail(_)));
+    cluster.run_for_seconds(1);
+    cluster.release_requests();
+
+    cluster.wait_for_state(spare, Serving);
+}
