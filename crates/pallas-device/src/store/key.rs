@@ -13,6 +13,9 @@ use crate::OpenError;
 const KEY_FILES: [&str; 2] = ["store-key", "store-key-copy"];
 const DOMAIN: &str = "pallas device store key";
 
+/// A longer file is not a key with one flipped bit, so no correction is attempted.
+const MAX_KEY_FILE_BYTES: usize = 256;
+
 /// Takes the place of the host's key if it supplies none. It protects nothing.
 const DEFAULT_HOST_KEY: DataKey = DataKey([0; 32]);
 
@@ -26,10 +29,10 @@ impl StoreKey {
     /// Loads or generates the store key, and writes nothing. A store that had no `host_key` so far is put under it.
     pub fn load(directory: &Path, host_key: Option<&DataKey>) -> Result<Self, OpenError> {
         let host_key = host_key.unwrap_or(&DEFAULT_HOST_KEY);
-        let key = match read_copies(directory)?.iter().find_map(|copy| strip_checksum(0, copy)) {
+        let key = match read_copies(directory)?.iter().find_map(|copy| recover_wrapped_key(copy)) {
             Some(wrapped) => [host_key, &DEFAULT_HOST_KEY]
                 .into_iter()
-                .find_map(|key| key.decrypt(DOMAIN, wrapped).ok()?.try_into().ok().map(DataKey))
+                .find_map(|key| key.decrypt(DOMAIN, &wrapped).ok()?.try_into().ok().map(DataKey))
                 .ok_or(OpenError::WrongEncryptionKey)?,
             None => DataKey::generate(&mut rand::rng()),
         };
@@ -47,6 +50,19 @@ impl StoreKey {
         }
         Ok(())
     }
+}
+
+/// Returns `copy` without its checksum, after correcting at most one flipped bit.
+fn recover_wrapped_key(copy: &[u8]) -> Option<Vec<u8>> {
+    let flip_bit = |bit_index: usize| {
+        let mut candidate = copy.to_vec();
+        candidate[bit_index / 8] ^= 1 << (bit_index % 8);
+        candidate
+    };
+    let bit_count = if copy.len() <= MAX_KEY_FILE_BYTES { 8 * copy.len() } else { 0 };
+    std::iter::once(copy.to_vec())
+        .chain((0..bit_count).map(flip_bit))
+        .find_map(|candidate| strip_checksum(0, &candidate).map(<[u8]>::to_vec))
 }
 
 fn read_copies(directory: &Path) -> Result<Vec<Vec<u8>>, FileError> {

@@ -129,6 +129,20 @@ fn a_host_key_is_required_once_it_has_been_supplied() {
 }
 
 #[test]
+fn a_bit_flip_in_both_key_files_loses_no_row() {
+    let directory = create_filled_directory();
+    let paths = ["store-key", "store-key-copy"].map(|name| directory.path().join(name));
+    for byte_index in 0..fs::read(&paths[0]).unwrap().len() {
+        for path in &paths {
+            let mut contents = fs::read(path).unwrap();
+            contents[byte_index] ^= 1 << (byte_index % 8);
+            fs::write(path, contents).unwrap();
+        }
+        assert_eq!(count_readable_rows(&open_files(directory.path())), ROW_COUNT, "byte_index {byte_index}");
+    }
+}
+
+#[test]
 fn a_destroyed_page_loses_only_its_own_rows() {
     let directory = create_filled_directory();
     let (path, files) = (directory.path().join(DATABASE_FILE), open_files(directory.path()));

@@ -82,7 +82,8 @@ fn a_device_with_a_damaged_key_waits_for_disk_space() {
         let path = site.get_path("device-7").join(name);
         let mut contents = fs::read(&path).unwrap();
         let middle_index = contents.len() / 2;
-        contents[middle_index] ^= 1;
+        // Two bits, because the device corrects one.
+        contents[middle_index] ^= 0b11;
         fs::write(&path, contents).unwrap();
     }
     shim.set_disk_fault(DiskFault::Full, true).unwrap();
