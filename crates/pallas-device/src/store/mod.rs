@@ -50,7 +50,10 @@ impl Store {
     fn open(files: &Rc<StoreFiles>) -> Result<Self, StorageError> {
         let was_salvaged = files.needs_salvage.get();
         let mut store = files.run_operation(|| Self::open_files(files))?;
-        let has_lost_commits = files.run_operation(|| Ok(store.marker.is_ahead_of(store.commit_number)?))?;
+        let has_lost_commits = files.run_operation(|| {
+            Ok(store.marker.is_ahead_of(store.commit_number)?
+                || salvage::has_later_synced_commit(&files.directory, store.commit_number)?)
+        })?;
         if has_lost_commits && !was_salvaged {
             let commit_number = store.commit_number;
             drop(store);

@@ -27,6 +27,8 @@ const LEAF_PAGE_TYPE: u8 = 13;
 const HEADER_PAGE_COUNT_RANGE: std::ops::Range<usize> = 28..32;
 /// The field of that header which holds the store's commit number.
 const HEADER_USER_VERSION_RANGE: std::ops::Range<usize> = 60..64;
+/// The fields that follow it, which are equal in every store: incremental vacuum is on, and the application id is 0.
+const HEADER_CONSTANT_FIELDS: [u8; 8] = [0, 0, 0, 1, 0, 0, 0, 0];
 
 /// Irreplaceable tables first. The cache is left out, because a subscription must not lose single rows.
 const SALVAGED_TABLES: [Table; 8] = [
@@ -39,6 +41,27 @@ const SALVAGED_TABLES: [Table; 8] = [
     Table::FragmentStamps,
     Table::Fragments,
 ];
+
+/// Returns whether the log proves that a commit after `commit_number` was synced, even if a power loss has reverted the
+/// commit marker. The next commit alone may be a torn append, but any later one was written after its fsync.
+pub fn has_later_synced_commit(directory: &Path, commit_number: i32) -> io::Result<bool> {
+    let log = File::open(directory.join(LOG_FILE))?;
+    let (mut frame, mut offset) = ([0; LOG_FRAME_BYTES as usize], LOG_HEADER_BYTES as u64);
+    let log_bytes = log.metadata()?.len();
+    while offset + LOG_FRAME_BYTES <= log_bytes {
+        log.read_exact_at(&mut frame, offset)?;
+        offset += LOG_FRAME_BYTES;
+        let page = &frame[frame.len() - PAGE_BYTES as usize..];
+        // A torn frame can combine page number 1 with the contents of another page.
+        let is_header_page = frame.starts_with(&1_u32.to_be_bytes())
+            && page[HEADER_USER_VERSION_RANGE.end..].starts_with(&HEADER_CONSTANT_FIELDS);
+        let frame_commit_number = i32::from_be_bytes(page[HEADER_USER_VERSION_RANGE].as_chunks().0[0]);
+        if is_header_page && frame_commit_number.wrapping_sub(commit_number) > 1 {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
 
 /// Copies the committed frames of the write-ahead log into the database, which must be salvaged next.
 ///

@@ -240,7 +240,8 @@ fn a_truncated_log_makes_a_new_member_but_a_torn_append_does_not() {
 
 #[test]
 fn a_bit_flip_in_the_log_is_reported_and_spares_the_later_commits_even_without_a_marker() {
-    for marker in ["", "damaged marker"] {
+    let marker_after_power_loss = row_codec::append_checksum(0, &0_i32.to_le_bytes());
+    for marker in [&b""[..], b"damaged marker", &marker_after_power_loss] {
         let directory = TempDir::new().unwrap();
         let mut store = open_store(directory.path());
         for index in 0..20_u32 {
