@@ -52,3 +52,10 @@ The preload of 20 GB is bound by the processor: generation and the checker's mod
 and the server take over 3, at about 150 MB/s. Building and placing the segments takes about as long again. Its last
 wait, of up to 60 s until absent voters are replaced, could be avoided by connecting the groups that will leave later
 than the others. That would also lower their share of the fragments and make the rebuild easier, so the wait stays.
+
+**A passing run hid the loss of whole outboxes.** Seeds 1001 to 1200 passed, but one logged 113 `lost` entries. `corrupt`
+flips at least one bit in each file, so it destroyed both copies of the store key. With single-bit correction of the key,
+seed 1161 failed: a power loss had reverted the commit marker, and SQLite dropped the log after a damaged frame. An fsync
+of the marker would slow every write, so the store looks for a frame two commits ahead instead. In the seeds without
+another destructive device fault, both changes together cut the lost pending writes from 158 to 43 (one run each). An
+untested guess for the rest: the log is not replayed if SQLite reports corruption before the marker is compared.
