@@ -34,7 +34,8 @@ The changes of one column were not measured separately.
   did not show this.
 - With 150 devices and no stable one, 27 days of the year had blocked rebuilds in the daytime, and writes could be saved
   only 93.0% of the time. With 5 or 6 devices online, the set could not change at all, so it kept voters of the evening
-  shift, who do not meet the night shift in the morning. The most available absent devices now fill it up.
+  shift, who do not meet the night shift in the morning. The most available absent devices now fill it up. That
+  leaves 5 days and 98.9%, still short of the 99.9% that was the aim.
 
 ## Scarce storage
 
