@@ -42,10 +42,12 @@ in flight as typed trees, so that they arrive in the state that expects them.
 | 10 | about 1 in a million, progress | A device that returned after a forced recovery applied its old sealed position to a new extent, which reused that position. It answered *unknown* instead of *absent*. | A trim covers only its own generation. |
 | 11 | about 1 in a million, own writes | Salvage logged a write without its predecessor. The returning author took both for included, and read a counter that was one too low. | After a forced recovery, repeat a read until receipts show that it has no gap. |
 | 12 | about 1 in a million, exactly once | A large write's outbox entry became unreadable while its chunks were being logged. The server admitted the placeholder too, so the id was logged twice, first as `lost`. | The placeholder waits for the large write, and is then a duplicate. |
+| 13 | about 1 in a million, progress | A clone's late inventory replaced that of the clone from which fragments were requested, so the member counted as *unknown*. | Take inventories only from the active connection. |
 
 No seed lost a saved write. Only bug 12 gave a wrong answer within the fault bound. The first run of 1,080,000 seeds had four
 failures: bug 10, the second hole below, and one false alarm twice. The next 240,000 found bug 11, and the next million
-bug 12. At about one new bug in a million seeds, a clean million does not show that none is left.
+bug 12. A million fresh seeds then found bug 13, and the same range was run again after its fix.
+At about one new bug in a million seeds, a clean million does not show that none is left.
 
 ## Holes in the design
 
