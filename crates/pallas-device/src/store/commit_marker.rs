@@ -34,10 +34,15 @@ impl CommitMarker {
         let mut contents = Vec::new();
         self.0.read_to_end(&mut contents)?;
         if contents.is_empty() && commit_number == 0 {
-            return self.record_commit(0).and_then(|()| self.0.sync_data()).map(|()| false);
+            return self.record_commit_durably(0).map(|()| false);
         }
         let mut copies = contents.chunks(COPY_BYTES).filter_map(|copy| strip_checksum(0, copy)?.try_into().ok());
         Ok(copies.next().is_none_or(|copy| i32::from_le_bytes(copy).wrapping_sub(commit_number) > 0))
+    }
+
+    pub fn record_commit_durably(&self, commit_number: i32) -> io::Result<()> {
+        self.record_commit(commit_number)?;
+        self.0.sync_data()
     }
 
     /// Has no fsync of its own, which would double the latency of every write.

@@ -56,6 +56,8 @@ impl Store {
         })?;
         if has_lost_commits && !was_salvaged {
             let commit_number = store.commit_number;
+            // The replay deletes the log, so only the marker can tell the next opening that commits were lost.
+            files.run_operation(|| Ok(store.marker.record_commit_durably(commit_number.wrapping_add(1))?))?;
             drop(store);
             files.run_operation(|| Ok(salvage::replay_damaged_log(&files.directory, commit_number)?))?;
             files.needs_salvage.set(true);

@@ -244,6 +244,7 @@ fn a_bit_flip_in_the_log_is_reported_and_spares_the_later_commits_even_without_a
     for marker in [&b""[..], b"damaged marker", &marker_after_power_loss] {
         let directory = TempDir::new().unwrap();
         let mut store = open_store(directory.path());
+        store.put(Table::Register, b"tail index", b"its absence makes a new member").unwrap();
         for index in 0..20_u32 {
             store.put(Table::Outbox, &index.to_be_bytes(), &create_value(index)).unwrap();
             store.commit().unwrap();
@@ -257,5 +258,6 @@ fn a_bit_flip_in_the_log_is_reported_and_spares_the_later_commits_even_without_a
         let files = open_files(directory.path());
         assert!(count_readable_rows(&files) >= 19);
         assert_eq!(files.repair_count.get(), 1);
+        assert_eq!(open_store(directory.path()).get(Table::Register, b"tail index"), Ok(None));
     }
 }
