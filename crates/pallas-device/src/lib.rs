@@ -30,12 +30,12 @@ pub use client::{
 pub use options::{DEFAULT_STORAGE_CAP_BYTES, DeviceOptions, MIN_STORAGE_CAP_BYTES, OpenError};
 pub use pallas_codec::cipher::DataKey;
 pub use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
-pub use pallas_net::{Credential, DeviceNetworkOptions};
-pub use pallas_protocol::client_message::{ReadRefusal, RestoreProgress};
-pub use pallas_protocol::device::{
+pub use pallas_device_core::{
     ClientError, Consistency, RecordView, Source, SubscriptionStatus, WriteFilter, WriteState, WriteSummary,
 };
-pub use pallas_protocol::index::{IndexCondition, IndexDefinition, TextMatching};
-pub use pallas_protocol::query::{ChangeFilter, Page, QueryError, Selection};
-pub use pallas_protocol::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt};
+pub use pallas_net::{Credential, DeviceNetworkOptions};
+pub use pallas_wire::client_message::{ReadRefusal, RestoreProgress};
+pub use pallas_wire::index::{IndexCondition, IndexDefinition, TextMatching};
+pub use pallas_wire::query::{ChangeFilter, Page, QueryError, Selection};
+pub use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt};
 pub use status::{ConnectionState, NetworkStatus, Status, StorageStatus};

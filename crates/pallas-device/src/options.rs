@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 use pallas_codec::cipher::DataKey;
+use pallas_device_core::storage::StorageError;
 use pallas_net::files::FileError;
 use pallas_net::{Credential, CredentialError, DataDirectory, DataDirectoryError, DeviceNetworkOptions, NetworkError};
-use pallas_protocol::identity::Role;
-use pallas_protocol::storage::StorageError;
+use pallas_wire::identity::Role;
 
 pub const DEFAULT_STORAGE_CAP_BYTES: u64 = 128_000_000;
 pub const MIN_STORAGE_CAP_BYTES: u64 = 1_000_000;

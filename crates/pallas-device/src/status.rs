@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use pallas_protocol::client_message::{RestoreProgress, SiteState};
-use pallas_protocol::device::DeviceStatus;
+use pallas_device_core::DeviceStatus;
+use pallas_wire::client_message::{RestoreProgress, SiteState};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

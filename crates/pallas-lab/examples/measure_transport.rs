@@ -12,9 +12,9 @@ use pallas_lab::emulator::{Link, LinkConfig, NodeAddresses, NodeId};
 use pallas_lab::ports::PortAllocator;
 use pallas_net::fleet::FleetDirectory;
 use pallas_net::{Credential, DeviceNetworkOptions, Endpoint, Event, ServerNetworkOptions};
-use pallas_protocol::identity::{Access, Role};
-use pallas_protocol::ids::ConnectionId;
-use pallas_protocol::transport::{DiscoveryMode, Priority};
+use pallas_wire::identity::{Access, Role};
+use pallas_wire::ids::ConnectionId;
+use pallas_wire::transport::{DiscoveryMode, Priority};
 use tokio::sync::mpsc;
 
 const ANY_LOOPBACK_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);

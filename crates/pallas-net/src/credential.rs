@@ -5,7 +5,7 @@ use std::path::Path;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::signing::{PublicKey, SigningKey};
 use pallas_codec::versioned::{DecodeError, Format};
-use pallas_protocol::identity::{Access, Certificate, CertificateError, Peer, Revocation, Role, Site, Subject};
+use pallas_wire::identity::{Access, Certificate, CertificateError, Peer, Revocation, Role, Site, Subject};
 use serde::{Deserialize, Serialize};
 
 use crate::document::{Document, DocumentError};

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use pallas_codec::versioned::{DecodeError, Format};
-use pallas_protocol::identity::{Role, Site};
+use pallas_wire::identity::{Role, Site};
 use serde::{Deserialize, Serialize};
 
 use crate::Credential;

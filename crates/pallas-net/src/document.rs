@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::{DecodeError, Format};
-use pallas_protocol::forced_recovery::{RecoveryOrder, RecoveryRequest};
+use pallas_wire::forced_recovery::{RecoveryOrder, RecoveryRequest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

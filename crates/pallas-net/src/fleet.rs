@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use pallas_codec::cipher::DataKey;
 use pallas_codec::signing::{PublicKey, SigningKey};
 use pallas_codec::versioned::Format;
-use pallas_protocol::forced_recovery::{RecoveryOrder, RecoveryRequest};
-use pallas_protocol::identity::{Access, Revocation, Role, Site, SiteId, Subject};
+use pallas_wire::forced_recovery::{RecoveryOrder, RecoveryRequest};
+use pallas_wire::identity::{Access, Revocation, Role, Site, SiteId, Subject};
 use serde::{Deserialize, Serialize};
 
 use crate::credential::Issuer;

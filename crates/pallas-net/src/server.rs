@@ -117,7 +117,7 @@ impl Listener {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use pallas_protocol::identity::{Access, Role};
+    use pallas_wire::identity::{Access, Role};
 
     use super::*;
     use crate::fleet::FleetDirectory;

@@ -3,9 +3,9 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use pallas_protocol::archive::message::{HolderRequest, HolderResponse};
-use pallas_protocol::archive::{FragmentId, Stamp};
-use pallas_protocol::ids::Member;
+use pallas_wire::holder_message::{HolderRequest, HolderResponse};
+use pallas_wire::ids::Member;
+use pallas_wire::stripe::{FragmentId, Stamp};
 use rustc_hash::FxHashMap;
 
 use crate::attendance::Schedule;

@@ -12,7 +12,7 @@ mod workspace;
 
 use bytesize::ByteSize;
 use clap::Parser;
-use pallas_protocol::merge_policy::MergePolicy;
+use pallas_server_core::merge_policy::MergePolicy;
 use rayon::prelude::*;
 
 /// Simulates shifts, nights, trips and device turnover, and reports how long a rebuild would wait for devices.

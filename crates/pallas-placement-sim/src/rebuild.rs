@@ -1,7 +1,7 @@
 //! How long a spare would wait for devices. It counts only the fragments that the devices really have.
 
-use pallas_protocol::ids::Member;
-use pallas_protocol::quorum::{FAULT_BOUND, get_voter_quorum};
+use pallas_wire::ids::Member;
+use pallas_wire::quorum::{FAULT_BOUND, get_voter_quorum};
 
 use crate::attendance::Seconds;
 use crate::site::Site;

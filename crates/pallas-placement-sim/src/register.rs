@@ -1,10 +1,11 @@
-//! The register and the tail, reduced to their quorums. The archive chooses the members; a commit takes no time.
+//! The register and the tail, reduced to their quorums. The production code selects the members; a commit takes no time.
 
 use pallas_codec::entry::WritePosition;
-use pallas_protocol::archive::ArchiveRoot;
-use pallas_protocol::ids::{LogPoint, Member};
-use pallas_protocol::quorum::Ensemble;
-use pallas_protocol::register::{Extent, Membership, RegisterValue};
+use pallas_server_core::membership::selection::SetSelector;
+use pallas_wire::ids::{LogPoint, Member};
+use pallas_wire::quorum::Ensemble;
+use pallas_wire::register::{Extent, Membership, RegisterValue};
+use pallas_wire::stripe::ArchiveRoot;
 
 use crate::attendance::{MINUTE, Seconds};
 use crate::site::{Event, Site};
@@ -71,17 +72,26 @@ impl Site {
             return;
         }
         self.commit_proposed_root();
-        if let Some(ensemble) = self.archive.select_ensemble(self.now, self.register.get_ensemble())
+        if let Some(ensemble) = self.select_ensemble()
             && self.ping_nominees(&ensemble.members)
         {
             self.replace_ensemble(ensemble);
         }
-        if let Some(voters) = self.archive.select_voters(self.now, &voters)
+        let selector = SetSelector { presence: &self.presence, now: self.now, has_statistics: true };
+        if let Some(voters) = selector.select_voters(&voters, self.config.max_voter_count, &mut self.selection_rng)
             && self.ping_nominees(&voters)
         {
             self.register.value.membership.voter_sets = vec![voters.iter().map(|&voter| (voter, "".into())).collect()];
             self.archive.set_register_value(&self.register.value);
         }
+    }
+
+    fn select_ensemble(&mut self) -> Option<Ensemble> {
+        let (members, max_size) =
+            (self.register.get_ensemble().map_or(&[][..], AsRef::as_ref), self.config.max_ensemble_size);
+        self.presence.ensemble_ranking.update_ranks(self.now, members, self.register.saved.batch, max_size);
+        let selector = SetSelector { presence: &self.presence, now: self.now, has_statistics: true };
+        selector.select_ensemble(members, max_size, &mut self.selection_rng)
     }
 
     pub fn commit_proposed_root(&mut self) {
@@ -90,7 +100,7 @@ impl Site {
         {
             self.register.value.set_archive(root);
             self.archive.set_register_value(&self.register.value);
-            self.archive.on_committed(self.now);
+            self.archive.on_committed(self.now, &mut self.presence);
         }
     }
 
@@ -98,13 +108,13 @@ impl Site {
         if self.can_save_writes() {
             self.save_writes();
         }
-        self.archive.request_seal(self.now);
+        self.archive.request_seal(self.now, &mut self.presence);
     }
 
     pub fn save_batch(&mut self, raw_bytes: u64) {
         let saved = &mut self.register.saved;
         *saved = LogPoint { batch: saved.batch.next(), write: WritePosition(saved.write.0 + raw_bytes), ..*saved };
-        self.archive.on_saved(self.now, *saved, raw_bytes);
+        self.archive.on_saved(self.now, &mut self.presence, *saved, raw_bytes);
         self.register.saved_at = self.get_time();
     }
 

@@ -1,7 +1,7 @@
 //! One case: a site is loaded, runs for a number of days, and is sampled at random moments of its server's death.
 
-use pallas_protocol::archive::status::{JobKind, Verdict};
-use pallas_protocol::archive::{AdminReply, AdminRequest, ArchiveConfig, ArchiveEvent, RequestId};
+use pallas_server_core::archive::status::{JobKind, Verdict};
+use pallas_server_core::archive::{AdminReply, AdminRequest, ArchiveConfig, ArchiveEvent, RequestId};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -40,7 +40,8 @@ pub fn run_case(options: &Options, device_count: usize, stable_count: usize) -> 
         }
         site.run_until(day_end);
         report.daily_traffic_totals.push(get_traffic(&site));
-        report.max_stored_bytes = report.max_stored_bytes.max(site.archive.get_status(site.now).stored_bytes);
+        report.max_stored_bytes =
+            report.max_stored_bytes.max(site.archive.get_status(site.now, &site.presence).stored_bytes);
         if day_end.is_multiple_of(WEEK) {
             site.devices.iter_mut().choose(rng).into_iter().for_each(|device| device.lose_fragments());
         }
@@ -100,8 +101,11 @@ fn sample_death(site: &mut Site, rng: &mut ChaCha8Rng) -> Sample {
 }
 
 fn run_check(site: &mut Site) -> Verdict {
-    site.archive
-        .on_event(site.now, ArchiveEvent::Requested { request: RequestId(0), body: AdminRequest::CheckReadiness });
+    site.archive.on_event(
+        site.now,
+        &mut site.presence,
+        ArchiveEvent::Requested { request: RequestId(0), body: AdminRequest::CheckReadiness },
+    );
     loop {
         site.run_until(site.get_time() + 1);
         if let Some(AdminReply::Readiness(report)) = site.last_reply.take() {
@@ -112,6 +116,6 @@ fn run_check(site: &mut Site) -> Verdict {
 
 /// Returns the bytes that repairs and merges have sent so far.
 fn get_traffic(site: &Site) -> [u64; 2] {
-    let traffic = site.archive.get_status(site.now).traffic;
+    let traffic = site.archive.get_status(site.now, &site.presence).traffic;
     [JobKind::Repair, JobKind::Merge].map(|kind| traffic.get(&kind).copied().unwrap_or(0))
 }

@@ -4,10 +4,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use pallas_codec::signing::PublicKey;
-use pallas_protocol::archive::message::{HolderRequest, HolderResponse};
-use pallas_protocol::archive::{AdminReply, Archive, ArchiveConfig, ArchiveEffect, ArchiveEvent, HolderId};
-use pallas_protocol::ids::{Epoch, Member, StoreId};
-use pallas_protocol::time::Instant;
+use pallas_server_core::archive::{AdminReply, Archive, ArchiveConfig, ArchiveEffect, ArchiveEvent};
+use pallas_server_core::membership::presence::Presence;
+use pallas_wire::holder_message::{HolderRequest, HolderResponse};
+use pallas_wire::ids::{Epoch, Member, StoreId};
+use pallas_wire::stripe::HolderId;
+use pallas_wire::time::Instant;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
@@ -38,7 +40,10 @@ pub enum Event {
 
 pub struct Site {
     pub now: Instant,
+    pub presence: Presence,
     pub archive: Archive,
+    pub config: ArchiveConfig,
+    pub selection_rng: ChaCha8Rng,
     pub devices: Vec<Device>,
     pub register: Register,
     pub online_count: usize,
@@ -67,7 +72,10 @@ impl Site {
         let mut site = Self {
             now: Instant::default(),
             workspace: Workspace::new(config.merge_policy),
-            archive: Archive::new(config, rng.random()),
+            presence: Presence::new(config.presence_slot),
+            archive: Archive::new(config.clone(), rng.random()),
+            config,
+            selection_rng: rng.clone(),
             register: Register::default(),
             online_count: 0,
             last_reply: None,
@@ -78,9 +86,9 @@ impl Site {
             responses: VecDeque::new(),
             link_busy_until: Instant::default(),
         };
-        site.archive.start_epoch(site.now, Epoch { generation: 0, number: 1 }, Default::default());
+        site.archive.start_epoch(site.now, &mut site.presence, Epoch { generation: 0, number: 1 }, Default::default());
         site.handle_outputs();
-        site.archive.on_serving(site.now);
+        site.archive.on_serving(site.now, &mut site.presence);
         site
     }
 
@@ -106,7 +114,7 @@ impl Site {
             self.now = [response_time, event_time, timer_time].into_iter().flatten().fold(end, Instant::min);
             if let Some((_, index, response)) = self.responses.pop_front_if(|(time, ..)| *time == self.now) {
                 if self.devices[index].is_online {
-                    self.archive.on_message(self.now, self.devices[index].member, response);
+                    self.archive.on_message(self.now, &mut self.presence, self.devices[index].member, response);
                 }
             } else if event_time == Some(self.now)
                 && let Some((_, event)) = self.events.pop_first()
@@ -114,7 +122,7 @@ impl Site {
                 self.record_write_availability();
                 self.handle_event(event);
             } else if timer_time == Some(self.now) {
-                self.archive.on_timer(self.now);
+                self.archive.on_timer(self.now, &mut self.presence);
             } else {
                 return;
             }
@@ -142,9 +150,9 @@ impl Site {
         if is_online {
             self.disconnect_device(index);
             self.devices[index].is_connected = true;
-            self.archive.on_online(self.now, member, index.to_string().into());
+            self.archive.on_online(self.now, &mut self.presence, member, index.to_string().into());
             let capacity = HolderResponse::Capacity { free_bytes: self.devices[index].free_bytes, is_charging: false };
-            self.archive.on_message(self.now, member, capacity);
+            self.archive.on_message(self.now, &mut self.presence, member, capacity);
             self.schedule_reconfiguration();
         } else if was_online {
             let timeout = if self.register.has_member(&member) { HEARTBEAT_TIMEOUT } else { IDLE_TIMEOUT };
@@ -154,7 +162,7 @@ impl Site {
 
     fn disconnect_device(&mut self, index: usize) {
         if std::mem::take(&mut self.devices[index].is_connected) {
-            self.archive.on_offline(self.now, self.devices[index].member);
+            self.archive.on_offline(self.now, &mut self.presence, self.devices[index].member);
             self.schedule_reconfiguration();
         }
     }
@@ -168,10 +176,10 @@ impl Site {
                     ArchiveEffect::Reply { result, .. } => self.last_reply = result.ok(),
                     ArchiveEffect::Run { job, work, .. } => {
                         let result = Ok(self.workspace.run_work(work));
-                        self.archive.on_event(self.now, ArchiveEvent::Finished { job, result });
+                        self.archive.on_event(self.now, &mut self.presence, ArchiveEvent::Finished { job, result });
                     }
                 }
-            } else if let Some(root) = self.archive.take_proposal() {
+            } else if let Some(root) = self.archive.take_proposal(self.now, &mut self.presence) {
                 self.register.proposed_root = Some(root);
                 self.commit_proposed_root();
             } else {

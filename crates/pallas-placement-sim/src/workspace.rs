@@ -2,8 +2,9 @@
 
 use pallas_codec::compression::compress;
 use pallas_codec::hash::Hash;
-use pallas_protocol::archive::{Stripe, StripeContent, Work, WorkOutput};
-use pallas_protocol::merge_policy::MergePolicy;
+use pallas_server_core::archive::{Work, WorkOutput};
+use pallas_server_core::merge_policy::MergePolicy;
+use pallas_wire::stripe::{Stripe, StripeContent};
 use rustc_hash::FxHashMap;
 
 use crate::device::create_placeholder;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use pallas_protocol::simulation::{set_mutation, take_rare_state_counts};
+use pallas_wire::simulation::{set_mutation, take_rare_state_counts};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 use crate::checks::{Check, Violation};

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::fmt::Arguments;
 use std::time::Duration;
 
-use pallas_protocol::define_listed_enum;
-use pallas_protocol::simulation::RareState;
+use pallas_wire::simulation::RareState;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use strum::VariantArray;
 
 use crate::checks::{Check, Violation};
 use crate::scenario::Fault;
@@ -16,32 +16,31 @@ use crate::world::{Action, Phase};
 
 const MAX_STALL: Duration = Duration::from_secs(3);
 
-define_listed_enum! {
-    /// A situation that the simulator sees from outside the state machines.
-    Situation {
-        WriteSaved,
-        ConfirmedRead,
-        LocalReadOfOwnWrites,
-        ReadRefusedWhileRestoring,
-        EpochCertified,
-        UncommittedValueAdopted,
-        WriteSavedAfterSuccessorCertified,
-        TwoServersServing,
-        MessageDuplicated,
-        MessageLost,
-        UnsyncedTransactionLost,
-        UnsyncedBatchLost,
-        UnsyncedBatchTorn,
-        OutboxPlaceholderLogged,
-        ImportCommitted,
-        DrillPassed,
-        ProgressWithAbsentDevices,
-        RebuiltAfterTwoLosses,
-        RebuiltAfterFlood,
-        BlockedBeyondFaultBound,
-        MessageFuzzed,
-        StoredRowFuzzed,
-    }
+/// A situation that the simulator sees from outside the state machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray)]
+pub enum Situation {
+    WriteSaved,
+    ConfirmedRead,
+    LocalReadOfOwnWrites,
+    ReadRefusedWhileRestoring,
+    EpochCertified,
+    UncommittedValueAdopted,
+    WriteSavedAfterSuccessorCertified,
+    TwoServersServing,
+    MessageDuplicated,
+    MessageLost,
+    UnsyncedTransactionLost,
+    UnsyncedBatchLost,
+    UnsyncedBatchTorn,
+    OutboxPlaceholderLogged,
+    ImportCommitted,
+    DrillPassed,
+    ProgressWithAbsentDevices,
+    RebuiltAfterTwoLosses,
+    RebuiltAfterFlood,
+    BlockedBeyondFaultBound,
+    MessageFuzzed,
+    StoredRowFuzzed,
 }
 
 /// Something whose occurrences a campaign reports.
@@ -55,10 +54,10 @@ pub enum Counter {
 
 impl Counter {
     pub fn list_all() -> Vec<Self> {
-        let faults = Fault::ALL.iter().copied().map(Self::Fault);
-        let deaths = Phase::ALL.iter().copied().map(Self::DeathIn);
-        let rare_states = RareState::ALL.iter().copied().map(Self::Protocol);
-        faults.chain(deaths).chain(rare_states).chain(Situation::ALL.iter().copied().map(Self::Site)).collect()
+        let faults = Fault::VARIANTS.iter().copied().map(Self::Fault);
+        let deaths = Phase::VARIANTS.iter().copied().map(Self::DeathIn);
+        let rare_states = RareState::VARIANTS.iter().copied().map(Self::Protocol);
+        faults.chain(deaths).chain(rare_states).chain(Situation::VARIANTS.iter().copied().map(Self::Site)).collect()
     }
 }
 

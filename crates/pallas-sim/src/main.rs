@@ -6,11 +6,11 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
-use pallas_protocol::simulation::SUPPORTS_MUTATIONS;
 use pallas_sim::campaign::{CURRENT_SEED, Report, find_violation, run_seed, run_seeds};
 use pallas_sim::fuzzing::run_fuzz_seed;
 use pallas_sim::model::{ModelReport, RegisterModel, TailModel, check_model};
 use pallas_sim::{Bug, Counter, Options};
+use pallas_wire::simulation::SUPPORTS_MUTATIONS;
 use parking_lot::Mutex;
 
 const SEED_TIMEOUT: Duration = Duration::from_secs(120);

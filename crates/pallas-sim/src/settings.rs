@@ -3,11 +3,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use pallas_protocol::archive::ArchiveConfig;
-use pallas_protocol::quorum::FAULT_BOUND;
-use pallas_protocol::simulation::Mutation;
+use pallas_server_core::archive::ArchiveConfig;
+use pallas_wire::quorum::FAULT_BOUND;
+use pallas_wire::simulation::Mutation;
 use rand::Rng;
 use rand::seq::{IndexedRandom, index};
+use strum::VariantArray;
 
 use crate::scenario::Fault;
 
@@ -32,7 +33,7 @@ pub enum Bug {
 
 impl Bug {
     pub fn list_all() -> Vec<Self> {
-        Mutation::ALL.iter().copied().map(Self::Protocol).chain([Self::ReplyBeforeFsync]).collect()
+        Mutation::VARIANTS.iter().copied().map(Self::Protocol).chain([Self::ReplyBeforeFsync]).collect()
     }
 }
 
@@ -101,7 +102,7 @@ impl Settings {
         };
         let destructible_count = if rng.random_bool(0.15) { device_count } else { FAULT_BOUND };
         let mut faults = vec![Fault::ServerCrash];
-        for &fault in Fault::ALL {
+        for &fault in Fault::VARIANTS {
             faults.extend(std::iter::repeat_n(fault, choose_value(rng, &[0, 0, 1, 1, 4])));
         }
         Self {

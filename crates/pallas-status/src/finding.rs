@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use pallas_protocol::archive::status::Verdict;
+use pallas_server_core::archive::status::Verdict;
 use serde::{Deserialize, Serialize};
 
 /// Levels sort from best to worst.

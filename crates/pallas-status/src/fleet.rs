@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::time::{Duration, SystemTime};
 
-use pallas_protocol::identity::Site;
-use pallas_protocol::server::ServerState;
+use pallas_server_core::ServerState;
+use pallas_wire::identity::Site;
 use serde::Serialize;
 
 use crate::finding::{Level, format_bytes, format_duration};
@@ -83,7 +83,7 @@ impl SiteRow {
 #[cfg(test)]
 mod tests {
     use pallas_codec::signing::PublicKey;
-    use pallas_protocol::identity::{Peer, Role, SiteId};
+    use pallas_wire::identity::{Peer, Role, SiteId};
 
     use super::*;
     use crate::server::ServerOverview;

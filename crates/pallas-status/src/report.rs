@@ -6,8 +6,8 @@ use pallas_codec::signing::{PublicKey, Signature};
 use pallas_codec::versioned::Format;
 use pallas_net::Credential;
 use pallas_net::document::Document;
-use pallas_protocol::identity::{Certificate, CertificateError, Peer, Role, Site};
-use pallas_protocol::server::ServerState;
+use pallas_server_core::ServerState;
+use pallas_wire::identity::{Certificate, CertificateError, Peer, Role, Site};
 use serde::{Deserialize, Serialize};
 
 use crate::finding::Level;
@@ -103,7 +103,7 @@ impl SignedReport {
 #[cfg(test)]
 mod tests {
     use pallas_net::fleet::FleetDirectory;
-    use pallas_protocol::identity::Access;
+    use pallas_wire::identity::Access;
 
     use super::*;
 

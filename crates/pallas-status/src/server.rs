@@ -1,7 +1,7 @@
 //! A server's status, and what it means.
 
-use pallas_protocol::archive::status::{DrillOutcome, HolderStatus, PrefetchStatus, ReadinessReport};
-use pallas_protocol::server::{MemberStatus, ServerState, ServerStatus};
+use pallas_server_core::archive::status::{DrillOutcome, HolderStatus, PrefetchStatus, ReadinessReport};
+use pallas_server_core::{MemberStatus, ServerState, ServerStatus};
 use serde::{Deserialize, Serialize};
 
 use crate::finding::{Finding, Level, format_bytes, format_count, format_duration};
@@ -170,7 +170,7 @@ fn describe_faults(status: &ServerStatus) -> Vec<Finding> {
 #[cfg(test)]
 mod tests {
     use pallas_net::Refusal;
-    use pallas_protocol::archive::RestoreStatus;
+    use pallas_server_core::archive::RestoreStatus;
 
     use super::*;
 

@@ -5,10 +5,10 @@
 
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WriteId};
-use pallas_protocol::device::{ClientError, Consistency, RecordView};
-use pallas_protocol::query::Page;
-use pallas_protocol::record::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, validate_key};
-use pallas_protocol::write::Change;
+use pallas_device_core::{ClientError, Consistency, RecordView};
+use pallas_wire::query::Page;
+use pallas_wire::record::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, validate_key};
+use pallas_wire::write::Change;
 use serde::{Deserialize, Serialize};
 
 use super::writes::refuse_reserved_collection;

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, WritePosition};
-use pallas_protocol::device::ClientError;
-use pallas_protocol::query::ChangeFilter;
+use pallas_device_core::ClientError;
+use pallas_wire::query::ChangeFilter;
 use tokio::time::Instant;
 
 use super::Device;

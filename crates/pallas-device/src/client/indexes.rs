@@ -1,11 +1,11 @@
 //! Secondary indexes and subscriptions.
 
 use pallas_codec::entry::{Operation, WriteId};
-use pallas_protocol::device::{ClientError, SubscriptionStatus};
-use pallas_protocol::index::{IndexCondition, IndexDefinition};
-use pallas_protocol::query::{Query, Selection};
-use pallas_protocol::record::INDEX_COLLECTION;
-use pallas_protocol::write::Change;
+use pallas_device_core::{ClientError, SubscriptionStatus};
+use pallas_wire::index::{IndexCondition, IndexDefinition};
+use pallas_wire::query::{Query, Selection};
+use pallas_wire::record::INDEX_COLLECTION;
+use pallas_wire::write::Change;
 
 use super::{Answer, Device, ListOptions, RecordPage, create_key};
 

@@ -9,8 +9,8 @@ mod writes;
 use std::time::Duration;
 
 use pallas_codec::entry::RecordKey;
-use pallas_protocol::device::ClientError;
-use pallas_protocol::storage::StorageError;
+use pallas_device_core::ClientError;
+use pallas_device_core::storage::StorageError;
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::attachments::{

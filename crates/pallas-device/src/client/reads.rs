@@ -1,9 +1,9 @@
 //! Reads of records, lists and log entries.
 
 use pallas_codec::entry::{LogEntry, WritePosition};
-use pallas_protocol::device::{ClientError, Consistency, Read, ReadOutput, ReadValue, RecordView, Source};
-use pallas_protocol::query::{ChangeFilter, Page, Query, QueryError};
-use pallas_protocol::record::{validate_collection, validate_key};
+use pallas_device_core::{ClientError, Consistency, Read, ReadOutput, ReadValue, RecordView, Source};
+use pallas_wire::query::{ChangeFilter, Page, Query, QueryError};
+use pallas_wire::record::{validate_collection, validate_key};
 
 use super::{Device, STORAGE_TIMEOUT, create_key};
 use crate::runtime::Command;

@@ -4,12 +4,10 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, WriteId, WritePosition};
-use pallas_protocol::device::{
-    ClientError, Consistency, ReadValue, WriteFilter, WriteRequest, WriteState, WriteSummary,
-};
-use pallas_protocol::query::{Page, Query};
-use pallas_protocol::record::{RESOLVED_CONFLICT_COLLECTION, is_reserved_collection};
-use pallas_protocol::write::{Change, Receipt};
+use pallas_device_core::{ClientError, Consistency, ReadValue, WriteFilter, WriteRequest, WriteState, WriteSummary};
+use pallas_wire::query::{Page, Query};
+use pallas_wire::record::{RESOLVED_CONFLICT_COLLECTION, is_reserved_collection};
+use pallas_wire::write::{Change, Receipt};
 
 use super::reads::report_unexpected_answer;
 use super::{Device, create_key};

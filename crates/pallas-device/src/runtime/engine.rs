@@ -4,11 +4,11 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use pallas_codec::entry::WriteId;
-use pallas_protocol::acceptor::AcceptorConfig;
-use pallas_protocol::device::{ClientError, Device as Machine, Event, Read, ReadId, ReadOutput};
-use pallas_protocol::storage::StorageError;
-use pallas_protocol::time::Instant;
-use pallas_protocol::write::Receipt;
+use pallas_device_core::acceptor::AcceptorConfig;
+use pallas_device_core::storage::StorageError;
+use pallas_device_core::{ClientError, Device as Machine, Event, Read, ReadId, ReadOutput};
+use pallas_wire::time::Instant;
+use pallas_wire::write::Receipt;
 use tokio::sync::oneshot;
 
 use crate::store::{Store, StoreFiles};

@@ -8,11 +8,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
+use pallas_device_core::acceptor::AcceptorConfig;
+use pallas_device_core::storage::StorageError;
+use pallas_device_core::{ClientError, Input, Read, ReadOutput};
 use pallas_net::DataDirectory;
-use pallas_protocol::acceptor::AcceptorConfig;
-use pallas_protocol::device::{ClientError, Input, Read, ReadOutput};
-use pallas_protocol::storage::StorageError;
-use pallas_protocol::time::Instant;
+use pallas_wire::time::Instant;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -190,7 +190,7 @@ impl<'a> Driver<'a> {
         let now = self.get_time();
         if let Ok(engine) = &mut self.engine {
             engine.machine.watch_saved_position(self.watched_position);
-            engine.machine.advance(now, &mut engine.store)?;
+            engine.machine.run_due_work(now, &mut engine.store)?;
             engine.store.commit()?;
         }
         // A caller that has its result must not see an older status.

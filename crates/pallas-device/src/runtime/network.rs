@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use pallas_device_core::Input;
 use pallas_net::files::replace_file;
 use pallas_net::{Credential, DeviceNetworkOptions, Discovery, Endpoint, Event, NetworkError, start_device};
-use pallas_protocol::device::Input;
-use pallas_protocol::ids::ConnectionId;
-use pallas_protocol::message::{DeviceMessage, ServerMessage};
-use pallas_protocol::transport::DiscoveryMode;
+use pallas_wire::ids::ConnectionId;
+use pallas_wire::message::{DeviceMessage, ServerMessage};
+use pallas_wire::transport::DiscoveryMode;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use pallas_protocol::storage::Table;
+use pallas_device_core::storage::Table;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension, Result, ffi};
 

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use pallas_codec::cipher::DataKey;
+use pallas_device_core::storage::StorageError;
 use pallas_net::files::remove_file_if_present;
-use pallas_protocol::storage::StorageError;
 use rusqlite::ErrorCode;
 
 use super::Store;

@@ -15,8 +15,8 @@ use std::os::unix::fs::FileExt;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use pallas_protocol::acceptor::invalidate_member;
-use pallas_protocol::storage::{Storage, StorageError, Table};
+use pallas_device_core::acceptor::invalidate_member;
+use pallas_device_core::storage::{Storage, StorageError, Table};
 
 use self::commit_marker::CommitMarker;
 use self::database::{Database, PAGE_BYTES, measure_row};

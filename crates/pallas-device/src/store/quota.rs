@@ -1,6 +1,6 @@
 //! Divides the storage cap between the tables.
 
-use pallas_protocol::storage::Table;
+use pallas_device_core::storage::Table;
 
 /// Left free on the disk, so that the store refuses new data before a commit or a deletion can fail.
 pub const MIN_FREE_DISK_BYTES: u64 = 4 << 20;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use pallas_codec::cipher::{CIPHERTEXT_OVERHEAD, DataKey};
-use pallas_protocol::storage::Table;
+use pallas_device_core::storage::Table;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::database::get_table_name;

@@ -5,8 +5,8 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use pallas_device_core::storage::Table;
 use pallas_net::files::remove_file_if_present;
-use pallas_protocol::storage::Table;
 
 use super::database::{Database, PAGE_BYTES};
 use super::files::Failure;

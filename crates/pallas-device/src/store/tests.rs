@@ -4,9 +4,9 @@ use std::path::Path;
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::signing::SigningKey;
-use pallas_protocol::acceptor::{Acceptor, AcceptorConfig};
-use pallas_protocol::identity::Site;
-use pallas_protocol::ids::StoreId;
+use pallas_device_core::acceptor::{Acceptor, AcceptorConfig};
+use pallas_wire::identity::Site;
+use pallas_wire::ids::StoreId;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;

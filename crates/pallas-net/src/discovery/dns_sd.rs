@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use mdns_sd::{IfKind, Receiver, ServiceDaemon, ServiceEvent, ServiceInfo};
-use pallas_protocol::identity::SiteId;
+use pallas_wire::identity::SiteId;
 
 use super::packet::Packet;
 

@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut};
-use pallas_protocol::identity::SiteId;
+use pallas_wire::identity::SiteId;
 
 use crate::PROTOCOL_VERSIONS;
 

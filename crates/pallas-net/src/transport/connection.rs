@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::{TryStreamExt, future, stream};
-use pallas_protocol::transport::{MAX_MESSAGE_BYTES, Priority};
+use pallas_wire::transport::{MAX_MESSAGE_BYTES, Priority};
 use quinn::{Connection, RecvStream, SendStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 

@@ -95,7 +95,7 @@ fn build_transport_config(is_ipv4: bool) -> Arc<TransportConfig> {
 
 #[cfg(test)]
 mod tests {
-    use pallas_protocol::identity::{Access, Role};
+    use pallas_wire::identity::{Access, Role};
 
     use super::*;
     use crate::Refusal;

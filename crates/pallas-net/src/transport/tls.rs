@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use pallas_codec::versioned::Format;
-use pallas_protocol::identity::{Certificate, Peer, Role, Site};
+use pallas_wire::identity::{Certificate, Peer, Role, Site};
 use ring::signature::{ED25519, UnparsedPublicKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::CryptoProvider;

@@ -1,8 +1,8 @@
 use bytes::Bytes;
 use pallas_net::{Discovery, Refusal};
-use pallas_protocol::identity::{Access, Role};
-use pallas_protocol::ids::ConnectionId;
-use pallas_protocol::transport::{DiscoveryMode, MAX_MESSAGE_BYTES, Priority};
+use pallas_wire::identity::{Access, Role};
+use pallas_wire::ids::ConnectionId;
+use pallas_wire::transport::{DiscoveryMode, MAX_MESSAGE_BYTES, Priority};
 
 use crate::harness::{ANY_LOOPBACK_PORT, Node, TestFleet, start_relay, wait_for_value};
 

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use pallas_net::fleet::{FleetDirectory, FleetError};
 use pallas_net::{Credential, CredentialError, DataDirectory, DataDirectoryError};
-use pallas_protocol::identity::Role;
+use pallas_wire::identity::Role;
 
 use crate::harness::TestFleet;
 

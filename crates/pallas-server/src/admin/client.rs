@@ -6,10 +6,10 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_protocol::archive::status::{DrillReport, HolderStatus, ReadinessReport};
-use pallas_protocol::identity::Revocation;
-use pallas_protocol::query::{Query, QueryAnswer};
-use pallas_protocol::write::AdmittedWrite;
+use pallas_server_core::archive::status::{DrillReport, HolderStatus, ReadinessReport};
+use pallas_wire::identity::Revocation;
+use pallas_wire::query::{Query, QueryAnswer};
+use pallas_wire::write::AdmittedWrite;
 use serde::de::DeserializeOwned;
 
 use super::SegmentLayout;

@@ -1,8 +1,8 @@
 //! The admin requests of a forced recovery.
 
 use anyhow::Result;
-use pallas_protocol::forced_recovery::{RecoveryOrder, RecoveryRequest};
-use pallas_protocol::server::ServerStatus;
+use pallas_server_core::ServerStatus;
+use pallas_wire::forced_recovery::{RecoveryOrder, RecoveryRequest};
 
 use super::AdminClient;
 use super::message::AdminRequest;

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use pallas_codec::entry::WritePosition;
-use pallas_protocol::merge_policy::MergePolicy;
-use pallas_protocol::record::is_portable_collection;
-use pallas_protocol::write::AdmittedWrite;
+use pallas_server_core::merge_policy::MergePolicy;
+use pallas_wire::record::is_portable_collection;
+use pallas_wire::write::AdmittedWrite;
 use parking_lot::Mutex;
 
 use crate::archive::{ArchiveExecutor, ImportSession};

@@ -5,11 +5,11 @@ use std::io::{Read, Write};
 use anyhow::{Result, ensure};
 use pallas_codec::entry::RecordKey;
 use pallas_codec::versioned::Format;
-use pallas_protocol::forced_recovery::RecoveryOrder;
-use pallas_protocol::identity::Revocation;
-use pallas_protocol::query::Query;
-use pallas_protocol::transport::MAX_MESSAGE_BYTES;
-use pallas_protocol::write::AdmittedWrite;
+use pallas_wire::forced_recovery::RecoveryOrder;
+use pallas_wire::identity::Revocation;
+use pallas_wire::query::Query;
+use pallas_wire::transport::MAX_MESSAGE_BYTES;
+use pallas_wire::write::AdmittedWrite;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use pallas_protocol::server::ServerState;
+use pallas_server_core::ServerState;
 use tokio::runtime::Handle;
 
 use crate::runtime::ServerHandle;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use pallas_protocol::archive::status::HolderStatus;
-use pallas_protocol::identity::Revocation;
+use pallas_server_core::archive::status::HolderStatus;
+use pallas_wire::identity::Revocation;
 
 use crate::runtime::ServerHandle;
 
@@ -14,7 +14,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Ignores letter case, unless a device has exactly this `name`.
 pub(super) async fn find_devices(handle: &ServerHandle, name: &str) -> Result<Vec<HolderStatus>> {
     let revoked_keys = handle.get_status().await?.revoked_keys;
-    let mut devices = handle.call(|server, _| server.archive().list_holders()).await?;
+    let mut devices = handle.call(|server, _| server.list_holders()).await?;
     devices.retain(|device| device.name.to_lowercase() == name.to_lowercase());
     if devices.iter().any(|device| device.name == name) {
         devices.retain(|device| device.name == name);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::{io, thread};
 
 use anyhow::Result;
-use pallas_protocol::merge_policy::MergePolicy;
+use pallas_server_core::merge_policy::MergePolicy;
 use serde::Serialize;
 
 use super::forced_recovery::{apply_order, create_request};

@@ -10,8 +10,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use pallas_codec::cipher::DataKey;
-use pallas_protocol::archive::worker::run_work;
-use pallas_protocol::archive::{ArchiveEffect, ArchiveEvent, JobId, Work, Workspace};
+use pallas_server_core::archive::worker::run_work;
+use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, JobId, Work, Workspace};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 

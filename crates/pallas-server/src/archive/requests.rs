@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::mpsc;
 
 use pallas_codec::entry::WritePosition;
-use pallas_protocol::archive::status::{DrillReport, ReadinessReport};
-use pallas_protocol::archive::{AdminError, AdminReply, AdminRequest, ArchiveEvent, RequestId};
+use pallas_server_core::archive::status::{DrillReport, ReadinessReport};
+use pallas_server_core::archive::{AdminError, AdminReply, AdminRequest, ArchiveEvent, RequestId};
 
 use super::ArchiveExecutor;
 use crate::store::PositionRange;

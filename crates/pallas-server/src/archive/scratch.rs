@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use pallas_codec::cipher::DataKey;
 use pallas_net::files::ignore_not_found;
-use pallas_protocol::archive::worker::{WorkResult, run_work};
-use pallas_protocol::archive::{Work, WorkError, WorkOutput};
+use pallas_server_core::archive::worker::{WorkResult, run_work};
+use pallas_server_core::archive::{Work, WorkError, WorkOutput};
 
 use super::workspace::DiskWorkspace;
 use crate::store::RecordStore;

@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use hex::FromHex;
 use pallas_codec::hash::Hash;
-use pallas_protocol::archive::{FragmentId, LocalInventory};
+use pallas_server_core::archive::LocalInventory;
+use pallas_wire::stripe::FragmentId;
 use tempfile::NamedTempFile;
 
 const DIRECTORY_NAME: &str = "stripes";

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
-use pallas_protocol::archive::worker::{WorkResult, WorkspaceIo};
-use pallas_protocol::archive::{FragmentId, LocalInventory, SegmentListing, StripeContent, WorkError, WorkOutput};
+use pallas_server_core::archive::worker::{WorkResult, WorkspaceIo};
+use pallas_server_core::archive::{LocalInventory, SegmentListing, WorkError, WorkOutput};
+use pallas_wire::stripe::{FragmentId, StripeContent};
 
 use super::stripe_files::{FileId, StripeFiles};
 use crate::store::{BuiltStripe, PositionRange, RecordStore, StoreError};

@@ -27,8 +27,7 @@ impl StatusSource {
     }
 
     pub async fn get_snapshot(&self, max_device_rows: usize) -> Result<ServerSnapshot, ServerStopped> {
-        let lists =
-            self.handle.call(|server, _| (server.archive().list_holders(), server.archive().list_stripe_margins()));
+        let lists = self.handle.call(|server, _| (server.list_holders(), server.list_stripe_margins()));
         let (devices, stripe_margins) = lists.await?;
         Ok(ServerSnapshot::new(self.get_overview().await?, devices, &stripe_margins, max_device_rows))
     }

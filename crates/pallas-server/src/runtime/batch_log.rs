@@ -7,8 +7,8 @@ use anyhow::Result;
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
 use pallas_net::files::create_private_directory;
-use pallas_protocol::ids::BatchPosition;
-use pallas_protocol::server::Event;
+use pallas_server_core::Event;
+use pallas_wire::ids::BatchPosition;
 use rusqlite::{Connection, ErrorCode};
 
 use super::{CompletionSender, run_timed_step};

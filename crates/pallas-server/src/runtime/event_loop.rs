@@ -2,11 +2,11 @@
 
 use anyhow::Result;
 use pallas_net::Endpoint;
-use pallas_protocol::client_message::{ClientReply, ReadRefusal};
-use pallas_protocol::ids::ConnectionId;
-use pallas_protocol::message::{DeviceMessage, ServerBody, ServerMessage};
-use pallas_protocol::server::{Effect, Event, Server};
-use pallas_protocol::time::Instant;
+use pallas_server_core::{Effect, Event, Server};
+use pallas_wire::client_message::{ClientReply, ReadRefusal};
+use pallas_wire::ids::ConnectionId;
+use pallas_wire::message::{DeviceMessage, ServerBody, ServerMessage};
+use pallas_wire::time::Instant;
 use tokio::sync::mpsc;
 
 use super::batch_log::{BatchLog, BatchLogCommand};

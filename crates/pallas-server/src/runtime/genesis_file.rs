@@ -7,8 +7,8 @@ use anyhow::Result;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::versioned::Format;
 use pallas_net::files::{FileError, replace_file};
-use pallas_protocol::genesis::Genesis;
-use pallas_protocol::server::GenesisState;
+use pallas_server_core::GenesisState;
+use pallas_wire::genesis::Genesis;
 
 const FORMAT: Format = Format::new("the genesis file", 1);
 const ENCRYPTION_DOMAIN: &str = "pallas genesis file";

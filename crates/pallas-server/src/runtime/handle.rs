@@ -1,7 +1,7 @@
 //! Access to the state machine from other tasks and threads.
 
-use pallas_protocol::server::{Server, ServerStatus};
-use pallas_protocol::time::Instant;
+use pallas_server_core::{Server, ServerStatus};
+use pallas_wire::time::Instant;
 use tokio::sync::{mpsc, oneshot};
 
 const MAX_QUEUED_CALLS: usize = 64;

@@ -12,10 +12,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use pallas_net::{Credential, DataDirectory, ServerNetworkOptions};
-use pallas_protocol::archive::ArchiveConfig;
-use pallas_protocol::identity::Role;
-use pallas_protocol::server::{Event, GenesisState, Server, ServerConfig};
-use pallas_protocol::time::Instant;
+use pallas_server_core::archive::ArchiveConfig;
+use pallas_server_core::{Event, GenesisState, Server, ServerConfig};
+use pallas_wire::identity::Role;
+use pallas_wire::time::Instant;
 use tokio::sync::mpsc;
 
 use self::batch_log::BatchLog;

@@ -7,10 +7,10 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::Result;
 use pallas_codec::entry::WritePosition;
-use pallas_protocol::client_message::{ReadAnswer, ReadRefusal};
-use pallas_protocol::ids::Epoch;
-use pallas_protocol::query::Query;
-use pallas_protocol::server::{Event, StoreEffect, StoreEvent};
+use pallas_server_core::{Event, StoreEffect, StoreEvent};
+use pallas_wire::client_message::{ReadAnswer, ReadRefusal};
+use pallas_wire::ids::Epoch;
+use pallas_wire::query::Query;
 use rayon::ThreadPool;
 
 use super::{CompletionSender, run_timed_step};

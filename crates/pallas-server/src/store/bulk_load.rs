@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use pallas_codec::entry::RecordKey;
 use pallas_codec::hash::Hash;
-use pallas_protocol::merge_policy::MergePolicy;
-use pallas_protocol::write::AdmittedWrite;
+use pallas_server_core::merge_policy::MergePolicy;
+use pallas_wire::write::AdmittedWrite;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 

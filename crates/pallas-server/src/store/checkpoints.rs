@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_protocol::record::KeyState;
+use pallas_wire::record::KeyState;
 use parking_lot::Mutex;
 
 use super::cache::SizedCache;

@@ -3,7 +3,7 @@
 use pallas_codec::cipher::DecryptionError;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::versioned::DecodeError;
-use pallas_protocol::record::OperationConflict;
+use pallas_wire::record::OperationConflict;
 
 use super::files::FileName;
 

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
-use pallas_protocol::index::{IndexCursor, IndexDefinition, Term};
-use pallas_protocol::record::INDEX_COLLECTION;
+use pallas_wire::index::{IndexCursor, IndexDefinition, IndexTerm};
+use pallas_wire::record::INDEX_COLLECTION;
 use rpds::RedBlackTreeSetSync;
 
 use super::error::Result;
@@ -69,7 +69,7 @@ impl View {
         definition: &IndexDefinition,
         entry: &LogEntry,
         layer_end: WritePosition,
-    ) -> Result<Vec<Term>> {
+    ) -> Result<Vec<IndexTerm>> {
         if entry.key.collection != definition.collection || !entry.outcome.is_effective() {
             return Ok(Vec::new());
         }

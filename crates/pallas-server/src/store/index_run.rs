@@ -6,8 +6,8 @@ use itertools::Itertools;
 use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::Format;
-use pallas_protocol::index::{IndexCursor, IndexDefinition};
-use pallas_protocol::query::ChangeFilter;
+use pallas_wire::index::{IndexCursor, IndexDefinition};
+use pallas_wire::query::ChangeFilter;
 
 use super::block::{Block, replaces_record};
 use super::error::Result;

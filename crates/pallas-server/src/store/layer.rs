@@ -2,8 +2,8 @@
 
 use itertools::Either;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
-use pallas_protocol::query::ChangeFilter;
-use pallas_protocol::write::Receipt;
+use pallas_wire::query::ChangeFilter;
+use pallas_wire::write::Receipt;
 
 use super::PositionRange;
 use super::block::Feed;

@@ -42,9 +42,9 @@ use std::time::Duration;
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
-use pallas_protocol::identity::Access;
-use pallas_protocol::query::{Query, QueryAnswer};
-use pallas_protocol::write::{AdmittedWrite, Receipt};
+use pallas_wire::identity::Access;
+use pallas_wire::query::{Query, QueryAnswer};
+use pallas_wire::write::{AdmittedWrite, Receipt};
 use parking_lot::Mutex;
 
 pub use builder::{BuiltSegment, BuiltStripe, StripeSink};
@@ -54,7 +54,7 @@ pub use error::StoreError;
 use files::FileSet;
 pub use files::{FileKind, FileName};
 use maintenance::Maintenance;
-pub use pallas_protocol::archive::SegmentListing;
+pub use pallas_server_core::archive::SegmentListing;
 use query::{QueryFailure, execute_query, is_query_permitted};
 use segment::Segment;
 use shared::SharedState;

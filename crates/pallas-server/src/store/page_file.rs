@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::Format;
-use pallas_protocol::transport::MAX_MESSAGE_BYTES;
+use pallas_wire::transport::MAX_MESSAGE_BYTES;
 use rustix::io::Errno;
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -1,7 +1,7 @@
 //! Cuts a scan into a page of bounded size and cost.
 
 use pallas_codec::entry::LogEntry;
-use pallas_protocol::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page, Record, RecordUpdate};
+use pallas_wire::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page, Record, RecordUpdate};
 
 use super::error::Result;
 use super::rows::Rows;

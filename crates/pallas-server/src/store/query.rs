@@ -4,10 +4,10 @@ use std::collections::HashSet;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
-use pallas_protocol::identity::Access;
-use pallas_protocol::index::{IndexCondition, IndexCursor, TermRange};
-use pallas_protocol::query::{ChangeFilter, Query, QueryError, QueryResult, Record, RecordUpdate, Selection};
-use pallas_protocol::record::RESOLVED_CONFLICT_COLLECTION;
+use pallas_wire::identity::Access;
+use pallas_wire::index::{IndexCondition, IndexCursor, TermRange};
+use pallas_wire::query::{ChangeFilter, Query, QueryError, QueryResult, Record, RecordUpdate, Selection};
+use pallas_wire::record::RESOLVED_CONFLICT_COLLECTION;
 
 use super::block::Feed;
 use super::error::{Result, StoreError};

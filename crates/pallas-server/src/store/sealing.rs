@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
-use pallas_protocol::archive::SegmentListing;
+use pallas_server_core::archive::SegmentListing;
 use parking_lot::Mutex;
 
 use super::block::Block;

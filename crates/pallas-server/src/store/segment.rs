@@ -6,9 +6,9 @@ use std::sync::Arc;
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_protocol::index::IndexDefinition;
-use pallas_protocol::query::ChangeFilter;
-use pallas_protocol::write::Receipt;
+use pallas_wire::index::IndexDefinition;
+use pallas_wire::query::ChangeFilter;
+use pallas_wire::write::Receipt;
 use parking_lot::Mutex;
 
 use super::PositionRange;

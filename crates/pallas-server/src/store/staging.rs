@@ -8,9 +8,9 @@ use std::thread::JoinHandle;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WritePosition};
-use pallas_protocol::merge_policy::{MergePolicy, measure_raw_bytes};
-use pallas_protocol::record::evaluate_write;
-use pallas_protocol::write::AdmittedWrite;
+use pallas_server_core::merge_policy::{MergePolicy, measure_raw_bytes};
+use pallas_wire::record::evaluate_write;
+use pallas_wire::write::AdmittedWrite;
 use rayon::prelude::*;
 
 use super::block::Block;

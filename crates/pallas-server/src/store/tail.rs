@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
-use pallas_protocol::query::ChangeFilter;
-use pallas_protocol::write::Receipt;
+use pallas_wire::query::ChangeFilter;
+use pallas_wire::write::Receipt;
 use rpds::{HashTrieMapSync, RedBlackTreeMapSync};
 
 use super::block::{EntryKey, Feed, create_entry_receipt};

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
-use pallas_protocol::query::ChangeFilter;
-use pallas_protocol::record::{KeyState, RecordReplay, RecordState, evaluate_write};
-use pallas_protocol::write::{AdmittedWrite, Receipt};
+use pallas_wire::query::ChangeFilter;
+use pallas_wire::record::{KeyState, RecordReplay, RecordState, evaluate_write};
+use pallas_wire::write::{AdmittedWrite, Receipt};
 
 use super::block::{Feed, replaces_record};
 use super::checkpoints::{Checkpoint, Checkpoints};

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use pallas_codec::hash::Hash;
 use pallas_codec::signing::PublicKey;
-use pallas_protocol::archive::{HolderId, Manifest, Stripe, StripeContent};
-use pallas_protocol::register::RegisterValue;
+use pallas_server_core::archive::Manifest;
+use pallas_wire::register::RegisterValue;
+use pallas_wire::stripe::{HolderId, Stripe, StripeContent};
 
 use super::{Check, FAULT_BOUND};
 use crate::environment::Environment;

@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Outcome, RecordKey, WriteId, WritePosition};
-use pallas_protocol::client_message::ReadRefusal;
-use pallas_protocol::device::{ClientError, Consistency, Read, ReadOutput, ReadValue, RecordView, Source};
-use pallas_protocol::ids::Epoch;
-use pallas_protocol::query::Query;
-use pallas_protocol::register::RegisterValue;
-use pallas_protocol::write::{Change, Receipt};
+use pallas_device_core::{ClientError, Consistency, Read, ReadOutput, ReadValue, RecordView, Source};
+use pallas_wire::client_message::ReadRefusal;
+use pallas_wire::ids::Epoch;
+use pallas_wire::query::Query;
+use pallas_wire::register::RegisterValue;
+use pallas_wire::write::{Change, Receipt};
 
 use super::Check;
 use crate::environment::{Environment, Situation};

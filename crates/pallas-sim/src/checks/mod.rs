@@ -8,10 +8,10 @@ mod tail;
 use std::time::Duration;
 
 use pallas_codec::hash::Hash;
-use pallas_protocol::acceptor::message::AcceptorRequest;
-use pallas_protocol::ids::{ConnectionId, Member};
-use pallas_protocol::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
-use pallas_protocol::server::Effect;
+use pallas_server_core::Effect;
+use pallas_wire::acceptor_message::AcceptorRequest;
+use pallas_wire::ids::{ConnectionId, Member};
+use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 
 use self::archive::ArchiveMonitor;
 pub(crate) use self::history::{History, PendingRead};

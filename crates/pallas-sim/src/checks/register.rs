@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pallas_codec::signing::PublicKey;
-use pallas_protocol::acceptor::message::AcceptorResponse;
-use pallas_protocol::epoch_certificate::{EpochCertificate, Promise};
-use pallas_protocol::genesis::Genesis;
-use pallas_protocol::ids::{Epoch, Member};
-use pallas_protocol::message::{DeviceBody, DeviceMessage};
-use pallas_protocol::register::{Membership, RegisterValue, Version};
+use pallas_wire::acceptor_message::AcceptorResponse;
+use pallas_wire::epoch_certificate::{EpochCertificate, Promise};
+use pallas_wire::genesis::Genesis;
+use pallas_wire::ids::{Epoch, Member};
+use pallas_wire::message::{DeviceBody, DeviceMessage};
+use pallas_wire::register::{Membership, RegisterValue, Version};
 
 use super::{Check, FAULT_BOUND};
 use crate::environment::{Environment, Situation};

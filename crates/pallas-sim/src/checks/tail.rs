@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use pallas_protocol::acceptor::message::{AcceptorRequest, AcceptorResponse, TailInventory};
-use pallas_protocol::client_message::ClientRequest;
-use pallas_protocol::ids::{BatchPosition, ConnectionId, Epoch, Member};
-use pallas_protocol::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
-use pallas_protocol::register::{Extent, ExtentId, RegisterValue};
-use pallas_protocol::server::{Effect, EncryptedBatch, StoreEffect};
+use pallas_server_core::{Effect, EncryptedBatch, StoreEffect};
+use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse, TailInventory};
+use pallas_wire::client_message::ClientRequest;
+use pallas_wire::ids::{BatchPosition, ConnectionId, Epoch, Member};
+use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
+use pallas_wire::register::{Extent, ExtentId, RegisterValue};
 
 use super::register::RegisterMonitor;
 use super::{Check, FAULT_BOUND};

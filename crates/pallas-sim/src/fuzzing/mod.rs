@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::hash::Hash;
-use pallas_protocol::archive::{ArchiveEffect, Manifest, Stripe, StripeContent, Work};
-use pallas_protocol::genesis::Genesis;
-use pallas_protocol::message::{DeviceMessage, ServerMessage};
-use pallas_protocol::presence::PresenceSnapshot;
-use pallas_protocol::server::{Effect, EncryptedBatch};
-use pallas_protocol::storage::{Storage, Table};
-use pallas_protocol::transport::MAX_MESSAGE_BYTES;
+use pallas_device_core::storage::{Storage, Table};
+use pallas_server_core::archive::{ArchiveEffect, Manifest, Work};
+use pallas_server_core::membership::presence::PresenceSnapshot;
+use pallas_server_core::{Effect, EncryptedBatch};
+use pallas_wire::genesis::Genesis;
+use pallas_wire::message::{DeviceMessage, ServerMessage};
+use pallas_wire::stripe::{Stripe, StripeContent};
+use pallas_wire::transport::MAX_MESSAGE_BYTES;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 

@@ -2,54 +2,53 @@
 
 use std::time::Duration;
 
-use pallas_protocol::archive::AdminRequest;
-use pallas_protocol::define_listed_enum;
-use pallas_protocol::identity::Revocation;
-use pallas_protocol::quorum::GENESIS_VOTER_COUNT;
-use pallas_protocol::server::ServerState;
+use pallas_server_core::ServerState;
+use pallas_server_core::archive::AdminRequest;
+use pallas_wire::identity::Revocation;
+use pallas_wire::quorum::GENESIS_VOTER_COUNT;
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom, index};
+use strum::VariantArray;
 
 use crate::checks::has_voter_quorum;
 use crate::environment::Counter;
 use crate::settings::{SERVER_COUNT, choose_value};
 use crate::world::{Cut, Phase, ServerDisk, Side, World};
 
-define_listed_enum! {
-    /// Something that happens to a site at a random time.
-    Fault {
-        ServerCrash,
-        /// The next server to reach a random phase dies in it.
-        PhaseDeath,
-        ServerPause,
-        /// The server is cut off with a few devices while a spare starts, and comes back later.
-        Zombie,
-        RivalSpares,
-        ServerDiskFailure,
-        ServerFileDamage,
-        /// The server restarts on an earlier copy of its disk.
-        OldServerDisk,
-        ClockJump,
-        Partition,
-        OneWayPartition,
-        ConnectionLoss,
-        /// The server and all devices lose power together.
-        PowerCut,
-        DeviceCrash,
-        DevicePause,
-        DeviceFsyncFailure,
-        DeviceDiskFull,
-        BitFlip,
-        OutboxBitFlip,
-        StoreTruncation,
-        StoreWipe,
-        StoreRollback,
-        StoreClone,
-        DeviceRevocation,
-        ServerRevocation,
-        Import,
-        Drill,
-    }
+/// Something that happens to a site at a random time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray)]
+pub enum Fault {
+    ServerCrash,
+    /// The next server to reach a random phase dies in it.
+    PhaseDeath,
+    ServerPause,
+    /// The server is cut off with a few devices while a spare starts, and comes back later.
+    Zombie,
+    RivalSpares,
+    ServerDiskFailure,
+    ServerFileDamage,
+    /// The server restarts on an earlier copy of its disk.
+    OldServerDisk,
+    ClockJump,
+    Partition,
+    OneWayPartition,
+    ConnectionLoss,
+    /// The server and all devices lose power together.
+    PowerCut,
+    DeviceCrash,
+    DevicePause,
+    DeviceFsyncFailure,
+    DeviceDiskFull,
+    BitFlip,
+    OutboxBitFlip,
+    StoreTruncation,
+    StoreWipe,
+    StoreRollback,
+    StoreClone,
+    DeviceRevocation,
+    ServerRevocation,
+    Import,
+    Drill,
 }
 
 impl World {
@@ -132,7 +131,7 @@ impl World {
     }
 
     pub(super) fn add_fatal_phase(&mut self) {
-        self.phase_faults.push((choose_value(&mut self.environment.rng, Phase::ALL), Fault::ServerCrash));
+        self.phase_faults.push((choose_value(&mut self.environment.rng, Phase::VARIANTS), Fault::ServerCrash));
     }
 
     /// Starts a stopped server after `delay`, on its own disk or an empty one.

@@ -13,9 +13,10 @@ mod store_faults;
 
 use std::time::Duration;
 
-use pallas_protocol::quorum::FAULT_BOUND;
+use pallas_wire::quorum::FAULT_BOUND;
 use rand::Rng;
 use rand::seq::{SliceRandom, index};
+use strum::VariantArray;
 
 pub use self::faults::Fault;
 use crate::checks::{Check, Violation};
@@ -90,7 +91,7 @@ impl World {
             self.run_for(gap)?;
             let fault = choose_value(&mut self.environment.rng, &self.environment.settings.faults);
             if self.environment.rng.random_bool(0.3) {
-                let phase = choose_value(&mut self.environment.rng, Phase::ALL);
+                let phase = choose_value(&mut self.environment.rng, Phase::VARIANTS);
                 self.phase_faults.push((phase, fault));
             } else {
                 self.inject_fault(fault);

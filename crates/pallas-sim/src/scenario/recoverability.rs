@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pallas_protocol::archive::HolderId;
-use pallas_protocol::ids::Member;
-use pallas_protocol::register::RegisterValue;
+use pallas_wire::ids::Member;
+use pallas_wire::register::RegisterValue;
+use pallas_wire::stripe::HolderId;
 
 use crate::checks::has_voter_quorum;
 use crate::world::World;

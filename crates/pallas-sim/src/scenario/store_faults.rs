@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use pallas_protocol::quorum::FAULT_BOUND;
-use pallas_protocol::storage::{Storage, Table};
+use pallas_device_core::storage::{Storage, Table};
+use pallas_wire::quorum::FAULT_BOUND;
 use rand::Rng;
 
 use super::Fault;

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::signing::SigningKey;
-use pallas_protocol::identity::{Peer, Role, Site, SiteId};
-use pallas_protocol::server::ServerState;
+use pallas_server_core::ServerState;
+use pallas_wire::identity::{Peer, Role, Site, SiteId};
 use rand::Rng;
 
 pub(crate) use self::device::{DeviceNode, DeviceTask, SimulatedStorage};

@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use pallas_protocol::device::Input;
-use pallas_protocol::ids::{ConnectionId, Member};
-use pallas_protocol::message::{DeviceMessage, ServerMessage};
-use pallas_protocol::server::Event;
-use pallas_protocol::transport::DiscoveryMode;
+use pallas_device_core::Input;
+use pallas_server_core::Event;
+use pallas_wire::ids::{ConnectionId, Member};
+use pallas_wire::message::{DeviceMessage, ServerMessage};
+use pallas_wire::transport::DiscoveryMode;
 use rand::Rng;
 
 use super::process::ProcessClock;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pallas_protocol::time::Instant;
+use pallas_wire::time::Instant;
 use rand::Rng;
 
 use crate::environment::Environment;

@@ -2,12 +2,12 @@
 
 use std::fmt::{Debug, Display, Formatter, Result};
 
-use pallas_protocol::acceptor::message::{AcceptorRequest, AcceptorResponse, TailFragment};
-use pallas_protocol::archive::message::{HolderRequest, HolderResponse};
-use pallas_protocol::client_message::ClientRequest;
-use pallas_protocol::ids::Epoch;
-use pallas_protocol::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
-use pallas_protocol::register::{ExtentId, RegisterValue, Version};
+use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse, TailFragment};
+use pallas_wire::client_message::ClientRequest;
+use pallas_wire::holder_message::{HolderRequest, HolderResponse};
+use pallas_wire::ids::Epoch;
+use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
+use pallas_wire::register::{ExtentId, RegisterValue, Version};
 
 const MAX_DEBUG_CHARACTERS: usize = 300;
 

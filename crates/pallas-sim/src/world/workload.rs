@@ -3,10 +3,10 @@
 //! All apps edit a few shared records. Each also increments a counter of its own, whose right value it always knows.
 
 use pallas_codec::entry::{Operation, RecordKey, WriteId, WritePosition};
-use pallas_protocol::device::{ClientError, Consistency, Event, Read, WriteRequest};
-use pallas_protocol::ids::Epoch;
-use pallas_protocol::query::{ChangeFilter, MAX_PAGE_ITEMS, Query, Selection};
-use pallas_protocol::write::Change;
+use pallas_device_core::{ClientError, Consistency, Event, Read, WriteRequest};
+use pallas_wire::ids::Epoch;
+use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Query, Selection};
+use pallas_wire::write::Change;
 use rand::Rng;
 use rand::distr::{Alphanumeric, SampleString};
 

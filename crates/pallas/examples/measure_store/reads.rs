@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_protocol::index::IndexCondition;
-use pallas_protocol::query::{Query, QueryError, QueryResult, Record};
 use pallas_server::store::RecordStore;
+use pallas_wire::index::IndexCondition;
+use pallas_wire::query::{Query, QueryError, QueryResult, Record};
 use serde_json::Value;
 
 use crate::{LoadSummary, measure_phase};

@@ -7,7 +7,7 @@ use clap::Args;
 use pallas_codec::signing::PublicKey;
 use pallas_net::Credential;
 use pallas_net::fleet::FleetDirectory;
-use pallas_protocol::identity::{Access, Revocation, Role, Site};
+use pallas_wire::identity::{Access, Revocation, Role, Site};
 
 #[derive(Args, Debug)]
 pub struct AuthorityArguments {

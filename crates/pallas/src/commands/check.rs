@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::Args;
-use pallas_protocol::archive::status::{Coverage, DrillOutcome, DrillReport, ReadinessReport, Verdict};
 use pallas_server::admin::AdminClient;
+use pallas_server_core::archive::status::{Coverage, DrillOutcome, DrillReport, ReadinessReport, Verdict};
 use serde::Serialize;
 
 /// The exit codes that Nagios-style monitoring expects.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use clap::{Args, Subcommand, ValueEnum};
 use pallas_net::fleet::FleetDirectory;
 use pallas_net::{Credential, files};
-use pallas_protocol::identity::{Access, Collections, Role};
+use pallas_wire::identity::{Access, Collections, Role};
 
 #[derive(Subcommand, Debug)]
 pub enum CredentialCommand {

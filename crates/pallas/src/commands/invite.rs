@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use clap::Args;
 use pallas_net::{Credential, files};
-use pallas_protocol::identity::Role;
 use pallas_status::finding::format_count;
+use pallas_wire::identity::Role;
 
 use super::authority::AuthorityArguments;
 use super::credential::{AccessArguments, create_credential_file};

@@ -11,11 +11,11 @@ use clap::Subcommand;
 use pallas_codec::entry::WritePosition;
 use pallas_net::document::Document;
 use pallas_net::fleet::FleetDirectory;
-use pallas_protocol::forced_recovery::{LostStripes, RecoveryOrder, RecoveryRequest};
-use pallas_protocol::ids::Epoch;
-use pallas_protocol::server::{ForcedRecoveryStatus, NeededDevices, ServerState, ServerStatus};
 use pallas_server::admin::AdminClient;
+use pallas_server_core::{ForcedRecoveryStatus, NeededDevices, ServerState, ServerStatus};
 use pallas_status::finding::format_count;
+use pallas_wire::forced_recovery::{LostStripes, RecoveryOrder, RecoveryRequest};
+use pallas_wire::ids::Epoch;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -7,9 +7,9 @@ use anyhow::{Context, bail};
 use clap::{ArgGroup, Args};
 use pallas_codec::signing::PublicKey;
 use pallas_net::document::Document;
-use pallas_protocol::identity::Revocation;
 use pallas_server::admin::AdminClient;
 use pallas_status::finding::format_duration;
+use pallas_wire::identity::Revocation;
 
 use super::authority::{Authority, AuthorityArguments};
 

@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use clap::Args;
 use pallas_net::Credential;
-use pallas_protocol::archive::ArchiveConfig;
-use pallas_protocol::identity::Role;
-use pallas_protocol::merge_policy::MergePolicy;
 use pallas_server::runtime::{ServerOptions, run_server};
+use pallas_server_core::archive::ArchiveConfig;
+use pallas_server_core::merge_policy::MergePolicy;
+use pallas_wire::identity::Role;
 
 use super::network_options::ServerNetworkArguments;
 use crate::configuration::ConfigurationArguments;

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use pallas_device::{ConnectionState, Device, Status};
-use pallas_protocol::server::ServerState;
+use pallas_server_core::ServerState;
 use pallas_status::finding::{Finding, Level, format_bytes, format_count};
 use pallas_status::page::{HEADERS, render_device_page};
 use pallas_status::server::ServerSnapshot;

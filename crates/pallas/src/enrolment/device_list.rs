@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::io::Read;
 
 use anyhow::{Context, bail, ensure};
-use pallas_protocol::identity::Access;
+use pallas_wire::identity::Access;
 use serde::Deserialize;
 
 use crate::spreadsheet::SpreadsheetReader;

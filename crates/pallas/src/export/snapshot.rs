@@ -2,11 +2,11 @@
 
 use anyhow::{Result, bail, ensure};
 use pallas_codec::entry::{LogEntry, WritePosition};
-use pallas_protocol::query::{ChangeFilter, MAX_PAGE_ITEMS, Page, Query, QueryResult, Record};
-use pallas_protocol::record::{
+use pallas_server::admin::AdminClient;
+use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Page, Query, QueryResult, Record};
+use pallas_wire::record::{
     ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, is_portable_collection, is_reserved_collection,
 };
-use pallas_server::admin::AdminClient;
 
 /// A collection and an id prefix.
 pub type Scope = (String, String);

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use csv::StringRecord;
 use indexmap::{IndexMap, IndexSet};
 use pallas_codec::entry::{LogEntry, RecordKey};
-use pallas_protocol::query::Record;
+use pallas_wire::query::Record;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 

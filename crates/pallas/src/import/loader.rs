@@ -9,9 +9,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_protocol::query::{Query, QueryResult};
-use pallas_protocol::write::{AdmittedWrite, Write};
 use pallas_server::admin::{AdminClient, SegmentLayout};
+use pallas_wire::query::{Query, QueryResult};
+use pallas_wire::write::{AdmittedWrite, Write};
 use rayon::prelude::*;
 use serde::Serialize;
 

@@ -17,8 +17,8 @@ use anyhow::{Result, bail};
 use clap::Args;
 use indicatif::ProgressBar;
 use pallas_codec::entry::{Operation, RecordKey};
-use pallas_protocol::record::{is_reserved_collection, validate_change, validate_collection};
-use pallas_protocol::write::Change;
+use pallas_wire::record::{is_reserved_collection, validate_change, validate_collection};
+use pallas_wire::write::Change;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
 use self::csv::{CsvOptions, Table};

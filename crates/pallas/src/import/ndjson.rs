@@ -6,10 +6,10 @@ use std::io::{BufRead, Read};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indexmap::IndexMap;
 use pallas_codec::entry::{Operation, Outcome, RecordKey};
-use pallas_protocol::record::{
+use pallas_wire::record::{
     ENROLMENT_COLLECTION, RESOLVED_CONFLICT_COLLECTION, is_portable_collection, is_reserved_collection,
 };
-use pallas_protocol::write::{Change, MAX_WRITE_BYTES};
+use pallas_wire::write::{Change, MAX_WRITE_BYTES};
 use serde_json::value::RawValue;
 
 use super::input::{Input, Text};

@@ -8,7 +8,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, ProducerId, RecordKey, WriteId};
 use pallas_lab::workload::{self, TraceLine, TraceReader};
-use pallas_protocol::write::{AdmittedWrite, Change, Write};
+use pallas_wire::write::{AdmittedWrite, Change, Write};
 
 struct Author {
     name: Arc<str>,

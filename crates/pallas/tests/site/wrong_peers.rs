@@ -1,8 +1,8 @@
 //! Nodes of another site, with the wrong role or with an old version get nothing and interrupt nothing.
 
 use pallas_net::{Credential, DeviceNetworkOptions, ServerNetworkOptions};
-use pallas_protocol::archive::ArchiveConfig;
 use pallas_server::runtime::{ServerOptions, run_server};
+use pallas_server_core::archive::ArchiveConfig;
 use serde_json::json;
 
 use crate::harness::{Node, Site, wait_until};

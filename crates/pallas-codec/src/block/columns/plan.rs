@@ -86,7 +86,7 @@ pub enum Source {
 /// The sum of `offset` and `terms`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Prediction {
-    pub terms: ArrayVec<Term, 2>,
+    pub terms: ArrayVec<Summand, 2>,
     /// If set, the error of the terms at the last cell with the same key, or else at the last cell, is added.
     pub key: Option<Source>,
     pub offset: i64,
@@ -99,7 +99,7 @@ impl Prediction {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Term {
+pub struct Summand {
     pub source: Source,
     pub scale: Scale,
 }

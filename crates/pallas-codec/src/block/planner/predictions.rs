@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use super::sample::Sample;
 use super::{select_best, to_table_index};
 use crate::block::columns::model::Predictor;
-use crate::block::columns::plan::{FRACTION_BITS, Prediction, Scale, Source, Term, combine_hash};
+use crate::block::columns::plan::{FRACTION_BITS, Prediction, Scale, Source, Summand, combine_hash};
 use crate::block::entropy::SlotBudget;
 
 /// Predictions are ranked on this many rows. Keyed ones use all rows, because keys must repeat.
@@ -33,7 +33,7 @@ pub fn rank_terms(sample: &Sample, sources: &[Source], base: &Prediction, count:
             );
             // A fitted slope always looks a little better than the exact one that it approximates.
             let penalty = if matches!(scale, Scale::Fraction(_)) { residuals.len() as f64 } else { 0.0 };
-            scored.push((base_bits - estimate_bits(&remainders) - penalty, Term { source, scale }));
+            scored.push((base_bits - estimate_bits(&remainders) - penalty, Summand { source, scale }));
         }
     }
     let extend = |term| Prediction { terms: base.terms.iter().copied().chain([term]).collect(), ..base.clone() };
@@ -67,7 +67,7 @@ pub fn rank_guesses(sample: &Sample, sources: &[Source], probabilities: &[f32], 
     let score_source = |&source: &Source| {
         let rows = sample.get_source_values(source).iter().zip(&sample.values).zip(&row_bits);
         let saved_bits: f32 = rows.filter(|((guess, value), _)| guess == value).map(|(_, bits)| bits).sum();
-        (f64::from(saved_bits - 1.1 * chance_bits), Term { source, scale: Scale::Multiply(1) })
+        (f64::from(saved_bits - 1.1 * chance_bits), Summand { source, scale: Scale::Multiply(1) })
     };
     let dictionary = sample.get_dictionary(Source::Previous);
     let comparable = sources.iter().filter(|&&source| sample.get_dictionary(source) == dictionary);

@@ -6,7 +6,7 @@ use super::contexts::{ContextRanker, estimate_probabilities};
 use super::predictions::{center_prediction, compute_residuals, find_keyed_prediction, rank_guesses, rank_terms};
 use super::sample::Sample;
 use crate::block::columns::model::{ColumnModel, Quantizer};
-use crate::block::columns::plan::{EXACT_PRECISION, MAX_CONTEXTS, ModelPlan, Prediction, Scale, Source, Term};
+use crate::block::columns::plan::{EXACT_PRECISION, MAX_CONTEXTS, ModelPlan, Prediction, Scale, Source, Summand};
 use crate::block::entropy::{CostEstimator, SlotBudget};
 
 /// The precision at which predictions are compared.
@@ -79,8 +79,10 @@ impl<'a> Search<'a> {
     fn guess_majority(&self, best: &mut Candidate) {
         let sample = self.ranking_sample;
         let median = *sample.values.clone().select_nth_unstable(sample.values.len() / 2).1;
-        let new_item =
-            self.initial.dictionary_size.map(|size| Term { source: Source::Column(size), scale: Scale::Multiply(1) });
+        let new_item = self
+            .initial
+            .dictionary_size
+            .map(|size| Summand { source: Source::Column(size), scale: Scale::Multiply(1) });
         let guesses = [
             Prediction { offset: median, ..Prediction::default() },
             Prediction { terms: new_item.into_iter().collect(), ..Prediction::default() },

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use fastbloom::BloomFilter;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
-use pallas_protocol::record::CHUNK_COLLECTION;
-use pallas_protocol::write::Receipt;
+use pallas_wire::record::CHUNK_COLLECTION;
+use pallas_wire::write::Receipt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use fastbloom::BloomFilter;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey};
-use pallas_protocol::merge_policy::measure_raw_bytes;
-use pallas_protocol::write::Receipt;
+use pallas_server_core::merge_policy::measure_raw_bytes;
+use pallas_wire::write::Receipt;
 use serde::Serialize;
 
 use super::{

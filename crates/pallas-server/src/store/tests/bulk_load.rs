@@ -1,8 +1,8 @@
 //! Staging and the segments that it yields.
 
 use pallas_codec::entry::WritePosition;
-use pallas_protocol::merge_policy::{MergePolicy, measure_raw_bytes};
-use pallas_protocol::write::AdmittedWrite;
+use pallas_server_core::merge_policy::{MergePolicy, measure_raw_bytes};
+use pallas_wire::write::AdmittedWrite;
 
 use super::fixture::Fixture;
 use super::writes::generate_change;

@@ -1,9 +1,9 @@
 //! Fuzzes the stored files and the contents of stripes.
 
 use pallas_codec::entry::{Operation, Outcome, WritePosition};
-use pallas_protocol::index::IndexCondition;
-use pallas_protocol::query::{ChangeFilter, Query};
-use pallas_protocol::record::INDEX_COLLECTION;
+use pallas_wire::index::IndexCondition;
+use pallas_wire::query::{ChangeFilter, Query};
+use pallas_wire::record::INDEX_COLLECTION;
 use rand::Rng;
 use rand::seq::{IndexedMutRandom, IndexedRandom};
 

@@ -11,9 +11,9 @@ use itertools::Itertools;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_protocol::query::{Query, QueryError, QueryResult};
-use pallas_protocol::record::{KeyState, evaluate_write};
-use pallas_protocol::write::{AdmittedWrite, Change, Receipt, Write};
+use pallas_wire::query::{Query, QueryError, QueryResult};
+use pallas_wire::record::{KeyState, evaluate_write};
+use pallas_wire::write::{AdmittedWrite, Change, Receipt, Write};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -174,7 +174,7 @@ macro_rules! read_all_pages {
         let (mut items, mut $after) = (Vec::new(), None);
         loop {
             let page = match $fixture.run_query($query) {
-                Ok(pallas_protocol::query::QueryResult::$variant(page, ..)) => page,
+                Ok(pallas_wire::query::QueryResult::$variant(page, ..)) => page,
                 other => panic!("unexpected result {other:?}"),
             };
             items.extend(page.items);

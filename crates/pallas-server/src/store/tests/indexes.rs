@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use pallas_codec::entry::{Operation, WritePosition};
-use pallas_protocol::index::{IndexCondition, IndexDefinition};
-use pallas_protocol::query::{Query, QueryError, QueryResult, Record, RecordUpdate, Selection};
-use pallas_protocol::record::INDEX_COLLECTION;
+use pallas_wire::index::{IndexCondition, IndexDefinition};
+use pallas_wire::query::{Query, QueryError, QueryResult, Record, RecordUpdate, Selection};
+use pallas_wire::record::INDEX_COLLECTION;
 
 use super::fixture::{Fixture, read_all_pages};
 use super::writes::{create_change, create_key};

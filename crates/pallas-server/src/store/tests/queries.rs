@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, WriteId, WritePosition};
-use pallas_protocol::query::{ChangeFilter, MAX_PAGE_BYTES, Query, QueryError, QueryResult, Record};
-use pallas_protocol::record::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, apply_operation};
+use pallas_wire::query::{ChangeFilter, MAX_PAGE_BYTES, Query, QueryError, QueryResult, Record};
+use pallas_wire::record::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, apply_operation};
 
 use super::fixture::{Fixture, read_all_pages};
 use super::writes::{COLLECTIONS, create_change, create_key};

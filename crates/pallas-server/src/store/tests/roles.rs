@@ -1,10 +1,10 @@
 //! What a device with a restricted role can read.
 
 use pallas_codec::entry::{Operation, WritePosition};
-use pallas_protocol::identity::Access;
-use pallas_protocol::index::IndexCondition;
-use pallas_protocol::query::{ChangeFilter, Query, QueryResult, Selection};
-use pallas_protocol::record::{CHUNK_COLLECTION, INDEX_COLLECTION};
+use pallas_wire::identity::Access;
+use pallas_wire::index::IndexCondition;
+use pallas_wire::query::{ChangeFilter, Query, QueryResult, Selection};
+use pallas_wire::record::{CHUNK_COLLECTION, INDEX_COLLECTION};
 
 use super::fixture::Fixture;
 use super::writes::{COLLECTIONS, create_change, create_key};

@@ -3,9 +3,9 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use pallas_codec::entry::{Operation, Outcome, WritePosition};
-use pallas_protocol::query::{Query, QueryResult};
-use pallas_protocol::record::CHUNK_COLLECTION;
-use pallas_protocol::write::{Change, MAX_WRITE_BYTES};
+use pallas_wire::query::{Query, QueryResult};
+use pallas_wire::record::CHUNK_COLLECTION;
+use pallas_wire::write::{Change, MAX_WRITE_BYTES};
 use rand::Rng;
 use rand::distr::{Alphanumeric, SampleString};
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
-use pallas_protocol::write::Change;
+use pallas_wire::write::Change;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::json;

@@ -6,14 +6,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pallas_codec::entry::WriteId;
-use pallas_protocol::acceptor::AcceptorConfig;
-use pallas_protocol::archive::message::HolderResponse;
-use pallas_protocol::device::{Device, DeviceStatus, Event, Input, ReadId};
-use pallas_protocol::identity::Role;
-use pallas_protocol::ids::{ConnectionId, Epoch, Member, StoreId};
-use pallas_protocol::message::{DeviceBody, DeviceMessage};
-use pallas_protocol::storage::StorageError;
-use pallas_protocol::time::Instant;
+use pallas_device_core::acceptor::AcceptorConfig;
+use pallas_device_core::storage::StorageError;
+use pallas_device_core::{Device, DeviceStatus, Event, Input, ReadId};
+use pallas_wire::holder_message::HolderResponse;
+use pallas_wire::identity::Role;
+use pallas_wire::ids::{ConnectionId, Epoch, Member, StoreId};
+use pallas_wire::message::{DeviceBody, DeviceMessage};
+use pallas_wire::time::Instant;
 use rand::Rng;
 
 pub(crate) use self::storage::SimulatedStorage;
@@ -191,8 +191,8 @@ impl World {
         let (process, storage) = (node.process.as_mut()?, &mut node.storage);
         let (now, process_id) = (process.clock.get_local_time(environment.now), process.clock.process_id);
         storage.is_disk_full = environment.now < node.disk_full_end;
-        let result =
-            operation(process, now, storage).and_then(|value| process.machine.advance(now, storage).map(|()| value));
+        let result = operation(process, now, storage)
+            .and_then(|value| process.machine.run_due_work(now, storage).map(|()| value));
         if let Err(error) = &result {
             environment.print_trace(format_args!("d{index} discards a transaction: {error}"));
             storage.discard_unsynced_changes();

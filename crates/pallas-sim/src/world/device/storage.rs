@@ -5,8 +5,8 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use pallas_codec::entry::WriteId;
-use pallas_protocol::archive::FragmentId;
-use pallas_protocol::storage::{Storage, StorageError, Table};
+use pallas_device_core::storage::{Storage, StorageError, Table};
+use pallas_wire::stripe::FragmentId;
 
 #[derive(Clone)]
 struct Row {

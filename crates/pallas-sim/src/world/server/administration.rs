@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use pallas_codec::entry::{Operation, ProducerId, RecordKey, WriteId, WritePosition};
-use pallas_protocol::archive::status::DrillOutcome;
-use pallas_protocol::archive::{AdminError, AdminReply, AdminRequest, ArchiveEvent, RequestId};
-use pallas_protocol::record::evaluate_write;
-use pallas_protocol::server::Event;
-use pallas_protocol::write::{AdmittedWrite, Change, Write};
+use pallas_server_core::Event;
+use pallas_server_core::archive::status::DrillOutcome;
+use pallas_server_core::archive::{AdminError, AdminReply, AdminRequest, ArchiveEvent, RequestId};
+use pallas_wire::record::evaluate_write;
+use pallas_wire::write::{AdmittedWrite, Change, Write};
 use rand::Rng;
 
 use super::ServerTask;

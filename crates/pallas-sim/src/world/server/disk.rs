@@ -5,11 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
-use pallas_protocol::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
-use pallas_protocol::archive::worker::{WorkResult, run_work};
-use pallas_protocol::archive::{ArchiveEffect, ArchiveEvent, Work, WorkError, WorkOutput, Workspace};
-use pallas_protocol::ids::{BatchPosition, Epoch};
-use pallas_protocol::server::{Effect, Event, GenesisState, StoreEffect};
+use pallas_server_core::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
+use pallas_server_core::archive::worker::{WorkResult, run_work};
+use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, Work, WorkError, WorkOutput, Workspace};
+use pallas_server_core::{Effect, Event, GenesisState, StoreEffect};
+use pallas_wire::ids::{BatchPosition, Epoch};
 use rand::Rng;
 
 use super::ServerTask;

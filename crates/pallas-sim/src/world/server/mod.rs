@@ -7,9 +7,9 @@ mod record_store;
 
 use std::time::Duration;
 
-use pallas_protocol::archive::ArchiveEffect;
-use pallas_protocol::identity::Role;
-use pallas_protocol::server::{Effect, Event, GenesisState, Server, ServerConfig, ServerState};
+use pallas_server_core::archive::ArchiveEffect;
+use pallas_server_core::{Effect, Event, GenesisState, Server, ServerConfig, ServerState};
+use pallas_wire::identity::Role;
 use rand::Rng;
 
 pub(crate) use self::disk::ServerDisk;

@@ -1,45 +1,43 @@
 //! The phases of a server's work, as its effects show them.
 
-use pallas_protocol::acceptor::message::AcceptorRequest;
-use pallas_protocol::archive::message::HolderRequest;
-use pallas_protocol::archive::{ArchiveEffect, Work};
-use pallas_protocol::define_listed_enum;
-use pallas_protocol::message::{ServerBody, ServerMessage};
-use pallas_protocol::register::RegisterValue;
-use pallas_protocol::server::{Effect, StoreEffect};
+use pallas_server_core::archive::{ArchiveEffect, Work};
+use pallas_server_core::{Effect, StoreEffect};
+use pallas_wire::acceptor_message::AcceptorRequest;
+use pallas_wire::holder_message::HolderRequest;
+use pallas_wire::message::{ServerBody, ServerMessage};
+use pallas_wire::register::RegisterValue;
 
 use crate::checks::Monitor;
 
-define_listed_enum! {
-    /// A phase in which the simulator can end a server, between any two of its effects.
-    Phase {
-        Genesis,
-        PreVote,
-        Claim,
-        Certification,
-        TailListing,
-        TailFetch,
-        TailRewrite,
-        RestorePointCommit,
-        StripePull,
-        StripeIngestion,
-        TailReplay,
-        BatchAppend,
-        BatchApplication,
-        SealBuild,
-        MergeBuild,
-        StripePlacement,
-        ManifestBuild,
-        ManifestCommit,
-        SegmentInstallation,
-        TailDeletion,
-        FragmentDeletion,
-        Audit,
-        EnsembleCommit,
-        JointVoterCommit,
-        FinalVoterCommit,
-        RevocationCommit,
-    }
+/// A phase in which the simulator can end a server, between any two of its effects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray)]
+pub enum Phase {
+    Genesis,
+    PreVote,
+    Claim,
+    Certification,
+    TailListing,
+    TailFetch,
+    TailRewrite,
+    RestorePointCommit,
+    StripePull,
+    StripeIngestion,
+    TailReplay,
+    BatchAppend,
+    BatchApplication,
+    SealBuild,
+    MergeBuild,
+    StripePlacement,
+    ManifestBuild,
+    ManifestCommit,
+    SegmentInstallation,
+    TailDeletion,
+    FragmentDeletion,
+    Audit,
+    EnsembleCommit,
+    JointVoterCommit,
+    FinalVoterCommit,
+    RevocationCommit,
 }
 
 impl Phase {

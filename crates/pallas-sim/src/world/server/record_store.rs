@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
 use pallas_codec::entry::{LogEntry, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
-use pallas_protocol::client_message::ReadAnswer;
-use pallas_protocol::query::{Page, Query, QueryAnswer, QueryError, QueryResult, Record, RecordUpdate, Selection};
-use pallas_protocol::record::{KeyState, RecordReplay, evaluate_write};
-use pallas_protocol::server::{StoreEffect, StoreEvent};
-use pallas_protocol::write::{AdmittedWrite, Receipt};
+use pallas_server_core::{StoreEffect, StoreEvent};
+use pallas_wire::client_message::ReadAnswer;
+use pallas_wire::query::{Page, Query, QueryAnswer, QueryError, QueryResult, Record, RecordUpdate, Selection};
+use pallas_wire::record::{KeyState, RecordReplay, evaluate_write};
+use pallas_wire::write::{AdmittedWrite, Receipt};
 
 /// Returns `None` if the writes of `effect` do not continue `log`.
 pub(super) fn run_store_effect(log: &mut Vec<LogEntry>, effect: StoreEffect) -> Option<StoreEvent> {

@@ -1,0 +1,306 @@
+//! A device's passive part in succession, the register and the tail.
+//!
+//! The acceptor is also the gate of rules R4 and S4: the rest of the device sees only messages from the certified
+//! server of the highest epoch. The driver commits the storage transaction before it sends any message, which is rule
+//! R1. After an error it must discard the acceptor, close all connections and load it again.
+
+mod records;
+mod succession;
+mod tail_store;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use pallas_codec::signing::SigningKey;
+use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse, KnownEpochs, Refusal};
+use pallas_wire::client_message::ClientReply;
+use pallas_wire::epoch_certificate::Claim;
+use pallas_wire::holder_message::{HolderRequest, HolderResponse};
+use pallas_wire::identity::{Peer, Site};
+use pallas_wire::ids::{ConnectionId, Epoch, Member, StoreId};
+use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
+use pallas_wire::register::{Membership, RegisterValue, Version};
+use pallas_wire::simulation::{Mutation, RareState};
+use pallas_wire::time::Instant;
+
+use self::records::{MembershipRecord, PromiseRecord, Record, ValueRecord};
+use self::succession::QuorumContact;
+use self::tail_store::TailStore;
+use crate::storage::{Storage, StorageError, Table};
+
+#[derive(Clone, Debug)]
+pub struct AcceptorConfig {
+    pub signing_key: SigningKey,
+    pub site: Site,
+}
+
+/// A message for another part of the device. All but [`Self::Prefetch`] come from the certified server.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Delivery {
+    Holder(HolderRequest),
+    Client(ClientReply),
+    Prefetch(ConnectionId, HolderRequest),
+}
+
+/// The connection on which the certificate of the device's highest epoch was shown last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CertifiedServer {
+    pub connection: ConnectionId,
+    pub epoch: Epoch,
+}
+
+/// One connection to a server or candidate.
+#[derive(Debug)]
+struct Session {
+    peer: Peer,
+    /// The candidate id from the probe, and the highest epoch that it has used on this connection.
+    claim: Claim,
+}
+
+#[derive(Debug)]
+pub struct Acceptor {
+    config: AcceptorConfig,
+    record: PromiseRecord,
+    value: ValueRecord,
+    membership: MembershipRecord,
+    tail: TailStore,
+    sessions: BTreeMap<ConnectionId, Session>,
+    certified_server: Option<CertifiedServer>,
+    quorum_contact: Option<QuorumContact>,
+    messages: VecDeque<(ConnectionId, DeviceMessage)>,
+}
+
+impl Acceptor {
+    /// Loads the acceptor. A store that is new, or has lost any of its records, takes `fresh_store_id` (rule I2).
+    pub fn load(
+        config: AcceptorConfig,
+        storage: &mut dyn Storage,
+        fresh_store_id: StoreId,
+    ) -> Result<Self, StorageError> {
+        match Self::load_records(config.clone(), storage) {
+            Err(StorageError::Corrupt) => create_records(storage, fresh_store_id)?,
+            result => return result,
+        }
+        Self::load_records(config, storage)
+    }
+
+    fn load_records(config: AcceptorConfig, storage: &dyn Storage) -> Result<Self, StorageError> {
+        Ok(Self {
+            config,
+            record: Record::load(storage)?,
+            value: Record::load(storage)?,
+            membership: Record::load(storage)?,
+            tail: Record::load(storage)?,
+            sessions: BTreeMap::new(),
+            certified_server: None,
+            quorum_contact: None,
+            messages: VecDeque::new(),
+        })
+    }
+
+    pub fn member(&self) -> Member {
+        Member { device_key: self.config.signing_key.public_key(), store_id: self.record.store_id }
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.membership.as_ref().is_some_and(|membership| membership.is_voter(&self.member()))
+    }
+
+    pub fn certified_server(&self) -> Option<CertifiedServer> {
+        self.certified_server
+    }
+
+    pub fn known_epochs(&self) -> KnownEpochs {
+        KnownEpochs { highest: self.record.promised.epoch, certified: self.record.certified.epoch }
+    }
+
+    /// The newest register value that this device has accepted.
+    pub fn accepted_value(&self) -> Option<&RegisterValue> {
+        self.value.as_deref()
+    }
+
+    pub fn on_connected(&mut self, connection: ConnectionId, server: Peer) {
+        self.sessions.insert(connection, Session { peer: server, claim: Claim::default() });
+    }
+
+    pub fn on_disconnected(&mut self, connection: ConnectionId) {
+        self.sessions.remove(&connection);
+        self.certified_server.take_if(|server| server.connection == connection);
+    }
+
+    /// Queues `body` for the certified server. Without one it is dropped, as if its connection had closed.
+    pub fn send(&mut self, body: DeviceBody) {
+        if let Some(CertifiedServer { connection, epoch }) = self.certified_server {
+            self.messages.push_back((connection, DeviceMessage::Fenced { epoch, body }));
+        }
+    }
+
+    pub fn answer_prefetch(&mut self, connection: ConnectionId, response: Option<HolderResponse>) {
+        self.messages.push_back((connection, DeviceMessage::Prefetched(response)));
+    }
+
+    pub fn poll_message(&mut self) -> Option<(ConnectionId, DeviceMessage)> {
+        self.messages.pop_front()
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+        connection: ConnectionId,
+        message: ServerMessage,
+    ) -> Result<Option<Delivery>, StorageError> {
+        let Some(session) = self.sessions.get_mut(&connection) else { return Ok(None) };
+        if self.membership.as_ref().is_some_and(|membership| membership.revocations.is_revoked(&session.peer)) {
+            self.certified_server.take_if(|server| server.connection == connection);
+            self.refuse(connection, Refusal::RevokedServer);
+            return Ok(None);
+        }
+        match message {
+            ServerMessage::Probe(probe) => {
+                session.claim.candidate = probe.candidate;
+                let server_key = session.peer.key;
+                let report = self.create_report(now, server_key, &probe);
+                self.messages.push_back((connection, DeviceMessage::Report(report)));
+                Ok(None)
+            }
+            ServerMessage::Prefetch(request) => Ok(Some(Delivery::Prefetch(connection, request))),
+            ServerMessage::Fenced { epoch, body } => {
+                session.claim.epoch = session.claim.epoch.max(epoch);
+                let claim = Claim { epoch, ..session.claim };
+                self.handle_fenced(now, storage, connection, claim, body)
+            }
+        }
+    }
+
+    fn handle_fenced(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+        connection: ConnectionId,
+        claim: Claim,
+        body: ServerBody,
+    ) -> Result<Option<Delivery>, StorageError> {
+        let is_unfenced = Mutation::AcceptStaleEpoch.is_enabled();
+        if claim.epoch < self.record.promised.epoch && !is_unfenced {
+            RareState::StaleEpochRefused.record();
+            self.refuse(connection, Refusal::StaleEpoch(self.known_epochs()));
+            return Ok(None);
+        }
+        let response = match body {
+            ServerBody::Acceptor(AcceptorRequest::Claim { genesis }) => {
+                self.promise_epoch(storage, connection, claim, genesis)?
+            }
+            ServerBody::Acceptor(AcceptorRequest::Certify(certificate)) => {
+                self.certify_connection(storage, connection, claim, certificate.as_deref())?
+            }
+            _ if claim != self.record.certified && !is_unfenced => None,
+            ServerBody::Acceptor(request) => self.handle_request(now, storage, connection, claim, request)?,
+            ServerBody::Holder(request) => return Ok(self.deliver(connection, claim, Delivery::Holder(request))),
+            ServerBody::Client(reply) => return Ok(self.deliver(connection, claim, Delivery::Client(reply))),
+        };
+        if let Some(response) = response {
+            let body = DeviceBody::Acceptor(response);
+            self.messages.push_back((connection, DeviceMessage::Fenced { epoch: claim.epoch, body }));
+        }
+        Ok(None)
+    }
+
+    /// Drops what arrives late on a connection that a newer one to the same server has replaced.
+    fn deliver(&self, connection: ConnectionId, claim: Claim, delivery: Delivery) -> Option<Delivery> {
+        (self.certified_server == Some(CertifiedServer { connection, epoch: claim.epoch })).then_some(delivery)
+    }
+
+    fn handle_request(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+        connection: ConnectionId,
+        claim: Claim,
+        request: AcceptorRequest,
+    ) -> Result<Option<AcceptorResponse>, StorageError> {
+        Ok(match request {
+            AcceptorRequest::Claim { .. } | AcceptorRequest::Certify(_) => None,
+            AcceptorRequest::Heartbeat { has_quorum } => {
+                let server_key = self.sessions[&connection].peer.key;
+                self.quorum_contact =
+                    has_quorum.then_some(QuorumContact { candidate: claim.candidate, server_key, shown_at: now });
+                Some(AcceptorResponse::Heartbeat)
+            }
+            AcceptorRequest::Accept(value) => Some(self.accept_value(storage, value)?),
+            AcceptorRequest::UpdateMembership(membership) => {
+                self.update_membership(storage, &membership)?;
+                None
+            }
+            AcceptorRequest::Append { extent, round, fragments } => {
+                let is_stored = self.tail.append_fragments(storage, extent, &fragments)?;
+                let positions = fragments.iter().map(|fragment| fragment.position).collect();
+                let appended = AcceptorResponse::Appended { extent, round, positions };
+                Some(if is_stored { appended } else { AcceptorResponse::StorageFull })
+            }
+            AcceptorRequest::ListTail(extent) => {
+                Some(AcceptorResponse::TailInventory { extent, inventory: self.tail.create_inventory(storage, extent) })
+            }
+            AcceptorRequest::FetchTail { extent, request_id, positions } => {
+                Some(tail_store::fetch_fragments(storage, extent, request_id, &positions))
+            }
+            AcceptorRequest::TrimTail(trim) => {
+                self.tail.trim_fragments(storage, trim)?;
+                None
+            }
+        })
+    }
+
+    /// Never replaces a value with an older one (rule R1). A newer value of the same epoch succeeds the older.
+    fn accept_value(
+        &mut self,
+        storage: &mut dyn Storage,
+        value: Arc<RegisterValue>,
+    ) -> Result<AcceptorResponse, StorageError> {
+        let version = value.version();
+        if version > self.get_value_version() || Mutation::AcceptOlderValue.is_enabled() {
+            match Some(value.clone()).store(storage) {
+                Err(StorageError::Full) => return Ok(AcceptorResponse::StorageFull),
+                result => result?,
+            }
+            self.update_membership(storage, &value.membership)?;
+            self.value = Some(value);
+        }
+        Ok(AcceptorResponse::Accepted(version))
+    }
+
+    fn update_membership(&mut self, storage: &mut dyn Storage, membership: &Membership) -> Result<(), StorageError> {
+        if self.membership.as_ref().is_some_and(|known| known.version >= membership.version) {
+            return Ok(());
+        }
+        self.membership = Some(Arc::new(membership.clone()));
+        self.membership.store(storage)
+    }
+
+    fn get_value_version(&self) -> Version {
+        self.accepted_value().map(RegisterValue::version).unwrap_or_default()
+    }
+
+    fn refuse(&mut self, connection: ConnectionId, refusal: Refusal) {
+        self.messages.push_back((connection, DeviceMessage::Refusal(refusal)));
+    }
+}
+
+/// Makes the next [`Acceptor::load`] take a new store id, because the store has lost acknowledged data (rule I2).
+pub fn invalidate_member(storage: &mut dyn Storage) -> Result<(), StorageError> {
+    storage.delete(Table::Register, TailStore::KEY)
+}
+
+/// Starts a new member. Fragments of the former member are deleted, because no index lists them any more.
+fn create_records(storage: &mut dyn Storage, store_id: StoreId) -> Result<(), StorageError> {
+    for key in storage.list_keys(Table::Tail, &[], usize::MAX)? {
+        storage.delete(Table::Tail, &key)?;
+    }
+    // Whatever is still readable keeps the device refusing older epochs and other histories.
+    let former_record = PromiseRecord::load(storage).unwrap_or_default();
+    let store_id = if Mutation::ConstantStoreId.is_enabled() { StoreId::default() } else { store_id };
+    PromiseRecord { store_id, certified: Claim::default(), ..former_record }.store(storage)?;
+    ValueRecord::None.store(storage)?;
+    MembershipRecord::None.store(storage)?;
+    TailStore::default().store(storage)
+}

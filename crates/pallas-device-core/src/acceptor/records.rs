@@ -1,0 +1,60 @@
+//! The acceptor's records in [`Table::Register`].
+
+use std::sync::Arc;
+
+use pallas_codec::hash::Hash;
+use pallas_codec::versioned::{DecodeError, Format};
+use pallas_wire::epoch_certificate::Claim;
+use pallas_wire::ids::StoreId;
+use pallas_wire::register::{Membership, RegisterValue};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::storage::{Storage, StorageError, Table};
+
+const FORMAT: Format = Format::new("the device's register", 1);
+
+/// A record that exists from the creation of the store, so that a missing record proves damage.
+pub(super) trait Record: Serialize + DeserializeOwned {
+    const KEY: &'static [u8];
+
+    fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
+        let encoded = storage.get(Table::Register, Self::KEY)?.ok_or(StorageError::Corrupt)?;
+        FORMAT.decode(&encoded).map_err(|error| match error {
+            DecodeError::TooNew { .. } => StorageError::Io(error.to_string()),
+            DecodeError::Corrupt { .. } => StorageError::Corrupt,
+        })
+    }
+
+    fn store(&self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        storage.put(Table::Register, Self::KEY, &FORMAT.encode(self))
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct PromiseRecord {
+    pub store_id: StoreId,
+    pub genesis: Option<Hash>,
+    /// The highest epoch that was promised or seen certified, and its candidate.
+    pub promised: Claim,
+    /// The claim of the newest verified certificate.
+    pub certified: Claim,
+}
+
+impl Record for PromiseRecord {
+    const KEY: &'static [u8] = b"promise";
+}
+
+/// The newest accepted value (rule R1).
+pub(super) type ValueRecord = Option<Arc<RegisterValue>>;
+
+impl Record for ValueRecord {
+    const KEY: &'static [u8] = b"value";
+}
+
+/// The newest membership of any value, certificate or announcement.
+pub(super) type MembershipRecord = Option<Arc<Membership>>;
+
+impl Record for MembershipRecord {
+    const KEY: &'static [u8] = b"membership";
+}

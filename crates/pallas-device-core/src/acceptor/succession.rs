@@ -1,0 +1,152 @@
+//! A device's part in electing a server: pre-vote, promise and certificate check (rules S2 to S4).
+
+use std::time::Duration;
+
+use pallas_codec::hash::Hash;
+use pallas_codec::signing::PublicKey;
+use pallas_wire::acceptor_message::{AcceptorResponse, DeviceReport, Probe, Refusal};
+use pallas_wire::epoch_certificate::{Claim, EpochCertificate, EpochCertificateError, Promise};
+use pallas_wire::ids::{CandidateId, ConnectionId, Epoch};
+use pallas_wire::message::DeviceMessage;
+use pallas_wire::quorum::QUORUM_CONTACT_TIMEOUT;
+use pallas_wire::simulation::{Mutation, RareState};
+use pallas_wire::time::Instant;
+
+use super::records::Record;
+use super::{Acceptor, CertifiedServer};
+use crate::storage::{Storage, StorageError};
+
+/// A candidate with the incumbent's own credential is almost always its restart, so one missed heartbeat suffices.
+const RESTART_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The last heartbeat in which the certified server stated that it is in contact with a quorum.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct QuorumContact {
+    pub candidate: CandidateId,
+    pub server_key: PublicKey,
+    pub shown_at: Instant,
+}
+
+impl QuorumContact {
+    fn allows_pre_vote(&self, now: Instant, candidate: CandidateId, server_key: PublicKey) -> bool {
+        let timeout = if server_key == self.server_key { RESTART_CONTACT_TIMEOUT } else { QUORUM_CONTACT_TIMEOUT };
+        candidate == self.candidate || now - self.shown_at >= timeout
+    }
+}
+
+impl Acceptor {
+    pub(super) fn create_report(&self, now: Instant, server_key: PublicKey, probe: &Probe) -> DeviceReport {
+        let membership = self.membership.clone().filter(|membership| {
+            probe
+                .known_membership
+                .is_none_or(|(genesis, version)| genesis != membership.genesis || version < membership.version)
+        });
+        DeviceReport {
+            round: probe.round,
+            is_pre_vote_granted: self
+                .quorum_contact
+                .is_none_or(|contact| contact.allows_pre_vote(now, probe.candidate, server_key)),
+            store_id: self.record.store_id,
+            genesis: self.record.genesis,
+            epochs: self.known_epochs(),
+            value_version: self.get_value_version(),
+            membership_version: self.membership.as_ref().map(|membership| membership.version).unwrap_or_default(),
+            membership,
+            value: self.value.clone().filter(|_| probe.is_value_requested),
+            last_tail_fragment: self.tail.get_last_fragment(),
+        }
+    }
+
+    /// Promises each epoch to one candidate only (rule S3). The caller has refused lower epochs.
+    pub(super) fn promise_epoch(
+        &mut self,
+        storage: &mut dyn Storage,
+        connection: ConnectionId,
+        claim: Claim,
+        genesis: Hash,
+    ) -> Result<Option<AcceptorResponse>, StorageError> {
+        if let Err(refusal) = self.check_claim(claim, genesis) {
+            self.refuse(connection, refusal);
+            return Ok(None);
+        }
+        if claim != self.record.promised {
+            self.store_promise(storage, claim)?;
+        }
+        let promise = Promise::sign(&self.config.signing_key, self.record.store_id, claim, self.get_value_version());
+        Ok(Some(AcceptorResponse::Promised(promise)))
+    }
+
+    /// Makes `connection` the certified server. A certificate overrides a promise to a loser of its epoch (rule S4).
+    pub(super) fn certify_connection(
+        &mut self,
+        storage: &mut dyn Storage,
+        connection: ConnectionId,
+        claim: Claim,
+        certificate: Option<&EpochCertificate>,
+    ) -> Result<Option<AcceptorResponse>, StorageError> {
+        if claim != self.record.certified {
+            let certificate = match self.check_certificate(claim, certificate) {
+                Ok(certificate) => certificate,
+                Err(refusal) => {
+                    self.refuse(connection, refusal);
+                    return Ok(None);
+                }
+            };
+            if self.is_promised_to_rival(claim) {
+                RareState::PromiseOverridden.record();
+            }
+            self.record.genesis = Some(certificate.membership.genesis);
+            self.record.certified = claim;
+            self.update_membership(storage, &certificate.membership)?;
+            self.store_promise(storage, claim)?;
+        }
+        // Of two connections to one server, both sides use the newer.
+        if self.certified_server.is_none_or(|server| server.connection < connection) {
+            self.certified_server = Some(CertifiedServer { connection, epoch: claim.epoch });
+        }
+        Ok(Some(AcceptorResponse::Certified))
+    }
+
+    fn check_claim(&self, claim: Claim, genesis: Hash) -> Result<(), Refusal> {
+        self.check_genesis(genesis)?;
+        if self.is_promised_to_rival(claim) && !Mutation::PromiseEpochTwice.is_enabled() {
+            return Err(Refusal::AlreadyPromised(claim.epoch));
+        }
+        Ok(())
+    }
+
+    fn check_certificate<'a>(
+        &self,
+        claim: Claim,
+        certificate: Option<&'a EpochCertificate>,
+    ) -> Result<&'a EpochCertificate, Refusal> {
+        let certificate = certificate.ok_or(EpochCertificateError::OtherClaim)?;
+        self.check_genesis(certificate.membership.genesis)?;
+        certificate.verify(claim, &self.config.site.fleet_key)?;
+        Ok(certificate)
+    }
+
+    fn check_genesis(&self, genesis: Hash) -> Result<(), Refusal> {
+        match self.record.genesis {
+            Some(pinned) if pinned != genesis => Err(Refusal::OtherGenesis(pinned)),
+            _ => Ok(()),
+        }
+    }
+
+    fn is_promised_to_rival(&self, claim: Claim) -> bool {
+        claim.epoch == self.record.promised.epoch && claim.candidate != self.record.promised.candidate
+    }
+
+    /// Also tells the superseded servers: one that has nothing to send to this device would never learn of it.
+    fn store_promise(&mut self, storage: &mut dyn Storage, claim: Claim) -> Result<(), StorageError> {
+        self.record.promised = claim;
+        self.certified_server = None;
+        let refusal = DeviceMessage::Refusal(Refusal::StaleEpoch(self.known_epochs()));
+        for (&connection, session) in &self.sessions {
+            if session.claim.epoch != Epoch::default() && session.claim.candidate != claim.candidate {
+                self.messages.push_back((connection, refusal.clone()));
+            }
+        }
+        self.record.store(storage)
+    }
+}

@@ -1,0 +1,180 @@
+//! A device's fragments of batches.
+
+use std::collections::BTreeMap;
+
+use pallas_codec::versioned::Format;
+use pallas_wire::acceptor_message::{AcceptorResponse, TailFragment, TailInventory, TailTrim};
+use pallas_wire::ids::BatchPosition;
+use pallas_wire::position_set::PositionSet;
+use pallas_wire::register::ExtentId;
+use pallas_wire::simulation::Mutation;
+use serde::{Deserialize, Serialize};
+
+use super::records::Record;
+use crate::storage::{Storage, StorageError, Table};
+
+const FRAGMENT_FORMAT: Format = Format::new("a tail fragment", 1);
+
+/// A response ends with the fragment that reaches this size, so that the server sees steady progress.
+const MAX_RESPONSE_BYTES: usize = 128 << 10;
+
+/// The index of all acknowledged fragments.
+///
+/// It is stored apart from the fragments, so that a fragment which vanishes is *unknown*, never *absent* (rule S5).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct TailStore {
+    acknowledged: BTreeMap<ExtentId, PositionSet>,
+    last_trim: TailTrim,
+}
+
+impl Record for TailStore {
+    const KEY: &'static [u8] = b"tail index";
+}
+
+impl TailStore {
+    pub fn get_last_fragment(&self) -> Option<(ExtentId, BatchPosition)> {
+        let (extent, positions) = self.acknowledged.last_key_value()?;
+        Some((*extent, positions.last()?))
+    }
+
+    /// Stores `fragments` and returns whether they all fit. Without fragments it writes nothing.
+    pub fn append_fragments(
+        &mut self,
+        storage: &mut dyn Storage,
+        extent: ExtentId,
+        fragments: &[TailFragment],
+    ) -> Result<bool, StorageError> {
+        let mut stored_count = 0;
+        for fragment in fragments {
+            match storage.put(Table::Tail, &encode_key(extent, fragment.position), &FRAGMENT_FORMAT.encode(fragment)) {
+                Err(StorageError::Full) => break,
+                result => result?,
+            }
+            self.acknowledged.entry(extent).or_default().insert(fragment.position);
+            stored_count += 1;
+        }
+        if stored_count > 0 {
+            self.store(storage)?;
+        }
+        Ok(stored_count == fragments.len())
+    }
+
+    /// Reads every fragment of `extent`, because the server counts the present ones as redundancy (rule S6).
+    pub fn create_inventory(&self, storage: &dyn Storage, extent: ExtentId) -> TailInventory {
+        let mut acknowledged = self.acknowledged.get(&extent).cloned().unwrap_or_default();
+        let present: PositionSet = list_stored_positions(storage, extent)
+            .into_iter()
+            .flatten()
+            .filter(|&position| acknowledged.contains(position) && read_fragment(storage, extent, position).is_some())
+            .collect();
+        if Mutation::DamagedFragmentIsAbsent.is_enabled() {
+            acknowledged = present.clone();
+        }
+        // `last_trim` says nothing about what an earlier generation has deleted.
+        let is_quarantined = extent.epoch.generation < self.last_trim.min_generation;
+        let deleted_through =
+            if is_quarantined { BatchPosition(u64::MAX) } else { self.last_trim.get_last_deleted(extent) };
+        TailInventory { present, acknowledged, deleted_through }
+    }
+
+    /// Deletes the fragments that `trim` names (rule D2).
+    pub fn trim_fragments(&mut self, storage: &mut dyn Storage, trim: TailTrim) -> Result<(), StorageError> {
+        self.last_trim = self.last_trim.max(trim);
+        for (&extent, positions) in &mut self.acknowledged {
+            let last = self.last_trim.get_last_deleted(extent);
+            for position in list_stored_positions(storage, extent)?.into_iter().take_while(|&position| position <= last)
+            {
+                storage.delete(Table::Tail, &encode_key(extent, position))?;
+            }
+            positions.remove_through(last);
+        }
+        self.acknowledged.retain(|_, positions| !positions.is_empty());
+        self.store(storage)
+    }
+}
+
+pub(super) fn fetch_fragments(
+    storage: &dyn Storage,
+    extent: ExtentId,
+    request_id: u64,
+    positions: &[BatchPosition],
+) -> AcceptorResponse {
+    let (mut fragments, mut unreadable, mut byte_count) = (Vec::new(), Vec::new(), 0);
+    for &position in positions {
+        let Some(fragment) = read_fragment(storage, extent, position) else {
+            unreadable.push(position);
+            continue;
+        };
+        byte_count += fragment.data.len();
+        fragments.push(fragment);
+        if byte_count >= MAX_RESPONSE_BYTES {
+            break;
+        }
+    }
+    AcceptorResponse::TailFragments { extent, request_id, fragments, unreadable }
+}
+
+/// Loops go over the stored keys, because a few bytes of a bad index can name any number of positions.
+fn list_stored_positions(storage: &dyn Storage, extent: ExtentId) -> Result<Vec<BatchPosition>, StorageError> {
+    let first_key = encode_key(extent, BatchPosition(0));
+    let decode_position = |key: &Vec<u8>| {
+        let (prefix, position) = key.split_last_chunk()?;
+        first_key.starts_with(prefix).then(|| BatchPosition(u64::from_be_bytes(*position)))
+    };
+    Ok(storage.list_keys(Table::Tail, &first_key, usize::MAX)?.iter().map_while(decode_position).collect())
+}
+
+fn read_fragment(storage: &dyn Storage, extent: ExtentId, position: BatchPosition) -> Option<TailFragment> {
+    FRAGMENT_FORMAT.decode(&storage.get(Table::Tail, &encode_key(extent, position)).ok()??).ok()
+}
+
+/// Big-endian, so that consecutive fragments share pages of the store.
+fn encode_key(extent: ExtentId, position: BatchPosition) -> Vec<u8> {
+    [extent.epoch.into(), extent.counter, position.0].map(u64::to_be_bytes).concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memory_storage::MemoryStorage;
+    use pallas_wire::ids::Epoch;
+
+    #[test]
+    fn an_index_of_all_positions_is_listed_and_trimmed_at_once() {
+        let (mut storage, extent) = (MemoryStorage::default(), ExtentId::default());
+        let positions = FRAGMENT_FORMAT.decode(&FRAGMENT_FORMAT.encode(&vec![(1_u64, u64::MAX)])).unwrap();
+        let mut tail = TailStore { acknowledged: [(extent, positions)].into(), ..TailStore::default() };
+
+        assert!(tail.create_inventory(&storage, extent).present.is_empty());
+        tail.trim_fragments(&mut storage, TailTrim { sealed: BatchPosition(u64::MAX), ..TailTrim::default() }).unwrap();
+        assert_eq!(tail.get_last_fragment(), None);
+    }
+
+    #[test]
+    fn a_trim_does_not_cover_the_positions_of_a_later_generation() {
+        let tail = TailStore {
+            last_trim: TailTrim { sealed: BatchPosition(9), ..TailTrim::default() },
+            ..TailStore::default()
+        };
+        let extent = ExtentId { epoch: Epoch { generation: 1, number: 2 }, counter: 1 };
+
+        assert!(tail.create_inventory(&MemoryStorage::default(), extent).is_absent(BatchPosition(9)));
+    }
+
+    #[test]
+    fn a_deleted_fragment_is_not_absent_after_a_forced_recovery() {
+        let (mut tail, mut storage, extent) = (TailStore::default(), MemoryStorage::default(), ExtentId::default());
+        let fragments = [1, 2].map(|position| TailFragment {
+            position: BatchPosition(position),
+            batch_hash: Default::default(),
+            data: "fragment".into(),
+        });
+        tail.append_fragments(&mut storage, extent, &fragments).unwrap();
+        tail.trim_fragments(&mut storage, TailTrim { sealed: BatchPosition(1), ..TailTrim::default() }).unwrap();
+        tail.trim_fragments(&mut storage, TailTrim { min_generation: 1, ..TailTrim::default() }).unwrap();
+
+        let inventory = tail.create_inventory(&storage, extent);
+        assert!(!inventory.is_absent(BatchPosition(1)));
+        assert!(inventory.present.contains(BatchPosition(2)));
+    }
+}

@@ -1,0 +1,241 @@
+//! Adding, removing, storing and updating the subscriptions of a cache.
+
+use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_wire::index::IndexCursor;
+use pallas_wire::query::{Page, QueryResult, Record, RecordUpdate, Selection};
+use pallas_wire::record::{INDEX_COLLECTION, is_reserved_collection, validate_collection};
+use pallas_wire::time::Instant;
+
+use super::subscription::{Phase, Progress};
+use super::{Cache, CachedState, Selector, Slot, Snapshot, Subscription, store_with_eviction};
+use crate::rows::{load_row, store_row};
+use crate::storage::{Storage, StorageError, Table};
+use crate::{ClientError, SubscriptionStatus};
+
+const SELECTIONS_KEY: &[u8] = b"subscriptions";
+const MAX_NAME_BYTES: usize = 128;
+const MAX_SELECTION_BYTES: usize = 2048;
+
+impl Cache {
+    pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {
+        let subscriptions = self.subscriptions.values().filter(|subscription| subscription.name != INDEX_COLLECTION);
+        subscriptions
+            .map(|subscription| SubscriptionStatus {
+                name: subscription.name.clone(),
+                selection: subscription.selection.clone(),
+                position: subscription.get_complete_state().map(|(_, snapshot)| snapshot.position),
+                error: subscription.error.clone(),
+            })
+            .collect()
+    }
+
+    /// While it has any subscription, the device also follows the index definitions, which offline queries need.
+    pub fn set_subscription(
+        &mut self,
+        storage: &mut dyn Storage,
+        name: &str,
+        selection: Option<Selection>,
+    ) -> Result<(), ClientError> {
+        validate_subscription(name, selection.as_ref())?;
+        if selection.is_some() {
+            let definitions = Selection::Prefix { collection: INDEX_COLLECTION.into(), prefix: String::new() };
+            self.replace_subscription(storage, INDEX_COLLECTION, Some(definitions))?;
+        }
+        self.replace_subscription(storage, name, selection)?;
+        if self.subscriptions.len() == 1 {
+            self.replace_subscription(storage, INDEX_COLLECTION, None)?;
+        }
+        let selections =
+            self.subscriptions.iter().map(|(slot, subscription)| (slot, &subscription.name, &subscription.selection));
+        Ok(store_row(storage, Table::ClientState, SELECTIONS_KEY, &Vec::from_iter(selections))?)
+    }
+
+    /// Returns whether a working index subscription has yet to reach `position`. Until then, only the outbox shows
+    /// that an edit at that position may have moved a record into it.
+    pub fn is_awaiting_position(&self, position: WritePosition) -> bool {
+        let working = self.subscriptions.values().filter(|subscription| subscription.error.is_none());
+        working
+            .filter_map(Subscription::get_complete_state)
+            .any(|(selector, snapshot)| selector.index().is_some() && snapshot.position < position)
+    }
+
+    pub fn find_slot(&self, name: &str) -> Option<Slot> {
+        self.subscriptions.iter().find(|(_, subscription)| subscription.name == name).map(|(&slot, _)| slot)
+    }
+
+    /// Starts the subscription anew unless it already has this `selector` and `index_version`.
+    pub fn set_selector(
+        &mut self,
+        storage: &mut dyn Storage,
+        slot: Slot,
+        selector: Selector,
+        index_version: Option<WritePosition>,
+    ) -> Result<(), StorageError> {
+        if self.subscriptions[&slot].progress.as_ref().is_some_and(|progress| progress.index_version != index_version) {
+            self.release_entries(storage, slot)?;
+        }
+        self.get_subscription_mut(slot).progress.get_or_insert(Progress {
+            selector,
+            index_version,
+            phase: Phase::Starting,
+        });
+        Ok(())
+    }
+
+    /// Stores the answer to [`Subscription::create_query`].
+    pub fn apply_page(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+        slot: Slot,
+        result: QueryResult,
+        snapshot: Snapshot,
+    ) -> Result<(), StorageError> {
+        let subscription = self.get_subscription_mut(slot);
+        let Some(progress) = &mut subscription.progress else { return Ok(()) };
+        let updates = advance_phase(&mut progress.phase, result, snapshot);
+        let collection = progress.selector.collection().to_owned();
+        let has_index = progress.selector.index().is_some();
+        subscription.error = None;
+        if subscription.get_complete_state().is_some_and(|(_, complete)| complete == snapshot) {
+            subscription.schedule_poll(now, !updates.is_empty());
+        }
+        let has_updates = !updates.is_empty();
+        let create_key = |id| RecordKey { collection: collection.clone(), id };
+        for update in updates {
+            match update {
+                RecordUpdate::Selected(record) => {
+                    self.store_state(storage, &create_key(record.id.clone()), Some(record).into(), snapshot, false)?
+                }
+                RecordUpdate::Removed { id } if has_index => {
+                    self.deselect_record(storage, slot, &create_key(id), snapshot)?
+                }
+                RecordUpdate::Removed { id } => {
+                    self.store_state(storage, &create_key(id), CachedState::Missing, snapshot, false)?
+                }
+            }
+        }
+        self.store_progress(storage, slot, has_updates)
+    }
+
+    /// A record that leaves an index selection may still exist. Its state is unknown, unless another subscription holds it.
+    fn deselect_record(
+        &mut self,
+        storage: &mut dyn Storage,
+        slot: Slot,
+        key: &RecordKey,
+        snapshot: Snapshot,
+    ) -> Result<(), StorageError> {
+        self.update_entry(storage, key, |entry| {
+            if entry.snapshot.position < snapshot.position {
+                entry.subscription_mask &= !slot.mask();
+                if entry.subscription_mask == 0 {
+                    (entry.state, entry.snapshot) = (CachedState::Unknown, snapshot);
+                }
+            }
+        })
+    }
+
+    /// A poll that finds nothing writes nothing: resuming from the older position gives the same records.
+    fn store_progress(&mut self, storage: &mut dyn Storage, slot: Slot, has_updates: bool) -> Result<(), StorageError> {
+        let Some(progress) = &self.subscriptions[&slot].progress else { return Ok(()) };
+        let stored = load_row::<Progress>(storage, Table::Subscribed, &[slot.0])?;
+        let is_current = !has_updates && stored.is_some_and(|stored| matches!(stored.phase, Phase::Following { .. }));
+        if is_current || store_with_eviction(storage, Table::Subscribed, &[slot.0], progress)? {
+            return Ok(());
+        }
+        self.abandon_subscriptions(storage, slot.mask())
+    }
+
+    /// Returns whether the rows of [`Table::Subscribed`] match the subscriptions.
+    pub(super) fn load_subscriptions(&mut self, storage: &dyn Storage) -> Result<bool, StorageError> {
+        let selections: Vec<(Slot, String, Selection)> =
+            load_row(storage, Table::ClientState, SELECTIONS_KEY)?.unwrap_or_default();
+        let mut is_intact = !selections.is_empty();
+        for (slot, name, selection) in selections.into_iter().filter(|(slot, ..)| slot.0 < Slot::COUNT) {
+            let mut subscription = Subscription::new(name, selection);
+            subscription.progress = load_row(storage, Table::Subscribed, &[slot.0])?;
+            is_intact &= subscription.progress.is_some() || storage.get(Table::Subscribed, &[slot.0]) == Ok(None);
+            self.subscriptions.insert(slot, subscription);
+        }
+        Ok(is_intact)
+    }
+
+    /// Stops the subscriptions in `mask`, whose records exceed the storage cap.
+    pub(super) fn abandon_subscriptions(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<(), StorageError> {
+        for slot in Vec::from_iter(self.subscriptions.keys().copied().filter(|slot| slot.is_in_mask(mask))) {
+            self.release_entries(storage, slot)?;
+            self.get_subscription_mut(slot).error = Some(ClientError::StorageFull);
+        }
+        Ok(())
+    }
+
+    fn replace_subscription(
+        &mut self,
+        storage: &mut dyn Storage,
+        name: &str,
+        selection: Option<Selection>,
+    ) -> Result<(), ClientError> {
+        if let Some(slot) = self.find_slot(name) {
+            let subscription = self.get_subscription_mut(slot);
+            if Some(&subscription.selection) == selection.as_ref() {
+                (subscription.error, subscription.next_poll_time) = Default::default();
+                return Ok(());
+            }
+            self.release_entries(storage, slot)?;
+            self.subscriptions.remove(&slot);
+        }
+        let Some(selection) = selection else { return Ok(()) };
+        let slot = (0..Slot::COUNT).map(Slot).find(|slot| !self.subscriptions.contains_key(slot)).ok_or_else(|| {
+            ClientError::InvalidRequest(format!("a device has at most {} subscriptions; remove one", Slot::COUNT - 1))
+        })?;
+        self.subscriptions.insert(slot, Subscription::new(name.into(), selection));
+        Ok(())
+    }
+
+    /// Resets a subscription, and makes the entries that no other one holds evictable.
+    fn release_entries(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
+        self.get_subscription_mut(slot).reset_progress();
+        storage.delete(Table::Subscribed, &[slot.0])?;
+        self.visit_subscribed_entries(storage, slot, |cache, storage, mut entry| {
+            entry.subscription_mask &= !slot.mask();
+            cache.store_entry(storage, entry, slot.mask())
+        })
+    }
+}
+
+/// Moves `phase` past the page in `result`, and returns the page's records.
+fn advance_phase(phase: &mut Phase, result: QueryResult, page_snapshot: Snapshot) -> Vec<RecordUpdate> {
+    let page: Page<Record, IndexCursor> = match (result, &mut *phase) {
+        (QueryResult::Updates(page), Phase::Following { snapshot, after }) => {
+            *after = page.next.unwrap_or(page_snapshot.position);
+            if page.next.is_none() {
+                *snapshot = page_snapshot;
+            }
+            return page.items;
+        }
+        (QueryResult::Records(Page { items, next }), _) => {
+            Page { items, next: next.map(|id| IndexCursor { id, ..IndexCursor::default() }) }
+        }
+        (QueryResult::Matches(page, _), _) => page,
+        _ => return Vec::new(),
+    };
+    let first_page = if let Phase::Loading { first_page, .. } = *phase { first_page } else { page_snapshot };
+    *phase = match page.next {
+        Some(after) => Phase::Loading { first_page, after },
+        None => Phase::Following { snapshot: first_page, after: first_page.position },
+    };
+    page.items.into_iter().map(RecordUpdate::Selected).collect()
+}
+
+fn validate_subscription(name: &str, selection: Option<&Selection>) -> Result<(), ClientError> {
+    if name.is_empty() || name.len() > MAX_NAME_BYTES || is_reserved_collection(name) {
+        let message = format!("a subscription name has 1 to {MAX_NAME_BYTES} bytes, and no leading underscore");
+        return Err(ClientError::InvalidRequest(message));
+    }
+    if let Some(Selection::Prefix { collection, .. }) = selection {
+        validate_collection(collection)?;
+    }
+    let encoded = postcard::to_stdvec(&selection).expect("postcard supports every field of a selection");
+    ClientError::check_limit("bytes in its selection", encoded.len(), MAX_SELECTION_BYTES)
+}

@@ -1,0 +1,153 @@
+//! The part of a device that serves its apps.
+
+mod local_reads;
+mod overlay;
+mod reads;
+mod subscriber;
+mod writes;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use pallas_codec::entry::WritePosition;
+use pallas_wire::client_message::{ClientReply, ClientRequest, SiteState};
+use pallas_wire::ids::Epoch;
+use pallas_wire::time::Instant;
+use rand::Rng;
+
+use self::overlay::Overlay;
+use self::reads::SentRead;
+use super::cache::Cache;
+use super::idempotency::IdempotencyKeys;
+use super::outbox::Outbox;
+use super::session::Session;
+use super::upload::Upload;
+use super::{ClientError, DeviceStatus, Event, ReadId};
+use crate::storage::{Storage, StorageError};
+
+#[derive(Debug, Default)]
+pub(super) struct Client {
+    outbox: Outbox,
+    pub cache: Cache,
+    overlay: Overlay,
+    idempotency_keys: IdempotencyKeys,
+    session: Option<Session>,
+    /// No server has been offered a write at or above this outbox index, except in the current session.
+    offered_end_index: u64,
+    sent_reads: BTreeMap<ReadId, SentRead>,
+    last_read_id: ReadId,
+    pub watched_position: WritePosition,
+    pub events: VecDeque<Event>,
+    /// Computed by [`Self::collect_requests`].
+    pub next_deadline: Option<Instant>,
+}
+
+impl Client {
+    pub fn load(storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
+        let outbox = Outbox::load(storage, rng)?;
+        Ok(Self {
+            cache: Cache::load(storage, outbox.is_new, rng)?,
+            idempotency_keys: IdempotencyKeys::load(storage)?,
+            offered_end_index: outbox.indexes().end,
+            outbox,
+            ..Self::default()
+        })
+    }
+
+    pub fn get_site_state(&self) -> Option<SiteState> {
+        Some(self.session.as_ref()?.notice?.state)
+    }
+
+    pub fn get_status(&self) -> DeviceStatus {
+        let (indexes, pending_indexes) = (self.outbox.indexes(), self.outbox.pending_indexes());
+        DeviceStatus {
+            site_state: self.get_site_state(),
+            saved_position: self.get_saved_position(),
+            pending_write_count: pending_indexes.end - pending_indexes.start,
+            outbox_write_count: indexes.end - indexes.start,
+            unreadable_write_count: self.outbox.unreadable_count,
+            is_revoked: self.session.as_ref().is_some_and(|session| session.is_revoked),
+            ..DeviceStatus::default()
+        }
+    }
+
+    /// Ends the current session, and starts one with the server of `epoch` if there is one.
+    pub fn replace_session(&mut self, storage: &mut dyn Storage, epoch: Option<Epoch>) -> Result<(), StorageError> {
+        if let Some(session) = self.session.take() {
+            self.offered_end_index = self.offered_end_index.max(session.upload.next_index());
+        }
+        for sent_read in std::mem::take(&mut self.sent_reads).into_values() {
+            self.fail_read(storage, sent_read.app_read, ClientError::Offline)?;
+        }
+        for subscription in self.cache.subscriptions.values_mut() {
+            (subscription.read_id, subscription.next_poll_time) = Default::default();
+        }
+        let Some(epoch) = epoch else { return Ok(()) };
+        // A forced recovery may have dropped writes that the cache includes, and reuses their positions.
+        if self.outbox.set_generation(storage, epoch.generation)? {
+            self.cache.clear_entries(storage)?;
+            self.overlay = Overlay::default();
+        }
+        self.session = Some(Session::new(Upload::new(&self.outbox, self.offered_end_index)));
+        Ok(())
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+        reply: ClientReply,
+    ) -> Result<(), StorageError> {
+        let Some(session) = &mut self.session else { return Ok(()) };
+        let mut saved_receipts = Vec::new();
+        match reply {
+            ClientReply::Notice(notice) => session.handle_notice(notice),
+            ClientReply::Revoked => session.is_revoked = true,
+            ClientReply::Credit { .. } => session.upload.handle_grant(),
+            ClientReply::Logged { receipts } => {
+                saved_receipts = session.upload.handle_receipts(storage, &mut self.outbox, receipts)?;
+                session.upload.finish_inquiry();
+            }
+            ClientReply::Saved { receipts, credit_bytes } => {
+                saved_receipts = session.upload.handle_receipts(storage, &mut self.outbox, receipts)?;
+                session.upload.credit_bytes = credit_bytes;
+            }
+            ClientReply::Read { read_id, result } => {
+                session.raise_saved_position(result.as_ref().map(|read| read.answer.position).unwrap_or_default());
+                return self.handle_read_reply(now, storage, ReadId(read_id), result);
+            }
+        }
+        for receipt in saved_receipts {
+            session.raise_saved_position(receipt.position);
+            self.events.push_back(Event::Saved(receipt));
+        }
+        Ok(())
+    }
+
+    /// Returns the requests for the current session's server.
+    pub fn collect_requests(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+    ) -> Result<Vec<ClientRequest>, StorageError> {
+        let read_deadline = self.expire_reads(now, storage)?;
+        let release_deadline = self.release_sealed_writes(storage)?.then_some(now);
+        let poll_deadline = self.poll_subscriptions(now, storage)?;
+        self.next_deadline = [read_deadline, release_deadline, poll_deadline].into_iter().flatten().min();
+
+        let is_watching = self.watched_position > self.get_saved_position() || self.has_current_subscription();
+        let Some(session) = &mut self.session else { return Ok(Vec::new()) };
+        if session.is_serving() {
+            while let Some(request) = session.upload.poll_request(storage, &self.outbox)? {
+                session.requests.push(request);
+            }
+            if is_watching {
+                session.watch_next_saved_write();
+            }
+        }
+        Ok(std::mem::take(&mut session.requests))
+    }
+
+    fn get_saved_position(&self) -> WritePosition {
+        self.session.as_ref().map(|session| session.saved_position).unwrap_or_default()
+    }
+}

@@ -1,0 +1,99 @@
+//! The idempotency keys of a device's newest writes.
+
+use std::collections::BTreeMap;
+
+use pallas_codec::entry::WriteId;
+use pallas_codec::hash::Hash;
+use pallas_wire::write::Change;
+use serde::{Deserialize, Serialize};
+
+use super::ClientError;
+use super::rows::{load_row, try_store_row};
+use crate::storage::{Storage, StorageError, Table};
+
+pub const REMEMBERED_IDEMPOTENCY_KEY_COUNT: u64 = 10_000;
+
+type Digest = [u8; 16];
+
+/// The digests of an idempotency key and of the changes that came with it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct RequestDigests {
+    key: Digest,
+    changes: Digest,
+}
+
+impl RequestDigests {
+    pub fn compute(key: &str, changes: &[Change]) -> Self {
+        let compute_digest =
+            |data: &[u8]| *Hash::compute(data).0.first_chunk().expect("a hash is longer than a digest");
+        let encoded_changes = postcard::to_stdvec(changes).expect("postcard supports every field of a change");
+        Self { key: compute_digest(key.as_bytes()), changes: compute_digest(&encoded_changes) }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Row {
+    number: u64,
+    digests: RequestDigests,
+    write_id: WriteId,
+}
+
+/// The table is a ring buffer: a row replaces the one that is [`REMEMBERED_IDEMPOTENCY_KEY_COUNT`] numbers older.
+#[derive(Debug, Default)]
+pub(super) struct IdempotencyKeys {
+    numbers: BTreeMap<Digest, u64>,
+    next_number: u64,
+}
+
+impl IdempotencyKeys {
+    pub fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
+        let mut keys = Self::default();
+        for slot in storage.list_keys(Table::IdempotencyKeys, &[], usize::MAX)? {
+            if let Some(row) = load_row::<Row>(storage, Table::IdempotencyKeys, &slot)? {
+                keys.numbers.insert(row.digests.key, row.number);
+                keys.next_number = keys.next_number.max(row.number.wrapping_add(1));
+            }
+        }
+        Ok(keys)
+    }
+
+    /// Returns the write that an earlier request with the same key created.
+    pub fn find_write(&self, storage: &dyn Storage, digests: RequestDigests) -> Result<Option<WriteId>, ClientError> {
+        let Some(&number) = self.numbers.get(&digests.key) else { return Ok(None) };
+        match load_slot(storage, number)?.filter(|row| row.digests.key == digests.key) {
+            Some(row) if row.digests.changes != digests.changes => Err(ClientError::InvalidRequest(format!(
+                "the idempotency key was used for write {}, which has other content; use a new key",
+                row.write_id
+            ))),
+            row => Ok(row.map(|row| row.write_id)),
+        }
+    }
+
+    /// Returns whether the row fits.
+    pub fn record_write(
+        &mut self,
+        storage: &mut dyn Storage,
+        digests: RequestDigests,
+        write_id: WriteId,
+    ) -> Result<bool, StorageError> {
+        let number = self.next_number;
+        let replaced_row = load_slot(storage, number)?;
+        if !try_store_row(storage, Table::IdempotencyKeys, &encode_slot(number), &Row { number, digests, write_id })? {
+            return Ok(false);
+        }
+        if let Some(row) = replaced_row {
+            self.numbers.remove(&row.digests.key);
+        }
+        self.numbers.insert(digests.key, number);
+        self.next_number = number.wrapping_add(1);
+        Ok(true)
+    }
+}
+
+fn load_slot(storage: &dyn Storage, number: u64) -> Result<Option<Row>, StorageError> {
+    load_row(storage, Table::IdempotencyKeys, &encode_slot(number))
+}
+
+fn encode_slot(number: u64) -> [u8; 2] {
+    ((number % REMEMBERED_IDEMPOTENCY_KEY_COUNT) as u16).to_be_bytes()
+}

@@ -1,0 +1,224 @@
+//! The state machine of a device: an acceptor, a holder of fragments, and the client that apps use.
+//!
+//! A driver repeats these steps:
+//!
+//! 1. Open a transaction, and pass it with any number of inputs, writes and reads.
+//! 2. Call [`Device::run_due_work`], also when [`Device::next_deadline`] has passed without an input.
+//! 3. Commit the transaction, with an fsync unless it changed only recomputable tables.
+//! 4. Only then hand out the results of step 1, [`Device::poll_message`] and [`Device::poll_event`].
+//!
+//! After any [`StorageError`], the driver discards the transaction and the state machine, closes all connections, and
+//! calls [`Device::load`] again.
+
+pub mod acceptor;
+mod cache;
+mod client;
+mod error;
+pub mod holder;
+mod idempotency;
+#[cfg(any(test, feature = "simulation"))]
+pub mod memory_storage;
+mod outbox;
+mod request;
+mod rows;
+mod session;
+mod status;
+pub mod storage;
+#[cfg(test)]
+mod tests;
+mod upload;
+
+use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_wire::client_message::SiteState;
+use pallas_wire::holder_message::HolderRequest;
+use pallas_wire::identity::Peer;
+use pallas_wire::ids::{ConnectionId, StoreId};
+use pallas_wire::message::{DeviceBody, DeviceMessage, ServerMessage};
+use pallas_wire::query::{Page, Selection};
+use pallas_wire::time::Instant;
+use pallas_wire::transport::DiscoveryMode;
+use pallas_wire::write::Receipt;
+use rand::Rng;
+
+use self::client::Client;
+pub use self::error::ClientError;
+pub use self::idempotency::REMEMBERED_IDEMPOTENCY_KEY_COUNT;
+pub use self::request::{
+    Consistency, Read, ReadId, ReadOutput, ReadValue, RecordView, Source, WriteFilter, WriteRequest, WriteState,
+    WriteSummary,
+};
+pub use self::status::{DeviceStatus, SubscriptionStatus};
+use crate::acceptor::{Acceptor, AcceptorConfig, Delivery};
+use crate::storage::{Storage, StorageError};
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    Connected { connection: ConnectionId, server: Peer },
+    Message { connection: ConnectionId, message: ServerMessage },
+    Disconnected { connection: ConnectionId },
+    PowerChanged { is_charging: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Receipts come in the order of the writes. A new session repeats those of the writes that are still unsealed.
+    Saved(Receipt),
+    ReadFinished {
+        read_id: ReadId,
+        result: Result<ReadOutput, ClientError>,
+    },
+}
+
+#[derive(Debug)]
+pub struct Device {
+    acceptor: Acceptor,
+    client: Client,
+    is_charging: bool,
+}
+
+impl Device {
+    /// Loads a store, or initializes an empty one. The transaction must commit before the device is used.
+    pub fn load(config: AcceptorConfig, storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
+        let acceptor = Acceptor::load(config, storage, StoreId(rng.random()))?;
+        Ok(Self { acceptor, client: Client::load(storage, rng)?, is_charging: false })
+    }
+
+    pub fn acceptor(&self) -> &Acceptor {
+        &self.acceptor
+    }
+
+    pub fn handle_input(&mut self, now: Instant, storage: &mut dyn Storage, input: Input) -> Result<(), StorageError> {
+        let previous_server = self.acceptor.certified_server();
+        match input {
+            Input::Connected { connection, server } => self.acceptor.on_connected(connection, server),
+            Input::Message { connection, message } => {
+                if let Some(delivery) = self.acceptor.handle_message(now, storage, connection, message)? {
+                    self.handle_delivery(now, storage, delivery)?;
+                }
+            }
+            Input::Disconnected { connection } => self.acceptor.on_disconnected(connection),
+            Input::PowerChanged { is_charging } => {
+                self.is_charging = is_charging;
+                self.report_capacity(storage);
+            }
+        }
+        let server = self.acceptor.certified_server();
+        if server != previous_server {
+            self.client.replace_session(storage, server.map(|server| server.epoch))?;
+            self.report_capacity(storage);
+        }
+        Ok(())
+    }
+
+    /// Appends a write to the outbox (rule W1). It is accepted once the transaction has committed.
+    pub fn submit_write(&mut self, storage: &mut dyn Storage, request: WriteRequest) -> Result<WriteId, ClientError> {
+        self.client.submit_write(storage, request)
+    }
+
+    /// Returns `None` for a write of another store, or one that is too old. The server knows those.
+    pub fn find_write(&self, storage: &dyn Storage, write_id: WriteId) -> Result<Option<WriteState>, StorageError> {
+        self.client.find_write(storage, write_id)
+    }
+
+    /// Lists this store's writes in the order in which it issued them.
+    pub fn list_writes(
+        &self,
+        storage: &dyn Storage,
+        filter: WriteFilter,
+        after: Option<u64>,
+        limit: u32,
+    ) -> Result<Page<WriteSummary, u64>, StorageError> {
+        self.client.list_writes(storage, filter, after, limit)
+    }
+
+    /// Starts a read, which ends with exactly one [`Event::ReadFinished`].
+    pub fn start_read(&mut self, now: Instant, storage: &mut dyn Storage, read: Read) -> Result<ReadId, StorageError> {
+        self.client.start_read(now, storage, read)
+    }
+
+    /// Creates or replaces the subscription `name`, or removes it if `selection` is `None`.
+    pub fn set_subscription(
+        &mut self,
+        storage: &mut dyn Storage,
+        name: &str,
+        selection: Option<Selection>,
+    ) -> Result<(), ClientError> {
+        self.client.cache.set_subscription(storage, name, selection)
+    }
+
+    pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {
+        self.client.cache.list_subscriptions()
+    }
+
+    /// Keeps [`DeviceStatus::saved_position`] current until it has reached `position`.
+    pub fn watch_saved_position(&mut self, position: WritePosition) {
+        self.client.watched_position = self.client.watched_position.max(position);
+    }
+
+    /// Handles the deadlines up to `now`, releases sealed writes, and offers new ones.
+    pub fn run_due_work(&mut self, now: Instant, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        for request in self.client.collect_requests(now, storage)? {
+            self.acceptor.send(DeviceBody::Client(request));
+        }
+        Ok(())
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.client.next_deadline
+    }
+
+    pub fn poll_message(&mut self) -> Option<(ConnectionId, DeviceMessage)> {
+        self.acceptor.poll_message()
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.client.events.pop_front()
+    }
+
+    pub fn discovery_mode(&self) -> DiscoveryMode {
+        match self.client.get_site_state() {
+            None | Some(pallas_wire::client_message::SiteState::NoQuorum) => DiscoveryMode::Searching,
+            Some(_) if self.acceptor.is_voter() => DiscoveryMode::Voter,
+            Some(_) => DiscoveryMode::Settled,
+        }
+    }
+
+    pub fn get_status(&self) -> DeviceStatus {
+        DeviceStatus {
+            epoch: self.acceptor.known_epochs().certified,
+            is_voter: self.acceptor.is_voter(),
+            is_charging: self.is_charging,
+            ..self.client.get_status()
+        }
+    }
+
+    fn handle_delivery(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+        delivery: Delivery,
+    ) -> Result<(), StorageError> {
+        match delivery {
+            Delivery::Client(reply) => self.client.handle_reply(now, storage, reply),
+            Delivery::Prefetch(connection, request) => {
+                // Rule S9. While a server restores, it needs the whole link.
+                let is_allowed = matches!(
+                    (&request, self.client.get_status().site_state),
+                    (HolderRequest::Read { .. }, Some(SiteState::Serving))
+                );
+                let response = if is_allowed { holder::handle_request(storage, request)?.pop() } else { None };
+                self.acceptor.answer_prefetch(connection, response);
+                Ok(())
+            }
+            Delivery::Holder(request) => {
+                let responses = holder::handle_request(storage, request)?;
+                responses.into_iter().for_each(|response| self.acceptor.send(DeviceBody::Holder(response)));
+                Ok(())
+            }
+        }
+    }
+
+    fn report_capacity(&mut self, storage: &dyn Storage) {
+        self.acceptor.send(DeviceBody::Holder(holder::report_capacity(storage, self.is_charging)));
+    }
+}

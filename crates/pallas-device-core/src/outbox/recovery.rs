@@ -1,0 +1,127 @@
+//! Loads an outbox of which any row may be damaged (rule W3).
+
+use pallas_codec::entry::{ProducerId, WriteId};
+use pallas_wire::simulation::RareState;
+use rand::Rng;
+
+use super::{HEAD_KEY, Head, Outbox, RETAINED_RECEIPT_COUNT, is_possible_id, load_receipt_row, load_write};
+use crate::rows::load_row;
+use crate::storage::{Storage, StorageError, Table};
+
+/// More entries than fit into a store of 1 GB.
+const MAX_ENTRY_COUNT: u64 = 1 << 24;
+
+impl Outbox {
+    /// Loads the outbox under a new, random producer id (rule W1).
+    pub fn load(storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
+        let stored_head = load_row(storage, Table::ClientState, HEAD_KEY)?.filter(is_possible_head);
+        let mut head = stored_head.map_or_else(|| recover_head(storage), Ok)?;
+        // A salvaged store can hold entries that are released, or newer than its head.
+        for index in list_indexes(storage, 0)?.take_while(|&index| index < head.first_index) {
+            storage.delete(Table::Outbox, &index.to_be_bytes())?;
+        }
+        extend_head(storage, &mut head)?;
+        let mut outbox =
+            Self { head, producer: ProducerId(rng.random()), is_new: stored_head.is_none(), ..Self::default() };
+        outbox.index_entries(storage, rng)?;
+        outbox.load_receipts(storage)?;
+        if let Some(last_index) = outbox.indexes().last() {
+            outbox.head.last_write_id = Some(outbox.get_write_id(last_index));
+        }
+        if stored_head != Some(outbox.head) {
+            outbox.store_head(storage)?;
+        }
+        Ok(outbox)
+    }
+
+    /// Walks backwards, because each write names the id of its predecessor, which may be unreadable.
+    fn index_entries(&mut self, storage: &dyn Storage, rng: &mut impl Rng) -> Result<(), StorageError> {
+        let mut expected_id = self.head.last_write_id;
+        for index in self.indexes().rev() {
+            if let Some(write) = load_write(storage, index)? {
+                self.index_write(index, &write);
+                expected_id = write.predecessor();
+                continue;
+            }
+            RareState::UnreadableOutboxEntry.record();
+            self.unreadable_count += 1;
+            // An entry whose id is unknown too starts a new chain. Its placeholder reports the gap in the log.
+            let id = expected_id.unwrap_or_else(|| WriteId { producer: ProducerId(rng.random()), sequence: 1 });
+            self.producers.insert(index, id);
+            expected_id = get_previous_sequence(id);
+        }
+        Ok(())
+    }
+
+    fn load_receipts(&mut self, storage: &dyn Storage) -> Result<(), StorageError> {
+        for index in self.head.first_index.saturating_sub(RETAINED_RECEIPT_COUNT)..self.head.first_index {
+            if let Some(receipt) = self.load_receipt(storage, index)? {
+                self.producers.insert(index, receipt.write_id);
+            }
+        }
+        for index in self.indexes() {
+            match self.load_receipt(storage, index)? {
+                Some(receipt) if receipt.write_id == self.get_write_id(index) => {
+                    self.saved_results.push_back((receipt.position, receipt.outcome));
+                }
+                _ => break,
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_possible_head(head: &Head) -> bool {
+    head.end_index.checked_sub(head.first_index).is_some_and(|entry_count| entry_count <= MAX_ENTRY_COUNT)
+        && head.end_index < u64::MAX / 2
+        && head.last_write_id.is_none_or(|id| head.end_index > 0 && is_possible_id(head.end_index - 1, id))
+}
+
+/// Finds the start of the outbox from its entries. Unreadable entries before the first readable one belong to the
+/// outbox unless a receipt shows them saved: without their placeholders, rule W2 would block every later write.
+fn recover_head(storage: &dyn Storage) -> Result<Head, StorageError> {
+    for mut first_index in list_indexes(storage, 0)? {
+        let Some(write) = load_write(storage, first_index)? else { continue };
+        let mut previous_id = write.predecessor();
+        while let Some(id) = previous_id
+            && load_receipt_row(storage, first_index - 1)?.is_none_or(|row| row.receipt.write_id != id)
+        {
+            first_index -= 1;
+            previous_id = get_previous_sequence(id);
+        }
+        for index in list_indexes(storage, 0)?.rev() {
+            first_index -= u64::from(first_index.checked_sub(1) == Some(index));
+        }
+        return Ok(Head { first_index, end_index: first_index, ..Head::default() });
+    }
+    let first_index = list_indexes(storage, 0)?.next().unwrap_or(0);
+    Ok(Head { first_index, end_index: first_index, ..Head::default() })
+}
+
+/// Moves the end of `head` past the last readable entry, and the unreadable ones that directly follow it.
+fn extend_head(storage: &dyn Storage, head: &mut Head) -> Result<(), StorageError> {
+    for index in list_indexes(storage, head.end_index)?.rev() {
+        if let Some(write) = load_write(storage, index)? {
+            (head.end_index, head.last_write_id) = (index + 1, Some(write.id));
+            break;
+        }
+    }
+    for index in list_indexes(storage, head.end_index)? {
+        if index == head.end_index {
+            (head.end_index, head.last_write_id) = (index + 1, None);
+        }
+    }
+    Ok(())
+}
+
+fn list_indexes(
+    storage: &dyn Storage,
+    start_index: u64,
+) -> Result<impl DoubleEndedIterator<Item = u64> + use<>, StorageError> {
+    let keys = storage.list_keys(Table::Outbox, &start_index.to_be_bytes(), usize::MAX)?;
+    Ok(keys.into_iter().filter_map(|key| key.try_into().ok()).map(u64::from_be_bytes))
+}
+
+fn get_previous_sequence(id: WriteId) -> Option<WriteId> {
+    (id.sequence > 1).then(|| WriteId { sequence: id.sequence - 1, ..id })
+}

@@ -1,0 +1,116 @@
+//! What apps ask of a device, and what they get back.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_wire::query::{Page, Query, Record};
+use pallas_wire::write::{Change, Receipt, Write};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default)]
+pub struct WriteRequest {
+    /// The device fills in each `read_version` that is `None`.
+    pub changes: Vec<Change>,
+    pub time_ms: i64,
+    pub idempotency_key: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteState {
+    Pending,
+    Saved(Receipt),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WriteFilter {
+    #[default]
+    Pending,
+    /// The recent saved writes that had no effect: their outcome is `conflict`, `refused` or `lost`.
+    Rejected,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WriteSummary {
+    /// Has no changes if the write is unreadable or has left the outbox.
+    pub write: Write,
+    pub receipt: Option<Receipt>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Consistency {
+    /// A confirmed answer if it comes soon, or else the cache. A record includes the device's own later writes.
+    #[default]
+    Available,
+    /// Linearizable saved state, or an error.
+    Confirmed,
+    /// As `Available`, but a restored server that lacks a quorum may answer too.
+    Stale,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Source {
+    Confirmed,
+    Stale,
+    Local,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReadId(pub u64);
+
+#[derive(Clone, Debug)]
+pub struct Read {
+    pub query: Query,
+    pub consistency: Consistency,
+    /// How long to wait for the server if the cache cannot answer.
+    pub timeout: Duration,
+    /// Answers a list or index query from this subscription's records alone, without the server.
+    pub subscription: Option<String>,
+}
+
+impl Read {
+    pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+
+    pub fn new(query: Query, consistency: Consistency) -> Self {
+        Self { query, consistency, timeout: Self::DEFAULT_TIMEOUT, subscription: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReadOutput {
+    pub value: ReadValue,
+    pub source: Source,
+    /// `value` includes every write up to this position.
+    pub position: WritePosition,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReadValue {
+    /// Answers the queries that have no other variant.
+    Position,
+    Receipt(Option<Receipt>),
+    Record(Option<RecordView>),
+    /// Answers [`Query::List`] and [`Query::Index`].
+    Records(Page<RecordView, String>),
+    Entries(Page<LogEntry, WritePosition>),
+    Collections(Page<String, String>),
+}
+
+/// A record as an app sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecordView {
+    pub id: String,
+    pub value: Bytes,
+    /// The newest version that `value` fully includes. `None` if only pending writes created the record.
+    pub version: Option<WritePosition>,
+    pub has_pending_writes: bool,
+}
+
+impl From<Record> for RecordView {
+    fn from(Record { id, value, version }: Record) -> Self {
+        Self { id, value, version: Some(version), has_pending_writes: false }
+    }
+}

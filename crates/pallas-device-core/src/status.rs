@@ -1,0 +1,37 @@
+//! What a device reports about itself.
+
+use pallas_codec::entry::WritePosition;
+use pallas_wire::client_message::SiteState;
+use pallas_wire::ids::Epoch;
+use pallas_wire::query::Selection;
+
+use super::ClientError;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DeviceStatus {
+    /// `None` while the device has no certified server.
+    pub site_state: Option<SiteState>,
+    /// The epoch of the newest certificate that the device has verified.
+    pub epoch: Epoch,
+    /// The highest saved position that the current server has reported. An idle device is not told of later ones.
+    pub saved_position: WritePosition,
+    pub pending_write_count: u64,
+    /// The pending writes, and the saved ones that are not yet sealed.
+    pub outbox_write_count: u64,
+    /// The outbox entries that were unreadable when the store was opened (rule W3).
+    pub unreadable_write_count: u64,
+    /// Whether the current server refuses this device's reads and writes (rule I4).
+    pub is_revoked: bool,
+    pub is_voter: bool,
+    pub is_charging: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SubscriptionStatus {
+    pub name: String,
+    pub selection: Selection,
+    /// The device holds every selected record as of this position or a later one. `None` during the first load.
+    pub position: Option<WritePosition>,
+    /// Why the last attempt to update the subscription failed.
+    pub error: Option<ClientError>,
+}

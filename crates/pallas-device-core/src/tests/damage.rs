@@ -1,0 +1,87 @@
+use itertools::Itertools;
+use pallas_codec::entry::Operation::Put;
+use pallas_codec::entry::{Outcome, WriteId};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use serde_json::json;
+
+use super::fixture::{Fixture, create_change};
+use super::subscriptions::{list_records, subscribe_to_prefix};
+use crate::client::Client;
+use crate::storage::Table;
+use crate::{WriteFilter, WriteRequest};
+
+/// Returns a device with two released writes, and the ids of its five pending writes from three producers.
+fn create_backlog() -> (Fixture, Vec<WriteId>) {
+    let (mut fixture, mut write_ids) = (Fixture::create_online(), Vec::new());
+    subscribe_to_prefix(&mut fixture, "0");
+    for index in 0..7 {
+        let changes = vec![create_change(&index.to_string(), Put, json!({}))];
+        let request = WriteRequest { changes, time_ms: 0, idempotency_key: Some(index.to_string()) };
+        write_ids.push(fixture.client.submit_write(&mut fixture.storage, request).unwrap());
+        if index == 1 {
+            fixture.exchange_messages();
+            fixture.seal_log();
+        } else if index == 2 || index == 4 {
+            fixture.restart();
+        }
+    }
+    (fixture, write_ids.split_off(2))
+}
+
+#[test]
+fn every_readable_write_is_saved_in_order_whichever_outbox_rows_are_corrupt() {
+    for (corrupt_offsets, is_head_corrupt) in (0..5).powerset().cartesian_product([false, true]) {
+        let (mut fixture, write_ids) = create_backlog();
+        let corrupt_keys =
+            corrupt_offsets.iter().map(|&offset: &usize| (Table::Outbox, (offset as u64 + 2).to_be_bytes().to_vec()));
+        fixture
+            .storage
+            .corrupt_keys
+            .extend(corrupt_keys.chain(is_head_corrupt.then(|| (Table::ClientState, b"outbox".to_vec()))));
+        fixture.restart();
+        let new_id = fixture.submit_write("new", Put, json!({}));
+        fixture.restart();
+        fixture.connect();
+        fixture.exchange_messages();
+
+        let (lost, applied): (Vec<_>, Vec<_>) =
+            fixture.server.log[2..].iter().partition(|entry| entry.outcome == Outcome::Lost);
+        let expected_ids =
+            (0..5).filter(|offset| !corrupt_offsets.contains(offset)).map(|offset| write_ids[offset]).chain([new_id]);
+        let context = format!("entries {corrupt_offsets:?}, head {is_head_corrupt}");
+        assert_eq!(applied.iter().map(|entry| entry.write_id).collect_vec(), expected_ids.collect_vec(), "{context}");
+        assert_eq!(lost.len(), corrupt_offsets.len(), "{context}");
+    }
+}
+
+/// The rows pass their checksums, so this reaches the decoders and the logic behind them.
+#[test]
+fn mutated_rows_cause_no_panic() {
+    let (mut fixture, _) = create_backlog();
+    let (intact_storage, mut loaded_count) = (fixture.storage.clone(), 0);
+    for _ in 0..20_000 {
+        fixture.storage = intact_storage.clone();
+        let value = fixture.storage.entries.values_mut().choose(&mut fixture.rng).unwrap();
+        let (mut bytes, index) = (value.to_vec(), fixture.rng.random_range(0..value.len()));
+        match fixture.rng.random_range(0..3) {
+            0 => bytes[index] = fixture.rng.random(),
+            1 => bytes.truncate(index),
+            _ => {
+                _ = bytes
+                    .splice(index..=index, postcard::to_stdvec(&(u64::MAX >> fixture.rng.random_range(0..4))).unwrap())
+            }
+        }
+        *value = bytes.into();
+        let Ok(client) = Client::load(&mut fixture.storage, &mut fixture.rng) else { continue };
+        fixture.client = client;
+        fixture.client.list_writes(&fixture.storage, WriteFilter::Pending, None, 100).ok();
+        if fixture.storage.entries.values().all(|value| value.first().is_none_or(|&version| version <= 1)) {
+            fixture.submit_write("1", Put, json!({"n": 1}));
+            fixture.read_record("1").ok();
+            list_records(&mut fixture, "0").ok();
+            loaded_count += 1;
+        }
+    }
+    assert!(loaded_count > 15_000, "only {loaded_count} stores were usable");
+}

@@ -1,0 +1,265 @@
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use itertools::Itertools;
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
+use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRequest, SiteNotice, SiteState};
+use pallas_wire::ids::Epoch;
+use pallas_wire::query::{Page, Query, QueryAnswer, QueryResult, Record, RecordUpdate, Selection};
+use pallas_wire::record::{KeyState, evaluate_write};
+use pallas_wire::time::Instant;
+use pallas_wire::write::{AdmittedWrite, Change, Receipt, Write};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde_json::Value;
+
+use crate::client::Client;
+use crate::memory_storage::MemoryStorage;
+use crate::{ClientError, Consistency, Event, Read, ReadId, ReadOutput, ReadValue, WriteRequest};
+
+pub const COLLECTION: &str = "patients";
+pub const CREDIT_BYTES: u32 = 4096;
+
+pub fn create_key(id: &str) -> RecordKey {
+    RecordKey { collection: COLLECTION.into(), id: id.into() }
+}
+
+pub fn create_change(id: &str, operation: Operation, value: Value) -> Change {
+    Change::new(create_key(id), operation, if value.is_null() { String::new() } else { value.to_string() })
+}
+
+/// Returns the JSON of a record, null for a missing one, or an array of `[id, value]` for a list.
+pub fn convert_to_json(output: ReadOutput) -> Value {
+    let parse_value =
+        |value: &[u8]| serde_json::from_slice(value).unwrap_or_else(|error| Value::from(error.to_string()));
+    match output.value {
+        ReadValue::Record(record) => record.map(|record| parse_value(&record.value)).unwrap_or_default(),
+        ReadValue::Records(page) => {
+            page.items.iter().map(|record| serde_json::json!([record.id, parse_value(&record.value)])).collect()
+        }
+        other => panic!("unexpected result {other:?}"),
+    }
+}
+
+#[derive(Default)]
+pub struct Server {
+    pub log: Vec<LogEntry>,
+    records: BTreeMap<RecordKey, KeyState>,
+    receipts: BTreeMap<WriteId, Receipt>,
+}
+
+impl Server {
+    pub fn get_position(&self) -> WritePosition {
+        WritePosition(self.log.len() as u64)
+    }
+
+    /// Saves a write of another device.
+    pub fn save_change(&mut self, change: Change) {
+        let id = WriteId { producer: Default::default(), sequence: self.log.len() as u64 + 1 };
+        self.save_write(Write { id, previous_producer_write: None, time_ms: 0, changes: vec![change] }, "other");
+    }
+
+    pub fn create_reply(&mut self, request: ClientRequest) -> Option<ClientReply> {
+        Some(match request {
+            ClientRequest::Inquire(ids) => {
+                ClientReply::Logged { receipts: ids.iter().filter_map(|id| self.receipts.get(id).copied()).collect() }
+            }
+            ClientRequest::RequestCredit { bytes } => ClientReply::Credit { bytes },
+            ClientRequest::Offer { writes, .. } => {
+                let save_write = |write: Write| {
+                    assert!(
+                        write.predecessor().is_none_or(|id| self.receipts.contains_key(&id)),
+                        "{} would wait for ever",
+                        write.id
+                    );
+                    self.save_write(write, "own")
+                };
+                ClientReply::Saved {
+                    receipts: writes.into_iter().map(save_write).collect(),
+                    credit_bytes: CREDIT_BYTES,
+                }
+            }
+            ClientRequest::Read(ReadRequest { read_id, query, producers, .. }) => {
+                let included_writes =
+                    producers.iter().filter_map(|producer| self.receipts.keys().rfind(|id| id.producer == *producer));
+                let answer = QueryAnswer {
+                    position: self.get_position(),
+                    included_writes: included_writes.copied().collect(),
+                    result: Ok(self.run_query(query)),
+                };
+                ClientReply::Read { read_id, result: Ok(ReadAnswer { answer, is_confirmed: true }) }
+            }
+            _ => return None,
+        })
+    }
+
+    pub fn save_write(&mut self, write: Write, device: &str) -> Receipt {
+        if let Some(&receipt) = self.receipts.get(&write.id) {
+            return receipt;
+        }
+        let (admitted, position) = (
+            AdmittedWrite { write, device: device.into(), is_refused: false },
+            WritePosition(self.get_position().0 + 1),
+        );
+        let Ok(evaluated) = evaluate_write(&admitted, position, |key| {
+            Ok::<_, Infallible>(self.records.get(key).cloned().unwrap_or_default())
+        });
+        self.log.extend(evaluated.entries);
+        self.records.extend(evaluated.states);
+        *self.receipts.entry(admitted.write.id).or_insert(evaluated.receipt)
+    }
+
+    fn run_query(&self, query: Query) -> QueryResult {
+        let read_record = |key: &RecordKey| {
+            self.records.get(key)?.to_record().map(|state| Record {
+                id: key.id.clone(),
+                value: state.value,
+                version: state.version,
+            })
+        };
+        match query {
+            Query::Get { key } => QueryResult::Record(read_record(&key)),
+            Query::List { collection, prefix, after, limit, .. } => {
+                let keys = self.records.keys().filter(|key| {
+                    key.collection == collection && key.id.starts_with(&prefix) && Some(&key.id) > after.as_ref()
+                });
+                let items = keys.filter_map(read_record).take(limit as usize).collect_vec();
+                QueryResult::Records(Page {
+                    next: items.get(limit as usize - 1).map(|record| record.id.clone()),
+                    items,
+                })
+            }
+            Query::Updates { selection: Selection::Prefix { collection, prefix }, after, .. } => {
+                let keys = self.log[after.0 as usize..].iter().map(|entry| &entry.key);
+                let keys = keys.filter(|key| key.collection == collection && key.id.starts_with(&prefix));
+                let items = keys.map(|key| {
+                    read_record(key).map_or(RecordUpdate::Removed { id: key.id.clone() }, RecordUpdate::Selected)
+                });
+                QueryResult::Updates(Page { items: items.collect(), next: None })
+            }
+            other => panic!("unexpected query {other:?}"),
+        }
+    }
+}
+
+pub struct Fixture {
+    pub client: Client,
+    pub storage: MemoryStorage,
+    pub server: Server,
+    pub now: Instant,
+    pub rng: ChaCha8Rng,
+    notice: SiteNotice,
+}
+
+impl Fixture {
+    pub fn create_offline() -> Self {
+        let (mut storage, mut rng) = (MemoryStorage::default(), ChaCha8Rng::seed_from_u64(1));
+        let (saved_position, sealed_position) = Default::default();
+        let notice = SiteNotice {
+            number: 0,
+            state: SiteState::Serving,
+            saved_position,
+            sealed_position,
+            credit_bytes: CREDIT_BYTES,
+        };
+        Self {
+            client: Client::load(&mut storage, &mut rng).unwrap(),
+            storage,
+            server: Server::default(),
+            now: Instant::default(),
+            rng,
+            notice,
+        }
+    }
+
+    pub fn create_online() -> Self {
+        let mut fixture = Self::create_offline();
+        fixture.connect();
+        fixture
+    }
+
+    pub fn restart(&mut self) {
+        self.client = Client::load(&mut self.storage, &mut self.rng).unwrap();
+    }
+
+    pub fn connect(&mut self) {
+        self.client.replace_session(&mut self.storage, Some(Epoch::default())).unwrap();
+        self.send_notice();
+    }
+
+    pub fn send_notice(&mut self) {
+        self.notice =
+            SiteNotice { number: self.notice.number + 1, saved_position: self.server.get_position(), ..self.notice };
+        self.deliver_reply(ClientReply::Notice(self.notice));
+    }
+
+    pub fn announce_seal(&mut self) {
+        self.notice.sealed_position = self.server.get_position();
+        self.send_notice();
+    }
+
+    pub fn seal_log(&mut self) {
+        self.announce_seal();
+        self.exchange_messages();
+    }
+
+    pub fn take_requests(&mut self) -> Vec<ClientRequest> {
+        self.client.collect_requests(self.now, &mut self.storage).unwrap()
+    }
+
+    /// Lets the server handle the client's requests, and returns its replies without delivering them.
+    pub fn take_replies(&mut self) -> Vec<ClientReply> {
+        self.take_requests().into_iter().filter_map(|request| self.server.create_reply(request)).collect()
+    }
+
+    pub fn deliver_reply(&mut self, reply: ClientReply) {
+        self.client.handle_reply(self.now, &mut self.storage, reply).unwrap();
+    }
+
+    /// Runs until the client has neither a request nor a deadline.
+    pub fn exchange_messages(&mut self) {
+        loop {
+            let replies = self.take_replies();
+            if replies.is_empty() {
+                let Some(deadline) = self.client.next_deadline else { return };
+                self.now = deadline;
+            }
+            replies.into_iter().for_each(|reply| self.deliver_reply(reply));
+        }
+    }
+
+    pub fn advance_time(&mut self, duration: Duration) {
+        self.now = self.now + duration;
+        self.take_requests();
+    }
+
+    pub fn submit_changes(&mut self, changes: Vec<Change>) -> Result<WriteId, ClientError> {
+        self.client.submit_write(&mut self.storage, WriteRequest { changes, ..WriteRequest::default() })
+    }
+
+    pub fn submit_write(&mut self, id: &str, operation: Operation, value: Value) -> WriteId {
+        self.submit_changes(vec![create_change(id, operation, value)]).unwrap()
+    }
+
+    pub fn start_read(&mut self, query: Query, consistency: Consistency) -> ReadId {
+        self.client.start_read(self.now, &mut self.storage, Read::new(query, consistency)).unwrap()
+    }
+
+    pub fn find_result(&self, expected_id: ReadId) -> Option<Result<ReadOutput, ClientError>> {
+        self.client.events.iter().rev().find_map(|event| match event {
+            Event::ReadFinished { read_id, result } if *read_id == expected_id => Some(result.clone()),
+            _ => None,
+        })
+    }
+
+    pub fn run_query(&mut self, query: Query) -> Result<Value, ClientError> {
+        let read_id = self.start_read(query, Consistency::Available);
+        self.exchange_messages();
+        self.find_result(read_id).unwrap().map(convert_to_json)
+    }
+
+    pub fn read_record(&mut self, id: &str) -> Result<Value, ClientError> {
+        self.run_query(Query::Get { key: create_key(id) })
+    }
+}

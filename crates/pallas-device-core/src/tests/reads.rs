@@ -1,0 +1,113 @@
+use std::time::Duration;
+
+use pallas_codec::entry::Operation::{Delete, Increment, Patch, Put};
+use pallas_codec::entry::WritePosition;
+use pallas_wire::client_message::ClientRequest;
+use pallas_wire::ids::Epoch;
+use pallas_wire::query::Query;
+use pallas_wire::write::Change;
+use rand::Rng;
+use serde_json::{Value, json};
+
+use super::fixture::{Fixture, convert_to_json, create_change, create_key};
+use crate::{ClientError, Consistency, Read, Source};
+
+#[test]
+fn only_a_known_record_is_read_offline() {
+    let mut fixture = Fixture::create_offline();
+    fixture.submit_write("a", Patch, json!({"n": 1}));
+    assert_eq!(fixture.read_record("a"), Err(ClientError::Offline));
+    fixture.submit_write("a", Delete, Value::Null);
+    assert_eq!(fixture.read_record("a"), Ok(Value::Null));
+    fixture.submit_write("a", Put, json!({"n": 1}));
+    fixture.submit_write("a", Increment, json!({"n": 2}));
+    assert_eq!(fixture.read_record("a"), Ok(json!({"n": 3})));
+}
+
+#[test]
+fn a_write_that_is_bound_to_conflict_is_not_overlaid() {
+    let mut fixture = Fixture::create_online();
+    (1..=2).for_each(|step| fixture.server.save_change(create_change("a", Put, json!({"step": step}))));
+    fixture.read_record("a").unwrap();
+    fixture.restart();
+    for (version, expected_step) in [(1, 2), (2, 3)] {
+        let change = Change { if_version: Some(WritePosition(version)), ..create_change("a", Put, json!({"step": 3})) };
+        fixture.submit_changes(vec![change]).unwrap();
+        assert_eq!(fixture.read_record("a"), Ok(json!({"step": expected_step})));
+    }
+}
+
+#[test]
+fn a_silent_server_makes_only_available_reads_fall_back() {
+    let mut fixture = Fixture::create_online();
+    fixture.read_record("a").unwrap();
+    let [available_id, confirmed_id] = [Consistency::Available, Consistency::Confirmed]
+        .map(|consistency| fixture.start_read(Query::Get { key: create_key("a") }, consistency));
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(fixture.find_result(available_id).unwrap().unwrap().source, Source::Local);
+    assert_eq!(fixture.find_result(confirmed_id), None);
+    fixture.advance_time(Read::DEFAULT_TIMEOUT);
+    assert_eq!(fixture.find_result(confirmed_id), Some(Err(ClientError::Timeout)));
+}
+
+#[test]
+fn an_increment_counts_once_whatever_the_order_of_replies_seals_and_restarts() {
+    let mut fixture = Fixture::create_online();
+    fixture.submit_write("a", Put, json!({"n": 0}));
+    let (mut expected_count, mut delayed_replies, mut read_ids, mut checked_count) = (0, Vec::new(), Vec::new(), 0);
+    for _ in 0..20_000 {
+        match fixture.rng.random_range(0..40) {
+            0..8 => {
+                fixture.submit_write("a", Increment, json!({"n": 1}));
+                expected_count += 1;
+            }
+            8..16 => read_ids.push(fixture.start_read(Query::Get { key: create_key("a") }, Consistency::Available)),
+            16..18 => fixture.announce_seal(),
+            18 => fixture.now = fixture.now + Duration::from_secs(1),
+            19 => {
+                fixture.restart();
+                fixture.connect();
+                (delayed_replies, read_ids) = Default::default();
+            }
+            _ if delayed_replies.is_empty() => {}
+            _ => {
+                let reply = delayed_replies.swap_remove(fixture.rng.random_range(0..delayed_replies.len()));
+                fixture.deliver_reply(reply);
+            }
+        }
+        delayed_replies.extend(fixture.take_replies());
+        for result in read_ids.iter().filter_map(|&read_id| fixture.find_result(read_id)) {
+            assert_eq!(result.map(convert_to_json), Ok(json!({"n": expected_count})));
+            checked_count += 1;
+        }
+        fixture.client.events.clear();
+    }
+    assert!(checked_count > 2000, "only {checked_count} reads finished");
+}
+
+#[test]
+fn a_full_cache_evicts_old_records() {
+    let mut fixture = Fixture::create_online();
+    fixture.storage.capacity_bytes = Some(10_000);
+    for index in 0..1000 {
+        fixture.server.save_change(create_change(&index.to_string(), Put, json!({"text": "x".repeat(100)})));
+        fixture.read_record(&index.to_string()).unwrap();
+    }
+    fixture.restart();
+    assert_eq!(fixture.read_record("0"), Err(ClientError::Offline));
+    assert!(fixture.read_record("999").is_ok());
+}
+
+#[test]
+fn a_write_is_read_although_only_its_successor_was_salvaged() {
+    let mut fixture = Fixture::create_online();
+    fixture.submit_write("a", Put, json!({"n": 1}));
+    fixture.submit_write("b", Put, json!({"n": 2}));
+    let [ClientRequest::Offer { writes, .. }] = &fixture.take_requests()[..] else { panic!("expected one offer") };
+    fixture.server.save_write(writes[1].clone(), "own");
+
+    fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 2 })).unwrap();
+    fixture.send_notice();
+
+    assert_eq!(fixture.read_record("a"), Ok(json!({"n": 1})));
+}

@@ -1,0 +1,150 @@
+use pallas_codec::entry::Operation::{Delete, Patch, Put};
+use pallas_codec::entry::{Outcome, RecordKey};
+use pallas_wire::index::IndexCondition;
+use pallas_wire::query::{Query, Selection};
+use pallas_wire::record::INDEX_COLLECTION;
+use pallas_wire::write::Change;
+use rand::Rng;
+use serde_json::{Value, json};
+
+use super::fixture::{COLLECTION, Fixture, create_change};
+use crate::ClientError;
+use crate::storage::{Storage, Table};
+
+pub fn subscribe_to_prefix(fixture: &mut Fixture, prefix: &str) {
+    let selection = Selection::Prefix { collection: COLLECTION.into(), prefix: prefix.into() };
+    fixture.client.cache.set_subscription(&mut fixture.storage, "ward", Some(selection)).unwrap();
+}
+
+pub fn list_records(fixture: &mut Fixture, prefix: &str) -> Result<Value, ClientError> {
+    fixture.run_query(Query::List {
+        collection: COLLECTION.into(),
+        prefix: prefix.into(),
+        after: None,
+        limit: 10_000,
+        as_of: None,
+    })
+}
+
+fn create_subscriber(ids: &[&str], prefix: &str) -> Fixture {
+    let mut fixture = Fixture::create_online();
+    ids.iter().for_each(|id| fixture.server.save_change(create_change(id, Put, json!({"name": id}))));
+    subscribe_to_prefix(&mut fixture, prefix);
+    fixture.exchange_messages();
+    fixture
+}
+
+#[test]
+fn only_a_covered_list_is_answered_offline() {
+    let mut fixture = create_subscriber(&["a1", "a2", "b1"], "a");
+    fixture.restart();
+    fixture.submit_write("a1", Delete, Value::Null);
+    fixture.submit_write("a0", Put, json!({}));
+    assert_eq!(list_records(&mut fixture, "a"), Ok(json!([["a0", {}], ["a2", {"name": "a2"}]])));
+    assert_eq!(fixture.read_record("a3"), Ok(Value::Null));
+    assert_eq!(list_records(&mut fixture, ""), Err(ClientError::Offline));
+    assert_eq!(fixture.read_record("b1"), Err(ClientError::Offline));
+}
+
+#[test]
+fn an_offline_index_query_sees_pending_writes() {
+    let mut fixture = create_subscriber(&["Ángel", "Ana", "Bo"], "");
+    let key = RecordKey { collection: INDEX_COLLECTION.into(), id: "names".into() };
+    fixture.server.save_change(Change::new(key, Put, r#"{"collection": "patients", "field": "name"}"#));
+    fixture.send_notice();
+    fixture.exchange_messages();
+    fixture.restart();
+    fixture.submit_write("Ana", Patch, json!({"name": "Zoe"}));
+    fixture.submit_write("Bo", Patch, json!({"name": "ANDY"}));
+    let query =
+        Query::Index { name: "names".into(), condition: IndexCondition::Prefix("an".into()), after: None, limit: 9 };
+    assert_eq!(fixture.run_query(query), Ok(json!([["Bo", {"name": "ANDY"}], ["Ángel", {"name": "Ángel"}]])));
+}
+
+#[test]
+fn an_update_by_a_subscription_does_not_count_as_read() {
+    let mut fixture = create_subscriber(&["a"], "");
+    fixture.read_record("a").unwrap();
+    fixture.server.save_change(create_change("a", Patch, json!({"allergy": "penicillin"})));
+    fixture.send_notice();
+    fixture.exchange_messages();
+    fixture.submit_write("a", Put, json!({}));
+    fixture.exchange_messages();
+    assert_eq!(fixture.server.log.last().unwrap().outcome, Outcome::Overwrote);
+}
+
+#[test]
+fn a_sync_that_restarts_at_every_step_has_no_gap() {
+    let mut fixture = Fixture::create_offline();
+    (0..1500).for_each(|index| fixture.server.save_change(create_change(&index.to_string(), Put, json!({}))));
+    subscribe_to_prefix(&mut fixture, "");
+    for step in 0..30 {
+        for (operation, value) in [(Put, json!({"step": step})), (Delete, Value::Null)] {
+            fixture.server.save_change(create_change(&fixture.rng.random_range(0..2000).to_string(), operation, value));
+        }
+        fixture.restart();
+        fixture.connect();
+        fixture.take_replies().into_iter().filter(|_| step % 2 == 1).for_each(|reply| fixture.deliver_reply(reply));
+    }
+    fixture.restart();
+    let offline_records = list_records(&mut fixture, "").unwrap();
+    fixture.connect();
+    assert_eq!(list_records(&mut fixture, ""), Ok(offline_records));
+}
+
+#[test]
+fn a_first_sync_finishes_after_the_link_is_cut_at_any_round_trip() {
+    const RECORD_COUNT: usize = 1500;
+    for round_trip_count in 0.. {
+        let mut fixture = Fixture::create_offline();
+        for index in 0..RECORD_COUNT {
+            fixture.server.save_change(create_change(&index.to_string(), Put, json!({})));
+        }
+        subscribe_to_prefix(&mut fixture, "");
+        fixture.connect();
+        for _ in 0..round_trip_count {
+            fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+        }
+        let lost_replies = fixture.take_replies();
+        if lost_replies.is_empty() {
+            return assert!(round_trip_count >= 2, "the sync had only {round_trip_count} round trips to interrupt");
+        }
+
+        fixture.client.replace_session(&mut fixture.storage, None).unwrap();
+        fixture.connect();
+        fixture.exchange_messages();
+
+        fixture.client.replace_session(&mut fixture.storage, None).unwrap();
+        let offline_records = list_records(&mut fixture, "").unwrap();
+        assert_eq!(offline_records.as_array().unwrap().len(), RECORD_COUNT, "cut after {round_trip_count} round trips");
+    }
+}
+
+#[test]
+fn a_corrupt_row_never_shortens_a_list() {
+    let mut fixture = create_subscriber(&["a", "b", "c"], "");
+    let expected = list_records(&mut fixture, "");
+    for key in fixture.storage.list_keys(Table::Subscribed, &[], usize::MAX).unwrap() {
+        fixture.storage.corrupt_keys.insert((Table::Subscribed, key));
+        fixture.restart();
+        assert_eq!(list_records(&mut fixture, ""), Err(ClientError::Offline));
+        fixture.connect();
+        fixture.exchange_messages();
+        fixture.restart();
+        assert_eq!(list_records(&mut fixture, ""), expected);
+    }
+}
+
+#[test]
+fn a_subscription_that_outgrows_the_cap_is_reported_and_answers_nothing() {
+    let mut fixture = create_subscriber(&["a"], "");
+    fixture.storage.capacity_bytes = Some(2000);
+    (0..100).for_each(|index| {
+        fixture.server.save_change(create_change(&index.to_string(), Put, json!({"text": "x".repeat(99)})))
+    });
+    fixture.send_notice();
+    fixture.exchange_messages();
+    assert_eq!(fixture.client.cache.list_subscriptions()[0].error, Some(ClientError::StorageFull));
+    fixture.restart();
+    assert_eq!(list_records(&mut fixture, ""), Err(ClientError::Offline));
+}

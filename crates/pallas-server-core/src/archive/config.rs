@@ -1,0 +1,77 @@
+//! The tunable sizes and intervals of the archive. None of them affects safety.
+
+use std::time::Duration;
+
+use crate::merge_policy::MergePolicy;
+
+const MINUTE: Duration = Duration::from_secs(60);
+const HOUR: Duration = Duration::from_secs(60 * 60);
+
+#[derive(Clone, Debug)]
+pub struct ArchiveConfig {
+    /// Covers every format that a server stores on devices: batches, stripes, blocks and the manifest. A release that
+    /// writes anything which the release before it cannot read must raise the default.
+    pub format_version: u32,
+    /// How long a saved write waits for its seal.
+    pub seal_interval: Duration,
+    /// The raw size of unsealed batches that starts a seal early. It bounds the tail that a spare must recover.
+    pub seal_raw_bytes: u64,
+    pub merge_policy: MergePolicy,
+    /// The limit on the long-leadership average traffic of full merges.
+    pub full_merge_bytes_per_second: u64,
+    /// How long after the start of serving the link is left to the draining outboxes.
+    pub drain_period: Duration,
+    /// The time between two scans of the manifest for stripes to repair or narrow.
+    pub scan_interval: Duration,
+    /// The long-leadership average of repair traffic.
+    pub repair_bytes_per_second: u64,
+    /// The time in which every device and every local stripe file is verified once.
+    pub audit_interval: Duration,
+    /// The time between scheduled drills, or `None` for no schedule.
+    pub drill_interval: Option<Duration>,
+    /// How long a few unlisted fragments wait for others, so that a device deletes them with one fsync.
+    pub deletion_delay: Duration,
+    /// The pause after failed work.
+    pub retry_delay: Duration,
+    /// The resolution of the presence statistics. They cover 168 slots, and a holder is lost after 72.
+    pub presence_slot: Duration,
+    pub max_voter_count: usize,
+    pub max_ensemble_size: usize,
+    /// The largest k of a stripe.
+    pub max_data_count: u8,
+    /// A small stripe gets a lower k, so that its fragments have at least this size.
+    pub min_fragment_bytes: u64,
+    /// The longest range of a fragment that one request pulls.
+    pub max_range_bytes: u64,
+    /// The goodput that estimates of the rebuild time assume.
+    pub link_bytes_per_second: u64,
+}
+
+impl Default for ArchiveConfig {
+    fn default() -> Self {
+        Self {
+            format_version: 1,
+            seal_interval: MINUTE,
+            seal_raw_bytes: 16 << 20,
+            merge_policy: MergePolicy::default(),
+            // 0.8% of 50 Mbit/s.
+            full_merge_bytes_per_second: 50_000,
+            drain_period: MINUTE / 2,
+            scan_interval: MINUTE / 2,
+            // 1% of 50 Mbit/s.
+            repair_bytes_per_second: 62_500,
+            audit_interval: 24 * HOUR,
+            drill_interval: Some(7 * 24 * HOUR),
+            deletion_delay: 10 * MINUTE,
+            retry_delay: Duration::from_secs(2),
+            presence_slot: HOUR,
+            max_voter_count: 51,
+            max_ensemble_size: 12,
+            max_data_count: 24,
+            min_fragment_bytes: 4 << 10,
+            max_range_bytes: 32 << 10,
+            // 88% of 50 Mbit/s.
+            link_bytes_per_second: 5_500_000,
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! What every part of the archive shares: the time, the devices and the queues of outputs.
+
+use std::collections::VecDeque;
+
+use pallas_wire::holder_message::HolderRequest;
+use pallas_wire::ids::Member;
+use pallas_wire::stripe::HolderId;
+use pallas_wire::time::Instant;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::config::ArchiveConfig;
+use super::effect::{AdminError, AdminReply, ArchiveEffect, JobId, RequestId, Work, Workspace};
+use super::maintenance::UnsealedTail;
+use super::readiness::QuorumNeed;
+use crate::membership::presence::Presence;
+
+/// The part of a [`Context`] that outlasts an input.
+pub(super) struct SharedState {
+    pub rng: ChaCha8Rng,
+    pub messages: VecDeque<(Member, HolderRequest)>,
+    pub effects: VecDeque<ArchiveEffect>,
+    /// The earliest future time passed to [`Context::is_due`] while handling the last input.
+    pub deadline: Option<Instant>,
+    pub last_error: Option<String>,
+    pub tail: UnsealedTail,
+    pub quorum_needs: Vec<QuorumNeed>,
+    next_job: JobId,
+    next_request_id: u64,
+}
+
+/// Exists while one input is handled.
+pub(super) struct Context<'a> {
+    pub config: &'a ArchiveConfig,
+    pub now: Instant,
+    pub presence: &'a mut Presence,
+    pub state: &'a mut SharedState,
+}
+
+impl SharedState {
+    pub fn new(seed: u64, first_job: JobId) -> Self {
+        Self {
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            messages: VecDeque::new(),
+            effects: VecDeque::new(),
+            deadline: None,
+            last_error: None,
+            tail: UnsealedTail::default(),
+            quorum_needs: Vec::new(),
+            next_job: first_job,
+            next_request_id: 0,
+        }
+    }
+}
+
+impl Context<'_> {
+    /// Returns whether `time` has come. If not, it schedules a timer for it.
+    pub fn is_due(&mut self, time: Instant) -> bool {
+        if time > self.now {
+            self.schedule_timer(time);
+        }
+        time <= self.now
+    }
+
+    pub fn schedule_timer(&mut self, time: Instant) {
+        self.state.deadline = Some(self.state.deadline.map_or(time, |deadline| deadline.min(time)));
+    }
+
+    pub fn next_job(&self) -> JobId {
+        self.state.next_job
+    }
+
+    pub fn allocate_job(&mut self) -> JobId {
+        let job = self.state.next_job;
+        self.state.next_job.0 += 1;
+        job
+    }
+
+    pub fn allocate_request_id(&mut self) -> u64 {
+        self.state.next_request_id += 1;
+        self.state.next_request_id
+    }
+
+    /// Drops the request if `holder` is offline.
+    pub fn send_request(&mut self, holder: HolderId, request: HolderRequest) {
+        if let Some(device) = self.presence.get_device(holder).filter(|device| device.is_online()) {
+            self.state.messages.push_back((device.member, request));
+        }
+    }
+
+    pub fn start_work(&mut self, job: JobId, workspace: Workspace, work: Work) {
+        self.state.effects.push_back(ArchiveEffect::Run { job, workspace, work });
+    }
+
+    pub fn send_reply(&mut self, request: RequestId, result: Result<AdminReply, AdminError>) {
+        self.state.effects.push_back(ArchiveEffect::Reply { request, result });
+    }
+
+    /// Logs a failure and keeps it for the status.
+    pub fn record_error(&mut self, activity: &str, error: impl std::fmt::Display) {
+        tracing::warn!(%error, "{activity} failed");
+        self.state.last_error = Some(format!("{activity} failed: {error}"));
+    }
+}

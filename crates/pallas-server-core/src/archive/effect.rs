@@ -1,0 +1,176 @@
+//! The work that the archive hands to its driver, and the events that it gets back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use pallas_codec::entry::WritePosition;
+use pallas_codec::hash::Hash;
+use pallas_wire::stripe::{FragmentId, StripeContent};
+
+use super::status::{DrillReport, ReadinessReport};
+
+/// Identifies a job within one process, across epochs. It is also the placement number of the job's fragments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct JobId(pub u64);
+
+/// Identifies an [`AdminRequest`]. The driver chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RequestId(pub u64);
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ArchiveEffect {
+    /// The driver answers with exactly one [`ArchiveEvent::Finished`]. Only [`Work::is_ordered`] constrains the order.
+    Run {
+        job: JobId,
+        workspace: Workspace,
+        work: Work,
+    },
+    Reply {
+        request: RequestId,
+        result: Result<AdminReply, AdminError>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ArchiveEvent {
+    Finished { job: JobId, result: Result<WorkOutput, WorkError> },
+    Requested { request: RequestId, body: AdminRequest },
+}
+
+/// A set of local stripe files with a record store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Workspace {
+    Live,
+    /// Exists from the [`Work::ListStripes`] of a drill until its [`Work::DiscardScratch`].
+    Scratch,
+}
+
+/// The stripes of one segment, in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SegmentListing {
+    pub last_position: WritePosition,
+    pub stripes: Vec<Hash>,
+    /// Whether a forced recovery has given up entries of the segment.
+    pub has_gaps: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// Gives [`WorkOutput::Listed`].
+    ListStripes,
+    /// Verifies `fragments` and those kept at `kept_indexes`. With k in all, it writes the local stripe file and
+    /// gives [`WorkOutput::Decoded`]. With fewer, it keeps them on disk and gives [`WorkOutput::Incomplete`].
+    CollectFragments {
+        hash: Hash,
+        data_count: u8,
+        kept_indexes: Vec<u8>,
+        fragments: Vec<(u8, Bytes)>,
+    },
+    /// Verifies and decrypts a local stripe of the manifest. Gives [`WorkOutput::Metadata`].
+    ReadMetadata(Hash),
+    /// Verifies a local stripe and adds it to the record store. Gives [`WorkOutput::Verified`].
+    IngestStripe(Hash),
+    /// Only checks the hash of a local stripe. Gives [`WorkOutput::Verified`].
+    VerifyStripe(Hash),
+    /// Makes these segments, oldest first, the sealed history of the record store.
+    InstallSegments(Vec<SegmentListing>),
+    /// Encodes a range of the log as local stripes. Gives [`WorkOutput::Built`].
+    BuildSegment(RangeInclusive<WritePosition>),
+    /// Encrypts each payload as a local stripe. Gives [`WorkOutput::Built`], in the same order.
+    BuildMetadata(Vec<Vec<u8>>),
+    /// Gives [`WorkOutput::Encoded`], in the order of `indexes`.
+    EncodeFragments {
+        hash: Hash,
+        data_count: u8,
+        indexes: Vec<u8>,
+    },
+    /// Deletes all other local stripes and all kept fragments.
+    RetainStripes(BTreeSet<Hash>),
+    /// Fails unless the sealed history of the scratch workspace equals that of the live one.
+    CompareScratch,
+    DiscardScratch,
+}
+
+impl Work {
+    /// Returns whether this work must start only after all earlier ordered work has finished.
+    pub fn is_ordered(&self) -> bool {
+        matches!(self, Self::ListStripes | Self::InstallSegments(_) | Self::RetainStripes(_) | Self::DiscardScratch)
+    }
+}
+
+/// What a workspace has on disk, not yet verified.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LocalInventory {
+    pub stripes: BTreeSet<Hash>,
+    /// The indexes of the kept fragments of each incomplete stripe, by its hash and k.
+    pub fragments: BTreeMap<(Hash, u8), Vec<u8>>,
+}
+
+impl LocalInventory {
+    pub fn add_fragment(&mut self, id: FragmentId) {
+        self.fragments.entry((id.stripe, id.data_count)).or_default().push(id.index);
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WorkOutput {
+    Listed(LocalInventory),
+    Decoded(Hash),
+    Incomplete { hash: Hash, kept_indexes: Vec<u8> },
+    Metadata { hash: Hash, payload: Vec<u8> },
+    Verified(Hash),
+    Built { stripes: Vec<StripeContent>, raw_bytes: u64 },
+    Encoded { hash: Hash, fragments: Vec<Bytes> },
+    Done,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WorkError {
+    #[error("the local copy of stripe {0} is missing or fails its hash")]
+    Damaged(Hash),
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl WorkError {
+    pub fn from_cause(cause: impl std::fmt::Display) -> Self {
+        Self::Failed(cause.to_string())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AdminRequest {
+    /// Holds admission and seals the tail. Its request id names the session. Gives [`AdminReply::Sealed`].
+    BeginImport,
+    /// Builds, places and commits staged writes. Gives [`AdminReply::Sealed`].
+    ImportSegment {
+        session: RequestId,
+        positions: RangeInclusive<WritePosition>,
+    },
+    /// Resumes admission. It has no reply.
+    EndImport {
+        session: RequestId,
+    },
+    CheckReadiness,
+    RunDrill,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum AdminReply {
+    Sealed(WritePosition),
+    Readiness(Box<ReadinessReport>),
+    Drill(DrillReport),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdminError {
+    #[error("the server is not serving, or its epoch ended; retry when `pallas status` shows `serving`")]
+    NotServing,
+    #[error("another import is running; retry when it has finished")]
+    ImportInProgress,
+    #[error("the segment starts at position {}, but the sealed position is {}", first.0, sealed.0)]
+    NotContiguous { first: WritePosition, sealed: WritePosition },
+    #[error("{0}")]
+    Failed(String),
+}

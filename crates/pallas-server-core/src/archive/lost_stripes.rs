@@ -1,0 +1,81 @@
+//! Giving up stripes under a recovery order.
+//!
+//! They leave the manifest before any write is admitted, so that every later server restores the same history. Their
+//! fragments carry stamps of an older generation, which no audit deletes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use pallas_codec::hash::Hash;
+use pallas_wire::forced_recovery::LostStripes;
+
+use super::context::Context;
+use super::restore::Restore;
+use super::{Archive, Manifest, Phase, Segment};
+use crate::membership::presence::Presence;
+
+/// The time that connected holders get to accept the new epoch's certificate, before a stripe is given up.
+const HOLDER_GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+impl Archive {
+    pub fn is_root_read(&self) -> bool {
+        matches!(&self.phase, Phase::Restoring(restore) if restore.is_root_read()) || self.is_restored()
+    }
+
+    /// Returns whether the online devices cannot complete the root of the manifest.
+    pub fn is_root_blocked(&self, presence: &Presence) -> bool {
+        !self.is_root_read() && !self.list_blocked_hashes(presence).is_empty()
+    }
+
+    /// Returns the data stripes and pages of the sealed history that the online devices cannot complete.
+    pub fn list_blocked_stripes(&self, presence: &Presence) -> LostStripes {
+        let (blocked, mut lost) = (self.list_blocked_hashes(presence), LostStripes::default());
+        for segment in self.manifest().into_iter().flat_map(|manifest| &manifest.segments) {
+            let mut hashes = segment.iter_hashes().filter(|hash| blocked.contains(hash)).peekable();
+            lost.segment_ranges.extend(hashes.peek().map(|_| segment.positions.clone()));
+            lost.hashes.extend(hashes);
+        }
+        lost
+    }
+
+    /// Lets this epoch's restore finish without those of `hashes` that stay blocked.
+    pub fn permit_losses(&mut self, hashes: BTreeSet<Hash>) {
+        self.permitted_losses = hashes;
+    }
+
+    fn list_blocked_hashes(&self, presence: &Presence) -> BTreeSet<Hash> {
+        let Phase::Restoring(restore) = &self.phase else { return BTreeSet::new() };
+        restore.puller.list_shortfalls(presence).into_keys().collect()
+    }
+}
+
+pub(super) fn give_up_permitted_stripes(context: &mut Context, restore: &mut Restore, permitted: &BTreeSet<Hash>) {
+    if !permitted.is_empty() && context.is_due(restore.started_at() + HOLDER_GRACE_PERIOD) {
+        restore.give_up_stripes(context, permitted);
+    }
+}
+
+impl Segment {
+    fn iter_hashes(&self) -> impl Iterator<Item = Hash> {
+        self.stripes.iter().copied().chain(self.page)
+    }
+}
+
+impl Manifest {
+    /// Returns whether a restored manifest differs from the committed one.
+    pub(super) fn has_unpublished_losses(&self) -> bool {
+        self.segments.iter().any(|segment| segment.page.is_none())
+    }
+
+    /// A segment whose page is in `lost` keeps no stripe.
+    pub(super) fn remove_lost_stripes(&mut self, lost: &BTreeSet<Hash>) {
+        for segment in &mut self.segments {
+            if segment.iter_hashes().any(|hash| lost.contains(&hash)) {
+                tracing::warn!(positions = ?segment.positions, "giving up stripes of a segment");
+                segment.stripes.retain(|hash| !lost.contains(hash));
+                (segment.page, segment.has_gaps) = (None, true);
+            }
+        }
+        self.remove_unreachable_stripes();
+    }
+}

@@ -1,0 +1,134 @@
+//! Audits: each device in turn verifies and lists its fragments, and the server compares the list with the manifest.
+//!
+//! A listed fragment that is missing or corrupt is unlisted, so that repair replaces it. A fragment that is not listed
+//! is deleted: it is left over from an abandoned placement or from an earlier server.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pallas_wire::holder_message::HolderRequest;
+use pallas_wire::ids::Epoch;
+use pallas_wire::simulation::RareState;
+use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stamp};
+use pallas_wire::time::Instant;
+
+use super::edit::Edit;
+use super::garbage::request_deletion;
+use crate::archive::context::Context;
+use crate::archive::manifest::Manifest;
+
+const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// One page of a device's fragments.
+pub(super) struct Inventory {
+    pub start: FragmentId,
+    pub fragments: Vec<(FragmentId, Stamp)>,
+    pub next: Option<FragmentId>,
+}
+
+struct Audit {
+    holder: HolderId,
+    /// The fragments that were listed before the audit began and that no page has shown yet.
+    unseen: BTreeSet<FragmentId>,
+    page_start: FragmentId,
+    expires_at: Instant,
+}
+
+pub(super) struct Auditor {
+    epoch: Epoch,
+    current: Option<Audit>,
+    audited_at: BTreeMap<HolderId, Instant>,
+    /// Audited as soon as they are online.
+    suspects: BTreeSet<HolderId>,
+    last_started_at: Instant,
+}
+
+impl Auditor {
+    pub fn new(now: Instant, epoch: Epoch) -> Self {
+        Self { epoch, current: None, audited_at: BTreeMap::new(), suspects: BTreeSet::new(), last_started_at: now }
+    }
+
+    pub fn add_suspects(&mut self, holders: &BTreeSet<HolderId>) {
+        self.suspects.extend(holders);
+    }
+
+    pub fn on_offline(&mut self, holder: HolderId) {
+        self.current.take_if(|audit| audit.holder == holder);
+    }
+
+    pub fn start_due_audits(&mut self, context: &mut Context, manifest: &Manifest) {
+        self.current.take_if(|audit| context.is_due(audit.expires_at));
+        if self.current.is_none()
+            && let Some(holder) = self.select_holder(context)
+        {
+            self.audited_at.insert(holder, context.now);
+            self.request_page(context, holder, manifest.iter_fragments_of(holder).collect(), FragmentId::default());
+        }
+    }
+
+    fn select_holder(&mut self, context: &mut Context) -> Option<HolderId> {
+        if let Some(suspect) = self.suspects.extract_if(.., |&holder| context.presence.is_online(holder)).next() {
+            return Some(suspect);
+        }
+        let spacing = context.config.audit_interval / context.presence.device_count().max(1) as u32;
+        if !context.is_due(self.last_started_at + spacing) {
+            return None;
+        }
+        self.last_started_at = context.now;
+        self.audited_at.retain(|&holder, _| context.presence.get_device(holder).is_some());
+        let online = context.presence.iter().filter(|(_, device)| device.is_online()).map(|(holder, _)| holder);
+        // The random tie-break keeps a server that restarts daily from auditing the same devices each time.
+        online.min_by_key(|holder| (self.audited_at.get(holder), rand::Rng::random::<u32>(&mut context.state.rng)))
+    }
+
+    fn request_page(
+        &mut self,
+        context: &mut Context,
+        holder: HolderId,
+        unseen: BTreeSet<FragmentId>,
+        start: FragmentId,
+    ) {
+        context.send_request(holder, HolderRequest::List { start });
+        self.current = Some(Audit { holder, unseen, page_start: start, expires_at: context.now + PAGE_TIMEOUT });
+        context.schedule_timer(context.now + PAGE_TIMEOUT);
+    }
+
+    /// Returns the edits that unlist missing fragments. `manifest` and `floor` must be those of the last commit.
+    pub fn on_inventory(
+        &mut self,
+        context: &mut Context,
+        manifest: &Manifest,
+        floor: Stamp,
+        holder: HolderId,
+        page: Inventory,
+    ) -> Vec<Edit> {
+        let Some(mut audit) = self.current.take_if(|audit| audit.holder == holder && audit.page_start == page.start)
+        else {
+            return Vec::new();
+        };
+        let mut unlisted = Vec::new();
+        for (id, stamp) in page.fragments {
+            audit.unseen.remove(&id);
+            // Fragments from before a forced recovery may be all that is left of some writes.
+            let is_quarantined = stamp.epoch.generation < self.epoch.generation;
+            if stamp < floor && !is_quarantined && !manifest.is_listed(holder, id) {
+                unlisted.push(id);
+            }
+        }
+        request_deletion(context, holder, floor, unlisted);
+        if let Some(next) = page.next.filter(|&next| next > page.start) {
+            self.request_page(context, holder, audit.unseen, next);
+            return Vec::new();
+        }
+        audit.unseen.retain(|&id| manifest.is_listed(holder, id));
+        if !audit.unseen.is_empty() {
+            RareState::AuditFoundLoss.record();
+            let (device, missing_count) = (context.presence.get_name(holder), audit.unseen.len());
+            tracing::warn!(device, missing_count, "an audit found missing or damaged fragments");
+        }
+        let unlist = |id: FragmentId| {
+            Edit::remove_locations(id.stripe, id.data_count, vec![FragmentLocation { holder, index: id.index }])
+        };
+        audit.unseen.into_iter().map(unlist).collect()
+    }
+}

@@ -1,0 +1,148 @@
+//! The deletion of fragments that this server has stopped listing (rule D2).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pallas_wire::holder_message::HolderRequest;
+use pallas_wire::ids::Epoch;
+use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stamp, Stripe};
+use pallas_wire::time::Instant;
+
+use crate::archive::context::Context;
+use crate::archive::effect::JobId;
+use crate::archive::manifest::Manifest;
+
+/// A device is asked at once to delete this many fragments, or a sixteenth of its free space.
+const PROMPT_FRAGMENT_COUNT: usize = 64;
+const PROMPT_FREE_SPACE_DIVISOR: u64 = 16;
+/// After a large merge, the requests take this many ids every [`BURST_INTERVAL`]: about 3 Mbit/s.
+const BURST_FRAGMENT_COUNT: usize = 1024;
+const BURST_INTERVAL: Duration = Duration::from_millis(100);
+
+struct UnlistedFragment {
+    id: FragmentId,
+    size: u64,
+    /// The device deletes the fragment only under a floor of at least this placement number.
+    min_floor: JobId,
+    unlisted_at: Instant,
+}
+
+/// The fragments of an absent device wait here for its return, so the size is bounded by what the devices hold.
+pub(super) struct Garbage {
+    epoch: Epoch,
+    /// Oldest first.
+    by_holder: BTreeMap<HolderId, Vec<UnlistedFragment>>,
+    next_burst_at: Option<Instant>,
+    is_backlogged: bool,
+}
+
+impl Garbage {
+    pub fn new(epoch: Epoch) -> Self {
+        Self { epoch, by_holder: BTreeMap::new(), next_burst_at: None, is_backlogged: false }
+    }
+
+    /// Returns whether requests that are due are waiting for their burst.
+    pub fn is_backlogged(&self) -> bool {
+        self.is_backlogged
+    }
+
+    pub fn on_online(&mut self, now: Instant, holder: HolderId) {
+        if self.by_holder.contains_key(&holder) {
+            self.schedule_burst(now + BURST_INTERVAL);
+        }
+    }
+
+    /// Adds the fragments of an abandoned placement.
+    pub fn add_stripes<'a>(&mut self, context: &Context, stripes: impl IntoIterator<Item = &'a Stripe>) {
+        for stripe in stripes {
+            self.add_fragments(context.now, stripe, stripe.locations.iter(), context.next_job());
+        }
+    }
+
+    /// Adds the fragments that `previous` lists and `current` does not. `root_job` placed the root of `current`.
+    pub fn add_unlisted(
+        &mut self,
+        context: &Context,
+        previous: &Manifest,
+        current: &Manifest,
+        root_job: Option<JobId>,
+    ) {
+        for stripe in previous.iter_stripes() {
+            if !current.get_stripe(stripe.hash()).is_some_and(|listed| Arc::ptr_eq(listed, stripe)) {
+                let is_unlisted = |location: &&FragmentLocation| {
+                    !current.is_listed(location.holder, stripe.get_fragment_id(location.index))
+                };
+                self.add_fragments(
+                    context.now,
+                    stripe,
+                    stripe.locations.iter().filter(is_unlisted),
+                    root_job.unwrap_or_default(),
+                );
+            }
+        }
+        self.schedule_burst(context.now);
+    }
+
+    fn add_fragments<'a>(
+        &mut self,
+        now: Instant,
+        stripe: &Stripe,
+        locations: impl Iterator<Item = &'a FragmentLocation>,
+        min_floor: JobId,
+    ) {
+        for location in locations {
+            let (id, size) = (stripe.get_fragment_id(location.index), stripe.fragment_size());
+            self.by_holder.entry(location.holder).or_default().push(UnlistedFragment {
+                id,
+                size,
+                min_floor,
+                unlisted_at: now,
+            });
+        }
+    }
+
+    /// `manifest` and `floor` must be those of the last committed value.
+    pub fn send_deletions(&mut self, context: &mut Context, manifest: &Manifest, floor: Stamp) {
+        if floor.epoch != self.epoch || !self.next_burst_at.is_some_and(|time| context.is_due(time)) {
+            return;
+        }
+        let mut remaining_count = BURST_FRAGMENT_COUNT;
+        for (&holder, fragments) in &mut self.by_holder {
+            if remaining_count > 0 && is_deletion_due(context, holder, fragments) {
+                let deletable = fragments.extract_if(.., |fragment| fragment.min_floor.0 <= floor.placement);
+                let mut deletable: Vec<_> = deletable.take(remaining_count).collect();
+                remaining_count -= deletable.len();
+                // A later placement may have listed a fragment again.
+                deletable.retain(|fragment| !manifest.is_listed(holder, fragment.id));
+                context.presence.add_free_bytes(holder, deletable.iter().map(|fragment| fragment.size).sum());
+                request_deletion(context, holder, floor, deletable.iter().map(|fragment| fragment.id).collect());
+            }
+        }
+        self.by_holder
+            .retain(|&holder, fragments| !fragments.is_empty() && context.presence.get_device(holder).is_some());
+        self.is_backlogged = remaining_count == 0;
+        let delay = if self.is_backlogged { BURST_INTERVAL } else { context.config.deletion_delay.max(BURST_INTERVAL) };
+        self.next_burst_at = (self.is_backlogged || !self.by_holder.is_empty()).then_some(context.now + delay);
+        self.next_burst_at.into_iter().for_each(|time| context.schedule_timer(time));
+    }
+
+    fn schedule_burst(&mut self, time: Instant) {
+        self.next_burst_at = Some(self.next_burst_at.map_or(time, |scheduled| scheduled.min(time)));
+    }
+}
+
+pub(super) fn request_deletion(context: &mut Context, holder: HolderId, floor: Stamp, ids: Vec<FragmentId>) {
+    if !ids.is_empty() {
+        context.send_request(holder, HolderRequest::Delete { floor, ids });
+    }
+}
+
+fn is_deletion_due(context: &Context, holder: HolderId, fragments: &[UnlistedFragment]) -> bool {
+    context.presence.get_device(holder).filter(|device| device.is_online()).is_some_and(|device| {
+        fragments.len() >= PROMPT_FRAGMENT_COUNT
+            || fragments.iter().map(|fragment| fragment.size).sum::<u64>()
+                >= device.free_bytes / PROMPT_FREE_SPACE_DIVISOR
+            || fragments.first().is_some_and(|oldest| context.now - oldest.unlisted_at >= context.config.deletion_delay)
+    })
+}

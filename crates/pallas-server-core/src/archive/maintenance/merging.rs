@@ -1,0 +1,150 @@
+//! Starts the merges that the merge policy asks for, and swaps in their results.
+//!
+//! A merge never lowers the number of device losses that its data survives. Its inputs may have been widened over
+//! several shifts, while its result can go only to the devices that are online. The result is therefore *staged*
+//! beside its inputs, and replaces them once repair has widened it as far.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pallas_wire::quorum::FAULT_BOUND;
+use pallas_wire::simulation::RareState;
+use pallas_wire::stripe::Stripe;
+
+use super::Maintenance;
+use super::edit::{Edit, PlacedSegment};
+use super::jobs::Purpose;
+use crate::archive::context::Context;
+use crate::archive::effect::Work;
+use crate::archive::manifest::Segment;
+use crate::archive::placement::{Planner, Redundancy};
+use crate::archive::status::JobKind;
+
+/// A merge starts only if its fragments take at most this share of the free space, so that seals still fit.
+const MAX_FREE_SPACE_SHARE: f64 = 0.75;
+/// A staged segment that repair could not widen within this many presence slots is dropped.
+const STAGING_LIMIT_SLOTS: u32 = 168;
+
+impl Maintenance {
+    pub(super) fn start_merge_if_due(&mut self, context: &mut Context) {
+        let is_importing = self.import.is_some() || context.now < self.import_settled_at;
+        if !self.is_merge_check_due || is_importing || !self.may_start_job(context, JobKind::Merge) {
+            return;
+        }
+        self.is_merge_check_due = false;
+        let planner = Planner::new(context, &self.manifest, Redundancy::measure(context.presence, &self.manifest));
+        let is_staged = |input: &Segment| self.manifest.staged_segments.iter().any(|staged| staged.contains(input));
+        let first_index = self.manifest.segments.iter().rposition(is_staged).map_or(0, |index| index + 1);
+        let (policy, segments) = (context.config.merge_policy, &self.manifest.segments);
+        let raw_sizes: Vec<u64> = segments.iter().map(|segment| segment.raw_bytes).collect();
+        if first_index == 0
+            && policy.is_full_merge_due(&raw_sizes)
+            && self.is_full_merge_affordable(context, &planner)
+            && let Some(min_data_count) = self.choose_merge_data_count(context, &planner, segments)
+        {
+            self.last_full_merge_at = Some(context.now);
+            return self.start_merge(context, 0..raw_sizes.len(), min_data_count);
+        }
+        let has_base = raw_sizes.first().is_some_and(|&raw_bytes| policy.is_base(raw_bytes));
+        let mut start = first_index.max(has_base.into());
+        // If a large merge has to wait for devices or space, the segments after its first are merged among themselves.
+        while let Some(range) = policy.select_tier_merge(&raw_sizes[start..]) {
+            let indexes = start + range.start..start + range.end;
+            if let Some(min_data_count) = self.choose_merge_data_count(context, &planner, &segments[indexes.clone()]) {
+                return self.start_merge(context, indexes, min_data_count);
+            }
+            start = indexes.start + 1;
+        }
+    }
+
+    fn start_merge(&mut self, context: &mut Context, indexes: Range<usize>, min_data_count: u8) {
+        let segments = &self.manifest.segments;
+        let positions = *segments[indexes.start].positions.start()..=*segments[indexes.end - 1].positions.end();
+        let purpose = Purpose::Merge { positions: positions.clone(), min_data_count };
+        self.start_build(context, purpose, Work::BuildSegment(positions));
+    }
+
+    /// Returns whether the budget since the last full merge covers another. The first of an epoch waits for one presence
+    /// slot at most, so that a server that is switched off every night merges too.
+    fn is_full_merge_affordable(&self, context: &Context, planner: &Planner) -> bool {
+        let fragment_bytes = planner.redundancy.stored_bytes as f64 * planner.redundancy.expansion();
+        let interval = Duration::from_secs(fragment_bytes as u64 / context.config.full_merge_bytes_per_second.max(1));
+        let first_merge_at = self.drained_at + interval.min(context.config.presence_slot);
+        self.last_full_merge_at.map_or(first_merge_at, |time| time + interval) <= context.now
+    }
+
+    /// Returns the lowest k with which the result can be as durable as `inputs`, or `None` if it cannot be placed now.
+    fn choose_merge_data_count(&self, context: &Context, planner: &Planner, inputs: &[Segment]) -> Option<u8> {
+        let input_stripes = inputs.iter().flat_map(|input| self.manifest.iter_segment_stripes(input));
+        let data_count =
+            input_stripes.map(|stripe| stripe.data_count).max()?.min(get_site_data_count(context, planner));
+        let holder_count = planner.redundancy.get_target_count(data_count).min(planner.device_count());
+        let min_online_count = (holder_count / 2).max(usize::from(data_count) + 2 * FAULT_BOUND);
+        let fragment_bytes = self.manifest.sum_stored_bytes(inputs) as f64 * planner.redundancy.expansion();
+        let has_space = fragment_bytes <= MAX_FREE_SPACE_SHARE * planner.sum_writable_bytes() as f64;
+        (has_space && planner.count_writable_devices() >= min_online_count).then_some(data_count)
+    }
+
+    pub(super) fn finish_merge(&mut self, context: &Context, placed: PlacedSegment) -> Vec<Edit> {
+        let planner = Planner::new(context, &self.manifest, Redundancy::measure(context.presence, &self.manifest));
+        let positions = placed.segment.positions.clone();
+        if self.is_as_durable_as_inputs(context, &planner, &placed.segment, placed.new_stripes.iter()) {
+            return vec![Edit::Stage(placed), Edit::Promote(positions)];
+        }
+        RareState::MergeStaged.record();
+        self.staged_at.insert(*positions.start(), context.now);
+        vec![Edit::Stage(placed)]
+    }
+
+    /// Returns the edits that promote or drop staged segments.
+    pub(super) fn resolve_staged_segments(&mut self, context: &Context, planner: &Planner) -> Vec<Edit> {
+        let staging_limit = context.config.presence_slot * STAGING_LIMIT_SLOTS;
+        // A staged segment is a second copy, whose space the seals need more.
+        let is_space_needed = planner.redundancy.is_scarce() && self.backoffs.contains_key(&JobKind::Seal);
+        let mut edits = Vec::new();
+        for staged in &self.manifest.staged_segments {
+            let positions = staged.positions.clone();
+            if self.is_as_durable_as_inputs(context, planner, staged, self.manifest.iter_segment_stripes(staged)) {
+                edits.push(Edit::Promote(positions));
+            } else if is_space_needed
+                || self.staged_at.get(positions.start()).is_none_or(|&time| context.now - time >= staging_limit)
+            {
+                edits.push(Edit::Unstage(positions));
+            } else {
+                continue;
+            }
+            self.staged_at.remove(staged.positions.start());
+        }
+        edits
+    }
+
+    /// Margin above the target of a stripe does not count: narrowing may remove it at any time. When storage is scarce,
+    /// only half of it counts, because the fullest devices take no more fragments and no result could reach all of it.
+    fn is_as_durable_as_inputs<'a>(
+        &self,
+        context: &Context,
+        planner: &Planner,
+        merged: &Segment,
+        merged_stripes: impl Iterator<Item = &'a Arc<Stripe>>,
+    ) -> bool {
+        let site_margin = planner.device_count() as i32 - i32::from(get_site_data_count(context, planner));
+        let compute_margin = |stripe: &Arc<Stripe>| {
+            let target_margin = planner.get_target_holder_count(stripe) as i32 - i32::from(stripe.data_count);
+            let target_margin = if planner.redundancy.is_scarce() { target_margin / 2 } else { target_margin };
+            planner.compute_durable_margin(stripe).min(target_margin.max(2 * FAULT_BOUND as i32)).min(site_margin)
+        };
+        let inputs = || self.manifest.segments.iter().filter(|input| merged.contains(input));
+        let input_margins =
+            inputs().filter_map(|input| self.manifest.iter_segment_stripes(input).map(compute_margin).min());
+        let required_margin = input_margins.max().unwrap_or(0);
+        let mut new_stripes =
+            merged_stripes.filter(|stripe| inputs().all(|input| !input.stripes.contains(&stripe.hash())));
+        new_stripes.all(|stripe| planner.compute_durable_margin(stripe) >= required_margin)
+    }
+}
+
+/// Returns the k of a large stripe when every device is online.
+fn get_site_data_count(context: &Context, planner: &Planner) -> u8 {
+    planner.redundancy.choose_data_count(context.config, u64::MAX, planner.device_count())
+}

@@ -1,0 +1,101 @@
+//! A workspace in memory, for tests and the simulator.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use pallas_codec::entry::WritePosition;
+use pallas_codec::hash::Hash;
+use pallas_wire::stripe::{FragmentId, StripeContent};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::effect::{LocalInventory, SegmentListing, WorkError, WorkOutput};
+use super::worker::{WorkResult, WorkspaceIo};
+
+/// The part of a workspace that survives a restart.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryFiles {
+    pub stripes: BTreeMap<Hash, Bytes>,
+    pub fragments: BTreeMap<FragmentId, Bytes>,
+}
+
+/// Its record store is a list with one `Entry` for each write position.
+#[derive(Clone, Debug)]
+pub struct MemoryWorkspace<Entry> {
+    pub files: MemoryFiles,
+    /// The installed segments' entries, followed by whatever the caller has appended.
+    pub log: Vec<Entry>,
+    entries_per_stripe: usize,
+    ingested: BTreeMap<Hash, Vec<Entry>>,
+}
+
+impl<Entry> MemoryWorkspace<Entry> {
+    pub fn new(files: MemoryFiles, entries_per_stripe: usize) -> Self {
+        Self { files, log: Vec::new(), entries_per_stripe, ingested: BTreeMap::new() }
+    }
+}
+
+impl<Entry: Clone + Serialize + DeserializeOwned> WorkspaceIo for MemoryWorkspace<Entry> {
+    fn list_inventory(&self) -> WorkResult<LocalInventory> {
+        let mut inventory =
+            LocalInventory { stripes: self.files.stripes.keys().copied().collect(), ..Default::default() };
+        self.files.fragments.keys().for_each(|&id| inventory.add_fragment(id));
+        Ok(inventory)
+    }
+
+    fn read_stripe(&self, hash: Hash) -> Option<Bytes> {
+        self.files.stripes.get(&hash).cloned()
+    }
+
+    fn write_stripe(&mut self, hash: Hash, stripe: Bytes) -> WorkResult<()> {
+        self.files.stripes.insert(hash, stripe);
+        Ok(())
+    }
+
+    fn read_fragment(&self, id: FragmentId) -> Option<Bytes> {
+        self.files.fragments.get(&id).cloned()
+    }
+
+    fn write_fragment(&mut self, id: FragmentId, fragment: Bytes) -> WorkResult<()> {
+        self.files.fragments.insert(id, fragment);
+        Ok(())
+    }
+
+    fn retain_stripes(&mut self, hashes: BTreeSet<Hash>) -> WorkResult<()> {
+        self.files.stripes.retain(|hash, _| hashes.contains(hash));
+        self.ingested.retain(|hash, _| hashes.contains(hash));
+        self.files.fragments.clear();
+        Ok(())
+    }
+
+    fn ingest_stripe(&mut self, hash: Hash, stripe: &[u8]) -> WorkResult<()> {
+        let (_first_position, entries): (u64, _) = postcard::from_bytes(stripe).map_err(WorkError::from_cause)?;
+        self.ingested.insert(hash, entries);
+        Ok(())
+    }
+
+    fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()> {
+        let mut sealed = Vec::new();
+        for hash in listings.iter().flat_map(|listing| &listing.stripes) {
+            sealed.extend_from_slice(self.ingested.get(hash).ok_or(WorkError::Damaged(*hash))?);
+        }
+        self.log.splice(..sealed.len().min(self.log.len()), sealed);
+        Ok(())
+    }
+
+    fn build_segment(&mut self, positions: RangeInclusive<WritePosition>) -> WorkResult {
+        let (first, last) = (positions.start().0, positions.end().0);
+        let entries = self.log.get(first as usize - 1..last as usize).map(<[Entry]>::to_vec);
+        let entries = entries.ok_or_else(|| WorkError::Failed(format!("the log lacks positions {first} to {last}")))?;
+        let mut stripes = Vec::new();
+        for block in (first..).step_by(self.entries_per_stripe).zip(entries.chunks(self.entries_per_stripe)) {
+            let stripe = postcard::to_stdvec(&block).map_err(WorkError::from_cause)?;
+            let content = StripeContent { hash: Hash::compute(&stripe), size: stripe.len() as u32 };
+            self.ingest_stripe(content.hash, &stripe)?;
+            self.write_stripe(content.hash, stripe.into())?;
+            stripes.push(content);
+        }
+        Ok(WorkOutput::Built { raw_bytes: stripes.iter().map(|stripe| u64::from(stripe.size)).sum(), stripes })
+    }
+}

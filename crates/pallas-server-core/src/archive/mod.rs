@@ -1,0 +1,356 @@
+//! The sealed history on the devices: its manifest, placement, restore, repair and deletion.
+//!
+//! [`Archive`] is a part of the server's state machine. It sends [`HolderRequest`]s to devices, hands heavy [`Work`] to
+//! the driver, and proposes each new [`ArchiveRoot`] for the register. docs/placement.md describes its policies.
+
+mod coding;
+mod config;
+mod context;
+mod coverage;
+mod effect;
+mod lost_stripes;
+mod maintenance;
+mod manifest;
+#[cfg(any(test, feature = "simulation"))]
+pub mod memory_workspace;
+mod placement;
+mod prefetch;
+mod pull;
+mod readiness;
+mod restore;
+pub mod status;
+#[cfg(test)]
+mod tests;
+mod window;
+pub mod worker;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use pallas_codec::hash::Hash;
+use pallas_wire::holder_message::{HolderRequest, HolderResponse};
+use pallas_wire::ids::{Epoch, LogPoint, Member};
+use pallas_wire::register::RegisterValue;
+use pallas_wire::stripe::ArchiveRoot;
+use pallas_wire::time::Instant;
+
+pub use self::config::ArchiveConfig;
+use self::context::{Context, SharedState};
+pub use self::effect::*;
+use self::maintenance::{Maintenance, UnsealedTail};
+pub use self::manifest::{Manifest, Segment};
+pub use self::prefetch::Prefetcher;
+use self::restore::{Restore, RestorePurpose};
+use self::status::HolderStatus;
+pub use self::status::{ArchiveStatus, RestoreStatus};
+use crate::membership::presence::Presence;
+
+#[derive(Default)]
+enum Phase {
+    /// The server has no epoch.
+    #[default]
+    Idle,
+    Restoring(Box<Restore>),
+    /// Local work of the restore failed. It starts again, and keeps what is on disk.
+    RestoreFailed {
+        retry_at: Instant,
+    },
+    Serving(Box<Maintenance>),
+}
+
+pub struct Archive {
+    config: ArchiveConfig,
+    state: SharedState,
+    epoch: Epoch,
+    /// The root of the value that this epoch adopted.
+    adopted_root: ArchiveRoot,
+    /// The stripes that this epoch's recovery order gives up.
+    permitted_losses: BTreeSet<Hash>,
+    phase: Phase,
+    /// The bytes of fragments that the last complete restore pulled.
+    restored_bytes: Option<u64>,
+}
+
+impl Archive {
+    pub fn new(config: ArchiveConfig, seed: u64) -> Self {
+        Self {
+            config,
+            state: SharedState::new(seed, JobId::default()),
+            epoch: Epoch::default(),
+            adopted_root: ArchiveRoot::default(),
+            phase: Phase::Idle,
+            restored_bytes: None,
+            permitted_losses: BTreeSet::new(),
+        }
+    }
+
+    /// Starts to restore `root`, the archive of the adopted value (rule S7). No device is online afterwards.
+    pub fn start_epoch(&mut self, now: Instant, presence: &mut Presence, epoch: Epoch, root: ArchiveRoot) {
+        self.stop_epoch(now, presence);
+        presence.start_observing(now);
+        self.state.tail = UnsealedTail { saved: root.sealed, ..UnsealedTail::default() };
+        (self.epoch, self.adopted_root) = (epoch, root);
+        self.start_restore(now, presence);
+    }
+
+    /// Abandons all work.
+    pub fn stop_epoch(&mut self, now: Instant, presence: &mut Presence) {
+        if let Phase::Serving(maintenance) = std::mem::take(&mut self.phase) {
+            maintenance.stop(&mut Context { config: &self.config, now, presence, state: &mut self.state });
+        }
+        self.permitted_losses.clear();
+        self.state.messages.clear();
+        self.state.deadline = None;
+    }
+
+    /// Returns whether every stripe of the adopted value is verified and in the record store.
+    pub fn is_restored(&self) -> bool {
+        match &self.phase {
+            Phase::Idle | Phase::RestoreFailed { .. } => false,
+            Phase::Restoring(restore) => restore.is_complete(),
+            Phase::Serving(_) => true,
+        }
+    }
+
+    /// Starts sealing and deletion. The epoch must have committed a value, and [`Self::is_restored`] must hold.
+    pub fn on_serving(&mut self, now: Instant, presence: &mut Presence) {
+        if let Phase::Restoring(restore) = &self.phase {
+            self.restored_bytes = Some(restore.puller.received_bytes());
+        }
+        let (epoch, root) = (self.epoch, self.adopted_root.clone());
+        self.handle_input(now, presence, |context, phase| {
+            *phase = match std::mem::take(phase) {
+                Phase::Restoring(restore) if restore.is_complete() => {
+                    Phase::Serving(Box::new(Maintenance::start(context, epoch, root, *restore)))
+                }
+                other => other,
+            };
+        });
+    }
+
+    /// Adds a device that has accepted this epoch's certificate.
+    pub fn on_online(&mut self, now: Instant, presence: &mut Presence, member: Member, name: Arc<str>) {
+        self.handle_input(now, presence, |context, phase| {
+            context.presence.set_online(now, member, name);
+            match phase {
+                Phase::Restoring(restore) => restore.puller.on_online(),
+                Phase::Serving(maintenance) => maintenance.on_online(context, member.into()),
+                Phase::Idle | Phase::RestoreFailed { .. } => {}
+            }
+        });
+    }
+
+    /// Must be called whenever messages to or from `member` may have been lost, because none is sent twice.
+    pub fn on_offline(&mut self, now: Instant, presence: &mut Presence, member: Member) {
+        let holder = member.into();
+        self.handle_input(now, presence, |context, phase| {
+            context.presence.set_offline(now, holder);
+            match phase {
+                Phase::Restoring(restore) => restore.puller.on_offline(context.presence, holder),
+                Phase::Serving(maintenance) => maintenance.on_offline(context, holder),
+                Phase::Idle | Phase::RestoreFailed { .. } => {}
+            }
+        });
+    }
+
+    /// Has `member` replaced in the voter set and the ensemble, because a write failed or its state regressed.
+    pub fn on_member_failed(&mut self, now: Instant, presence: &mut Presence, member: Member) {
+        self.handle_input(now, presence, |context, phase| {
+            context.presence.record_failure(now, member.into());
+            if let Phase::Serving(maintenance) = phase {
+                maintenance.request_audit(member.into());
+            }
+        });
+    }
+
+    /// Has `member` replaced everywhere and never selected again. Its fragments can still be pulled (rule I4).
+    pub fn on_member_revoked(&mut self, now: Instant, presence: &mut Presence, member: Member) {
+        self.handle_input(now, presence, |context, _| context.presence.record_revocation(member.into()));
+    }
+
+    pub fn on_message(&mut self, now: Instant, presence: &mut Presence, member: Member, response: HolderResponse) {
+        let holder = member.into();
+        self.handle_input(now, presence, |context, phase| {
+            response
+                .free_bytes()
+                .into_iter()
+                .for_each(|free_bytes| context.presence.set_free_bytes(holder, free_bytes));
+            match (phase, response) {
+                (_, HolderResponse::Capacity { is_charging, .. }) => context.presence.set_charging(holder, is_charging),
+                (Phase::Restoring(restore), HolderResponse::Data { request_id, data }) => {
+                    restore.puller.on_data(now, holder, request_id, data.as_ref());
+                }
+                (Phase::Serving(maintenance), response) => maintenance.on_response(context, holder, response),
+                _ => {}
+            }
+        });
+    }
+
+    pub fn on_event(&mut self, now: Instant, presence: &mut Presence, event: ArchiveEvent) {
+        self.handle_input(now, presence, |context, phase| match (&mut *phase, event) {
+            (Phase::Restoring(restore), ArchiveEvent::Finished { job, result }) if job == restore.job => {
+                // Once the restore is complete, only the optional presence statistics can still fail.
+                if let Err(error) = restore.on_finished(context, result)
+                    && !restore.is_complete()
+                {
+                    context.record_error("restoring", error);
+                    *phase = Phase::RestoreFailed { retry_at: now + context.config.retry_delay };
+                }
+            }
+            (Phase::Serving(maintenance), ArchiveEvent::Finished { job, result }) => {
+                maintenance.on_finished(context, job, result)
+            }
+            (Phase::Serving(maintenance), ArchiveEvent::Requested { request, body }) => {
+                if let Err(error) = maintenance.on_request(context, request, body) {
+                    context.send_reply(request, Err(error));
+                }
+            }
+            (_, ArchiveEvent::Requested { request, .. }) => context.send_reply(request, Err(AdminError::NotServing)),
+            (_, ArchiveEvent::Finished { .. }) => {}
+        });
+    }
+
+    pub fn on_timer(&mut self, now: Instant, presence: &mut Presence) {
+        self.handle_input(now, presence, |_, _| {});
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.state.deadline
+    }
+
+    pub fn poll_message(&mut self) -> Option<(Member, HolderRequest)> {
+        self.state.messages.pop_front()
+    }
+
+    pub fn poll_effect(&mut self) -> Option<ArchiveEffect> {
+        self.state.effects.pop_front()
+    }
+
+    /// Records that the record store has applied the saved log up to `point`, which added `raw_bytes`.
+    pub fn on_saved(&mut self, now: Instant, presence: &mut Presence, point: LogPoint, raw_bytes: u64) {
+        self.handle_input(now, presence, |context, _| context.state.tail.record_batch(now, point, raw_bytes));
+    }
+
+    pub fn saved_point(&self) -> LogPoint {
+        self.state.tail.saved
+    }
+
+    pub fn request_seal(&mut self, now: Instant, presence: &mut Presence) {
+        self.handle_input(now, presence, |context, _| context.state.tail.is_seal_requested = true);
+    }
+
+    /// Returns a root to commit. No other follows until [`Self::on_committed`] has been called.
+    pub fn take_proposal(&mut self, now: Instant, presence: &mut Presence) -> Option<ArchiveRoot> {
+        let Phase::Serving(maintenance) = &mut self.phase else { return None };
+        maintenance.take_proposal(&Context { config: &self.config, now, presence, state: &mut self.state })
+    }
+
+    /// Records that the root from [`Self::take_proposal`] is committed.
+    pub fn on_committed(&mut self, now: Instant, presence: &mut Presence) {
+        self.handle_input(now, presence, |context, phase| {
+            if let Phase::Serving(maintenance) = phase {
+                maintenance.on_committed(context);
+            }
+        });
+    }
+
+    /// Records the voters and ensembles of a committed value, which a readiness check takes into account.
+    pub fn set_register_value(&mut self, value: &RegisterValue) {
+        self.state.quorum_needs = readiness::list_quorum_needs(value);
+    }
+
+    /// Returns whether a bulk load needs the log to itself, or the committed manifest still lists lost stripes.
+    pub fn is_holding_admission(&self) -> bool {
+        matches!(&self.phase, Phase::Serving(maintenance) if maintenance.is_holding_admission() || maintenance.manifest.has_unpublished_losses())
+    }
+
+    /// Records that admission is held and every admitted write has been passed to [`Self::on_saved`].
+    pub fn on_tail_drained(&mut self, now: Instant, presence: &mut Presence) {
+        self.handle_input(now, presence, |_, phase| {
+            if let Phase::Serving(maintenance) = phase {
+                maintenance.on_tail_drained();
+            }
+        });
+    }
+
+    /// Returns the committed manifest, or as much of it as a restore has read.
+    pub fn manifest(&self) -> Option<&Manifest> {
+        match &self.phase {
+            Phase::Idle | Phase::RestoreFailed { .. } => None,
+            Phase::Restoring(restore) => Some(&restore.manifest),
+            Phase::Serving(maintenance) => Some(&maintenance.manifest),
+        }
+    }
+
+    pub fn get_status(&self, now: Instant, presence: &Presence) -> ArchiveStatus {
+        let mut status = match &self.phase {
+            Phase::Idle | Phase::RestoreFailed { .. } => ArchiveStatus::default(),
+            Phase::Restoring(restore) => ArchiveStatus {
+                restore: Some(restore.get_status(&self.config, presence, now)),
+                ..ArchiveStatus::default()
+            },
+            Phase::Serving(maintenance) => maintenance.get_status(),
+        };
+        if let Some(manifest) = self.manifest() {
+            status.stored_bytes = manifest.sum_stored_bytes(&manifest.segments);
+            (status.segment_count, status.stripe_count) = (manifest.segments.len(), manifest.iter_stripes().len());
+        }
+        ArchiveStatus { last_error: self.state.last_error.clone(), restored_bytes: self.restored_bytes, ..status }
+    }
+
+    /// Returns, for each stripe in log order, how many online devices it can lose. A negative number is a lack of fragments.
+    pub fn list_stripe_margins(&self, presence: &Presence) -> Vec<i32> {
+        let stripes = self.manifest().into_iter().flat_map(Manifest::iter_required_stripes);
+        stripes.map(|stripe| stripe.compute_margin(|holder| presence.is_online(holder))).collect()
+    }
+
+    /// Returns one row for each known device.
+    pub fn list_holders(&self, presence: &Presence) -> Vec<HolderStatus> {
+        let rows = presence.iter().filter(|(_, device)| !device.is_replaced()).map(|(holder, device)| HolderStatus {
+            name: device.name.to_string(),
+            key: device.member.device_key.to_string(),
+            is_online: device.is_online(),
+            is_stable: presence.is_stable(device),
+            is_lost: presence.is_lost(device),
+            availability: presence.get_availability(device),
+            absent_seconds: presence.get_absence(device).as_secs(),
+            fragment_bytes: self.manifest().map_or(0, |manifest| manifest.get_listed_bytes(holder)),
+            free_bytes: device.free_bytes,
+        });
+        rows.collect()
+    }
+
+    /// Returns whether the presence statistics of the previous epochs have been read, or do not exist.
+    pub fn has_statistics(&self) -> bool {
+        matches!(&self.phase, Phase::Restoring(restore) if restore.has_statistics()) || self.is_restored()
+    }
+
+    fn start_restore(&mut self, now: Instant, presence: &mut Presence) {
+        let context = &mut Context { config: &self.config, now, presence, state: &mut self.state };
+        let restore = Restore::start(context, self.adopted_root.manifest.clone(), RestorePurpose::Rebuild);
+        self.phase = Phase::Restoring(Box::new(restore));
+    }
+
+    /// Applies one input at time `now`, then starts whatever has become possible and recomputes the deadline.
+    fn handle_input(&mut self, now: Instant, presence: &mut Presence, apply: impl FnOnce(&mut Context, &mut Phase)) {
+        self.state.deadline = None;
+        if !matches!(self.phase, Phase::Idle) {
+            presence.advance_time(now);
+        }
+        let context = &mut Context { config: &self.config, now, presence: &mut *presence, state: &mut self.state };
+        apply(context, &mut self.phase);
+        match &mut self.phase {
+            Phase::Idle => {}
+            Phase::Restoring(restore) => {
+                restore.puller.send_requests(context);
+                lost_stripes::give_up_permitted_stripes(context, restore, &self.permitted_losses);
+            }
+            Phase::RestoreFailed { retry_at } => {
+                if context.is_due(*retry_at) {
+                    self.start_restore(now, presence);
+                }
+            }
+            Phase::Serving(maintenance) => maintenance.run_due_work(context),
+        }
+    }
+}

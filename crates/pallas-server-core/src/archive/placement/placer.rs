@@ -1,0 +1,312 @@
+//! Sends fragments to their planned holders and collects the acknowledgements (rules T5 and D1).
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use pallas_codec::hash::Hash;
+use pallas_wire::holder_message::HolderRequest;
+use pallas_wire::ids::Epoch;
+use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stamp, Stripe};
+use pallas_wire::time::Instant;
+use rustc_hash::FxHashMap;
+
+use super::planner::Planner;
+use super::redundancy::Redundancy;
+use crate::archive::context::Context;
+use crate::archive::effect::{JobId, Work, Workspace};
+use crate::archive::manifest::Manifest;
+use crate::archive::status::JobKind;
+use crate::archive::window::{TransferWindow, Urgency};
+
+/// The number of stripes of one job whose fragments are in memory.
+const MAX_ACTIVE_STRIPES: usize = 4;
+/// A placed stripe is finished after this many rounds even if some of its planned holders failed in the last.
+const MAX_ROUNDS: u32 = 3;
+/// A job fails if one of its stripes is not placed after this many rounds.
+const MAX_ROUNDS_UNPLACED: u32 = 15;
+/// A holder is passed over if it takes this long, plus the time that the bytes in flight take at [`MIN_LINK_RATE`].
+const STORE_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_LINK_RATE: f64 = 500_000.0;
+/// An unacknowledged fragment leaves the window after this multiple of the smoothed latency.
+const STALL_LATENCY_MULTIPLE: u32 = 4;
+
+/// The stripes of one job. A stripe may already have locations, to which the placer adds.
+pub struct Placement {
+    pub job: JobId,
+    pub kind: JobKind,
+    pub redundancy: Redundancy,
+    pub stripes: Vec<Stripe>,
+}
+
+pub struct PlacementOutcome {
+    pub job: JobId,
+    /// The stripes that were started, with the locations that were acknowledged.
+    pub stripes: Vec<Stripe>,
+    /// Whether every stripe of the job satisfies rule T5.
+    pub is_placed: bool,
+}
+
+struct SentFragment {
+    location: FragmentLocation,
+    sent_at: Instant,
+    expires_at: Instant,
+}
+
+#[derive(Default)]
+struct Round {
+    /// The locations whose fragments the driver is encoding.
+    encoding: Vec<FragmentLocation>,
+    unsent: VecDeque<(FragmentLocation, Bytes)>,
+    sent: Vec<SentFragment>,
+    has_failure: bool,
+}
+
+impl Round {
+    fn is_over(&self) -> bool {
+        self.encoding.is_empty() && self.unsent.is_empty() && self.sent.is_empty()
+    }
+}
+
+struct ActiveStripe {
+    stripe: Stripe,
+    round: Round,
+    round_count: u32,
+    next_round_at: Instant,
+}
+
+struct JobState {
+    redundancy: Redundancy,
+    queued: VecDeque<Stripe>,
+    active: Vec<ActiveStripe>,
+    finished: Vec<Stripe>,
+    /// The bytes that each holder has acknowledged for this job.
+    stored_bytes: FxHashMap<HolderId, u64>,
+}
+
+pub struct Placer {
+    epoch: Epoch,
+    /// The most urgent kind first.
+    jobs: BTreeMap<(JobKind, JobId), JobState>,
+    window: TransferWindow,
+    /// The holders that have not answered a request in time. They get no more until they do.
+    unresponsive: BTreeSet<HolderId>,
+    pub sent_bytes: BTreeMap<JobKind, u64>,
+}
+
+impl Placer {
+    pub fn new(now: Instant, epoch: Epoch) -> Self {
+        Self {
+            epoch,
+            jobs: BTreeMap::new(),
+            window: TransferWindow::new(now, Urgency::Background),
+            unresponsive: BTreeSet::new(),
+            sent_bytes: BTreeMap::new(),
+        }
+    }
+
+    pub fn set_urgency(&mut self, now: Instant, urgency: Urgency) {
+        self.window = TransferWindow::new(now, urgency);
+    }
+
+    pub fn start_placement(&mut self, Placement { job, kind, redundancy, stripes }: Placement) {
+        let state = JobState {
+            redundancy,
+            queued: stripes.into(),
+            active: Vec::new(),
+            finished: Vec::new(),
+            stored_bytes: FxHashMap::default(),
+        };
+        self.jobs.insert((kind, job), state);
+    }
+
+    pub fn count_remaining_stripes(&self, kind: JobKind, job: JobId) -> Option<usize> {
+        self.jobs.get(&(kind, job)).map(|state| state.queued.len() + state.active.len())
+    }
+
+    /// Ends a job, whether or not it is complete.
+    pub fn remove_job(&mut self, job: JobId) -> Option<PlacementOutcome> {
+        let (_, state) = self.jobs.extract_if(.., |&(_, id), _| id == job).next()?;
+        let is_placed =
+            state.queued.is_empty() && state.active.is_empty() && state.finished.iter().all(Stripe::is_placed);
+        let stripes = state.finished.into_iter().chain(state.active.into_iter().map(|active| active.stripe)).collect();
+        Some(PlacementOutcome { job, stripes, is_placed })
+    }
+
+    pub fn on_encoded(&mut self, job: JobId, hash: Hash, fragments: Vec<Bytes>) {
+        if let Some(ActiveStripe { round, .. }) = self.find_active_stripe(job, hash) {
+            round.unsent = round.encoding.drain(..).zip(fragments).collect();
+        }
+    }
+
+    pub fn on_stored(&mut self, now: Instant, holder: HolderId, id: FragmentId, stamp: Stamp, is_stored: bool) {
+        self.unresponsive.remove(&holder);
+        let is_current = stamp.epoch == self.epoch;
+        let Some(active) = self.find_active_stripe(JobId(stamp.placement), id.stripe).filter(|_| is_current) else {
+            return;
+        };
+        let location = FragmentLocation { holder, index: id.index };
+        let Some(sent) = active.round.sent.extract_if(.., |sent| sent.location == location).next() else { return };
+        active.stripe.locations.extend(is_stored.then_some(location));
+        active.round.has_failure |= !is_stored;
+        let fragment_size = active.stripe.fragment_size();
+        self.window.record_delivery(now, fragment_size, now - sent.sent_at);
+        if let Some(state) = self.find_job(JobId(stamp.placement)).filter(|_| is_stored) {
+            *state.stored_bytes.entry(holder).or_default() += fragment_size;
+        }
+    }
+
+    pub fn on_offline(&mut self, holder: HolderId) {
+        self.unresponsive.remove(&holder);
+        for ActiveStripe { round, .. } in self.jobs.values_mut().flat_map(|state| &mut state.active) {
+            round.has_failure |= round.sent.extract_if(.., |sent| sent.location.holder == holder).count() > 0;
+        }
+    }
+
+    /// Returns the jobs that have ended.
+    pub fn poll_outcomes(&mut self, context: &mut Context, manifest: &Manifest) -> Vec<PlacementOutcome> {
+        self.send_fragments(context);
+        let mut ended_jobs = Vec::new();
+        for (&(kind, job), state) in &mut self.jobs {
+            let mut rounds = RoundStarter { context, manifest, kind, job, unresponsive: &mut self.unresponsive };
+            if !state.start_rounds(&mut rounds) {
+                ended_jobs.push(job);
+            }
+        }
+        ended_jobs.into_iter().filter_map(|job| self.remove_job(job)).collect()
+    }
+
+    fn send_fragments(&mut self, context: &mut Context) {
+        let mut window_bytes = self.sum_window_bytes(context);
+        for (&(kind, job), state) in &mut self.jobs {
+            for ActiveStripe { stripe, round, .. } in &mut state.active {
+                while window_bytes < self.window.get_limit_bytes()
+                    && let Some((location, data)) = round.unsent.pop_front()
+                {
+                    if !context.presence.is_online(location.holder) || self.unresponsive.contains(&location.holder) {
+                        round.has_failure = true;
+                        continue;
+                    }
+                    window_bytes += data.len() as u64;
+                    *self.sent_bytes.entry(kind).or_default() += data.len() as u64;
+                    let timeout = STORE_TIMEOUT + Duration::from_secs_f64(window_bytes as f64 / MIN_LINK_RATE);
+                    round.sent.push(SentFragment { location, sent_at: context.now, expires_at: context.now + timeout });
+                    let (id, stamp) =
+                        (stripe.get_fragment_id(location.index), Stamp { epoch: self.epoch, placement: job.0 });
+                    context.send_request(location.holder, HolderRequest::Store { id, stamp, data });
+                }
+            }
+        }
+        // Schedules the stall timer of the new fragments.
+        self.sum_window_bytes(context);
+    }
+
+    fn sum_window_bytes(&self, context: &mut Context) -> u64 {
+        let stall_timeout = self.window.smoothed_latency() * STALL_LATENCY_MULTIPLE;
+        let sum_stripe_bytes = |active: &ActiveStripe| {
+            let recent = active.round.sent.iter().filter(|sent| !context.is_due(sent.sent_at + stall_timeout));
+            recent.count() as u64 * active.stripe.fragment_size()
+        };
+        self.jobs.values().flat_map(|state| &state.active).map(sum_stripe_bytes).sum()
+    }
+
+    fn find_active_stripe(&mut self, job: JobId, hash: Hash) -> Option<&mut ActiveStripe> {
+        self.find_job(job)?.active.iter_mut().find(|active| active.stripe.hash() == hash)
+    }
+
+    fn find_job(&mut self, job: JobId) -> Option<&mut JobState> {
+        self.jobs.iter_mut().find(|((_, id), _)| *id == job).map(|(_, state)| state)
+    }
+}
+
+impl JobState {
+    /// Returns false once every stripe is finished, or one cannot be placed.
+    fn start_rounds(&mut self, rounds: &mut RoundStarter) -> bool {
+        let mut index = 0;
+        while index < MAX_ACTIVE_STRIPES {
+            if index == self.active.len() {
+                let Some(stripe) = self.queued.pop_front() else { break };
+                let next_round_at = rounds.context.now;
+                self.active.push(ActiveStripe { stripe, round: Round::default(), round_count: 0, next_round_at });
+            }
+            if rounds.advance_stripe(&mut self.active[index], self.redundancy, &self.stored_bytes) {
+                index += 1;
+                continue;
+            }
+            let mut stripe = self.active.remove(index).stripe;
+            stripe.sort_locations();
+            let has_failed = !stripe.is_placed() && rounds.kind != JobKind::Repair;
+            self.finished.push(stripe);
+            if has_failed {
+                return false;
+            }
+        }
+        !self.active.is_empty()
+    }
+}
+
+/// Plans the rounds of one job. Each round gives a stripe the fragments that it still lacks.
+struct RoundStarter<'a, 'b> {
+    context: &'a mut Context<'b>,
+    manifest: &'a Manifest,
+    kind: JobKind,
+    job: JobId,
+    unresponsive: &'a mut BTreeSet<HolderId>,
+}
+
+impl RoundStarter<'_, '_> {
+    /// Returns false once `active` needs no more rounds, or has had too many.
+    fn advance_stripe(
+        &mut self,
+        active: &mut ActiveStripe,
+        redundancy: Redundancy,
+        stored_bytes: &FxHashMap<HolderId, u64>,
+    ) -> bool {
+        for expired in active.round.sent.extract_if(.., |sent| self.context.is_due(sent.expires_at)) {
+            self.unresponsive.insert(expired.location.holder);
+            active.round.has_failure = true;
+        }
+        while active.round.is_over() {
+            if self.kind != JobKind::Repair {
+                // A device that was wiped between two rounds must not count twice (rule I2).
+                let presence = &*self.context.presence;
+                active.stripe.locations.retain(|location| !presence.is_replaced(location.holder));
+            }
+            let round_limit = match active.stripe.is_placed() || self.kind == JobKind::Repair {
+                true if active.round.has_failure => MAX_ROUNDS,
+                true => 1,
+                false => MAX_ROUNDS_UNPLACED,
+            };
+            if active.round_count >= round_limit {
+                return false;
+            }
+            if !self.context.is_due(active.next_round_at) {
+                break;
+            }
+            self.start_round(active, redundancy, stored_bytes);
+        }
+        true
+    }
+
+    fn start_round(
+        &mut self,
+        active: &mut ActiveStripe,
+        redundancy: Redundancy,
+        stored_bytes: &FxHashMap<HolderId, u64>,
+    ) {
+        let mut planner = Planner::new(self.context, self.manifest, redundancy);
+        planner.add_unlisted_bytes(stored_bytes);
+        planner.may_use_reserve = self.kind == JobKind::Manifest;
+        let encoding = planner.plan_additions(&active.stripe, self.unresponsive);
+        if encoding.is_empty() || active.round_count >= MAX_ROUNDS {
+            active.next_round_at = self.context.now + self.context.config.retry_delay;
+        }
+        if !encoding.is_empty() {
+            let (hash, data_count) = (active.stripe.hash(), active.stripe.data_count);
+            let indexes = encoding.iter().map(|location| location.index).collect();
+            self.context.start_work(self.job, Workspace::Live, Work::EncodeFragments { hash, data_count, indexes });
+        }
+        active.round = Round { encoding, ..Round::default() };
+        active.round_count += 1;
+    }
+}

@@ -1,0 +1,365 @@
+//! Chooses the devices that gain or lose fragments of a stripe.
+
+use std::collections::BTreeSet;
+
+use pallas_wire::quorum::{FAULT_BOUND, GENESIS_VOTER_COUNT};
+use pallas_wire::simulation::RareState;
+use pallas_wire::stripe::{FragmentLocation, HolderId, Stripe};
+use rustc_hash::FxHashMap;
+
+use super::redundancy::Redundancy;
+use crate::archive::context::Context;
+use crate::archive::manifest::Manifest;
+
+/// A rebuild needs every stripe, so the fewer distinct holder sets there are, the less likely it is to wait.
+const HOLDER_GROUP_COUNT: u8 = 8;
+/// The share of a stripe's fragments that the stable devices hold, in eighths: 36 of 96.
+const STABLE_EIGHTHS: usize = 3;
+/// Up to this many stable devices may stand in one room, so the other devices must suffice without them.
+const MAX_COLOCATED_COUNT: usize = 36;
+/// Below this fill level, in percent, a device is chosen by its holder group. Above it, the emptiest goes first.
+const BALANCING_FILL_PERCENT: u64 = 50;
+const FILL_STEP_PERCENT: u64 = 5;
+/// A fuller device gets only the fragments that no other can take, because every later seal needs distinct holders.
+const MAX_SURPLUS_FILL_PERCENT: u64 = 88;
+/// Spreading a stripe over more devices may fill them further, because its other holders then drop as much.
+const MAX_SPREAD_FILL_PERCENT: u64 = 94;
+/// What a device's store needs for a fragment besides its bytes, roughly.
+const FRAGMENT_OVERHEAD_BYTES: u64 = 256;
+/// Only the manifest may use the last 1/64 of a device, because freeing space takes a new manifest.
+const MANIFEST_RESERVE_DIVISOR: u64 = 64;
+/// Above this many listed fragments, those of lost holders are dropped to free their indexes.
+const MAX_LISTED_COUNT: usize = 208;
+
+struct Device {
+    holder: HolderId,
+    is_online: bool,
+    /// Online, and not about to leave.
+    is_present: bool,
+    is_stable: bool,
+    free_bytes: u64,
+    capacity_bytes: u64,
+}
+
+impl Device {
+    fn get_fill_percent(&self) -> u64 {
+        100 - (100.0 * self.free_bytes as f64 / self.capacity_bytes.max(1) as f64).min(100.0) as u64
+    }
+}
+
+/// A snapshot of the devices that are not lost. It accounts for the space that its own plans take and free.
+pub struct Planner {
+    pub redundancy: Redundancy,
+    /// In the order of their random holder ids, which form a ring.
+    devices: Vec<Device>,
+    device_indexes: FxHashMap<HolderId, usize>,
+    present_count: usize,
+    online_count: usize,
+    stable_count: usize,
+    pub may_use_reserve: bool,
+}
+
+/// The fragments of one stripe on each of the planner's devices, listed or planned.
+struct Allocation<'a> {
+    devices: &'a mut [Device],
+    counts: Vec<usize>,
+    /// The indexes of the devices that may get a fragment, the best first.
+    candidates: Vec<usize>,
+    fragment_bytes: u64,
+    may_use_reserve: bool,
+    /// A fuller device gets no fragment.
+    max_fill_percent: u64,
+    added_holders: Vec<HolderId>,
+}
+
+/// A target for the fragments of one stripe on a set of devices.
+struct Coverage {
+    fragment_count: usize,
+    device_limit: usize,
+}
+
+type DeviceFilter = fn(&Device) -> bool;
+
+impl Allocation<'_> {
+    fn count_fragments(&self, is_included: DeviceFilter) -> usize {
+        self.devices.iter().zip(&self.counts).filter(|(device, _)| is_included(device)).map(|(_, count)| count).sum()
+    }
+
+    /// Adds fragments evenly, at most `device_limit` a device, until the included devices have `target_count`.
+    fn fill(&mut self, is_included: DeviceFilter, target_count: usize, device_limit: usize) {
+        let mut count = self.count_fragments(is_included);
+        if count >= target_count {
+            return;
+        }
+        let mut included = self.candidates.clone();
+        included.retain(|&index| is_included(&self.devices[index]));
+        for (level, &index) in (0..device_limit).flat_map(|level| included.iter().map(move |index| (level, index))) {
+            if count >= target_count {
+                return;
+            }
+            let device = &mut self.devices[index];
+            let reserve_bytes = if self.may_use_reserve { 0 } else { device.capacity_bytes / MANIFEST_RESERVE_DIVISOR };
+            let headroom_bytes = device.capacity_bytes / 100 * (100 - self.max_fill_percent);
+            if self.counts[index] == level
+                && device.free_bytes >= self.fragment_bytes + reserve_bytes.max(headroom_bytes)
+            {
+                device.free_bytes -= self.fragment_bytes;
+                self.counts[index] += 1;
+                self.added_holders.push(device.holder);
+                count += 1;
+            }
+        }
+    }
+
+    /// Makes the included devices sufficient on their own. If they are few, each gets several fragments.
+    fn fill_class(&mut self, is_included: DeviceFilter, target_count: usize, data_count: usize) {
+        let class_size = self.devices.iter().filter(|device| device.is_online && is_included(device)).count();
+        self.fill(is_included, target_count, data_count.div_ceil(class_size.clamp(1, FAULT_BOUND + 1)));
+    }
+}
+
+impl Planner {
+    pub fn new(context: &Context, manifest: &Manifest, redundancy: Redundancy) -> Self {
+        let presence = &*context.presence;
+        let devices = presence.iter().filter(|(_, record)| !presence.is_lost(record)).map(|(holder, record)| Device {
+            holder,
+            is_online: record.is_eligible(),
+            is_present: record.is_staying(context.now),
+            is_stable: presence.is_stable(record),
+            free_bytes: record.free_bytes,
+            capacity_bytes: record.free_bytes.saturating_add(manifest.get_listed_bytes(holder)),
+        });
+        let devices: Vec<Device> = devices.collect();
+        let device_indexes = devices.iter().enumerate().map(|(index, device)| (device.holder, index)).collect();
+        let present_count = devices.iter().filter(|device| device.is_present).count();
+        let online_count = devices.iter().filter(|device| device.is_online).count();
+        let stable_count = devices.iter().filter(|device| device.is_stable).count();
+        Self { redundancy, devices, device_indexes, present_count, online_count, stable_count, may_use_reserve: false }
+    }
+
+    /// Counts fragments that no manifest lists yet as used capacity. Otherwise a device that one large job is filling
+    /// would look empty until it is full.
+    pub fn add_unlisted_bytes(&mut self, bytes_by_holder: &FxHashMap<HolderId, u64>) {
+        for device in &mut self.devices {
+            let unlisted_bytes = bytes_by_holder.get(&device.holder).copied().unwrap_or(0);
+            device.capacity_bytes = device.capacity_bytes.saturating_add(unlisted_bytes);
+        }
+    }
+
+    pub fn device_count(&self) -> usize {
+        self.devices.len()
+    }
+
+    /// Returns the number of online devices that have more free space than their reserve.
+    pub fn count_writable_devices(&self) -> usize {
+        self.iter_usable_bytes().filter(|&bytes| bytes > FRAGMENT_OVERHEAD_BYTES).count()
+    }
+
+    /// Lowers `data_count` until enough distinct devices have room for `stripe_count` stripes of `stripe_bytes` each.
+    /// Without that, a site whose small devices are full could seal nothing, however much room the large ones have.
+    pub fn fit_data_count(&self, data_count: u8, stripe_bytes: u64, stripe_count: u64) -> u8 {
+        let is_fitting = |&candidate: &u8| {
+            let candidate = u64::from(candidate);
+            let fragment_bytes = stripe_bytes / candidate + FRAGMENT_OVERHEAD_BYTES;
+            let slot_count: u64 =
+                self.iter_usable_bytes().map(|bytes| (bytes / fragment_bytes).min(stripe_count)).sum();
+            slot_count >= stripe_count * get_safe_holder_count(candidate as usize) as u64
+        };
+        (1..=data_count).rev().find(is_fitting).unwrap_or(data_count)
+    }
+
+    pub fn sum_writable_bytes(&self) -> u64 {
+        self.iter_usable_bytes().fold(0, u64::saturating_add)
+    }
+
+    fn iter_usable_bytes(&self) -> impl Iterator<Item = u64> {
+        let online = self.devices.iter().filter(|device| device.is_online);
+        online.map(|device| device.free_bytes.saturating_sub(2 * (device.capacity_bytes / MANIFEST_RESERVE_DIVISOR)))
+    }
+
+    /// Returns how many device losses `stripe` survives.
+    pub fn compute_durable_margin(&self, stripe: &Stripe) -> i32 {
+        stripe.compute_margin(|holder| self.device_indexes.contains_key(&holder))
+    }
+
+    /// Returns how many more devices could leave before a rebuild would have to wait for `stripe`.
+    pub fn compute_present_margin(&self, stripe: &Stripe) -> i32 {
+        stripe.compute_margin(|holder| self.get_device(holder).is_some_and(|device| device.is_present))
+    }
+
+    /// Returns whether `stripe` is far enough below its targets to be worth a repair.
+    pub fn needs_repair(&self, stripe: &Stripe) -> bool {
+        let holders = || stripe.locations.iter().filter_map(|location| self.get_device(location.holder));
+        let target_count = self.redundancy.get_target_count(stripe.data_count);
+        let is_narrow = holders().count() < target_count - target_count / 8;
+        let stable_target = get_stable_target(target_count);
+        let lacks_stable = holders().filter(|device| device.is_stable).count() < stable_target - stable_target / 16;
+        is_narrow || lacks_stable || self.plan_present_coverage(stripe).is_some() || !self.has_enough_holders(stripe)
+    }
+
+    fn has_enough_holders(&self, stripe: &Stripe) -> bool {
+        let holder_count = stripe.count_fragments_by_holder(|holder| self.get_device(holder).is_some()).len();
+        let target_count = self.get_target_holder_count(stripe);
+        holder_count >= stripe.min_holder_count().max(target_count - target_count / 12)
+    }
+
+    /// Returns n, less the extra fragments that the stable devices hold if they are few.
+    pub fn get_target_holder_count(&self, stripe: &Stripe) -> usize {
+        let target_count = self.redundancy.get_target_count(stripe.data_count);
+        let stable_share = if self.stable_count > 0 { get_stable_target(target_count) } else { 0 };
+        (target_count - stable_share.saturating_sub(self.stable_count)).min(self.devices.len())
+    }
+
+    /// Returns what the present devices should hold of `stripe`. It is `None` until half of their margin is gone, while
+    /// the stable devices have a margin of their own, and if they are too few to elect a spare after f losses.
+    fn plan_present_coverage(&self, stripe: &Stripe) -> Option<Coverage> {
+        if self.present_count < GENESIS_VOTER_COUNT {
+            return None;
+        }
+        let data_count = usize::from(stripe.data_count);
+        let target_margin = (self.present_count / 2).min(4 * FAULT_BOUND + data_count / 3);
+        let min_margin = (target_margin / 2).max(2 * FAULT_BOUND).min(target_margin);
+        let is_present_and_stable =
+            |holder| self.get_device(holder).is_some_and(|device| device.is_present && device.is_stable);
+        let device_limit = data_count.div_ceil(self.present_count - target_margin);
+        // The first devices of the next shift would otherwise get several fragments each, minutes before the rest arrive.
+        let is_shift_changing = 4 * self.present_count < 3 * self.online_count;
+        if device_limit > 1 && is_shift_changing {
+            return None;
+        }
+        let is_covered = self.compute_present_margin(stripe) >= min_margin as i32
+            || stripe.compute_margin(is_present_and_stable) > 2 * FAULT_BOUND as i32;
+        (!is_covered).then_some(Coverage { fragment_count: data_count + target_margin * device_limit, device_limit })
+    }
+
+    /// Returns the fragments that bring `stripe` to its targets, on online devices other than `excluded`.
+    pub fn plan_additions(&mut self, stripe: &Stripe, excluded: &BTreeSet<HolderId>) -> Vec<FragmentLocation> {
+        let (redundancy, data_count) = (self.redundancy, usize::from(stripe.data_count));
+        let target_count = redundancy.get_target_count(stripe.data_count);
+        let (stable_count, target_holder_count) = (self.stable_count, self.get_target_holder_count(stripe));
+        let present_coverage = self.plan_present_coverage(stripe);
+
+        let mut allocation = self.start_allocation(stripe, excluded);
+        allocation.fill_class(|device| device.is_stable, get_stable_target(target_count), data_count);
+        if stable_count <= MAX_COLOCATED_COUNT {
+            let mobile_target = get_stable_target(target_count).max(data_count);
+            allocation.fill_class(|device| !device.is_stable, mobile_target, data_count);
+        }
+        allocation.fill(|_| true, target_count, 1);
+        let safe_holder_count = get_safe_holder_count(data_count).min(target_holder_count);
+        let spread_fill_percent = if stripe.is_placed() { MAX_SPREAD_FILL_PERCENT } else { MAX_SURPLUS_FILL_PERCENT };
+        for (max_fill_percent, target_holder_count) in
+            [(spread_fill_percent, target_holder_count), (100, safe_holder_count)]
+        {
+            allocation.max_fill_percent = max_fill_percent;
+            let holder_count = allocation.counts.iter().filter(|&&count| count > 0).count();
+            let lacking_holder_count = stripe.min_holder_count().max(target_holder_count).saturating_sub(holder_count);
+            allocation.fill(|_| true, allocation.count_fragments(|_| true) + lacking_holder_count, 1);
+            allocation.fill(
+                |_| true,
+                redundancy.get_base_count(stripe.data_count),
+                data_count.div_ceil(FAULT_BOUND + 1),
+            );
+        }
+        let absent_count = allocation.count_fragments(|device| !device.is_present);
+        let max_present_count = redundancy.get_max_count(stripe.data_count).saturating_sub(absent_count);
+        if let Some(coverage) = present_coverage.filter(|_| max_present_count > data_count + FAULT_BOUND) {
+            allocation.max_fill_percent = MAX_SURPLUS_FILL_PERCENT;
+            allocation.fill(
+                |device| device.is_present,
+                coverage.fragment_count.min(max_present_count),
+                coverage.device_limit,
+            );
+        }
+
+        let free_indexes =
+            (0..=u8::MAX).filter(|&index| stripe.locations.iter().all(|location| location.index != index));
+        allocation
+            .added_holders
+            .into_iter()
+            .zip(free_indexes)
+            .map(|(holder, index)| FragmentLocation { holder, index })
+            .collect()
+    }
+
+    fn start_allocation(&mut self, stripe: &Stripe, excluded: &BTreeSet<HolderId>) -> Allocation<'_> {
+        let mut counts = vec![0; self.devices.len()];
+        for &index in stripe.locations.iter().filter_map(|location| self.device_indexes.get(&location.holder)) {
+            counts[index] += 1;
+        }
+        // A holder group is the run of the ring that starts at the group's offset.
+        let ring_start = u64::MAX / u64::from(HOLDER_GROUP_COUNT) * u64::from(stripe.hash().0[0] % HOLDER_GROUP_COUNT);
+        let mut candidates: Vec<usize> = (0..self.devices.len()).collect();
+        candidates.retain(|&index| self.devices[index].is_online && !excluded.contains(&self.devices[index].holder));
+        candidates.sort_by_cached_key(|&index| {
+            let device = &self.devices[index];
+            let fill_step = device.get_fill_percent().max(BALANCING_FILL_PERCENT) / FILL_STEP_PERCENT;
+            (!device.is_present, fill_step, u64::from_be_bytes(device.holder.0).wrapping_sub(ring_start))
+        });
+        Allocation {
+            devices: &mut self.devices,
+            counts,
+            candidates,
+            fragment_bytes: stripe.fragment_size() + FRAGMENT_OVERHEAD_BYTES,
+            may_use_reserve: self.may_use_reserve,
+            max_fill_percent: MAX_SURPLUS_FILL_PERCENT,
+            added_holders: Vec::new(),
+        }
+    }
+
+    /// Returns the fragments of `stripe` that the site can no longer afford, taken from the fullest devices.
+    pub fn plan_removals(&mut self, stripe: &Stripe) -> Vec<FragmentLocation> {
+        let (mut counted, lost): (Vec<_>, Vec<_>) =
+            stripe.locations.iter().copied().partition(|location| self.get_device(location.holder).is_some());
+        let mut removed = if stripe.locations.len() > MAX_LISTED_COUNT { lost } else { Vec::new() };
+        let max_count = self.redundancy.get_max_count(stripe.data_count);
+        if counted.len() <= max_count + max_count / 16 {
+            return removed;
+        }
+        let mut narrowed = Stripe { locations: counted.clone(), ..stripe.clone() };
+        let min_present_margin = self.compute_present_margin(stripe).min(2 * FAULT_BOUND as i32);
+        let count_holders = |stripe: &Stripe| stripe.count_fragments_by_holder(|_| true).len();
+        let min_holder_count =
+            self.get_target_holder_count(stripe).min(count_holders(&narrowed)).max(stripe.min_holder_count());
+        counted.sort_by_cached_key(|location| self.get_device(location.holder).map(Device::get_fill_percent));
+        while narrowed.locations.len() > max_count
+            && let Some(location) = counted.pop()
+        {
+            narrowed.locations.retain(|&other| other != location);
+            let breaks_presence =
+                min_present_margin >= 0 && self.compute_present_margin(&narrowed) < min_present_margin;
+            if breaks_presence
+                || count_holders(&narrowed) < min_holder_count
+                || self.is_class_depleted(&narrowed, location.holder)
+            {
+                narrowed.locations.push(location);
+            } else {
+                self.devices[self.device_indexes[&location.holder]].free_bytes += stripe.fragment_size();
+                RareState::StripeNarrowed.record();
+                removed.push(location);
+            }
+        }
+        removed
+    }
+
+    /// Returns whether the class of `holder`, stable or not, has fewer fragments than a repair would give it.
+    fn is_class_depleted(&self, stripe: &Stripe, holder: HolderId) -> bool {
+        let is_stable = |holder| self.get_device(holder).is_some_and(|device| device.is_stable);
+        let count = stripe.locations.iter().filter(|location| is_stable(location.holder) == is_stable(holder)).count();
+        let stable_target = get_stable_target(self.redundancy.get_target_count(stripe.data_count));
+        count < if is_stable(holder) { stable_target } else { stable_target.max(stripe.data_count.into()) }
+    }
+
+    fn get_device(&self, holder: HolderId) -> Option<&Device> {
+        self.device_indexes.get(&holder).map(|&index| &self.devices[index])
+    }
+}
+
+/// Returns the number of distinct holders for which a stripe may take the last space of a device.
+fn get_safe_holder_count(data_count: usize) -> usize {
+    data_count + (data_count / 2).max(2 * FAULT_BOUND)
+}
+
+fn get_stable_target(target_count: usize) -> usize {
+    target_count * STABLE_EIGHTHS / 8
+}

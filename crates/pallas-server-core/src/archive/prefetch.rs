@@ -1,0 +1,146 @@
+//! Rule S9: a standby pulls the sealed stripes ahead of its epoch, so that its restore finds them on its disk.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pallas_codec::hash::Hash;
+use pallas_wire::holder_message::HolderRequest;
+use pallas_wire::ids::Member;
+use pallas_wire::simulation::RareState;
+use pallas_wire::stripe::{ArchiveRoot, Stripe};
+use pallas_wire::time::Instant;
+
+use super::config::ArchiveConfig;
+use super::context::{Context, SharedState};
+use super::effect::{ArchiveEffect, JobId, Work, WorkError, WorkOutput, Workspace};
+use super::restore::{Restore, RestorePurpose};
+use super::status::PrefetchStatus;
+use crate::membership::presence::Presence;
+
+/// Above the id of every job of the archive, which shares the driver.
+const FIRST_JOB: JobId = JobId(1 << 63);
+
+/// One pass over the stripes of one root.
+struct Pass {
+    restore: Restore,
+    root: ArchiveRoot,
+}
+
+pub struct Prefetcher {
+    /// Separate from the archive's, because a standby sees too few devices for presence statistics.
+    presence: Presence,
+    config: ArchiveConfig,
+    state: SharedState,
+    pass: Option<Pass>,
+    next_pass_at: Instant,
+    /// The root of the last complete pass, and its stripes.
+    prefetched_root: ArchiveRoot,
+    prefetched_stripes: BTreeSet<Hash>,
+}
+
+impl Prefetcher {
+    pub fn new(config: ArchiveConfig, seed: u64) -> Self {
+        Self {
+            presence: Presence::new(config.presence_slot),
+            config,
+            state: SharedState::new(seed, FIRST_JOB),
+            pass: None,
+            next_pass_at: Instant::default(),
+            prefetched_root: ArchiveRoot::default(),
+            prefetched_stripes: BTreeSet::new(),
+        }
+    }
+
+    pub fn owns_job(job: JobId) -> bool {
+        job >= FIRST_JOB
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.pass.is_some()
+    }
+
+    pub fn on_online(&mut self, now: Instant, member: Member, name: Arc<str>) {
+        self.presence.set_online(now, member, name);
+        if let Some(pass) = &mut self.pass {
+            pass.restore.puller.on_online();
+        }
+    }
+
+    pub fn on_offline(&mut self, now: Instant, member: Member) {
+        self.presence.set_offline(now, member.into());
+        if let Some(pass) = &mut self.pass {
+            pass.restore.puller.on_offline(&self.presence, member.into());
+        }
+    }
+
+    pub fn on_data(&mut self, now: Instant, member: Member, request_id: u64, data: Option<&Bytes>) {
+        if let Some(pass) = &mut self.pass {
+            pass.restore.puller.on_data(now, member.into(), request_id, data);
+        }
+    }
+
+    pub fn on_finished(&mut self, now: Instant, job: JobId, result: Result<WorkOutput, WorkError>) {
+        let context = &mut Context { config: &self.config, now, presence: &mut self.presence, state: &mut self.state };
+        if let Some(pass) = self.pass.as_mut().filter(|pass| pass.restore.job == job)
+            && let Err(error) = pass.restore.on_finished(context, result)
+        {
+            context.record_error("prefetching", error);
+            self.abandon_pass();
+            self.next_pass_at = now + self.config.scan_interval;
+        }
+    }
+
+    /// What the pass has written to disk stays.
+    pub fn abandon_pass(&mut self) {
+        (self.pass, self.state.deadline) = (None, None);
+        self.state.messages.clear();
+    }
+
+    /// Continues the current pass, or starts one for `newest_root`.
+    pub fn continue_pass(&mut self, now: Instant, newest_root: &ArchiveRoot) {
+        let context = &mut Context { config: &self.config, now, presence: &mut self.presence, state: &mut self.state };
+        context.state.deadline = None;
+        let is_outdated = |root: &ArchiveRoot| get_manifest_hash(root) != get_manifest_hash(newest_root);
+        // The devices delete the stripes that only an outdated root lists.
+        self.pass.take_if(|pass| pass.restore.is_blocked() && is_outdated(&pass.root));
+        if let Some(Pass { restore, root }) = self.pass.take_if(|pass| pass.restore.is_complete()) {
+            RareState::StripesPrefetched.record();
+            self.prefetched_root = root;
+            self.prefetched_stripes = restore.manifest.iter_stripes().map(|stripe| stripe.hash()).collect();
+            context.start_work(restore.job, Workspace::Live, Work::RetainStripes(self.prefetched_stripes.clone()));
+        }
+        if self.pass.is_none() && is_outdated(&self.prefetched_root) && context.is_due(self.next_pass_at) {
+            let purpose = RestorePurpose::Prefetch { skipped_stripes: self.prefetched_stripes.clone() };
+            let restore = Restore::start(context, newest_root.manifest.clone(), purpose);
+            self.pass = Some(Pass { restore, root: newest_root.clone() });
+            self.next_pass_at = now + context.config.retry_delay;
+        }
+        if let Some(pass) = &mut self.pass {
+            pass.restore.puller.send_requests(context);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.state.deadline
+    }
+
+    pub fn poll_message(&mut self) -> Option<(Member, HolderRequest)> {
+        self.state.messages.pop_front()
+    }
+
+    pub fn poll_effect(&mut self) -> Option<ArchiveEffect> {
+        self.state.effects.pop_front()
+    }
+
+    pub fn get_status(&self, now: Instant) -> PrefetchStatus {
+        PrefetchStatus {
+            position: self.prefetched_root.sealed.write.0,
+            progress: self.pass.as_ref().map(|pass| pass.restore.get_status(&self.config, &self.presence, now)),
+        }
+    }
+}
+
+fn get_manifest_hash(root: &ArchiveRoot) -> Option<Hash> {
+    root.manifest.as_ref().map(Stripe::hash)
+}

@@ -1,0 +1,120 @@
+//! Could this site rebuild now, and at its emptiest hour of the past week?
+
+use pallas_wire::ids::Member;
+use pallas_wire::quorum::{FAULT_BOUND, GENESIS_VOTER_COUNT, get_voter_quorum};
+use pallas_wire::register::RegisterValue;
+use pallas_wire::stripe::HolderId;
+use rustc_hash::FxHashSet;
+
+use super::context::Context;
+use super::coverage::{Shortfall, name_needed_devices};
+use super::manifest::Manifest;
+use super::placement::Redundancy;
+use super::status::{Advice, Coverage, EmptiestHour, ReadinessReport, Verdict};
+use crate::membership::presence::Presence;
+
+/// With this many stable devices, they alone can rebuild the site after several of them fail.
+const RECOMMENDED_STABLE_COUNT: usize = 12;
+/// The time for discovery, election and tail recovery.
+const SUCCESSION_SECONDS: u64 = 5;
+/// A site is ready if it has the margin of promise 1.
+const READY_MARGIN: i32 = FAULT_BOUND as i32;
+
+/// A set of which a spare needs `required_count` members.
+pub(super) struct QuorumNeed {
+    members: Vec<HolderId>,
+    required_count: usize,
+}
+
+/// Returns the voter sets (rule S3) and ensembles (rule S5) that a spare needs under `value`.
+pub(super) fn list_quorum_needs(value: &RegisterValue) -> Vec<QuorumNeed> {
+    let create_need = |members: &mut dyn Iterator<Item = &Member>, required_count| QuorumNeed {
+        members: members.map(|&member| member.into()).collect(),
+        required_count,
+    };
+    let voter_sets = value.membership.voter_sets.iter();
+    let voter_needs = voter_sets.map(|voters| create_need(&mut voters.keys(), get_voter_quorum(voters.len())));
+    let ensemble_needs = value.extents.iter().map(|extent| &extent.ensemble).map(|ensemble| {
+        // Any n - w + k + f definite answers decide every position.
+        create_need(&mut ensemble.members.iter(), ensemble.get_fence_quorum() + ensemble.data_count - 1)
+    });
+    voter_needs.chain(ensemble_needs).collect()
+}
+
+/// Evaluates the site with the devices in `present`.
+pub(super) fn evaluate_readiness(
+    context: &Context,
+    manifest: &Manifest,
+    present: &FxHashSet<HolderId>,
+) -> ReadinessReport {
+    let presence = &*context.presence;
+    let now = evaluate_coverage(presence, manifest, &context.state.quorum_needs, present);
+    let emptiest_hour = presence.list_past_attendance().min_by_key(|(age, holders)| (holders.len(), *age));
+    // The voters and the ensemble follow attendance, so today's sets say nothing about another hour.
+    let emptiest_hour = emptiest_hour.map(|(age, holders)| EmptiestHour {
+        seconds_ago: age.as_secs(),
+        coverage: evaluate_coverage(presence, manifest, &[], &holders.into_iter().collect()),
+    });
+    let redundancy = Redundancy::measure(presence, manifest);
+    let stable_device_count = presence.iter().filter(|(_, device)| presence.is_stable(device)).count();
+
+    let mut advice = Vec::new();
+    if !now.needed_devices.is_empty() {
+        advice.push(Advice::BringDevices { names: now.needed_devices.clone() });
+    } else if now.margin < READY_MARGIN {
+        advice.push(Advice::ConnectDevices { count: (READY_MARGIN - now.margin) as usize });
+    }
+    if emptiest_hour.as_ref().is_some_and(|hour| hour.coverage.margin < READY_MARGIN) {
+        let count = RECOMMENDED_STABLE_COUNT.saturating_sub(stable_device_count);
+        advice.push(if count > 0 { Advice::AddStableDevices { count } } else { Advice::AwaitRepair });
+    }
+    if redundancy.get_lacking_bytes() > 0 {
+        advice.push(Advice::AddStorage { bytes: redundancy.get_lacking_bytes() });
+    }
+    ReadinessReport {
+        verdict: match (now.margin, advice.is_empty()) {
+            (..0, _) => Verdict::Blocked,
+            (_, false) => Verdict::AtRisk,
+            (_, true) => Verdict::Ready,
+        },
+        now,
+        emptiest_hour,
+        expected_rebuild_seconds: SUCCESSION_SECONDS + redundancy.stored_bytes / context.config.link_bytes_per_second,
+        stable_device_count,
+        stored_bytes: redundancy.stored_bytes,
+        capacity_bytes: redundancy.capacity_bytes,
+        expansion: redundancy.expansion(),
+        advice,
+    }
+}
+
+fn evaluate_coverage(
+    presence: &Presence,
+    manifest: &Manifest,
+    quorum_needs: &[QuorumNeed],
+    present: &FxHashSet<HolderId>,
+) -> Coverage {
+    let is_present = |holder| present.contains(&holder);
+    let mut margin = present.len() as i32 - get_voter_quorum(GENESIS_VOTER_COUNT) as i32;
+    let mut shortfalls = Vec::new();
+    for stripe in manifest.iter_required_stripes() {
+        let stripe_margin = stripe.compute_margin(is_present);
+        margin = margin.min(stripe_margin);
+        if stripe_margin < 0 {
+            let holders = stripe.locations.iter().map(|location| location.holder);
+            shortfalls.extend(Shortfall::find(stripe.data_count.into(), holders, is_present));
+        }
+    }
+    let blocked_stripe_count = shortfalls.len();
+    for QuorumNeed { members, required_count } in quorum_needs {
+        let present_count = members.iter().filter(|&&member| is_present(member)).count();
+        margin = margin.min(present_count as i32 - *required_count as i32);
+        shortfalls.extend(Shortfall::find(*required_count, members.iter().copied(), is_present));
+    }
+    Coverage {
+        device_count: present.len(),
+        margin,
+        blocked_stripe_count,
+        needed_devices: name_needed_devices(presence, shortfalls),
+    }
+}

@@ -1,0 +1,246 @@
+//! Rule S7: fetch the manifest, then each stripe that the local disk lacks, and verify all of them.
+//!
+//! Every stripe moves through pulling, decoding and ingestion on its own, so the three overlap. The driver writes a
+//! decoded stripe to disk, so slow ingestion neither idles the link nor fills the memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pallas_codec::hash::Hash;
+use pallas_codec::versioned::DecodeError;
+use pallas_wire::stripe::Stripe;
+use pallas_wire::time::Instant;
+
+use super::config::ArchiveConfig;
+use super::context::Context;
+use super::coverage::name_needed_devices;
+use super::effect::{JobId, LocalInventory, Work, WorkError, WorkOutput, Workspace};
+use super::manifest::{Manifest, PRESENCE_FORMAT};
+use super::pull::Puller;
+use super::status::RestoreStatus;
+use super::window::Urgency;
+use crate::membership::presence::Presence;
+
+const MAX_NAMED_STRIPES: usize = 8;
+/// A segment lists the stripes of its dictionary first. They are rarely more than one in this many.
+const STRIPES_PER_DICTIONARY_STRIPE: usize = 8;
+/// Before this time, the estimate of the remaining time uses the configured link rate.
+const RATE_MEASUREMENT_DELAY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum StripeKind {
+    Root,
+    Page,
+    /// Not waited for: the statistics can be collected again.
+    Presence,
+    Data,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Listing,
+    Fetching,
+    Installing,
+    Complete,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum RestorePurpose {
+    Rebuild,
+    Drill,
+    /// Installs no segment, and ignores the data stripes that an earlier pass verified.
+    Prefetch {
+        skipped_stripes: BTreeSet<Hash>,
+    },
+}
+
+pub(super) struct Restore {
+    pub job: JobId,
+    pub puller: Puller,
+    pub manifest: Manifest,
+    purpose: RestorePurpose,
+    workspace: Workspace,
+    phase: Phase,
+    root: Option<Arc<Stripe>>,
+    local: LocalInventory,
+    unverified: BTreeMap<Hash, (Arc<Stripe>, StripeKind)>,
+    total_bytes: u64,
+    verified_bytes: u64,
+    started_at: Instant,
+}
+
+impl Restore {
+    pub fn start(context: &mut Context, root: Option<Stripe>, purpose: RestorePurpose) -> Self {
+        let workspace = if purpose == RestorePurpose::Drill { Workspace::Scratch } else { Workspace::Live };
+        let job = context.allocate_job();
+        let urgency = if purpose == RestorePurpose::Rebuild { Urgency::Foreground } else { Urgency::Background };
+        context.start_work(job, workspace, Work::ListStripes);
+        Self {
+            job,
+            puller: Puller::new(context.now, job, workspace, urgency),
+            manifest: Manifest::default(),
+            purpose,
+            workspace,
+            phase: Phase::Listing,
+            root: root.map(Arc::new),
+            local: LocalInventory::default(),
+            unverified: BTreeMap::new(),
+            total_bytes: 0,
+            verified_bytes: 0,
+            started_at: context.now,
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.phase == Phase::Complete
+    }
+
+    /// Returns whether the restore cannot fetch anything more until other devices connect.
+    pub fn is_blocked(&self) -> bool {
+        self.phase == Phase::Fetching && self.puller.is_blocked()
+    }
+
+    pub fn started_at(&self) -> Instant {
+        self.started_at
+    }
+
+    pub fn remaining_stripe_count(&self) -> usize {
+        self.unverified.len()
+    }
+
+    pub fn is_root_read(&self) -> bool {
+        self.root.is_none() || self.manifest.root.is_some()
+    }
+
+    /// Returns whether the presence statistics of earlier servers have been loaded, if there are any.
+    pub fn has_statistics(&self) -> bool {
+        self.is_root_read() && self.manifest.presence_page.is_none_or(|hash| !self.unverified.contains_key(&hash))
+    }
+
+    /// Handles the result of work of [`Self::job`]. After an error, the restore cannot continue.
+    pub fn on_finished(
+        &mut self,
+        context: &mut Context,
+        result: Result<WorkOutput, WorkError>,
+    ) -> Result<(), WorkError> {
+        match result {
+            Ok(WorkOutput::Listed(local)) => {
+                (self.local, self.phase) = (local, Phase::Fetching);
+                self.root.clone().into_iter().for_each(|root| self.acquire_stripe(context, root, StripeKind::Root));
+            }
+            Ok(WorkOutput::Decoded(hash)) => {
+                self.puller.on_decoded(hash);
+                self.verify_stripe(context, hash);
+            }
+            Ok(WorkOutput::Incomplete { hash, kept_indexes }) => self.puller.on_incomplete(hash, kept_indexes),
+            Ok(WorkOutput::Metadata { hash, payload }) => {
+                self.load_metadata(context, hash, &payload).map_err(WorkError::from_cause)?;
+            }
+            Ok(WorkOutput::Verified(hash)) => drop(self.mark_verified(hash)),
+            Ok(WorkOutput::Done) => self.phase = Phase::Complete,
+            Ok(WorkOutput::Built { .. } | WorkOutput::Encoded { .. }) => {}
+            Err(WorkError::Damaged(hash)) => {
+                let (stripe, _) = self.unverified.get(&hash).ok_or(WorkError::Damaged(hash))?;
+                self.puller.add_stripe(stripe.clone(), Vec::new());
+            }
+            Err(error) => return Err(error),
+        }
+        self.install_if_verified(context);
+        Ok(())
+    }
+
+    /// Continues without the remaining stripes, if all of them are blocked and in `permitted_losses`.
+    pub fn give_up_stripes(&mut self, context: &mut Context, permitted_losses: &BTreeSet<Hash>) {
+        let is_dispensable =
+            |hash: &Hash| permitted_losses.contains(hash) || Some(*hash) == self.manifest.presence_page;
+        if self.is_blocked() && self.unverified.keys().all(is_dispensable) {
+            let lost = self.unverified.extract_if(.., |hash, _| permitted_losses.contains(hash));
+            self.manifest.remove_lost_stripes(&lost.map(|(hash, _)| hash).collect());
+            self.puller.refresh_blocked_stripes(&self.manifest);
+            self.install_if_verified(context);
+        }
+    }
+
+    fn install_if_verified(&mut self, context: &mut Context) {
+        if self.phase == Phase::Fetching && self.unverified.values().all(|(_, kind)| *kind == StripeKind::Presence) {
+            if matches!(self.purpose, RestorePurpose::Prefetch { .. }) {
+                self.phase = Phase::Complete;
+            } else {
+                self.phase = Phase::Installing;
+                context.start_work(self.job, self.workspace, Work::InstallSegments(self.manifest.list_segments()));
+            }
+        }
+    }
+
+    pub fn get_status(&self, config: &ArchiveConfig, presence: &Presence, now: Instant) -> RestoreStatus {
+        let mut shortfalls = self.puller.list_shortfalls(presence);
+        shortfalls.retain(|&hash, _| Some(hash) != self.manifest.presence_page);
+        let elapsed = now - self.started_at;
+        let measured_rate = self.verified_bytes / elapsed.as_secs().max(1);
+        let is_measured = elapsed >= RATE_MEASUREMENT_DELAY && measured_rate > 0;
+        let rate = if is_measured { measured_rate } else { config.link_bytes_per_second };
+        RestoreStatus {
+            total_bytes: self.total_bytes,
+            verified_bytes: self.verified_bytes,
+            received_bytes: self.puller.received_bytes(),
+            remaining_seconds: shortfalls.is_empty().then(|| (self.total_bytes - self.verified_bytes).div_ceil(rate)),
+            blocked_stripe_count: shortfalls.len(),
+            blocked_stripes: shortfalls.keys().take(MAX_NAMED_STRIPES).map(Hash::to_string).collect(),
+            needed_devices: name_needed_devices(presence, shortfalls.into_values().collect()),
+        }
+    }
+
+    fn acquire_stripe(&mut self, context: &mut Context, stripe: Arc<Stripe>, kind: StripeKind) {
+        let hash = stripe.hash();
+        let is_skipped = kind == StripeKind::Data
+            && matches!(&self.purpose, RestorePurpose::Prefetch { skipped_stripes } if skipped_stripes.contains(&hash));
+        if is_skipped || self.unverified.insert(hash, (stripe.clone(), kind)).is_some() {
+            return;
+        }
+        self.total_bytes += u64::from(stripe.content.size);
+        if self.local.stripes.contains(&hash) {
+            self.verify_stripe(context, hash);
+        } else {
+            let kept_indexes = self.local.fragments.remove(&(hash, stripe.data_count)).unwrap_or_default();
+            self.puller.add_stripe(stripe, kept_indexes);
+        }
+    }
+
+    fn verify_stripe(&mut self, context: &mut Context, hash: Hash) {
+        let Some((_, kind)) = self.unverified.get(&hash) else { return };
+        let work = if *kind == StripeKind::Data { Work::IngestStripe(hash) } else { Work::ReadMetadata(hash) };
+        context.start_work(self.job, self.workspace, work);
+    }
+
+    fn mark_verified(&mut self, hash: Hash) -> Option<(Arc<Stripe>, StripeKind)> {
+        self.unverified.remove(&hash).inspect(|(stripe, _)| self.verified_bytes += u64::from(stripe.content.size))
+    }
+
+    fn load_metadata(&mut self, context: &mut Context, hash: Hash, payload: &[u8]) -> Result<(), DecodeError> {
+        match self.mark_verified(hash) {
+            Some((root, StripeKind::Root)) => {
+                self.manifest = Manifest::decode_root(root, payload)?;
+                let pages = self.manifest.segments.iter().map(|segment| (segment.page, StripeKind::Page));
+                let children = pages.chain([(self.manifest.presence_page, StripeKind::Presence)]);
+                let children =
+                    children.filter_map(|(hash, kind)| Some((self.manifest.get_stripe(hash?)?.clone(), kind)));
+                for (stripe, kind) in children.collect::<Vec<_>>() {
+                    self.puller.prioritize_stripes([stripe.hash()]);
+                    self.acquire_stripe(context, stripe, kind);
+                }
+            }
+            Some((_, StripeKind::Page)) => {
+                let stripes = self.manifest.load_page(hash, payload)?;
+                let dictionary_stripes = &stripes[..stripes.len().div_ceil(STRIPES_PER_DICTIONARY_STRIPE)];
+                self.puller.prioritize_stripes(dictionary_stripes.iter().map(|stripe| stripe.hash()));
+                for stripe in stripes {
+                    self.acquire_stripe(context, stripe, StripeKind::Data);
+                }
+            }
+            Some((_, StripeKind::Presence)) => context.presence.restore_snapshot(PRESENCE_FORMAT.decode(payload)?),
+            Some((_, StripeKind::Data)) | None => {}
+        }
+        Ok(())
+    }
+}

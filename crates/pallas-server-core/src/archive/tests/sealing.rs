@@ -1,0 +1,153 @@
+use pallas_codec::entry::WritePosition;
+
+use super::site::*;
+use crate::archive::{AdminError, AdminReply, AdminRequest, ArchiveEvent, RequestId, Work};
+
+fn import_stripes(site: &mut Site, stripe_count: usize) -> Result<AdminReply, AdminError> {
+    let positions =
+        WritePosition(site.root.sealed.write.0 + 1)..=site.append_entries(stripe_count * ENTRIES_PER_STRIPE);
+    site.send_admin_request(AdminRequest::ImportSegment { session: RequestId(0), positions })
+}
+
+#[test]
+fn saved_writes_are_sealed_after_the_interval() {
+    let mut site = Site::start(12);
+    site.save_entries(3);
+    site.run_for(site.config.seal_interval - SECOND);
+    assert!(!site.is_sealed());
+    site.run_for(2 * SECOND);
+    assert!(site.is_sealed());
+    assert!(site.manifest().iter_stripes().all(|stripe| stripe.is_placed()));
+}
+
+#[test]
+fn a_seal_leaves_the_pages_of_other_segments_alone() {
+    let mut site = Site::start(12);
+    site.seal_stripes(1);
+    let first_segment = site.manifest().segments[0].clone();
+    site.seal_stripes(1);
+    assert_eq!(site.manifest().segments[0], first_segment);
+}
+
+#[test]
+fn nothing_is_sealed_until_five_devices_hold_it() {
+    let mut site = Site::start(12);
+    site.devices[4..].iter_mut().for_each(|device| device.behavior = Behavior::Silent);
+    site.save_entries(1);
+    site.run_for(10 * MINUTE);
+    assert!(!site.is_sealed());
+
+    site.disconnect(4..12);
+    site.devices[4].behavior = Behavior::Normal;
+    site.connect(4..5);
+    site.run_until(Site::is_sealed);
+}
+
+#[test]
+fn a_failed_check_of_any_step_fails_the_seal_before_its_commit() {
+    let failures: [fn(&Work) -> bool; 3] = [
+        |work| matches!(work, Work::BuildSegment(_)),
+        |work| matches!(work, Work::EncodeFragments { .. }),
+        |work| matches!(work, Work::BuildMetadata(_)),
+    ];
+    let mut site = Site::start(12);
+    for is_failing in failures {
+        site.is_failing = is_failing;
+        site.save_entries(1);
+        site.run_for(5 * MINUTE);
+        assert!(!site.is_sealed());
+        site.is_failing = |_| false;
+        site.run_until(Site::is_sealed);
+    }
+    site.rebuild_from_devices();
+}
+
+#[test]
+fn merges_bound_the_number_of_segments() {
+    let mut site = Site::start(12);
+    for _ in 0..40 {
+        site.save_entries(15);
+        site.run_until(Site::is_sealed);
+    }
+    site.run_for(MINUTE);
+    assert!(site.manifest().segments.len() < 8, "{} segments", site.manifest().segments.len());
+    site.rebuild_from_devices();
+}
+
+#[test]
+fn a_merge_keeps_its_inputs_until_its_result_is_as_widely_placed() {
+    let mut site = Site::start(40);
+    for _ in 0..4 {
+        site.save_entries(45);
+        site.archive.request_seal(site.now, &mut site.presence);
+        site.run_until(Site::is_sealed);
+    }
+    site.disconnect(25..40);
+    site.run_for(10 * MINUTE);
+    assert_eq!((site.manifest().segments.len(), site.manifest().staged_segments.len()), (4, 1));
+
+    site.connect(25..40);
+    site.run_until(|site| site.manifest().segments.len() == 1);
+    let manifest = site.manifest();
+    assert!(manifest.iter_segment_stripes(&manifest.segments[0]).all(|stripe| stripe.compute_margin(|_| true) >= 30));
+}
+
+#[test]
+fn an_import_seals_the_tail_and_holds_admission_until_it_ends() {
+    let mut site = Site::start(12);
+    site.save_entries(2);
+    assert_eq!(site.send_admin_request(AdminRequest::BeginImport), Ok(AdminReply::Sealed(WritePosition(2))));
+    assert_eq!(site.send_admin_request(AdminRequest::BeginImport), Err(AdminError::ImportInProgress));
+    let gap = AdminRequest::ImportSegment { session: RequestId(0), positions: WritePosition(4)..=WritePosition(5) };
+    assert!(matches!(site.send_admin_request(gap), Err(AdminError::NotContiguous { .. })));
+    assert_eq!(import_stripes(&mut site, 2), Ok(AdminReply::Sealed(WritePosition(102))));
+    assert!(site.archive.is_holding_admission());
+
+    let body = AdminRequest::EndImport { session: RequestId(0) };
+    site.archive.on_event(site.now, &mut site.presence, ArchiveEvent::Requested { request: RequestId(1), body });
+    assert!(!site.archive.is_holding_admission());
+    site.rebuild_from_devices();
+}
+
+#[test]
+fn a_history_fits_on_unequal_devices_with_two_and_a_half_times_its_size() {
+    const STRIPE_COUNT: usize = 60;
+    for is_imported in [false, true] {
+        let unit_bytes = (STRIPE_COUNT * ENTRIES_PER_STRIPE * ENTRY_BYTES * 5 / 2 / 160) as u64;
+        let mut site = Site::start_with(create_config(), 100, unit_bytes);
+        site.add_devices(20, 3 * unit_bytes);
+        site.run_for(SECOND);
+        if is_imported {
+            site.send_admin_request(AdminRequest::BeginImport).unwrap();
+            [35, 20, 5].into_iter().for_each(|stripe_count| drop(import_stripes(&mut site, stripe_count).unwrap()));
+        }
+        while site.expected_log.len() < STRIPE_COUNT * ENTRIES_PER_STRIPE {
+            site.save_entries(ENTRIES_PER_STRIPE * 3 / 2);
+            site.run_until(Site::is_sealed);
+        }
+        site.run_for(2 * MINUTE);
+
+        let margins = site.archive.list_stripe_margins(&site.presence);
+        assert!(margins.iter().all(|&margin| margin >= 10), "is_imported {is_imported}: {margins:?}");
+        site.disconnect(0..25);
+        site.rebuild_from_devices();
+    }
+}
+
+#[test]
+fn sealing_continues_on_a_few_large_devices_once_the_small_ones_are_full() {
+    let mut site = Site::start_with(create_config(), 100, 40_000);
+    site.add_devices(12, 100_000_000);
+    site.run_for(SECOND);
+    (0..20).for_each(|_| site.seal_stripes(1));
+    site.rebuild_from_devices();
+}
+
+#[test]
+fn an_import_that_does_not_fit_is_refused() {
+    let mut site = Site::start_with(create_config(), 12, 100_000);
+    site.send_admin_request(AdminRequest::BeginImport).unwrap();
+    let error = import_stripes(&mut site, 10).unwrap_err();
+    assert_eq!(error.to_string(), "too few devices with free space are online");
+    site.run_until(Site::is_storage_exact);
+}

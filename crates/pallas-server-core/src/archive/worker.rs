@@ -1,0 +1,98 @@
+//! Runs [`Work`] on a workspace. The real driver and the simulated ones differ only in their [`WorkspaceIo`].
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use pallas_codec::cipher::DataKey;
+use pallas_codec::entry::WritePosition;
+use pallas_codec::hash::Hash;
+use pallas_wire::stripe::{FragmentId, StripeContent};
+
+use super::coding::{StripeCoder, decrypt_metadata, encrypt_metadata};
+use super::effect::{LocalInventory, SegmentListing, Work, WorkError, WorkOutput};
+
+pub type WorkResult<T = WorkOutput> = Result<T, WorkError>;
+
+/// The stripe files and the record store of one workspace. Reads return unverified bytes, or `None` on any failure.
+pub trait WorkspaceIo {
+    fn list_inventory(&self) -> WorkResult<LocalInventory>;
+    fn read_stripe(&self, hash: Hash) -> Option<Bytes>;
+    fn write_stripe(&mut self, hash: Hash, stripe: Bytes) -> WorkResult<()>;
+    fn read_fragment(&self, id: FragmentId) -> Option<Bytes>;
+    fn write_fragment(&mut self, id: FragmentId, fragment: Bytes) -> WorkResult<()>;
+    fn retain_stripes(&mut self, hashes: BTreeSet<Hash>) -> WorkResult<()>;
+    fn ingest_stripe(&mut self, hash: Hash, stripe: &[u8]) -> WorkResult<()>;
+    fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()>;
+    /// Returns [`WorkOutput::Built`].
+    fn build_segment(&mut self, positions: RangeInclusive<WritePosition>) -> WorkResult;
+}
+
+/// Runs `work`. [`Work::CompareScratch`] and [`Work::DiscardScratch`] span workspaces, so they are left to the caller.
+pub fn run_work(io: &mut impl WorkspaceIo, data_key: &DataKey, work: Work) -> WorkResult {
+    match work {
+        Work::ListStripes => io.list_inventory().map(WorkOutput::Listed),
+        Work::CollectFragments { hash, data_count, kept_indexes, fragments } => {
+            let first_id = FragmentId { stripe: hash, data_count, index: 0 };
+            collect_fragments(io, data_key, first_id, &kept_indexes, fragments)
+        }
+        Work::ReadMetadata(hash) => {
+            Ok(WorkOutput::Metadata { hash, payload: decrypt_metadata(data_key, &read_verified_stripe(io, hash)?)? })
+        }
+        Work::IngestStripe(hash) => {
+            io.ingest_stripe(hash, &read_verified_stripe(io, hash)?).map(|()| WorkOutput::Verified(hash))
+        }
+        Work::VerifyStripe(hash) => read_verified_stripe(io, hash).map(|_| WorkOutput::Verified(hash)),
+        Work::InstallSegments(listings) => io.install_segments(&listings).map(|()| WorkOutput::Done),
+        Work::BuildSegment(positions) => io.build_segment(positions),
+        Work::BuildMetadata(payloads) => {
+            let stripes = payloads.iter().map(|payload| write_metadata(io, data_key, payload));
+            Ok(WorkOutput::Built { stripes: stripes.collect::<WorkResult<_>>()?, raw_bytes: 0 })
+        }
+        Work::EncodeFragments { hash, data_count, indexes } => {
+            let coder = StripeCoder::new(data_key, hash, data_count);
+            Ok(WorkOutput::Encoded {
+                hash,
+                fragments: coder.encode_fragments(&read_verified_stripe(io, hash)?, &indexes)?,
+            })
+        }
+        Work::RetainStripes(hashes) => io.retain_stripes(hashes).map(|()| WorkOutput::Done),
+        Work::CompareScratch | Work::DiscardScratch => {
+            Err(WorkError::Failed(format!("the driver did not handle {work:?}")))
+        }
+    }
+}
+
+/// Local data counts only if its hash matches (rule S7).
+fn read_verified_stripe(io: &impl WorkspaceIo, hash: Hash) -> WorkResult<Bytes> {
+    io.read_stripe(hash).filter(|stripe| Hash::compute(stripe) == hash).ok_or(WorkError::Damaged(hash))
+}
+
+fn collect_fragments(
+    io: &mut impl WorkspaceIo,
+    data_key: &DataKey,
+    first_id: FragmentId,
+    kept_indexes: &[u8],
+    mut fragments: Vec<(u8, Bytes)>,
+) -> WorkResult {
+    let FragmentId { stripe: hash, data_count, .. } = first_id;
+    let coder = StripeCoder::new(data_key, hash, data_count);
+    let read_kept = |&index: &u8| Some((index, io.read_fragment(FragmentId { index, ..first_id })?));
+    fragments.extend(kept_indexes.iter().filter_map(read_kept));
+    fragments.retain(|(index, fragment)| coder.is_authentic(*index, fragment));
+    if fragments.len() >= data_count.into() {
+        io.write_stripe(hash, coder.decode_stripe(&fragments)?.into())?;
+        return Ok(WorkOutput::Decoded(hash));
+    }
+    for (index, fragment) in fragments.iter().filter(|(index, _)| !kept_indexes.contains(index)) {
+        io.write_fragment(FragmentId { index: *index, ..first_id }, fragment.clone())?;
+    }
+    Ok(WorkOutput::Incomplete { hash, kept_indexes: fragments.into_iter().map(|(index, _)| index).collect() })
+}
+
+fn write_metadata(io: &mut impl WorkspaceIo, data_key: &DataKey, payload: &[u8]) -> WorkResult<StripeContent> {
+    let stripe = encrypt_metadata(data_key, payload)?;
+    let content = StripeContent { hash: Hash::compute(&stripe), size: stripe.len() as u32 };
+    io.write_stripe(content.hash, stripe.into())?;
+    Ok(content)
+}

@@ -1,0 +1,96 @@
+//! The state that every step of the server shares.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use pallas_wire::acceptor_message::DeviceReport;
+use pallas_wire::identity::Peer;
+use pallas_wire::ids::{CandidateId, ConnectionId, Epoch, Member};
+use pallas_wire::message::{ServerBody, ServerMessage};
+use pallas_wire::quorum::Ensemble;
+use pallas_wire::time::Instant;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::archive::Archive;
+use crate::membership::presence::Presence;
+use crate::membership::selection::SetSelector;
+use crate::{Effect, ServerConfig};
+
+/// One connection to a device.
+#[derive(Debug)]
+pub(crate) struct Session {
+    pub peer: Peer,
+    /// The device's last report, without its membership and value.
+    pub report: Option<DeviceReport>,
+    /// The last pre-vote round in which the device was probed.
+    pub probed_round: u64,
+    /// The last epoch that the device was asked to promise.
+    pub claimed_epoch: Epoch,
+    /// The last epoch whose certificate the device was sent.
+    pub certified_epoch: Epoch,
+}
+
+impl Session {
+    pub fn new(peer: Peer) -> Self {
+        Self { peer, report: None, probed_round: 0, claimed_epoch: Epoch::default(), certified_epoch: Epoch::default() }
+    }
+
+    pub fn member(&self) -> Option<Member> {
+        self.report.as_ref().map(|report| Member { device_key: self.peer.key, store_id: report.store_id })
+    }
+}
+
+pub(crate) struct Context {
+    pub now: Instant,
+    pub config: ServerConfig,
+    pub candidate: CandidateId,
+    pub rng: ChaCha8Rng,
+    pub sessions: BTreeMap<ConnectionId, Session>,
+    pub presence: Presence,
+    pub archive: Archive,
+    pub effects: VecDeque<Effect>,
+}
+
+impl Context {
+    pub fn new(now: Instant, config: ServerConfig) -> Self {
+        let mut rng = ChaCha8Rng::from_seed(config.random_seed);
+        Self {
+            now,
+            candidate: CandidateId(rng.random()),
+            presence: Presence::new(config.archive.presence_slot),
+            archive: Archive::new(config.archive.clone(), rng.random()),
+            config,
+            rng,
+            sessions: BTreeMap::new(),
+            effects: VecDeque::new(),
+        }
+    }
+
+    /// Returns the voters that should replace `current`, or `None` to keep them.
+    pub fn select_voters(&mut self, current: &[Member]) -> Option<Vec<Member>> {
+        let selector =
+            SetSelector { presence: &self.presence, now: self.now, has_statistics: self.archive.has_statistics() };
+        selector.select_voters(current, self.config.archive.max_voter_count, &mut self.rng)
+    }
+
+    /// Returns the ensemble that should replace `current`, or `None` to keep it or if too few devices are online.
+    pub fn select_ensemble(&mut self, current: Option<&Ensemble>) -> Option<Ensemble> {
+        let (members, max_size) = (current.map_or(&[][..], AsRef::as_ref), self.config.archive.max_ensemble_size);
+        self.presence.ensemble_ranking.update_ranks(self.now, members, self.archive.saved_point().batch, max_size);
+        let selector =
+            SetSelector { presence: &self.presence, now: self.now, has_statistics: self.archive.has_statistics() };
+        selector.select_ensemble(members, max_size, &mut self.rng)
+    }
+
+    pub fn list_connections(&self) -> Vec<ConnectionId> {
+        self.sessions.keys().copied().collect()
+    }
+
+    pub fn emit_effect(&mut self, effect: Effect) {
+        self.effects.push_back(effect);
+    }
+
+    pub fn send_fenced(&mut self, connection: ConnectionId, epoch: Epoch, body: ServerBody) {
+        self.emit_effect(Effect::Send { connection, message: ServerMessage::Fenced { epoch, body } });
+    }
+}

@@ -1,0 +1,152 @@
+//! What a driver passes to the [`Server`](crate::Server), and what it must do for it.
+
+use bytes::Bytes;
+use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_codec::hash::Hash;
+use pallas_wire::client_message::{ReadAnswer, ReadRefusal, ReadRequest};
+use pallas_wire::genesis::Genesis;
+use pallas_wire::identity::{Access, Peer};
+use pallas_wire::ids::{BatchPosition, ConnectionId, Epoch};
+use pallas_wire::message::{DeviceMessage, ServerMessage};
+use pallas_wire::write::{AdmittedWrite, Receipt};
+
+use crate::archive::{ArchiveEffect, ArchiveEvent};
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    Connected {
+        connection: ConnectionId,
+        peer: Peer,
+    },
+    Message {
+        connection: ConnectionId,
+        message: DeviceMessage,
+    },
+    Disconnected {
+        connection: ConnectionId,
+    },
+    /// The time of [`Server::next_deadline`](super::Server::next_deadline) has come.
+    Timer,
+    /// Completes [`Effect::StoreGenesis`].
+    GenesisStored,
+    /// The batch with this hash, and every batch appended before it, is fsynced.
+    BatchDurable(Hash),
+    /// Completes [`Effect::LoadBatches`]. The batches may be in any order, stale or damaged.
+    BatchesLoaded(Vec<Bytes>),
+    /// Completes the [`Effect::Store`] of the same `epoch`.
+    Store {
+        epoch: Epoch,
+        event: StoreEvent,
+    },
+    Archive(ArchiveEvent),
+    /// An effect failed on the server's disk. The server becomes a standby (rule S8).
+    ///
+    /// After a failed `RestoreTail` or `Apply`, the driver must skip that epoch's remaining store effects.
+    DiskFailed(String),
+}
+
+#[derive(Clone, Debug)]
+pub enum Effect {
+    Send {
+        connection: ConnectionId,
+        message: ServerMessage,
+    },
+    /// Close the connection, then pass [`Event::Disconnected`].
+    Close(ConnectionId),
+    /// Durably replace the mark of `site init` with this value (rule I3).
+    StoreGenesis(Genesis),
+    /// Append the encrypted batch to the local batch log, and fsync it. Positions may repeat after a new election.
+    AppendBatch {
+        position: BatchPosition,
+        hash: Hash,
+        ciphertext: Bytes,
+    },
+    /// The local batch log no longer needs the batches up to this position.
+    TrimBatches(BatchPosition),
+    /// Read every batch of the local batch log.
+    LoadBatches,
+    /// Run `effect` on the record store. It must observe all earlier store effects.
+    Store {
+        epoch: Epoch,
+        effect: StoreEffect,
+    },
+    Archive(ArchiveEffect),
+    /// End the process with this error.
+    Stop(StopReason),
+}
+
+#[derive(Clone, Debug)]
+pub enum StoreEffect {
+    /// Discard every write above `sealed`, then apply `writes`.
+    RestoreTail {
+        sealed: WritePosition,
+        writes: Vec<AdmittedWrite>,
+    },
+    /// Apply saved writes, which follow the store's last position.
+    Apply {
+        first_position: WritePosition,
+        writes: Vec<AdmittedWrite>,
+    },
+    FindReceipts(ReceiptLookup),
+    /// Run the query of `request` on the collections that `access` may read. `is_confirmed` goes into the answer.
+    Answer {
+        connection: ConnectionId,
+        request: ReadRequest,
+        access: Access,
+        is_confirmed: bool,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum StoreEvent {
+    /// `last_writes` has the highest sequence of each producer in the whole log (rule W2).
+    TailRestored {
+        last_writes: Vec<WriteId>,
+    },
+    /// One receipt for each write of an `Apply`, in order.
+    Applied(Vec<Receipt>),
+    /// The receipts of those of `lookup.write_ids` that are in the log.
+    ReceiptsFound {
+        lookup: ReceiptLookup,
+        receipts: Vec<Receipt>,
+    },
+    Answered {
+        connection: ConnectionId,
+        read_id: u64,
+        result: Result<ReadAnswer, ReadRefusal>,
+    },
+}
+
+/// A search for the receipts of `write_ids`. The driver returns it unchanged.
+#[derive(Clone, Debug)]
+pub struct ReceiptLookup {
+    pub write_ids: Vec<WriteId>,
+    pub(crate) purpose: LookupPurpose,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum LookupPurpose {
+    /// A device asks which of its writes are saved.
+    Inquiry(ConnectionId),
+    /// A device has offered writes whose sequences the log has passed.
+    Duplicates { source: Source, writes: Vec<AdmittedWrite> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StopReason {
+    #[error(
+        "device {device} already belongs to a history of this site (genesis hash {genesis}); to rebuild that \
+         history, run `pallas serve` on an empty data directory, without `pallas site init`"
+    )]
+    OtherGenesis { device: String, genesis: Hash },
+}
+
+/// Who offered a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Source {
+    Device(ConnectionId),
+    /// Batches that a forced recovery had given up.
+    Salvage,
+    /// The server's own record of a used invitation.
+    Enrolment,
+}

@@ -1,0 +1,203 @@
+//! Arriving devices, heartbeats, and the site state that follows from who is online (rules I2 and S1).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pallas_wire::acceptor_message::{AcceptorRequest, DeviceReport};
+use pallas_wire::client_message::{RestoreProgress, SiteState};
+use pallas_wire::ids::{ConnectionId, Member};
+use pallas_wire::message::ServerBody;
+use pallas_wire::quorum::QUORUM_CONTACT_TIMEOUT;
+use pallas_wire::simulation::RareState;
+use rand::seq::IndexedRandom;
+
+use super::{Leadership, Phase};
+use crate::context::Context;
+use crate::status::{find_needed_voters, list_member_statuses};
+use crate::{NeededDevices, ServerState};
+
+/// The ensemble is pinged once a round has been unconfirmed for this long, so that absent members are replaced early.
+const ROUND_STALL_TIMEOUT: Duration = Duration::from_millis(400);
+
+const STORAGE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A busy site pings a sample of its devices, so that the ensemble can move to the nearest. An idle site does not.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(30);
+pub(super) const ROUNDS_PER_SURVEY: u64 = 200;
+const SURVEY_DEVICE_COUNT: usize = 128;
+
+impl Leadership {
+    /// Adds a device that has accepted the certificate, and sends it what it missed while it was away.
+    pub(super) fn admit_device(&mut self, context: &mut Context, connection: ConnectionId) -> Option<Member> {
+        let session = context.sessions.get(&connection).filter(|session| session.certified_epoch == self.epoch())?;
+        let (member, report) = (session.member()?, session.report.clone()?);
+        self.roster.add_connection(context, connection, member);
+        if self.has_regressed(member, &report) {
+            RareState::RegressedMember.record();
+            tracing::warn!(device = %self.roster.get_name(&member), "a device has lost data that it acknowledged");
+            self.proposer.forget_member(&member);
+            // A clone on an older connection is no arrival, so nothing else would ask its member again.
+            self.proposer.send_value(context, &self.roster, member);
+            context.archive.on_member_failed(context.now, &mut context.presence, member);
+        }
+        self.authorize_device(context, connection, member);
+        let membership = &self.value().membership;
+        let known_version = report.membership_version.max(self.certificate.membership.version);
+        let update = (known_version < self.reconfiguration.last_membership_change)
+            .then(|| AcceptorRequest::UpdateMembership(Arc::new(membership.clone())));
+        let trim = report.last_tail_fragment.and(self.get_tail_trim()).map(AcceptorRequest::TrimTail);
+        for request in update.into_iter().chain(trim) {
+            context.send_fenced(connection, self.epoch(), ServerBody::Acceptor(request));
+        }
+        self.tail_holders.extend(report.last_tail_fragment.map(|_| member));
+        self.notices.send_notice(context, &self.roster, connection);
+        Some(member)
+    }
+
+    /// Returns whether `report` lacks something that `member` acknowledged in this epoch (rule I2).
+    fn has_regressed(&self, member: Member, report: &DeviceReport) -> bool {
+        let last_acknowledged =
+            self.replicator.as_ref().and_then(|replicator| replicator.get_last_acknowledged(member));
+        let last_unsealed = last_acknowledged.filter(|(_, position)| *position > self.value().archive.sealed.batch);
+        report.value_version < self.proposer.get_accepted_version(&member) || report.last_tail_fragment < last_unsealed
+    }
+
+    /// Repeats every request that `member` may have lost with a connection, or failed for lack of storage.
+    pub(super) fn resend_requests(&mut self, context: &mut Context, member: Member) {
+        if self.proposer.newest_value().membership.is_voter(&member) {
+            self.roster.send_heartbeat_if_due(context, member);
+        }
+        self.proposer.send_value(context, &self.roster, member);
+        if let Some(replicator) = &mut self.replicator {
+            replicator.resend_to(context, &self.roster, member);
+        }
+        match &mut self.phase {
+            Phase::RecoveringTail(recovery) => recovery.request_inventory(context, &self.roster, member),
+            Phase::Serving(service) => service.salvage.request_inventory(context, &self.roster, member),
+            _ => {}
+        }
+    }
+
+    /// Replaces `member` if the site has another device, and keeps trying it in case it has none.
+    pub(super) fn on_storage_full(&mut self, context: &mut Context, member: Member) {
+        self.retry_times.entry(member).or_insert_with(|| {
+            context.archive.on_member_failed(context.now, &mut context.presence, member);
+            context.archive.request_seal(context.now, &mut context.presence);
+            context.now + STORAGE_RETRY_INTERVAL
+        });
+    }
+
+    pub fn on_tick(&mut self, context: &mut Context) {
+        let now = context.now;
+        self.roster.expire_pings(context);
+        self.send_heartbeats(context);
+        self.check_ensemble(context);
+        self.survey_round_trips(context);
+        self.notices.answer_sealed_watches(context, &self.roster);
+        self.continue_announcement(context);
+        self.proposer.replace_witnesses(context, &self.roster);
+        for (member, _) in self.retry_times.extract_if(.., |_, retry_time| *retry_time <= now).collect::<Vec<_>>() {
+            self.resend_requests(context, member);
+        }
+        match &mut self.phase {
+            Phase::RecoveringTail(recovery) => recovery.request_fragments(context, &self.roster),
+            Phase::Serving(service) => service.on_tick(context, &self.roster),
+            _ => {}
+        }
+        self.nominate_members(context);
+        self.update_site_state(context);
+    }
+
+    fn send_heartbeats(&mut self, context: &mut Context) {
+        let membership = &self.proposer.newest_value().membership;
+        // The promises count as the first contact.
+        self.roster.has_quorum = context.now - self.started_at < QUORUM_CONTACT_TIMEOUT
+            || membership.has_quorum(|voter| self.roster.has_recent_contact(context.now, voter));
+        let ensemble = self.replicator.iter().flat_map(|replicator| &replicator.extent().ensemble.members);
+        for member in membership.iter_voters().chain(ensemble.copied()) {
+            self.roster.send_heartbeat_if_due(context, member);
+        }
+    }
+
+    fn survey_round_trips(&mut self, context: &mut Context) {
+        let Some(replicator) = self.replicator.as_ref().filter(|replicator| !replicator.is_congested()) else { return };
+        let round = replicator.rounds().last_started();
+        let (next_time, next_round) = self.next_survey;
+        if context.now >= next_time && round >= next_round {
+            self.next_survey = (context.now + SURVEY_INTERVAL, round + ROUNDS_PER_SURVEY);
+            context.presence.ensemble_ranking.start_survey(context.now);
+            for &member in self.roster.list_online_members().choose_multiple(&mut context.rng, SURVEY_DEVICE_COUNT) {
+                self.roster.send_heartbeat_if_due(context, member);
+            }
+        }
+    }
+
+    fn check_ensemble(&mut self, context: &mut Context) {
+        if self.find_needed_ensemble_members().is_none() {
+            self.ensemble_available_at = context.now;
+        }
+        if let Some(replicator) = &self.replicator
+            && replicator.rounds().get_stall_duration(context.now) >= ROUND_STALL_TIMEOUT
+            && self.notices.current().state != SiteState::NoQuorum
+        {
+            self.roster.ping_members(context, &replicator.extent().ensemble.members);
+        }
+    }
+
+    pub(super) fn update_site_state(&mut self, context: &mut Context) {
+        let has_ensemble = context.now - self.ensemble_available_at < QUORUM_CONTACT_TIMEOUT;
+        let state = match self.phase {
+            _ if !self.roster.has_quorum => SiteState::NoQuorum,
+            Phase::Serving(_) if has_ensemble => SiteState::Serving,
+            Phase::Serving(_) => SiteState::NoQuorum,
+            _ => SiteState::Restoring(get_restore_progress(context)),
+        };
+        self.set_site_state(context, state);
+    }
+
+    pub(super) fn set_site_state(&mut self, context: &mut Context, state: SiteState) {
+        self.notices.set_state(context, &self.roster, state);
+        if let Phase::Serving(service) = &mut self.phase {
+            service.reads.set_quorum(context, &self.roster, state == SiteState::Serving);
+        }
+    }
+
+    pub fn get_state(&self) -> ServerState {
+        match (&self.phase, self.notices.current().state) {
+            (_, SiteState::Serving) => ServerState::Serving,
+            (Phase::Serving(_), _) => ServerState::Electing,
+            _ => ServerState::Restoring,
+        }
+    }
+
+    /// Names the devices that the tail's recovery, the outstanding proposal or the ensemble is waiting for.
+    pub fn find_needed_devices(&self, context: &Context) -> Option<NeededDevices> {
+        if let Phase::RecoveringTail(recovery) = &self.phase {
+            return recovery.find_needed_devices(&self.roster);
+        }
+        if matches!(self.phase, Phase::CommittingRestorePoint(_)) && self.proposer.is_idle() {
+            // The epoch's first value is not proposed yet, so any eligible device can join its sets.
+            return NeededDevices::find_site_shortfall(context.presence.count_eligible_devices())
+                .or_else(|| self.find_needed_ensemble_members());
+        }
+        find_needed_voters(&self.proposer.newest_value().membership, |voter| self.is_online(voter))
+            .or_else(|| self.find_needed_ensemble_members())
+    }
+
+    pub(super) fn find_needed_ensemble_members(&self) -> Option<NeededDevices> {
+        let extent = self.replicator.as_ref()?.extent();
+        let members = list_member_statuses(extent.iter_named_members(), |member| self.is_online(member));
+        NeededDevices::find_shortfall(members, extent.ensemble.write_quorum)
+    }
+}
+
+fn get_restore_progress(context: &Context) -> RestoreProgress {
+    context.archive.get_status(context.now, &context.presence).restore.map_or_else(
+        RestoreProgress::default,
+        |restore| RestoreProgress {
+            verified_bytes: restore.verified_bytes,
+            total_bytes: restore.total_bytes,
+            remaining_seconds: restore.remaining_seconds.and_then(|seconds| seconds.try_into().ok()),
+        },
+    )
+}

@@ -1,0 +1,272 @@
+//! The time for which a server holds one certified epoch.
+//!
+//! This file routes events. `restore` takes the leadership from its certificate to serving, `reconfiguration` decides what
+//! to commit next, and `liveness` tracks which members are present.
+
+mod liveness;
+mod notices;
+mod proposer;
+mod reconfiguration;
+mod restore;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pallas_codec::entry::WritePosition;
+use pallas_codec::hash::Hash;
+use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse};
+use pallas_wire::client_message::{ClientReply, ClientRequest, ReadRefusal, SiteState};
+use pallas_wire::epoch_certificate::EpochCertificate;
+use pallas_wire::forced_recovery::LossReport;
+use pallas_wire::ids::{ConnectionId, Epoch, LogPoint, Member};
+use pallas_wire::message::{DeviceBody, ServerBody};
+use pallas_wire::register::RegisterValue;
+use pallas_wire::simulation::RareState;
+use pallas_wire::time::Instant;
+
+use self::notices::Notices;
+use self::proposer::Proposer;
+use self::reconfiguration::Reconfiguration;
+use crate::StoreEvent;
+use crate::context::Context;
+use crate::roster::Roster;
+use crate::service::Service;
+use crate::succession::election::ElectionResult;
+use crate::tail::{RecoveredTail, Replicator, TailRecovery};
+
+/// A sealed position or a membership goes to this many devices in each tick. Sent to 600 at once, a membership takes
+/// half a second of the link.
+const BROADCAST_DEVICES_PER_TICK: usize = 32;
+
+enum Phase {
+    /// Rule S5.
+    RecoveringTail(TailRecovery),
+    /// Rule S6: the batches with too few holders are saved on a new ensemble, then the restore point is committed.
+    CommittingRestorePoint(RecoveredTail),
+    /// Rule S7. The archive has been pulling stripes since the leadership began.
+    RestoringArchive(RecoveredTail),
+    /// The record store is applying the recovered writes, of `raw_bytes` in all.
+    ApplyingTail {
+        restore_point: LogPoint,
+        raw_bytes: u64,
+    },
+    Serving(Box<Service>),
+}
+
+pub(crate) struct Leadership {
+    certificate: Arc<EpochCertificate>,
+    phase: Phase,
+    roster: Roster,
+    proposer: Proposer,
+    /// Present once the restore point is decided and an ensemble is chosen.
+    replicator: Option<Replicator>,
+    reconfiguration: Reconfiguration,
+    notices: Notices,
+    /// The members that hold tail fragments which they will have to delete.
+    tail_holders: BTreeSet<Member>,
+    /// When to send each member whose storage was full its requests again.
+    retry_times: BTreeMap<Member, Instant>,
+    started_at: Instant,
+    /// The last time at which w members of the ensemble were online.
+    ensemble_available_at: Instant,
+    /// The earliest time and round of the next survey of round trips.
+    next_survey: (Instant, u64),
+}
+
+impl Leadership {
+    pub fn start(context: &mut Context, ElectionResult { certificate, adopted_value }: ElectionResult) -> Self {
+        let epoch = certificate.claim.epoch;
+        tracing::info!(epoch = u64::from(epoch), is_forced = certificate.order.is_some(), "won the epoch");
+        if adopted_value.membership.voter_sets.len() > 1 {
+            RareState::JointValueAdopted.record();
+        }
+        context.archive.start_epoch(context.now, &mut context.presence, epoch, adopted_value.archive.clone());
+        if let Some(order) = &certificate.order {
+            context.archive.permit_losses(order.request.lost_stripes.hashes.clone());
+        }
+        let excluded = certificate.order.as_ref().map(|order| order.request.get_excluded_members());
+        let mut leadership = Self {
+            certificate: Arc::new(certificate),
+            phase: Phase::RecoveringTail(TailRecovery::start(context, &adopted_value, excluded)),
+            roster: Roster::new(epoch),
+            reconfiguration: Reconfiguration::new(&adopted_value),
+            proposer: Proposer::new(adopted_value),
+            replicator: None,
+            notices: Notices::new(context.now),
+            tail_holders: BTreeSet::new(),
+            retry_times: BTreeMap::new(),
+            started_at: context.now,
+            ensemble_available_at: context.now,
+            next_survey: (context.now, liveness::ROUNDS_PER_SURVEY),
+        };
+        for connection in context.list_connections() {
+            leadership.send_certificate(context, connection);
+        }
+        leadership
+    }
+
+    /// Tells the devices to look for another server. They repeat their unanswered requests in the next epoch.
+    pub fn end(mut self, context: &mut Context) {
+        tracing::info!(epoch = u64::from(self.epoch()), "gave up the epoch");
+        self.set_site_state(context, SiteState::NoQuorum);
+        context.archive.stop_epoch(context.now, &mut context.presence);
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.roster.epoch()
+    }
+
+    /// The last committed value, or the adopted one before the first commit.
+    pub fn value(&self) -> &Arc<RegisterValue> {
+        self.proposer.value()
+    }
+
+    pub fn is_online(&self, member: &Member) -> bool {
+        self.roster.is_online(member)
+    }
+
+    /// Returns the saved and the sealed position.
+    pub fn get_positions(&self) -> (WritePosition, WritePosition) {
+        (self.notices.current().saved_position, self.notices.current().sealed_position)
+    }
+
+    pub fn count_salvaged_writes(&self, report: &LossReport) -> usize {
+        let Phase::Serving(service) = &self.phase else { return 0 };
+        report.quarantined_extents.iter().filter_map(|extent| service.salvage.write_counts.get(&extent.id)).sum()
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        match &self.phase {
+            Phase::Serving(service) => service.next_deadline(),
+            _ => None,
+        }
+    }
+
+    /// Shows the certificate on `connection`, once its device has reported (rule S4).
+    pub fn send_certificate(&mut self, context: &mut Context, connection: ConnectionId) {
+        let epoch = self.epoch();
+        let Some(session) = context.sessions.get_mut(&connection) else { return };
+        let Some(report) = &session.report else { return };
+        let is_foreign = report.genesis.is_some_and(|genesis| genesis != self.certificate.membership.genesis);
+        if !is_foreign && std::mem::replace(&mut session.certified_epoch, epoch) != epoch {
+            let certificate = (report.epochs.certified != epoch).then(|| self.certificate.clone());
+            context.send_fenced(connection, epoch, ServerBody::Acceptor(AcceptorRequest::Certify(certificate)));
+        }
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, connection: ConnectionId, body: DeviceBody) {
+        // Any message of this epoch shows that the device has accepted the certificate, even one that overtook its
+        // `Certified` response.
+        let Some(member) = self.roster.get_member(connection).or_else(|| self.admit_device(context, connection)) else {
+            return;
+        };
+        self.roster.record_message(context, connection, member);
+        match body {
+            // Fragments are requested on the active connection, so the inventory of a clone on another does not apply.
+            DeviceBody::Acceptor(AcceptorResponse::TailInventory { .. })
+                if !self.roster.is_active(connection, &member) => {}
+            DeviceBody::Acceptor(response) => self.handle_response(context, member, response),
+            DeviceBody::Holder(response) => {
+                context.archive.on_message(context.now, &mut context.presence, member, response)
+            }
+            DeviceBody::Client(request) => self.handle_client_request(context, connection, request),
+        }
+    }
+
+    fn handle_response(&mut self, context: &mut Context, member: Member, response: AcceptorResponse) {
+        match response {
+            AcceptorResponse::Promised(_) | AcceptorResponse::Certified => {}
+            AcceptorResponse::Heartbeat => self.roster.record_heartbeat_response(context, member),
+            AcceptorResponse::Accepted(version) => self.proposer.on_accepted(member, version),
+            AcceptorResponse::Appended { extent, round, positions } => {
+                if let Some(replicator) = self.replicator.as_mut().filter(|current| current.extent().id == extent) {
+                    replicator.on_appended(context, &self.roster, member, round, &positions);
+                }
+            }
+            AcceptorResponse::TailInventory { .. } | AcceptorResponse::TailFragments { .. } => match &mut self.phase {
+                Phase::RecoveringTail(recovery) => recovery.handle_response(context, &self.roster, member, &response),
+                Phase::Serving(service) => service.salvage.handle_response(context, &self.roster, member, &response),
+                _ => {}
+            },
+            AcceptorResponse::StorageFull => self.on_storage_full(context, member),
+        }
+    }
+
+    fn handle_client_request(&mut self, context: &mut Context, connection: ConnectionId, request: ClientRequest) {
+        let is_revoked = self.is_revoked(context, connection);
+        match (request, &mut self.phase, &self.replicator) {
+            (ClientRequest::WatchSaved(position), ..) => {
+                self.notices.watch_saved(context, &self.roster, connection, position);
+            }
+            (ClientRequest::WatchSealed(position), ..) => {
+                self.notices.watch_sealed(context, &self.roster, connection, position);
+            }
+            (request, Phase::Serving(service), Some(replicator)) if !is_revoked => {
+                service.handle_request(context, &self.roster, replicator, connection, request);
+            }
+            (ClientRequest::Read(request), ..) => {
+                let result = Err(if is_revoked { ReadRefusal::Forbidden } else { ReadRefusal::Restoring });
+                self.roster.send_reply(context, connection, ClientReply::Read { read_id: request.read_id, result });
+            }
+            // A revoked device's writes stay in its outbox (rule I4). No other device offers any before `Serving`.
+            _ => {}
+        }
+    }
+
+    pub fn on_disconnected(&mut self, context: &mut Context, connection: ConnectionId) {
+        self.roster.remove_connection(context, connection);
+        self.notices.remove_connection(connection);
+        if let Phase::Serving(service) = &mut self.phase {
+            service.remove_connection(connection);
+        }
+    }
+
+    pub fn on_batch_durable(&mut self, hash: Hash) {
+        if let Some(replicator) = &mut self.replicator {
+            replicator.on_batch_durable(hash);
+        }
+    }
+
+    pub fn on_batches_loaded(&mut self, context: &mut Context, batches: Vec<Bytes>) {
+        if let Phase::RecoveringTail(recovery) = &mut self.phase {
+            recovery.use_local_batches(context, &self.roster, batches);
+        }
+    }
+
+    pub fn on_store_event(&mut self, context: &mut Context, event: StoreEvent) {
+        match (event, &mut self.phase) {
+            (StoreEvent::TailRestored { last_writes }, _) => self.start_serving(context, &last_writes),
+            (StoreEvent::Applied(receipts), Phase::Serving(service)) => {
+                if let Some(position) = service.on_applied(context, &self.roster, receipts) {
+                    self.notices.raise_saved_position(context, &self.roster, position);
+                }
+            }
+            (StoreEvent::ReceiptsFound { lookup, receipts }, Phase::Serving(service)) => {
+                service.on_receipts_found(context, &self.roster, lookup, receipts);
+            }
+            (StoreEvent::Answered { connection, read_id, result }, Phase::Serving(service)) => {
+                service.reads.finish_read(context, &self.roster, connection, read_id, result);
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes every step that the last event has made possible.
+    pub fn run_due_work(&mut self, context: &mut Context) {
+        for member in self.roster.take_arrivals() {
+            self.resend_requests(context, member);
+        }
+        if let Some(change) = self.proposer.poll_commit(context.now) {
+            self.on_committed(context, change);
+        }
+        self.advance_restore(context);
+        if let (Phase::Serving(service), Some(replicator)) = (&mut self.phase, &mut self.replicator) {
+            service.run_due_work(context, &self.roster, replicator);
+        }
+        self.propose_next_change(context);
+        while let Some((member, request)) = context.archive.poll_message() {
+            self.roster.send_body(context, member, ServerBody::Holder(request));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Telling devices the site's state. An idle device hears nothing while that state stays the same.
+
+use std::collections::BTreeMap;
+use std::mem::discriminant;
+use std::time::Duration;
+
+use pallas_codec::entry::WritePosition;
+use pallas_wire::client_message::{ClientReply, RestoreProgress, SiteNotice, SiteState};
+use pallas_wire::ids::ConnectionId;
+use pallas_wire::time::Instant;
+
+use super::BROADCAST_DEVICES_PER_TICK;
+use crate::context::Context;
+use crate::roster::Roster;
+use crate::service::INITIAL_CREDIT_BYTES;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The lowest position that each connection is waiting for.
+#[derive(Debug, Default)]
+struct Watches(BTreeMap<ConnectionId, WritePosition>);
+
+impl Watches {
+    fn insert(&mut self, connection: ConnectionId, position: WritePosition) {
+        self.0.entry(connection).and_modify(|watched| *watched = position.min(*watched)).or_insert(position);
+    }
+
+    fn take_reached(&mut self, position: WritePosition, limit: usize) -> Vec<ConnectionId> {
+        self.0.extract_if(.., |_, watched| *watched <= position).take(limit).map(|(connection, _)| connection).collect()
+    }
+}
+
+#[derive(Debug)]
+pub struct Notices {
+    /// Its positions stay 0 until the epoch's first commit (rule S6).
+    current: SiteNotice,
+    saved_watches: Watches,
+    sealed_watches: Watches,
+    last_broadcast_at: Instant,
+}
+
+impl Notices {
+    pub fn new(now: Instant) -> Self {
+        let current = SiteNotice {
+            number: 0,
+            state: SiteState::Restoring(RestoreProgress::default()),
+            saved_position: WritePosition::default(),
+            sealed_position: WritePosition::default(),
+            credit_bytes: INITIAL_CREDIT_BYTES,
+        };
+        Self { current, saved_watches: Watches::default(), sealed_watches: Watches::default(), last_broadcast_at: now }
+    }
+
+    pub fn current(&self) -> &SiteNotice {
+        &self.current
+    }
+
+    pub fn send_notice(&mut self, context: &mut Context, roster: &Roster, connection: ConnectionId) {
+        self.current.number += 1;
+        roster.send_reply(context, connection, ClientReply::Notice(self.current));
+    }
+
+    /// Tells every device of a new state at once, and of restore progress at intervals.
+    pub fn set_state(&mut self, context: &mut Context, roster: &Roster, state: SiteState) {
+        let is_progress_due =
+            matches!(state, SiteState::Restoring(_)) && context.now - self.last_broadcast_at >= PROGRESS_INTERVAL;
+        let previous_state = std::mem::replace(&mut self.current.state, state);
+        if is_progress_due || discriminant(&state) != discriminant(&previous_state) {
+            self.last_broadcast_at = context.now;
+            roster.iter_connections().for_each(|(connection, _)| self.send_notice(context, roster, connection));
+        }
+    }
+
+    pub fn raise_saved_position(&mut self, context: &mut Context, roster: &Roster, position: WritePosition) {
+        self.current.saved_position = self.current.saved_position.max(position);
+        for connection in self.saved_watches.take_reached(self.current.saved_position, usize::MAX) {
+            self.send_notice(context, roster, connection);
+        }
+    }
+
+    pub fn raise_sealed_position(&mut self, context: &mut Context, roster: &Roster, position: WritePosition) {
+        self.current.sealed_position = position;
+        self.raise_saved_position(context, roster, position);
+        self.answer_sealed_watches(context, roster);
+    }
+
+    pub fn answer_sealed_watches(&mut self, context: &mut Context, roster: &Roster) {
+        for connection in self.sealed_watches.take_reached(self.current.sealed_position, BROADCAST_DEVICES_PER_TICK) {
+            self.send_notice(context, roster, connection);
+        }
+    }
+
+    pub fn watch_saved(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        connection: ConnectionId,
+        position: WritePosition,
+    ) {
+        self.saved_watches.insert(connection, position);
+        self.raise_saved_position(context, roster, self.current.saved_position);
+    }
+
+    pub fn watch_sealed(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        connection: ConnectionId,
+        position: WritePosition,
+    ) {
+        if position <= self.current.sealed_position {
+            self.send_notice(context, roster, connection);
+        } else {
+            self.sealed_watches.insert(connection, position);
+        }
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.saved_watches.0.remove(&connection);
+        self.sealed_watches.0.remove(&connection);
+    }
+}

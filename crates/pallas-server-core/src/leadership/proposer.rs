@@ -1,0 +1,152 @@
+//! Committing register values, one at a time (rules R2 and R3).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pallas_wire::acceptor_message::AcceptorRequest;
+use pallas_wire::ids::Member;
+use pallas_wire::quorum::FAULT_BOUND;
+use pallas_wire::register::{RegisterValue, Version};
+use pallas_wire::time::Instant;
+use rand::seq::IndexedRandom;
+
+use crate::context::Context;
+use crate::roster::Roster;
+
+/// How many devices outside the voter set get a copy of each value.
+///
+/// The voters are often tablets in one room. If all of them are destroyed, a forced recovery finds the manifest only
+/// through a witness.
+const WITNESS_COUNT: usize = 12;
+
+/// How long a new archive root waits for f + 1 witnesses, before outboxes and the old manifest are released.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a proposal changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    RestorePoint,
+    Archive,
+    Ensemble,
+    JointVoters,
+    FinalVoters,
+    Revocations,
+}
+
+#[derive(Debug)]
+struct Proposal {
+    value: Arc<RegisterValue>,
+    change: Change,
+    proposed_at: Instant,
+}
+
+#[derive(Debug)]
+pub struct Proposer {
+    /// The last committed value, or the adopted one before the epoch's first commit.
+    value: Arc<RegisterValue>,
+    proposal: Option<Proposal>,
+    proposal_count: u64,
+    /// The newest version of this epoch that each member has accepted.
+    accepted: BTreeMap<Member, Version>,
+    witnesses: BTreeSet<Member>,
+}
+
+impl Proposer {
+    pub fn new(adopted_value: Arc<RegisterValue>) -> Self {
+        Self {
+            value: adopted_value,
+            proposal: None,
+            proposal_count: 0,
+            accepted: BTreeMap::new(),
+            witnesses: BTreeSet::new(),
+        }
+    }
+
+    pub fn value(&self) -> &Arc<RegisterValue> {
+        &self.value
+    }
+
+    /// The outstanding proposal's value, or else [`Self::value`].
+    pub fn newest_value(&self) -> &Arc<RegisterValue> {
+        self.proposal.as_ref().map_or(&self.value, |proposal| &proposal.value)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.proposal.is_none()
+    }
+
+    pub fn get_accepted_version(&self, member: &Member) -> Version {
+        self.accepted.get(member).copied().unwrap_or_default()
+    }
+
+    /// Proposes the successor of the current value that `edit` creates. The proposal is never withdrawn.
+    pub fn propose(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        change: Change,
+        edit: impl FnOnce(&mut RegisterValue),
+    ) {
+        assert!(self.is_idle(), "rule R3 allows one outstanding proposal");
+        self.proposal_count += 1;
+        let mut value = RegisterValue::clone(&self.value);
+        edit(&mut value);
+        value.membership.version = Version { epoch: roster.epoch(), counter: self.proposal_count };
+        let recipients: BTreeSet<Member> =
+            value.membership.iter_voters().chain(self.witnesses.iter().copied()).collect();
+        self.proposal = Some(Proposal { value: Arc::new(value), change, proposed_at: context.now });
+        recipients.into_iter().for_each(|member| self.send_value(context, roster, member));
+        self.replace_witnesses(context, roster);
+    }
+
+    /// Sends this epoch's newest value to `member`, if it is a voter or witness that lacks it.
+    pub fn send_value(&self, context: &mut Context, roster: &Roster, member: Member) {
+        let value = self.newest_value();
+        let is_recipient = value.membership.is_voter(&member) || self.witnesses.contains(&member);
+        if is_recipient && self.proposal_count > 0 && self.get_accepted_version(&member) < value.version() {
+            roster.send_request(context, member, AcceptorRequest::Accept(value.clone()));
+        }
+    }
+
+    pub fn on_accepted(&mut self, member: Member, version: Version) {
+        self.accepted.insert(member, version.max(self.get_accepted_version(&member)));
+    }
+
+    /// Forgets what a member with a regressed store had accepted.
+    pub fn forget_member(&mut self, member: &Member) {
+        self.accepted.remove(member);
+    }
+
+    /// Returns the change of the outstanding proposal once it is committed.
+    pub fn poll_commit(&mut self, now: Instant) -> Option<Change> {
+        let proposal = self.proposal.as_ref()?;
+        let has_accepted = |member: &Member| self.get_accepted_version(member) == proposal.value.version();
+        let witness_count = self.witnesses.iter().filter(|witness| has_accepted(witness)).count();
+        let is_witnessed = proposal.change != Change::Archive
+            || witness_count >= self.witnesses.len().min(FAULT_BOUND + 1)
+            || now - proposal.proposed_at >= WITNESS_TIMEOUT;
+        if !is_witnessed || !proposal.value.membership.has_quorum(has_accepted) {
+            return None;
+        }
+        let Proposal { value, change, .. } = self.proposal.take()?;
+        self.value = value;
+        Some(change)
+    }
+
+    /// Replaces the witnesses that have left or become voters with random online devices.
+    pub fn replace_witnesses(&mut self, context: &mut Context, roster: &Roster) {
+        let value = self.newest_value().clone();
+        self.witnesses.retain(|witness| roster.is_online(witness) && !value.membership.is_voter(witness));
+        let missing_count = WITNESS_COUNT - self.witnesses.len();
+        if missing_count == 0 {
+            return;
+        }
+        let mut eligible = roster.list_online_members();
+        eligible.retain(|member| !value.membership.is_voter(member) && !self.witnesses.contains(member));
+        for &witness in eligible.choose_multiple(&mut context.rng, missing_count) {
+            self.witnesses.insert(witness);
+            self.send_value(context, roster, witness);
+        }
+    }
+}

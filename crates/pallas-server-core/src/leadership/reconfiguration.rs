@@ -1,0 +1,282 @@
+//! The commits after an epoch's first: ensemble and voter changes, revocations and archive roots (rules R3, T3, I4).
+
+use std::sync::Arc;
+
+use pallas_wire::acceptor_message::{AcceptorRequest, TailTrim};
+use pallas_wire::client_message::ClientReply;
+use pallas_wire::identity::{Revocation, RevocationList};
+use pallas_wire::ids::{ConnectionId, LogPoint, Member};
+use pallas_wire::message::ServerBody;
+use pallas_wire::quorum::{Ensemble, GENESIS_VOTER_COUNT, QUORUM_CONTACT_TIMEOUT};
+use pallas_wire::register::{Extent, ExtentId, RegisterValue, Version, VoterSet};
+use pallas_wire::simulation::{Mutation, RareState};
+use pallas_wire::time::Instant;
+
+use super::proposer::Change;
+use super::{BROADCAST_DEVICES_PER_TICK, Leadership, Phase};
+use crate::Effect;
+use crate::context::Context;
+use crate::membership::selection::create_ensemble;
+use crate::roster::Roster;
+
+/// A voter set or ensemble whose members have been pinged.
+///
+/// An idle device may have left long before its connection times out, and a proposal cannot be withdrawn. So a set
+/// is proposed only with members that have answered.
+#[derive(Debug)]
+struct Nomination {
+    members: Vec<Member>,
+    /// The absent devices that fill up a voter set while fewer than 7 devices are online.
+    padding: Vec<Member>,
+    pinged_at: Instant,
+}
+
+impl Nomination {
+    fn start(context: &mut Context, roster: &mut Roster, members: Vec<Member>) -> Self {
+        let (members, padding): (Vec<_>, _) = members.into_iter().partition(|member| roster.is_online(member));
+        roster.ping_members(context, &members);
+        Self { members, padding, pinged_at: context.now }
+    }
+
+    /// Once every member has answered or timed out, takes those that have answered, unless they are too few.
+    ///
+    /// While a shift leaves, some member of a large set is always absent, so waiting for a complete set would let the
+    /// current one lose its quorum.
+    fn poll(slot: &mut Option<Self>, context: &mut Context, roster: &mut Roster) -> Option<Vec<Member>> {
+        slot.take_if(|nomination| context.now - nomination.pinged_at > QUORUM_CONTACT_TIMEOUT);
+        let Self { mut members, padding, .. } = slot.take_if(|Self { members, pinged_at, .. }| {
+            members.iter().all(|member| !roster.is_online(member) || roster.is_heard_since(member, *pinged_at))
+        })?;
+        if members.extract_if(.., |member| !roster.is_online(member)).count() == 0 {
+            return Some([members, padding].concat());
+        }
+        // Devices leave in groups. Testing them all at once keeps the absent ones out of the next nomination.
+        roster.ping_members(context, &roster.list_online_members());
+        (members.len() >= GENESIS_VOTER_COUNT).then_some(members)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Reconfiguration {
+    ensemble: Option<Nomination>,
+    voters: Option<Nomination>,
+    /// The committed revocations and those that wait for a commit. All of them block clients at once.
+    revocations: RevocationList,
+    has_new_revocations: bool,
+    extent_count: u64,
+    /// The connections that have not been sent the last change of membership.
+    uninformed_connections: Vec<ConnectionId>,
+    /// The version of the last commit that every device must learn of.
+    pub last_membership_change: Version,
+}
+
+impl Reconfiguration {
+    pub fn new(adopted_value: &RegisterValue) -> Self {
+        Self {
+            ensemble: None,
+            voters: None,
+            revocations: adopted_value.membership.revocations.clone(),
+            has_new_revocations: false,
+            extent_count: 0,
+            uninformed_connections: Vec::new(),
+            last_membership_change: Version::default(),
+        }
+    }
+
+    pub fn poll_ensemble(&mut self, context: &mut Context, roster: &mut Roster) -> Option<Ensemble> {
+        Nomination::poll(&mut self.ensemble, context, roster).map(create_ensemble)
+    }
+
+    /// Returns a new open extent that continues the log after `previous_end`.
+    pub fn create_extent(&mut self, roster: &Roster, ensemble: Ensemble, previous_end: LogPoint) -> Extent {
+        self.extent_count += 1;
+        Extent {
+            id: ExtentId { epoch: roster.epoch(), counter: self.extent_count },
+            member_names: ensemble.members.iter().map(|member| roster.get_name(member)).collect(),
+            ensemble,
+            start: previous_end.batch.next(),
+            end: None,
+        }
+    }
+}
+
+impl Leadership {
+    fn is_restore_point_committed(&self) -> bool {
+        self.value().version().epoch == self.epoch()
+    }
+
+    /// Asks the set selection whether the ensemble or the voters should change, and pings the sets that it names.
+    pub(super) fn nominate_members(&mut self, context: &mut Context) {
+        if !self.proposer.is_idle() || matches!(self.phase, Phase::RecoveringTail(_)) {
+            return;
+        }
+        if self.reconfiguration.ensemble.is_none() {
+            let current = self.replicator.as_ref().map(|replicator| &replicator.extent().ensemble);
+            let selected = context.select_ensemble(current);
+            self.reconfiguration.ensemble =
+                selected.map(|set| Nomination::start(context, &mut self.roster, set.members));
+        }
+        if self.reconfiguration.voters.is_none() && self.is_restore_point_committed() {
+            let current: Vec<Member> = self.value().membership.iter_voters().collect();
+            let selected = context.select_voters(&current);
+            self.reconfiguration.voters = selected.map(|set| Nomination::start(context, &mut self.roster, set));
+        }
+    }
+
+    /// Proposes the most urgent change, if no proposal is outstanding.
+    pub(super) fn propose_next_change(&mut self, context: &mut Context) {
+        if !self.proposer.is_idle() || !self.is_restore_point_committed() {
+            return;
+        }
+        if self.value().membership.voter_sets.len() > 1 {
+            self.proposer.propose(context, &self.roster, Change::FinalVoters, |value| {
+                value.membership.voter_sets.remove(0);
+            });
+        } else if let Some(ensemble) = self.reconfiguration.poll_ensemble(context, &mut self.roster) {
+            self.propose_ensemble(context, ensemble);
+        } else if let Some(voters) = Nomination::poll(&mut self.reconfiguration.voters, context, &mut self.roster) {
+            self.propose_voters(context, &voters);
+        } else if std::mem::take(&mut self.reconfiguration.has_new_revocations) {
+            self.proposer.propose(context, &self.roster, Change::Revocations, |value| {
+                value.membership.revocations = self.reconfiguration.revocations.clone();
+            });
+        } else if let Some(root) = context.archive.take_proposal(context.now, &mut context.presence) {
+            self.proposer.propose(context, &self.roster, Change::Archive, |value| value.set_archive(root));
+        }
+    }
+
+    /// A set that is proposed without a quorum online may itself have left by the time that the proposal can commit.
+    fn can_commit_now(&self) -> bool {
+        self.value().membership.has_quorum(|voter| self.is_online(voter))
+    }
+
+    fn propose_ensemble(&mut self, context: &mut Context, ensemble: Ensemble) {
+        let can_commit_now = self.can_commit_now();
+        let Some(replicator) = self.replicator.as_mut().filter(|_| can_commit_now) else { return };
+        let current = &replicator.extent().ensemble;
+        if current.members.iter().filter(|member| self.roster.is_online(member)).count() <= current.write_quorum {
+            context.archive.request_seal(context.now, &mut context.presence);
+        }
+        replicator.suspend();
+        let end = replicator.saved();
+        self.tail_holders.extend(&ensemble.members);
+        let extent = self.reconfiguration.create_extent(&self.roster, ensemble, end);
+        self.proposer.propose(context, &self.roster, Change::Ensemble, |value| value.open_extent(end, extent));
+    }
+
+    fn propose_voters(&mut self, context: &mut Context, voters: &[Member]) {
+        if self.can_commit_now() {
+            let voters = Self::create_voter_set(context, voters);
+            self.proposer.propose(context, &self.roster, Change::JointVoters, |value| {
+                value.membership.voter_sets.retain(|_| !Mutation::SkipJointVoters.is_enabled());
+                value.membership.voter_sets.push(voters);
+            });
+        }
+    }
+
+    pub(super) fn create_voter_set(context: &Context, members: &[Member]) -> VoterSet {
+        members.iter().map(|member| (*member, context.presence.get_name((*member).into()).into())).collect()
+    }
+
+    pub(super) fn on_committed(&mut self, context: &mut Context, change: Change) {
+        tracing::debug!(?change, counter = self.value().version().counter, "committed a register value");
+        context.archive.set_register_value(self.value());
+        match change {
+            Change::RestorePoint => self.on_restore_point_committed(context),
+            Change::Archive => {
+                context.archive.on_committed(context.now, &mut context.presence);
+                self.release_sealed_batches(context);
+            }
+            Change::Ensemble => {
+                RareState::EnsembleChanged.record();
+                if let (Some(replicator), Some(extent)) = (&mut self.replicator, self.proposer.value().extents.last()) {
+                    replicator.replace_extent(context, &self.roster, extent.clone());
+                }
+            }
+            Change::JointVoters => RareState::VotersChanged.record(),
+            Change::FinalVoters | Change::Revocations => self.announce_membership(context),
+        }
+    }
+
+    pub(super) fn announce_membership(&mut self, context: &mut Context) {
+        let membership = &self.proposer.value().membership;
+        let others = self.roster.iter_connections().filter(|(_, member)| !membership.is_voter(member));
+        self.reconfiguration.last_membership_change = membership.version;
+        self.reconfiguration.uninformed_connections = others.map(|(connection, _)| connection).collect();
+        self.continue_announcement(context);
+    }
+
+    pub(super) fn continue_announcement(&mut self, context: &mut Context) {
+        let connections = &mut self.reconfiguration.uninformed_connections;
+        for connection in connections.split_off(connections.len().saturating_sub(BROADCAST_DEVICES_PER_TICK)) {
+            let request = AcceptorRequest::UpdateMembership(Arc::new(self.value().membership.clone()));
+            context.send_fenced(connection, self.epoch(), ServerBody::Acceptor(request));
+        }
+    }
+
+    /// Lets outboxes, ensembles and the local batch log drop what the committed value has sealed (rules W3 and D2).
+    pub(super) fn release_sealed_batches(&mut self, context: &mut Context) {
+        let Some(trim) = self.get_tail_trim() else { return };
+        let value = self.proposer.value();
+        for &holder in &self.tail_holders {
+            self.roster.send_request(context, holder, AcceptorRequest::TrimTail(trim));
+        }
+        self.tail_holders = value.extents.iter().flat_map(|extent| &extent.ensemble.members).copied().collect();
+        context.emit_effect(Effect::TrimBatches(value.archive.sealed.batch));
+        self.notices.raise_sealed_position(context, &self.roster, value.archive.sealed.write);
+        if let Phase::Serving(service) = &mut self.phase {
+            service.on_sealed(value.archive.sealed);
+        }
+    }
+
+    /// Returns what tail holders may delete. An adopted value may be uncommitted, so it deletes nothing.
+    pub(super) fn get_tail_trim(&self) -> Option<TailTrim> {
+        let value = self.is_restore_point_committed().then(|| self.value())?;
+        let sealed = if Mutation::TrimUnsealedTail.is_enabled() {
+            self.replicator.as_ref()?.saved()
+        } else {
+            value.archive.sealed
+        };
+        Some(TailTrim {
+            min_generation: value.loss_reports.last().map_or(0, |report| report.epoch.generation),
+            sealed: sealed.batch,
+            extent_floor: value.extents.first()?.id,
+        })
+    }
+
+    /// Adds a verified revocation, and returns whether its key is revoked now.
+    pub fn add_revocation(&mut self, context: &mut Context, revocation: Revocation) -> bool {
+        let key = revocation.key;
+        self.reconfiguration.has_new_revocations |= self.reconfiguration.revocations.insert(revocation);
+        self.authorize_devices(context);
+        self.reconfiguration.revocations.contains(key)
+    }
+
+    pub(super) fn authorize_devices(&mut self, context: &mut Context) {
+        for (connection, member) in self.roster.iter_connections().collect::<Vec<_>>() {
+            self.authorize_device(context, connection, member);
+        }
+    }
+
+    /// Blocks and notifies the device on `connection` if it is revoked, and otherwise marks its invitation as used.
+    pub(super) fn authorize_device(&mut self, context: &mut Context, connection: ConnectionId, member: Member) {
+        let is_revoked = self.is_revoked(context, connection);
+        if is_revoked {
+            context.archive.on_member_revoked(context.now, &mut context.presence, member);
+            self.roster.send_reply(context, connection, ClientReply::Revoked);
+        }
+        match (&mut self.phase, context.sessions.get(&connection)) {
+            (Phase::Serving(service), _) if is_revoked => service.remove_connection(connection),
+            (Phase::Serving(service), Some(session)) => service.record_enrolment(&session.peer),
+            _ => {}
+        }
+    }
+
+    /// A device whose enrolment is refused counts as revoked.
+    pub(super) fn is_revoked(&self, context: &Context, connection: ConnectionId) -> bool {
+        let Some(session) = context.sessions.get(&connection) else { return false };
+        let revocations = &self.reconfiguration.revocations;
+        revocations.is_revoked(&session.peer)
+            || matches!(&self.phase, Phase::Serving(service) if service.is_enrolment_refused(revocations, &session.peer))
+    }
+}

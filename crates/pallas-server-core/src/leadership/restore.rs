@@ -1,0 +1,139 @@
+//! The steps from a leadership's certificate to serving (rules S5 to S7).
+
+use std::mem::take;
+
+use pallas_codec::entry::WriteId;
+use pallas_wire::forced_recovery::{LossReport, RecoveryRequest};
+use pallas_wire::quorum::Ensemble;
+use pallas_wire::register::{EpochStart, VoterSet};
+use pallas_wire::simulation::{Mutation, RareState};
+
+use super::proposer::Change;
+use super::{Leadership, Phase};
+use crate::context::Context;
+use crate::service::{Service, measure_raw_bytes};
+use crate::tail::Replicator;
+use crate::{Effect, StoreEffect};
+
+/// Bounds the size of the register value. No decision depends on the history: hashes identify stale local data.
+const MAX_EPOCH_HISTORY: usize = 32;
+
+impl Leadership {
+    pub(super) fn advance_restore(&mut self, context: &mut Context) {
+        if let Phase::RecoveringTail(recovery) = &mut self.phase
+            && let Some(tail) = recovery.poll_tail(context, &self.roster)
+        {
+            tracing::info!(
+                batch_count = tail.batches.len(),
+                rewritten_batch_count = tail.restore_point.batch.0 - tail.placed_end.batch.0,
+                restore_point = tail.restore_point.write.0,
+                "recovered the tail"
+            );
+            self.phase = Phase::CommittingRestorePoint(tail);
+            self.nominate_members(context);
+        }
+        if matches!(self.phase, Phase::CommittingRestorePoint(_)) && self.proposer.is_idle() {
+            if let Some(ensemble) = self.reconfiguration.poll_ensemble(context, &mut self.roster) {
+                self.rewrite_unplaced_batches(context, ensemble);
+            }
+            self.propose_restore_point(context);
+        }
+        if let Phase::RestoringArchive(tail) = &mut self.phase
+            && (context.archive.is_restored() || Mutation::ServeBeforeVerification.is_enabled())
+        {
+            let writes: Vec<_> = take(&mut tail.batches).into_iter().flat_map(|batch| batch.writes).collect();
+            self.phase =
+                Phase::ApplyingTail { restore_point: tail.restore_point, raw_bytes: measure_raw_bytes(&writes) };
+            let effect = StoreEffect::RestoreTail { sealed: self.value().archive.sealed.write, writes };
+            context.emit_effect(Effect::Store { epoch: self.epoch(), effect });
+        }
+    }
+
+    /// Sends the batches that have too few holders, unchanged, to `ensemble` as the start of a new extent.
+    ///
+    /// No value lists that extent yet, so another ensemble can take its place without a commit.
+    fn rewrite_unplaced_batches(&mut self, context: &mut Context, ensemble: Ensemble) {
+        let Phase::CommittingRestorePoint(tail) = &self.phase else { return };
+        self.tail_holders.extend(&ensemble.members);
+        let extent = self.reconfiguration.create_extent(&self.roster, ensemble, tail.placed_end);
+        let replicator = self.replicator.insert(Replicator::new(extent, tail.placed_end));
+        for batch in tail.batches.iter().filter(|batch| batch.end.batch > tail.placed_end.batch) {
+            replicator.push_batch(context, batch.clone(), true);
+        }
+        if !replicator.is_drained() {
+            RareState::TailRewritten.record();
+            replicator.start_round(context, &self.roster);
+        }
+    }
+
+    /// Proposes the epoch's first value, once w members hold each rewritten batch (rule S6).
+    fn propose_restore_point(&mut self, context: &mut Context) -> Option<()> {
+        let replicator = self.replicator.as_mut()?;
+        while replicator.pop_saved_batch().is_some() {}
+        let extent = replicator.is_drained().then(|| replicator.extent().clone())?;
+        let Phase::CommittingRestorePoint(tail) = &self.phase else { return None };
+        let start = EpochStart { epoch: self.epoch(), restore_point: tail.restore_point.write };
+        let request = self.certificate.order.as_ref().map(|order| &order.request);
+        // The commit overwrites older values, which a rollback needs if the root of the manifest is lost.
+        if request.is_some() && !context.archive.is_root_read() {
+            return None;
+        }
+        let voter_sets = self.select_first_voter_sets(context, request)?;
+        let loss_report = request.map(|request| LossReport {
+            epoch: start.epoch,
+            excluded_devices: request.excluded.values().cloned().collect(),
+            restore_point: start.restore_point,
+            incomplete_ranges: request.lost_stripes.segment_ranges.clone(),
+            quarantined_extents: tail.abandoned_extents.clone(),
+        });
+        let format_version = context.config.archive.format_version;
+        self.proposer.propose(context, &self.roster, Change::RestorePoint, |value| {
+            value.membership.voter_sets = voter_sets;
+            value.membership.format_version = format_version;
+            value.open_extent(tail.placed_end, extent);
+            value.epoch_history.push(start);
+            value.epoch_history.drain(..value.epoch_history.len().saturating_sub(MAX_EPOCH_HISTORY));
+            value.loss_reports.extend(loss_report);
+        });
+        Some(())
+    }
+
+    /// Returns the adopted voter sets (rule R3), unless a recovery order has left them without a quorum.
+    fn select_first_voter_sets(
+        &self,
+        context: &mut Context,
+        request: Option<&RecoveryRequest>,
+    ) -> Option<Vec<VoterSet>> {
+        let membership = &self.value().membership;
+        if request.is_none_or(|request| membership.has_quorum(|voter| !request.excluded.contains_key(voter))) {
+            return Some(membership.voter_sets.clone());
+        }
+        let voters = context.select_voters(&[])?;
+        Some(vec![Self::create_voter_set(context, &voters)])
+    }
+
+    pub(super) fn on_restore_point_committed(&mut self, context: &mut Context) {
+        let Phase::CommittingRestorePoint(tail) = &mut self.phase else { return };
+        tracing::info!(restore_point = tail.restore_point.write.0, "committed the restore point");
+        self.notices.raise_saved_position(context, &self.roster, tail.restore_point.write);
+        self.phase = Phase::RestoringArchive(take(tail));
+        self.release_sealed_batches(context);
+        if self.certificate.order.is_some() {
+            RareState::ForcedRecovery.record();
+            self.announce_membership(context);
+        }
+    }
+
+    pub(super) fn start_serving(&mut self, context: &mut Context, last_writes: &[WriteId]) {
+        let Phase::ApplyingTail { restore_point, raw_bytes } = self.phase else { return };
+        tracing::info!(epoch = u64::from(self.epoch()), "serving");
+        context.archive.on_serving(context.now, &mut context.presence);
+        let mut service = Service::new(context, &self.roster, self.value(), restore_point, last_writes);
+        if restore_point.write > self.value().archive.sealed.write {
+            service.record_sealable(context, restore_point, raw_bytes);
+        }
+        self.phase = Phase::Serving(Box::new(service));
+        self.authorize_devices(context);
+        self.update_site_state(context);
+    }
+}

@@ -1,0 +1,29 @@
+//! The state machine of a server.
+//!
+//! Every start takes the same path, whether the disk is full, old or empty:
+//!
+//! 1. `succession` learns the newest register value from the devices' reports, and wins an epoch (rules S1 to S4).
+//! 2. `leadership` holds that epoch. It recovers the `tail`, restores the [`archive`], runs the `service` for clients,
+//!    and commits the voters and ensembles that [`membership`] selects.
+//! 3. A higher epoch or a failed disk ends the leadership (rule S8).
+
+pub mod archive;
+mod config;
+mod context;
+mod effect;
+mod leadership;
+pub mod membership;
+pub mod merge_policy;
+mod roster;
+mod server;
+mod service;
+mod status;
+mod succession;
+mod tail;
+
+pub use self::config::{GenesisState, ServerConfig};
+pub use self::effect::{Effect, Event, ReceiptLookup, StopReason, StoreEffect, StoreEvent};
+pub use self::server::{AdministrationError, Server};
+pub use self::status::{ForcedRecoveryStatus, MemberStatus, NeededDevices, ServerFault, ServerState, ServerStatus};
+#[cfg(feature = "simulation")]
+pub use self::tail::EncryptedBatch;

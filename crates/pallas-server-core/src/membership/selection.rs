@@ -1,0 +1,252 @@
+//! Chooses the voter set and the ensemble, and decides when to change them.
+
+use std::time::Duration;
+
+use pallas_wire::ids::Member;
+use pallas_wire::quorum::{Ensemble, FAULT_BOUND, GENESIS_VOTER_COUNT, get_voter_quorum};
+use pallas_wire::time::Instant;
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::ensemble_rank::{EnsembleRank, EnsembleRanking};
+use super::presence::{DeviceRecord, Presence};
+
+/// With this many stable devices online, a set consists of stable devices, padded to [`PADDED_SIZE`].
+const MIN_STABLE_COUNT: usize = 5;
+const PADDED_SIZE: usize = GENESIS_VOTER_COUNT;
+pub(crate) const MIN_ENSEMBLE_SIZE: usize = 1 + 2 * FAULT_BOUND;
+/// A member that has been absent for this long is replaced even if its set has enough margin.
+const ABSENCE_LIMIT: Duration = Duration::from_secs(60);
+/// At the start of an epoch, members need this long to connect. Until then their absence says nothing.
+const CONNECTION_GRACE: Duration = Duration::from_secs(2);
+/// Availabilities that differ by less are equal, so that chance spreads the burden of membership.
+const AVAILABILITY_STEP: f64 = 0.01;
+/// An absent member gives way to another absent device only if the availability of that is higher by this much.
+const MEMBER_AVAILABILITY_BONUS: f64 = 0.2;
+
+/// The sizes and quorum of one kind of set.
+struct SetRules<'a> {
+    /// With fewer devices online, no set is selected.
+    min_online_count: usize,
+    /// Absent devices are added if the set would otherwise be smaller.
+    min_size: usize,
+    max_size: usize,
+    /// Returns, for the size of a set, how many absences use up its margin.
+    get_margin: fn(usize) -> usize,
+    ranking: Option<&'a EnsembleRanking>,
+}
+
+/// One decision about a set.
+pub struct SetSelector<'a> {
+    pub presence: &'a Presence,
+    pub now: Instant,
+    /// False while a rebuilding server lacks the site's statistics. It then only replaces absent members.
+    pub has_statistics: bool,
+}
+
+struct Candidate<'a> {
+    device: &'a DeviceRecord,
+    /// Compared before `availability`.
+    class: CandidateClass,
+    availability: f64,
+    /// How many of the members selected so far leave together with this device.
+    correlated_member_count: u32,
+}
+
+/// The fields are in the order of their importance.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct CandidateClass {
+    is_healthy: bool,
+    is_awake: bool,
+    is_stable: bool,
+    ensemble_rank: EnsembleRank,
+    is_member: bool,
+    is_charging: bool,
+}
+
+impl Candidate<'_> {
+    fn get_rank(&self) -> (CandidateClass, u32) {
+        (
+            self.class,
+            (self.availability / f64::from(1 + self.correlated_member_count) / AVAILABILITY_STEP).round() as u32,
+        )
+    }
+
+    fn is_preferred(&self) -> bool {
+        self.class.is_healthy && self.class.is_awake
+    }
+}
+
+/// Returns an ensemble of `members`, with the k and w for its size.
+pub fn create_ensemble(members: Vec<Member>) -> Ensemble {
+    Ensemble { data_count: get_data_count(members.len()), write_quorum: get_write_quorum(members.len()), members }
+}
+
+fn get_data_count(ensemble_size: usize) -> usize {
+    (ensemble_size / 4).clamp(1, 3)
+}
+
+fn get_write_quorum(ensemble_size: usize) -> usize {
+    (get_data_count(ensemble_size) + 2 * FAULT_BOUND).max((2 * ensemble_size + 1) / 3)
+}
+
+fn get_voter_margin(voter_count: usize) -> usize {
+    voter_count.saturating_sub(get_voter_quorum(voter_count))
+}
+
+/// A spare needs n - w + k + f members (rule S5), and f more may fail with the server.
+fn get_ensemble_margin(ensemble_size: usize) -> usize {
+    get_write_quorum(ensemble_size) - get_data_count(ensemble_size) - 2 * FAULT_BOUND
+}
+
+impl SetSelector<'_> {
+    /// Returns the voters that should replace `current`, or `None` to keep them.
+    pub fn select_voters(&self, current: &[Member], max_size: usize, rng: &mut impl Rng) -> Option<Vec<Member>> {
+        let min_online_count = get_voter_quorum(PADDED_SIZE);
+        let rules =
+            SetRules { min_online_count, min_size: PADDED_SIZE, max_size, get_margin: get_voter_margin, ranking: None };
+        self.select_set(&rules, current, rng)
+    }
+
+    /// Returns the ensemble that should replace `current`, or `None` to keep it or if too few devices are online.
+    pub fn select_ensemble(&self, current: &[Member], max_size: usize, rng: &mut impl Rng) -> Option<Ensemble> {
+        let min_size = MIN_ENSEMBLE_SIZE;
+        let rules = SetRules {
+            min_online_count: min_size,
+            min_size,
+            max_size,
+            get_margin: get_ensemble_margin,
+            ranking: Some(&self.presence.ensemble_ranking),
+        };
+        self.select_set(&rules, current, rng).map(create_ensemble)
+    }
+
+    fn select_set(&self, rules: &SetRules, current: &[Member], rng: &mut impl Rng) -> Option<Vec<Member>> {
+        let mut candidates = self.list_candidates(rules, current);
+        let size = self.choose_size(rules, current, &candidates);
+        let is_change_due = current.is_empty()
+            || self.has_members_to_replace(rules, current)
+            || self.has_statistics && is_improvable(rules, current, size, &candidates)
+            || rules.ranking.is_some_and(|ranking| ranking.allows_improvement) && has_outranked_member(&candidates);
+        if candidates.len() < rules.min_online_count || !is_change_due {
+            return None;
+        }
+        candidates.shuffle(rng);
+        let mut selected = select_diverse_members(candidates, size);
+        self.pad_with_absent_members(&mut selected, current, rules.min_size);
+        selected.sort_unstable();
+        let is_unchanged = selected.len() == current.len() && current.iter().all(|member| selected.contains(member));
+        (!is_unchanged).then_some(selected)
+    }
+
+    fn list_candidates(&self, rules: &SetRules, current: &[Member]) -> Vec<Candidate<'_>> {
+        let eligible = self.presence.devices.values().filter(|device| device.is_eligible());
+        let candidates = eligible.map(|device| {
+            let (is_member, is_charging) = (current.contains(&device.member), device.session.is_charging);
+            let is_stable = self.presence.is_stable(device);
+            let rank = rules.ranking.map(|ranking| ranking.get_rank(device.member, is_member, is_charging, is_stable));
+            let class = CandidateClass {
+                is_healthy: !device.has_failed(self.now),
+                is_awake: !device.is_transient(self.now),
+                is_stable,
+                ensemble_rank: rank.unwrap_or_default(),
+                is_member,
+                is_charging,
+            };
+            Candidate {
+                device,
+                class,
+                availability: self.presence.get_availability(device),
+                correlated_member_count: 0,
+            }
+        });
+        candidates.collect()
+    }
+
+    fn choose_size(&self, rules: &SetRules, current: &[Member], candidates: &[Candidate]) -> usize {
+        let preferred = candidates.iter().filter(|candidate| candidate.is_preferred());
+        let stable_count = preferred.clone().filter(|candidate| candidate.class.is_stable).count();
+        let ideal_size = if stable_count >= MIN_STABLE_COUNT { stable_count } else { preferred.count() };
+        let max_size = if self.has_statistics || current.is_empty() { rules.max_size } else { current.len() };
+        ideal_size.max(PADDED_SIZE).min(max_size).min(candidates.len())
+    }
+
+    /// Returns whether a member has failed or been absent for long, or half of the set's margin is gone.
+    fn has_members_to_replace(&self, rules: &SetRules, current: &[Member]) -> bool {
+        let observed = self.now - self.presence.observing_since;
+        let mut absent_count = 0;
+        for &member in current {
+            let absence = match self.presence.get_device(member.into()) {
+                Some(device) if device.is_excluded() || device.has_failed(self.now) => return true,
+                Some(device) if device.is_online() => continue,
+                Some(device) => self.now - device.session.changed_at,
+                None => observed,
+            };
+            if absence >= ABSENCE_LIMIT {
+                return true;
+            }
+            absent_count += 1;
+        }
+        let margin = (rules.get_margin)(current.len());
+        absent_count > 0 && 2 * absent_count >= margin && observed >= CONNECTION_GRACE
+    }
+
+    /// Prefers the devices that are online most. If the last members of the evening stayed in the set, the night's members
+    /// would find no quorum in the morning, and the site would save nothing all day.
+    fn pad_with_absent_members(&self, selected: &mut Vec<Member>, current: &[Member], min_size: usize) {
+        // A forced recovery starts without a set, and must not bring back the devices that it excludes.
+        if selected.len() >= min_size || current.is_empty() {
+            return;
+        }
+        let get_availability = |member: &Member| {
+            let device = self.presence.get_device((*member).into()).filter(|device| !device.is_excluded());
+            let bonus = if current.contains(member) { MEMBER_AVAILABILITY_BONUS } else { 0.0 };
+            bonus + device.map_or(0.0, |device| self.presence.get_availability(device))
+        };
+        let known =
+            self.presence.devices.values().filter(|device| self.has_statistics && !self.presence.is_lost(device));
+        let is_new_key = |member: &Member| current.iter().all(|other| other.device_key != member.device_key);
+        let mut absent: Vec<Member> = known.map(|device| device.member).filter(is_new_key).collect();
+        absent.sort_unstable();
+        absent.dedup_by_key(|member| member.device_key);
+        absent.extend(current);
+        absent.retain(|member| selected.iter().all(|other| other.device_key != member.device_key));
+        absent.sort_by(|left, right| get_availability(right).total_cmp(&get_availability(left)));
+        absent.truncate(min_size.saturating_sub(selected.len()));
+        selected.append(&mut absent);
+    }
+}
+
+/// Returns whether the set could grow by enough to be worth a change, or shed a member that is not stable.
+fn is_improvable(rules: &SetRules, current: &[Member], size: usize, candidates: &[Candidate]) -> bool {
+    let can_grow = size > current.len() + current.len() / 8 || (size > current.len() && size == rules.max_size);
+    let count =
+        |is_counted: fn(&Candidate) -> bool| candidates.iter().filter(|candidate| is_counted(candidate)).count();
+    let stable_count = count(|candidate| candidate.class.is_stable && candidate.is_preferred());
+    let unstable_member_count = count(|candidate| candidate.class.is_member && !candidate.class.is_stable);
+    can_grow || unstable_member_count > size.saturating_sub(stable_count)
+}
+
+/// Returns whether another device is as dependable as a member, and has a higher [`EnsembleRank`].
+fn has_outranked_member(candidates: &[Candidate]) -> bool {
+    let classes = || candidates.iter().map(|candidate| candidate.class);
+    classes().filter(|class| !class.is_member).max().is_some_and(|best| {
+        classes().any(|class| class.is_member && best > class && best.ensemble_rank > class.ensemble_rank)
+    })
+}
+
+/// Selects greedily, discounting each candidate for the selected members that it leaves together with.
+fn select_diverse_members(mut candidates: Vec<Candidate>, size: usize) -> Vec<Member> {
+    let mut selected = Vec::with_capacity(size);
+    while selected.len() < size
+        && let Some(best_index) = (0..candidates.len()).max_by_key(|&index| candidates[index].get_rank())
+    {
+        let best = candidates.swap_remove(best_index).device;
+        for candidate in &mut candidates {
+            let is_correlated = candidate.device.session.departures.is_similar_to(best.session.departures);
+            candidate.correlated_member_count += u32::from(is_correlated);
+        }
+        selected.push(best.member);
+    }
+    selected
+}

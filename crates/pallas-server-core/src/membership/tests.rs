@@ -1,0 +1,56 @@
+//! Ensemble selection by round trip and battery use.
+
+use std::time::Duration;
+
+use pallas_codec::signing::PublicKey;
+use pallas_wire::ids::{BatchPosition, Member, StoreId};
+use pallas_wire::time::Instant;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::ensemble_rank::{BATCHES_PER_TURN, SURVEY_DURATION};
+use super::presence::Presence;
+use super::selection::SetSelector;
+
+const NOW: Instant = Instant(Duration::ZERO);
+const ENSEMBLE_SIZE: usize = 12;
+
+fn connect_devices() -> (Presence, Vec<Member>) {
+    let mut presence = Presence::new(Duration::from_secs(3600));
+    presence.start_observing(NOW);
+    let create_member = |index| Member { device_key: PublicKey([index; 32]), store_id: StoreId::default() };
+    let members: Vec<Member> = (0..60).map(create_member).collect();
+    members.iter().for_each(|&member| presence.set_online(NOW, member, "device".into()));
+    (presence, members)
+}
+
+fn select_after_survey(presence: &mut Presence, current: &[Member], batch_count: u64) -> Option<Vec<Member>> {
+    let now = NOW + SURVEY_DURATION;
+    presence.ensemble_ranking.start_survey(NOW);
+    presence.ensemble_ranking.update_ranks(now, current, BatchPosition(batch_count), ENSEMBLE_SIZE);
+    let selector = SetSelector { presence, now, has_statistics: true };
+    Some(selector.select_ensemble(current, ENSEMBLE_SIZE, &mut ChaCha8Rng::seed_from_u64(0))?.members)
+}
+
+#[test]
+fn distant_members_are_replaced_by_the_nearest_devices() {
+    let (mut presence, members) = connect_devices();
+    for (&member, milliseconds) in members.iter().zip(10..) {
+        presence.ensemble_ranking.record_round_trip(NOW, member, Duration::from_millis(milliseconds));
+    }
+    assert_eq!(select_after_survey(&mut presence, &members[4..16], 0), None);
+    let selected = select_after_survey(&mut presence, &members[48..], 0).unwrap();
+    assert!(selected.iter().all(|member| members[..=12].contains(member)));
+}
+
+#[test]
+fn members_on_battery_are_replaced_after_their_turn() {
+    let (mut presence, members) = connect_devices();
+    let current = &members[..12];
+    presence.set_charging(members[0].into(), true);
+    assert_eq!(select_after_survey(&mut presence, current, 0), None);
+
+    let mut kept = select_after_survey(&mut presence, current, BATCHES_PER_TURN).unwrap();
+    kept.retain(|member| current.contains(member));
+    assert_eq!(kept, [members[0]]);
+}

@@ -1,0 +1,223 @@
+//! The devices that have accepted this epoch's certificate, and which of them are online.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pallas_wire::acceptor_message::AcceptorRequest;
+use pallas_wire::client_message::ClientReply;
+use pallas_wire::ids::{ConnectionId, Epoch, Member};
+use pallas_wire::message::ServerBody;
+use pallas_wire::quorum::QUORUM_CONTACT_TIMEOUT;
+use pallas_wire::time::Instant;
+
+use crate::context::Context;
+
+/// The interval and the timeout together detect an absent voter or ensemble member within 6 s.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// An urgent ping times out after this many smoothed round trips, but no sooner than [`MIN_PING_TIMEOUT`].
+const PING_TIMEOUT_ROUND_TRIPS: u32 = 6;
+const MIN_PING_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+struct Ping {
+    sent_at: Instant,
+    deadline: Instant,
+}
+
+#[derive(Debug)]
+struct Contact {
+    name: Arc<str>,
+    /// The connection for requests. A member has several only if it was cloned or has just reconnected.
+    connection: ConnectionId,
+    last_heard_at: Instant,
+    next_heartbeat_at: Instant,
+    /// Any message ends it.
+    ping: Option<Ping>,
+    /// The send time of the oldest heartbeat whose own response is outstanding.
+    heartbeat_sent_at: Option<Instant>,
+    /// False from a missed deadline until the next message.
+    is_online: bool,
+}
+
+#[derive(Debug)]
+pub struct Roster {
+    epoch: Epoch,
+    contacts: BTreeMap<Member, Contact>,
+    members: BTreeMap<ConnectionId, Member>,
+    /// Whether the server is in contact with a voter quorum, as its heartbeats state (rule S2).
+    pub has_quorum: bool,
+    smoothed_round_trip: Duration,
+    /// Members that have come online, and need their outstanding requests again.
+    arrivals: Vec<Member>,
+}
+
+impl Roster {
+    pub fn new(epoch: Epoch) -> Self {
+        Self {
+            epoch,
+            contacts: BTreeMap::new(),
+            members: BTreeMap::new(),
+            has_quorum: true,
+            smoothed_round_trip: Duration::ZERO,
+            arrivals: Vec::new(),
+        }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn get_member(&self, connection: ConnectionId) -> Option<Member> {
+        self.members.get(&connection).copied()
+    }
+
+    pub fn get_name(&self, member: &Member) -> Arc<str> {
+        self.contacts.get(member).map(|contact| contact.name.clone()).unwrap_or_default()
+    }
+
+    pub fn is_active(&self, connection: ConnectionId, member: &Member) -> bool {
+        self.contacts.get(member).is_some_and(|contact| contact.connection == connection)
+    }
+
+    pub fn is_online(&self, member: &Member) -> bool {
+        self.contacts.get(member).is_some_and(|contact| contact.is_online)
+    }
+
+    pub fn is_heard_since(&self, member: &Member, time: Instant) -> bool {
+        self.contacts.get(member).is_some_and(|contact| contact.last_heard_at > time || contact.ping.is_none())
+    }
+
+    pub fn has_recent_contact(&self, now: Instant, member: &Member) -> bool {
+        self.contacts.get(member).is_some_and(|contact| now - contact.last_heard_at < QUORUM_CONTACT_TIMEOUT)
+    }
+
+    pub fn list_online_members(&self) -> Vec<Member> {
+        self.contacts.iter().filter(|(_, contact)| contact.is_online).map(|(&member, _)| member).collect()
+    }
+
+    pub fn iter_connections(&self) -> impl Iterator<Item = (ConnectionId, Member)> + '_ {
+        self.members.iter().map(|(&connection, &member)| (connection, member))
+    }
+
+    pub fn take_arrivals(&mut self) -> Vec<Member> {
+        std::mem::take(&mut self.arrivals)
+    }
+
+    pub fn add_connection(&mut self, context: &mut Context, connection: ConnectionId, member: Member) {
+        self.members.insert(connection, member);
+        if self.contacts.get(&member).is_none_or(|contact| contact.connection < connection) {
+            self.activate_connection(context, connection, member);
+        }
+    }
+
+    pub fn remove_connection(&mut self, context: &mut Context, connection: ConnectionId) {
+        let Some(member) = self.members.remove(&connection) else { return };
+        if self.contacts.get(&member).is_some_and(|contact| contact.connection == connection) {
+            self.remove_contact(context, member);
+            if let Some((&other, _)) = self.members.iter().rfind(|(_, other_member)| **other_member == member) {
+                self.activate_connection(context, other, member);
+            }
+        }
+    }
+
+    /// Records that a message has arrived from `member` on `connection`.
+    pub fn record_message(&mut self, context: &mut Context, connection: ConnectionId, member: Member) {
+        let Some(contact) = self.contacts.get_mut(&member) else { return };
+        if contact.connection == connection {
+            contact.last_heard_at = context.now;
+            if let Some(ping) = contact.ping.take() {
+                let round_trip = (context.now - ping.sent_at).min(HEARTBEAT_TIMEOUT);
+                self.smoothed_round_trip = (self.smoothed_round_trip * 31 + round_trip) / 32;
+            }
+        }
+        if !contact.is_online {
+            self.activate_connection(context, connection, member);
+        }
+    }
+
+    pub fn record_heartbeat_response(&mut self, context: &mut Context, member: Member) {
+        if let Some(sent_at) = self.contacts.get_mut(&member).and_then(|contact| contact.heartbeat_sent_at.take()) {
+            context.presence.ensemble_ranking.record_round_trip(context.now, member, context.now - sent_at);
+        }
+    }
+
+    fn activate_connection(&mut self, context: &mut Context, connection: ConnectionId, member: Member) {
+        let Some(name) = context.sessions.get(&connection).map(|session| session.peer.name.clone()) else { return };
+        let now = context.now;
+        self.remove_contact(context, member);
+        context.archive.on_online(now, &mut context.presence, member, name.clone());
+        let contact = Contact {
+            name,
+            connection,
+            last_heard_at: now,
+            next_heartbeat_at: now,
+            ping: None,
+            heartbeat_sent_at: None,
+            is_online: true,
+        };
+        self.contacts.insert(member, contact);
+        self.arrivals.push(member);
+    }
+
+    fn remove_contact(&mut self, context: &mut Context, member: Member) {
+        if self.contacts.remove(&member).is_some_and(|contact| contact.is_online) {
+            context.archive.on_offline(context.now, &mut context.presence, member);
+        }
+    }
+
+    /// Marks the members that have missed a deadline as offline. Their late answer brings them back.
+    pub fn expire_pings(&mut self, context: &mut Context) {
+        for (&member, contact) in &mut self.contacts {
+            if contact.is_online && contact.ping.is_some_and(|ping| ping.deadline <= context.now) {
+                contact.is_online = false;
+                context.archive.on_offline(context.now, &mut context.presence, member);
+            }
+        }
+    }
+
+    pub fn send_heartbeat_if_due(&mut self, context: &mut Context, member: Member) {
+        if self.contacts.get(&member).is_some_and(|contact| contact.next_heartbeat_at <= context.now) {
+            self.send_heartbeat(context, member, HEARTBEAT_TIMEOUT);
+        }
+    }
+
+    /// Tests with a short timeout whether `members` are online.
+    pub fn ping_members(&mut self, context: &mut Context, members: &[Member]) {
+        let timeout = (self.smoothed_round_trip * PING_TIMEOUT_ROUND_TRIPS).clamp(MIN_PING_TIMEOUT, HEARTBEAT_TIMEOUT);
+        members.iter().for_each(|&member| self.send_heartbeat(context, member, timeout));
+    }
+
+    fn send_heartbeat(&mut self, context: &mut Context, member: Member, timeout: Duration) {
+        let Some(contact) = self.contacts.get_mut(&member).filter(|contact| contact.is_online) else { return };
+        let deadline = context.now + timeout;
+        if let Some(ping) = &mut contact.ping {
+            ping.deadline = ping.deadline.min(deadline);
+            return;
+        }
+        contact.ping = Some(Ping { sent_at: context.now, deadline });
+        contact.heartbeat_sent_at.get_or_insert(context.now);
+        contact.next_heartbeat_at = context.now + HEARTBEAT_INTERVAL;
+        self.send_request(context, member, AcceptorRequest::Heartbeat { has_quorum: self.has_quorum });
+    }
+
+    /// Drops `body` if `member` is not connected.
+    pub fn send_body(&self, context: &mut Context, member: Member, body: ServerBody) {
+        if let Some(contact) = self.contacts.get(&member) {
+            context.send_fenced(contact.connection, self.epoch, body);
+        }
+    }
+
+    pub fn send_request(&self, context: &mut Context, member: Member, request: AcceptorRequest) {
+        self.send_body(context, member, ServerBody::Acceptor(request));
+    }
+
+    /// Drops `reply` if `connection` has closed.
+    pub fn send_reply(&self, context: &mut Context, connection: ConnectionId, reply: ClientReply) {
+        if self.members.contains_key(&connection) {
+            context.send_fenced(connection, self.epoch, ServerBody::Client(reply));
+        }
+    }
+}

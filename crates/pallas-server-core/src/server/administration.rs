@@ -1,0 +1,140 @@
+//! The operator's commands to a running server: revocation (rule I4) and forced recovery.
+
+use std::collections::BTreeSet;
+
+use pallas_wire::forced_recovery::{RecoveryOrder, RecoveryRequest};
+use pallas_wire::identity::{CertificateError, Revocation};
+use pallas_wire::ids::Member;
+use pallas_wire::register::{RegisterValue, Version};
+
+use super::Server;
+use crate::succession::election::Election;
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdministrationError {
+    #[error("this server does not hold the site's epoch; send the command to the server that is serving")]
+    NoEpoch,
+    #[error("the revocation is not valid for this site: {0}")]
+    InvalidRevocation(#[from] CertificateError),
+    #[error("the administrator who signed the revocation is revoked")]
+    RevokedSigner,
+    #[error("a server cannot revoke itself; switch it off, and send the command to the spare that takes over")]
+    OwnKey,
+    #[error("no connected device holds a register value; bring more of the site's devices online first")]
+    NoValue,
+    #[error("the connected devices hold no readable manifest; bring more of the site's devices online first")]
+    NoManifest,
+    #[error("this server is serving, so the site needs no forced recovery")]
+    NotBlocked,
+    #[error("the recovery order is not signed by this fleet's key")]
+    InvalidOrderSignature,
+    #[error("the recovery order is for another server start or history, or was used before; request a new one")]
+    OutdatedOrder,
+}
+
+/// A command only changes state. Its effects follow with the next event, at the latest with the next timer.
+impl Server {
+    /// Blocks the revoked key at once. It appears in the status's `revoked_keys` once the register holds it.
+    pub fn revoke_key(&mut self, revocation: Revocation) -> Result<(), AdministrationError> {
+        revocation.verify(&self.context.config.site)?;
+        if revocation.key == self.context.config.signing_key.public_key() {
+            return Err(AdministrationError::OwnKey);
+        }
+        let leadership = self.leadership.as_mut().ok_or(AdministrationError::NoEpoch)?;
+        leadership.add_revocation(&mut self.context, revocation).then_some(()).ok_or(AdministrationError::RevokedSigner)
+    }
+
+    /// Returns a request to give up every voter and tail holder that is not connected, and every blocked stripe.
+    pub fn create_recovery_request(&self) -> Result<RecoveryRequest, AdministrationError> {
+        self.check_blocked()?;
+        let value = self.get_newest_value().ok_or(AdministrationError::NoValue)?;
+        let connected = self.list_connected_members();
+        let memberships = self.discovery.membership.as_deref().into_iter().chain([&value.membership]);
+        let voters = memberships.flat_map(|membership| membership.voter_sets.iter().flatten());
+        let tail_holders = value.extents.iter().flat_map(|extent| extent.iter_named_members());
+        let is_rollback = self.context.archive.is_root_blocked(&self.context.presence);
+        let base = if is_rollback { self.find_older_version(value.version())? } else { value.version() };
+        // A voter with a newer value cannot promise for an older one.
+        let newer_members: BTreeSet<Member> = self
+            .iter_value_versions()
+            .filter(|(_, version)| is_rollback && *version > base)
+            .map(|(member, _)| member)
+            .collect();
+        Ok(RecoveryRequest {
+            site_name: self.context.config.site.name.clone(),
+            genesis: value.membership.genesis,
+            base,
+            is_rollback,
+            candidate: self.context.candidate,
+            generation: self.discovery.epochs.highest.generation.saturating_add(1),
+            excluded: voters
+                .chain(tail_holders)
+                .filter(|(member, _)| !connected.contains(member) || newer_members.contains(member))
+                .map(|(member, name)| (*member, name.clone()))
+                .collect(),
+            lost_stripes: self.context.archive.list_blocked_stripes(&self.context.presence),
+            sealed_position: value.archive.sealed.write,
+            connected_device_count: connected.len(),
+        })
+    }
+
+    fn iter_value_versions(&self) -> impl Iterator<Item = (Member, Version)> {
+        let sessions = self.context.sessions.values();
+        sessions
+            .filter_map(|session| Some((self.discovery.get_member(session)?, session.report.as_ref()?.value_version)))
+    }
+
+    /// Returns the newest version below `version` that a connected device has reported.
+    fn find_older_version(&self, version: Version) -> Result<Version, AdministrationError> {
+        let versions = self.iter_value_versions().map(|(_, reported)| reported);
+        versions
+            .filter(|&reported| Version::default() < reported && reported < version)
+            .max()
+            .ok_or(AdministrationError::NoManifest)
+    }
+
+    /// Starts an election in which the members that `order` excludes are not waited for.
+    pub fn force_recovery(&mut self, order: RecoveryOrder) -> Result<(), AdministrationError> {
+        if !order.is_signed_by(&self.context.config.site.fleet_key) {
+            return Err(AdministrationError::InvalidOrderSignature);
+        }
+        self.check_blocked()?;
+        let request = &order.request;
+        if request.candidate != self.context.candidate
+            || Some(request.genesis) != self.discovery.genesis()
+            || request.generation <= self.discovery.epochs.highest.generation
+        {
+            return Err(AdministrationError::OutdatedOrder);
+        }
+        self.end_leadership();
+        self.recovery_order = Some(order);
+        self.election = Election::start_pre_vote(self.context.now, &mut self.discovery, false);
+        Ok(())
+    }
+
+    /// An order is spent once a value of its generation exists.
+    pub(super) fn discard_spent_order(&mut self) {
+        let generation = self.get_newest_value().map_or(0, |value| value.version().epoch.generation);
+        self.recovery_order.take_if(|order| order.request.generation <= generation);
+    }
+
+    pub(super) fn get_newest_value(&self) -> Option<&RegisterValue> {
+        self.leadership
+            .as_ref()
+            .map(|leadership| leadership.value())
+            .or(self.discovery.value.as_ref())
+            .map(AsRef::as_ref)
+    }
+
+    pub(super) fn list_connected_members(&self) -> BTreeSet<Member> {
+        self.context.sessions.values().filter_map(|session| self.discovery.get_member(session)).collect()
+    }
+
+    fn check_blocked(&self) -> Result<(), AdministrationError> {
+        if self.get_state() == crate::status::ServerState::Serving {
+            Err(AdministrationError::NotBlocked)
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Assembles a server's status from its parts.
+
+use std::collections::BTreeSet;
+
+use pallas_wire::forced_recovery::LossReport;
+use pallas_wire::ids::Member;
+use pallas_wire::register::VoterSet;
+use pallas_wire::time::Instant;
+
+use super::Server;
+use crate::archive::Archive;
+use crate::archive::status::HolderStatus;
+use crate::leadership::Leadership;
+use crate::status::{
+    ForcedRecoveryStatus, NeededDevices, ServerState, ServerStatus, find_needed_voters, list_member_statuses,
+};
+
+impl ForcedRecoveryStatus {
+    fn new(report: &LossReport, leadership: Option<&Leadership>) -> Self {
+        let holders: BTreeSet<_> = report.quarantined_extents.iter().flat_map(|extent| &extent.member_names).collect();
+        Self {
+            epoch: report.epoch.into(),
+            excluded_devices: report.excluded_devices.clone(),
+            restore_point: report.restore_point,
+            salvage_devices: holders.into_iter().cloned().collect(),
+            salvaged_write_count: leadership.map_or(0, |leadership| leadership.count_salvaged_writes(report)),
+            incomplete_ranges: report.incomplete_ranges.clone(),
+        }
+    }
+}
+
+impl Server {
+    /// Returns one row for each known device. The list is too large for [`ServerStatus`].
+    pub fn list_holders(&self) -> Vec<HolderStatus> {
+        self.context.archive.list_holders(&self.context.presence)
+    }
+
+    /// See [`Archive::list_stripe_margins`].
+    pub fn list_stripe_margins(&self) -> Vec<i32> {
+        self.context.archive.list_stripe_margins(&self.context.presence)
+    }
+
+    pub fn archive(&self) -> &Archive {
+        &self.context.archive
+    }
+
+    pub fn get_state(&self) -> ServerState {
+        match &self.leadership {
+            Some(leadership) => leadership.get_state(),
+            None if self.bootstrap.is_some() => ServerState::Bootstrapping,
+            None if self.election.is_standby() => ServerState::Standby,
+            None => ServerState::Electing,
+        }
+    }
+
+    pub fn get_status(&self, now: Instant) -> ServerStatus {
+        let connected = self.list_connected_members();
+        let is_online = |member: &Member| match &self.leadership {
+            Some(leadership) => leadership.is_online(member),
+            None => connected.contains(member),
+        };
+        let foreign_sessions = self.context.sessions.values().filter(|session| self.discovery.is_foreign(session));
+        let mut status = ServerStatus {
+            state: self.get_state(),
+            epoch: self.discovery.epochs.certified.into(),
+            connected_device_count: connected.len(),
+            fault: self.fault.clone(),
+            foreign_devices: foreign_sessions.map(|session| session.peer.name.clone()).collect(),
+            archive: self.context.archive.get_status(now, &self.context.presence),
+            prefetch: self.leadership.is_none().then(|| self.standby.prefetcher.get_status(now)),
+            ..ServerStatus::default()
+        };
+        let order = self.recovery_order.as_ref();
+        let is_excluded = |member: &Member| order.is_some_and(|order| order.request.excluded.contains_key(member));
+        let leadership_membership = self.leadership.as_ref().map(|leadership| &leadership.value().membership);
+        if let Some(membership) = leadership_membership.or(self.discovery.membership.as_deref()) {
+            let voters: VoterSet = membership.voter_sets.iter().flat_map(VoterSet::clone).collect();
+            status.voters = list_member_statuses(&voters, is_online);
+            status.revoked_keys = membership.revocations.keys().map(|key| key.to_string()).collect();
+            status.needed_devices = find_needed_voters(membership, |voter| is_online(voter) || is_excluded(voter));
+        }
+        if let Some(value) = self.get_newest_value() {
+            let open_extent = value.extents.last().into_iter();
+            status.ensemble =
+                list_member_statuses(open_extent.flat_map(|extent| extent.iter_named_members()), is_online);
+            status.epoch_history.clone_from(&value.epoch_history);
+            status.forced_recoveries = value
+                .loss_reports
+                .iter()
+                .map(|report| ForcedRecoveryStatus::new(report, self.leadership.as_ref()))
+                .collect();
+        }
+        if order.is_some() {
+            status.needed_devices =
+                status.needed_devices.or_else(|| NeededDevices::find_site_shortfall(connected.len()));
+        }
+        if let Some(leadership) = &self.leadership {
+            (status.saved_position, status.sealed_position) = leadership.get_positions();
+            status.needed_devices = status.needed_devices.or_else(|| leadership.find_needed_devices(&self.context));
+        }
+        status
+    }
+}

@@ -1,0 +1,84 @@
+//! A device with the real acceptor and holder, and a client that the scenario scripts.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use pallas_codec::entry::{Operation, ProducerId, RecordKey, WriteId};
+use pallas_codec::signing::SigningKey;
+use pallas_device_core::acceptor::{Acceptor, AcceptorConfig, Delivery};
+use pallas_device_core::holder;
+use pallas_device_core::memory_storage::MemoryStorage;
+use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRefusal};
+use pallas_wire::identity::{Peer, Role};
+use pallas_wire::ids::{ConnectionId, StoreId};
+use pallas_wire::message::{DeviceBody, ServerMessage};
+use pallas_wire::time::Instant;
+use pallas_wire::write::{Change, Receipt, Write};
+
+use super::cluster::create_site;
+
+pub struct DeviceNode {
+    pub peer: Peer,
+    pub acceptor: Acceptor,
+    pub storage: MemoryStorage,
+    pub receipts: BTreeMap<WriteId, Receipt>,
+    pub read_results: Vec<Result<ReadAnswer, ReadRefusal>>,
+    config: AcceptorConfig,
+    last_write: WriteId,
+}
+
+impl DeviceNode {
+    pub fn new(index: u8) -> Self {
+        let config = AcceptorConfig { signing_key: SigningKey::from_seed(&[index; 32]), site: create_site() };
+        let mut storage = MemoryStorage::default();
+        Self {
+            peer: Peer::new(config.signing_key.public_key(), format!("device-{index}"), Role::Device),
+            acceptor: Acceptor::load(config.clone(), &mut storage, StoreId([1; 8])).unwrap(),
+            storage,
+            receipts: BTreeMap::new(),
+            read_results: Vec::new(),
+            config,
+            last_write: WriteId { producer: ProducerId([index; 12]), sequence: 0 },
+        }
+    }
+
+    pub fn restart_with(&mut self, storage: MemoryStorage) {
+        self.storage = storage;
+        self.acceptor = Acceptor::load(self.config.clone(), &mut self.storage, StoreId([2; 8])).unwrap();
+    }
+
+    /// Returns the device's next write, a `put` in the collection `patients`.
+    pub fn create_write(&mut self, value: impl Into<Bytes>) -> Write {
+        self.last_write.sequence += 1;
+        let key = RecordKey { collection: "patients".into(), id: self.last_write.to_string() };
+        let change =
+            Change { key, operation: Operation::Put, value: value.into(), if_version: None, read_version: None };
+        Write { id: self.last_write, previous_producer_write: None, time_ms: 0, changes: vec![change] }
+    }
+
+    pub fn send_request(&mut self, request: ClientRequest) {
+        self.acceptor.send(DeviceBody::Client(request));
+    }
+
+    pub fn offer_write(&mut self, write: &Write) {
+        self.send_request(ClientRequest::Offer { writes: vec![write.clone()], is_outbox_start: false });
+    }
+
+    pub fn handle_message(&mut self, now: Instant, connection: ConnectionId, message: ServerMessage) {
+        let previous_server = self.acceptor.certified_server();
+        match self.acceptor.handle_message(now, &mut self.storage, connection, message).unwrap() {
+            Some(Delivery::Holder(request)) => {
+                let responses = holder::handle_request(&mut self.storage, request).unwrap();
+                responses.into_iter().for_each(|response| self.acceptor.send(DeviceBody::Holder(response)));
+            }
+            Some(Delivery::Client(ClientReply::Saved { receipts, .. } | ClientReply::Logged { receipts })) => {
+                self.receipts.extend(receipts.into_iter().map(|receipt| (receipt.write_id, receipt)));
+            }
+            Some(Delivery::Client(ClientReply::Read { result, .. })) => self.read_results.push(result),
+            Some(Delivery::Client(_) | Delivery::Prefetch(..)) | None => {}
+        }
+        if self.acceptor.certified_server() != previous_server {
+            self.acceptor.send(DeviceBody::Holder(holder::report_capacity(&self.storage, false)));
+        }
+    }
+}

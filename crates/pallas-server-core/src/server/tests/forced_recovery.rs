@@ -1,0 +1,136 @@
+//! A flood destroys the server together with every voter and every ensemble member.
+
+use pallas_codec::signing::SigningKey;
+use pallas_wire::client_message::ClientRequest;
+
+use super::cluster::{Cluster, create_fleet_key};
+use crate::AdministrationError;
+use crate::ServerState::{Electing, Serving};
+
+/// Returns the devices that a flood would destroy, and the others.
+fn split_devices(cluster: &Cluster) -> (Vec<usize>, Vec<usize>) {
+    let survivors = cluster.list_devices_except(&[cluster.list_voters(0), cluster.list_ensemble(0)].concat());
+    (cluster.list_devices_except(&survivors), survivors)
+}
+
+fn start_blocked_spare(cluster: &mut Cluster, survivors: &[usize]) -> usize {
+    cluster.isolate_server(0);
+    let spare = cluster.start_spare(survivors);
+    cluster.run_for_seconds(30);
+    assert_eq!(cluster.get_state(spare), Electing);
+    spare
+}
+
+fn force_recovery(cluster: &mut Cluster, survivors: &[usize]) -> usize {
+    let spare = start_blocked_spare(cluster, survivors);
+    let server = &mut cluster.servers[spare].machine;
+    server.force_recovery(server.create_recovery_request().unwrap().sign(&create_fleet_key())).unwrap();
+    cluster.wait_for_state(spare, Serving);
+    spare
+}
+
+#[test]
+fn sealed_writes_and_outboxes_survive_and_returning_holders_supply_the_rest() {
+    let mut cluster = Cluster::start_site(30);
+    let (flooded, survivors) = split_devices(&cluster);
+    let holders = cluster.list_ensemble(0);
+    let sealed = cluster.save_write(flooded[0]);
+    cluster.wait_until_sealed(0);
+    let (lost, in_outbox) = (cluster.save_write(flooded[0]), cluster.save_write(survivors[0]));
+
+    let spare = force_recovery(&mut cluster, &survivors);
+
+    cluster.devices[survivors[0]].offer_write(&in_outbox);
+    cluster.run_for_seconds(1);
+    assert_eq!(cluster.get_log(spare), [sealed.id, in_outbox.id]);
+    let report = cluster.get_status(spare).forced_recoveries.remove(0);
+    assert_eq!((report.restore_point.0, report.excluded_devices.len()), (1, flooded.len()));
+    assert_eq!(report.salvage_devices.len(), holders.len());
+
+    cluster.wait_until_sealed(spare);
+    cluster.connect_devices(spare, &holders[..2]);
+    cluster.run_for_seconds(5);
+    assert_eq!(cluster.get_log(spare), [sealed.id, in_outbox.id, lost.id]);
+}
+
+#[test]
+fn a_lost_predecessor_is_waived_and_still_logged_once_if_it_turns_up() {
+    let mut cluster = Cluster::start_site(30);
+    let (_, survivors) = split_devices(&cluster);
+    let author = survivors[0];
+    let lost = cluster.save_write(author);
+    let spare = force_recovery(&mut cluster, &survivors);
+
+    let successor = cluster.devices[author].create_write("{}");
+    cluster.devices[author]
+        .send_request(ClientRequest::Offer { writes: vec![successor.clone()], is_outbox_start: true });
+    cluster.wait_until_saved(author, &successor);
+    for _ in 0..2 {
+        cluster.devices[author].offer_write(&lost);
+        cluster.devices[author].offer_write(&lost);
+        cluster.run_for_seconds(1);
+    }
+
+    assert_eq!(cluster.get_log(spare), [successor.id, lost.id]);
+}
+
+#[test]
+fn an_order_needs_the_fleet_key_and_holds_for_one_server_start() {
+    let mut cluster = Cluster::start_site(30);
+    assert!(matches!(cluster.servers[0].machine.create_recovery_request(), Err(AdministrationError::NotBlocked)));
+    let (_, survivors) = split_devices(&cluster);
+    let [spare, other] = [(); 2].map(|()| start_blocked_spare(&mut cluster, &survivors));
+    let request = cluster.servers[spare].machine.create_recovery_request().unwrap();
+
+    let other_fleet =
+        cluster.servers[spare].machine.force_recovery(request.clone().sign(&SigningKey::from_seed(&[9; 32])));
+    let other_server = cluster.servers[other].machine.force_recovery(request.sign(&create_fleet_key()));
+
+    assert!(matches!(other_fleet, Err(AdministrationError::InvalidOrderSignature)));
+    assert!(matches!(other_server, Err(AdministrationError::OutdatedOrder)));
+}
+
+#[test]
+fn returned_voters_cannot_carry_the_old_value_into_the_new_generation() {
+    let mut cluster = Cluster::start_site(30);
+    let (flooded, survivors) = split_devices(&cluster);
+    let spare = force_recovery(&mut cluster, &survivors);
+    let write = cluster.save_write(survivors[0]);
+    cluster.isolate_server(spare);
+    cluster.run_for_seconds(10);
+
+    let next_spare = cluster.start_spare(&[&survivors[..1], &flooded].concat());
+
+    cluster.run_for_seconds(30);
+    assert_eq!(cluster.get_state(next_spare), Electing);
+    cluster.connect_devices(next_spare, &survivors[1..]);
+    cluster.wait_for_state(next_spare, Serving);
+    assert_eq!(cluster.get_log(next_spare), [write.id]);
+}
+
+#[test]
+fn a_second_order_rolls_back_to_an_older_value_if_the_manifest_root_is_lost() {
+    let mut cluster = Cluster::start_site(30);
+    let (flooded, survivors) = split_devices(&cluster);
+    let evening_write = cluster.save_write(flooded[0]);
+    cluster.wait_until_sealed(0);
+    cluster.disconnect_devices(&survivors);
+    cluster.save_write(flooded[0]);
+    cluster.wait_until_sealed(0);
+    // This device becomes a witness of a value whose manifest only the flooded devices hold.
+    cluster.connect_devices(0, &survivors[..1]);
+    cluster.run_for_seconds(1);
+    let spare = start_blocked_spare(&mut cluster, &survivors);
+
+    for is_rollback in [false, true] {
+        let server = &mut cluster.servers[spare].machine;
+        let request = server.create_recovery_request().unwrap();
+        assert_eq!(request.is_rollback, is_rollback);
+        server.force_recovery(request.sign(&create_fleet_key())).unwrap();
+        cluster.run_for_seconds(30);
+    }
+
+    assert_eq!(cluster.get_state(spare), Serving);
+    assert_eq!(cluster.get_log(spare), [evening_write.id]);
+    assert_eq!(cluster.get_status(spare).forced_recoveries[0].restore_point.0, 1);
+}

@@ -1,0 +1,130 @@
+//! Where a successor ends the log (rules S5 and S6).
+
+use pallas_device_core::storage::Table;
+use pallas_wire::acceptor_message::AcceptorRequest;
+use pallas_wire::write::Write;
+
+use super::cluster::Cluster;
+use crate::ServerState::{Restoring, Serving};
+
+/// Kills server 0 after only the first `holder_count` members have stored a new write. Returns it and the ensemble.
+///
+/// The ensemble lists its voters last, so that a scenario can withhold its first members and still elect a spare.
+fn crash_during_write(cluster: &mut Cluster, holder_count: usize) -> (Write, Vec<usize>) {
+    let (voters, mut ensemble) = (cluster.list_voters(0), cluster.list_ensemble(0));
+    ensemble.sort_by_key(|member| voters.contains(member));
+    let others = ensemble[holder_count..].to_vec();
+    cluster.delay_requests(move |link, _| others.contains(&link.device));
+    let write = cluster.offer_new_write(0);
+    cluster.run_for_seconds(1);
+    cluster.isolate_server(0);
+    cluster.release_requests();
+    (write, ensemble)
+}
+
+fn corrupt_tail(cluster: &mut Cluster, devices: &[usize]) {
+    for &device in devices {
+        let storage = &mut cluster.devices[device].storage;
+        storage.corrupt_keys.extend(storage.entries.keys().filter(|(table, _)| *table == Table::Tail).cloned());
+    }
+}
+
+#[test]
+fn a_batch_with_one_holder_is_cut_and_its_write_is_saved_once_when_offered_again() {
+    let mut cluster = Cluster::start_site(20);
+    let (write, _) = crash_during_write(&mut cluster, 1);
+
+    let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
+
+    cluster.wait_for_state(spare, Serving);
+    assert_eq!(cluster.get_log(spare), []);
+    cluster.devices[0].offer_write(&write);
+    cluster.wait_until_saved(0, &write);
+    assert_eq!(cluster.get_log(spare), [write.id]);
+}
+
+#[test]
+fn a_spare_waits_for_a_saved_batch_whose_other_fragments_are_damaged() {
+    let mut cluster = Cluster::start_site(20);
+    let (write, ensemble) = crash_during_write(&mut cluster, 6);
+    assert!(cluster.is_saved(0, &write));
+    corrupt_tail(&mut cluster, &ensemble[2..6]);
+
+    let spare = cluster.start_spare(&cluster.list_devices_except(&ensemble[..1]));
+
+    cluster.run_for_seconds(120);
+    assert_eq!(cluster.get_state(spare), Restoring);
+    let needed = cluster.get_status(spare).needed_devices.unwrap();
+    assert_eq!((needed.count, needed.names), (1, vec![cluster.devices[ensemble[0]].peer.name.clone()]));
+    cluster.connect_devices(spare, &ensemble[..1]);
+    cluster.wait_for_state(spare, Serving);
+    assert_eq!(cluster.get_log(spare), [write.id]);
+}
+
+#[test]
+fn two_rolled_back_members_cannot_cut_a_saved_batch() {
+    let mut cluster = Cluster::start_site(20);
+    let snapshots: Vec<_> = cluster.devices.iter().map(|device| device.storage.clone()).collect();
+    let (write, ensemble) = crash_during_write(&mut cluster, 6);
+    corrupt_tail(&mut cluster, &ensemble[2..4]);
+    ensemble[4..6].iter().for_each(|&device| cluster.restart_device(device, snapshots[device].clone()));
+
+    let spare = cluster.start_spare(&cluster.list_devices_except(&ensemble[..2]));
+
+    cluster.run_for_seconds(60);
+    assert_eq!(cluster.get_state(spare), Restoring);
+    cluster.connect_devices(spare, &ensemble[..2]);
+    cluster.wait_for_state(spare, Serving);
+    assert_eq!(cluster.get_log(spare), [write.id]);
+}
+
+#[test]
+fn a_kept_batch_with_k_holders_survives_the_loss_of_both_and_a_second_death() {
+    let mut cluster = Cluster::start_site(20);
+    let (write, ensemble) = crash_during_write(&mut cluster, 2);
+    let others = ensemble[2..].to_vec();
+    cluster.delay_requests(move |link, request| {
+        matches!(request, AcceptorRequest::ListTail(_)) && others.contains(&link.device)
+    });
+    let first_spare = cluster.start_spare(&cluster.list_devices_except(&[]));
+    cluster.wait_for_state(first_spare, Restoring);
+    cluster.run_for_seconds(1);
+    cluster.release_requests();
+    cluster.wait_for_state(first_spare, Serving);
+    assert_eq!(cluster.get_log(first_spare), [write.id]);
+
+    cluster.isolate_server(first_spare);
+    let second_spare = cluster.start_spare(&cluster.list_devices_except(&ensemble[..2]));
+
+    cluster.wait_for_state(second_spare, Serving);
+    assert_eq!(cluster.get_log(second_spare), [write.id]);
+}
+
+#[test]
+fn an_old_disk_does_not_bring_back_a_batch_that_was_cut() {
+    let mut cluster = Cluster::start_site(20);
+    crash_during_write(&mut cluster, 1);
+    let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
+    cluster.wait_for_state(spare, Serving);
+    let replacement = cluster.save_write(1);
+    cluster.isolate_server(spare);
+
+    let restarted = cluster.add_server(cluster.servers[0].disk.clone());
+    cluster.connect_all(restarted);
+
+    cluster.wait_for_state(restarted, Serving);
+    assert_eq!(cluster.get_log(restarted), [replacement.id]);
+}
+
+#[test]
+fn a_restarted_server_recovers_a_batch_from_its_own_disk_when_every_fragment_is_damaged() {
+    let mut cluster = Cluster::start_site(20);
+    let (write, ensemble) = crash_during_write(&mut cluster, 8);
+    corrupt_tail(&mut cluster, &ensemble);
+
+    let restarted = cluster.add_server(cluster.servers[0].disk.clone());
+    cluster.connect_all(restarted);
+
+    cluster.wait_for_state(restarted, Serving);
+    assert_eq!(cluster.get_log(restarted), [write.id]);
+}

@@ -1,0 +1,221 @@
+//! Deciding which offered writes enter the log, and in which order (rule W2).
+
+use std::collections::{BTreeMap, HashMap};
+
+use bytes::Bytes;
+use pallas_codec::entry::WriteId;
+use pallas_wire::identity::Peer;
+use pallas_wire::ids::ConnectionId;
+use pallas_wire::simulation::{Mutation, RareState};
+use pallas_wire::write::{AdmittedWrite, Receipt, Write};
+
+use super::credit::{BackloggedDevices, Grants};
+use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
+use super::producer_table::ProducerTable;
+use crate::effect::Source;
+use crate::tail::{Chunk, encode_large_write};
+
+/// A batch ends with the turn that reaches this size. Its fragments then take about 12 ms of a 50 Mbit/s link.
+const MAX_BATCH_BYTES: usize = 64 << 10;
+
+/// A device has offered more than its credit.
+#[derive(Debug)]
+pub struct CreditExceeded;
+
+/// The contents of the next batch.
+#[derive(Debug, Default)]
+pub struct Selection {
+    pub chunk: Option<Chunk>,
+    pub writes: Vec<AdmittedWrite>,
+    /// Offered writes that the record store has applied before.
+    pub duplicates: BTreeMap<Source, Vec<AdmittedWrite>>,
+}
+
+/// The one large write whose chunks are being added to batches.
+#[derive(Debug)]
+struct LargeWrite {
+    id: WriteId,
+    offset: usize,
+    remaining: Bytes,
+}
+
+#[derive(Debug)]
+pub struct Admission {
+    pub producers: ProducerTable,
+    queues: OfferQueues,
+    pub grants: Grants,
+    pub backlogged_devices: BackloggedDevices,
+    large_write: Option<LargeWrite>,
+    /// The sources that get the receipt of each write that is admitted and not yet applied.
+    receipt_sources: HashMap<WriteId, Vec<Source>>,
+    /// Whether a forced recovery may have left gaps in the producers' sequences.
+    may_have_gaps: bool,
+    is_backlogged: bool,
+}
+
+impl Admission {
+    pub fn new(last_writes: &[WriteId], may_have_gaps: bool) -> Self {
+        Self {
+            producers: ProducerTable::new(last_writes),
+            queues: OfferQueues::default(),
+            grants: Grants::default(),
+            backlogged_devices: BackloggedDevices::default(),
+            large_write: None,
+            receipt_sources: HashMap::new(),
+            may_have_gaps,
+            is_backlogged: false,
+        }
+    }
+
+    pub fn has_offers(&self) -> bool {
+        self.queues.has_turns()
+    }
+
+    /// Returns whether the last batch was full, so that waiting would not make the next one larger.
+    pub fn is_backlogged(&self) -> bool {
+        self.is_backlogged
+    }
+
+    pub fn has_large_write(&self) -> bool {
+        self.large_write.is_some()
+    }
+
+    /// Queues the writes of one offer. A write that the role of `peer` forbids is logged with the outcome `refused`.
+    pub fn push_offer(
+        &mut self,
+        connection: ConnectionId,
+        peer: &Peer,
+        writes: Vec<Write>,
+        is_outbox_start: bool,
+    ) -> Result<(), CreditExceeded> {
+        let source = Source::Device(connection);
+        let byte_count = self.queues.get_byte_count(source) + writes.iter().map(Write::size_bytes).sum::<usize>();
+        if byte_count > self.grants.get_queue_limit(connection) {
+            return Err(CreditExceeded);
+        }
+        self.backlogged_devices.record_offer(connection, writes.len());
+        let offered = writes.into_iter().enumerate().map(|(index, write)| {
+            let is_refused = !write.changes.iter().all(|change| peer.access.can_write_key(&change.key));
+            OfferedWrite {
+                admitted: AdmittedWrite { write, device: peer.name.clone(), is_refused },
+                is_predecessor_waived: self.may_have_gaps && is_outbox_start && index == 0,
+            }
+        });
+        self.queues.push_writes(source, offered);
+        Ok(())
+    }
+
+    /// Queues writes that a forced recovery had lost, whatever became of their predecessors.
+    pub fn push_recovered(&mut self, source: Source, writes: Vec<AdmittedWrite>) {
+        let offered = writes.into_iter().map(|admitted| OfferedWrite { admitted, is_predecessor_waived: true });
+        self.queues.push_writes(source, offered);
+    }
+
+    /// Queues again the apparent duplicates that the record store does not have.
+    pub fn fill_gaps(&mut self, source: Source, writes: Vec<AdmittedWrite>) {
+        if self.may_have_gaps {
+            writes.iter().for_each(|admitted| self.producers.record_gap(admitted.write.id));
+            self.push_recovered(source, writes);
+        } else if let Some(admitted) = writes.first() {
+            tracing::error!(write_id = %admitted.write.id, "the record store lacks a write that the log has passed");
+        }
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.queues.remove_source(Source::Device(connection));
+        self.grants.remove_connection(connection);
+    }
+
+    /// Takes the large write's next chunk of up to `chunk_size` bytes and, if `admits_offers`, the due turns.
+    pub fn select_batch(&mut self, chunk_size: usize, admits_offers: bool) -> Selection {
+        let mut selection = Selection { chunk: self.take_chunk(chunk_size), ..Selection::default() };
+        let mut byte_count = 0;
+        while admits_offers
+            && byte_count < MAX_BATCH_BYTES
+            && let Some(source) = self.queues.pop_turn()
+        {
+            byte_count += self.serve_turn(source, &mut selection);
+        }
+        self.is_backlogged = byte_count >= MAX_BATCH_BYTES && self.has_offers();
+        selection
+    }
+
+    /// Returns the bytes taken. A source that has no ready write gets no further turn until it offers again.
+    fn serve_turn(&mut self, source: Source, selection: &mut Selection) -> usize {
+        let mut byte_count = 0;
+        while let Some(admitted) = self.take_ready_write(source) {
+            byte_count += admitted.write.size_bytes().min(TURN_BYTES);
+            self.admit_write(source, admitted, selection);
+            if byte_count >= TURN_BYTES {
+                self.queues.schedule_turn(source);
+                break;
+            }
+        }
+        byte_count
+    }
+
+    fn take_ready_write(&mut self, source: Source) -> Option<AdmittedWrite> {
+        self.queues.take_write(source, |offered| {
+            let write = &offered.admitted.write;
+            let is_in_order = write.predecessor().is_none_or(|predecessor| self.producers.has_reached(predecessor))
+                || self.producers.has_reached(write.id)
+                || offered.is_predecessor_waived
+                || Mutation::NoPredecessorCheck.is_enabled();
+            // The large write is not yet in `producers`, and its author may now offer a placeholder under its id.
+            let waits_for = |large: &LargeWrite| write.needs_credit_request() || write.id == large.id;
+            is_in_order && !self.large_write.as_ref().is_some_and(waits_for)
+        })
+    }
+
+    fn admit_write(&mut self, source: Source, admitted: AdmittedWrite, selection: &mut Selection) {
+        let (id, is_large) = (admitted.write.id, admitted.write.needs_credit_request());
+        if is_large && let Source::Device(connection) = source {
+            self.grants.release_grant(connection, admitted.write.size_bytes());
+        }
+        let is_duplicate = self.producers.contains(id) && !Mutation::NoDeduplication.is_enabled();
+        if is_duplicate {
+            RareState::DuplicateWriteOffered.record();
+            match self.receipt_sources.get_mut(&id) {
+                Some(sources) => sources.push(source),
+                None => selection.duplicates.entry(source).or_default().push(admitted),
+            }
+            return;
+        }
+        if admitted.write.predecessor().is_some_and(|predecessor| !self.producers.has_reached(predecessor)) {
+            RareState::PredecessorWaived.record();
+        }
+        self.receipt_sources.insert(id, vec![source]);
+        if is_large {
+            self.large_write = Some(LargeWrite { id, offset: 0, remaining: encode_large_write(&admitted) });
+        } else {
+            self.producers.insert(id);
+            selection.writes.push(admitted);
+        }
+    }
+
+    fn take_chunk(&mut self, chunk_size: usize) -> Option<Chunk> {
+        let LargeWrite { id, offset, remaining } = self.large_write.as_mut()?;
+        let data = remaining.split_to(chunk_size.min(remaining.len()));
+        let chunk = Chunk { offset: *offset, data, is_last: remaining.is_empty() };
+        *offset += chunk.data.len();
+        if chunk.is_last {
+            self.producers.insert(*id);
+            self.large_write = None;
+            self.queues.schedule_all();
+        }
+        Some(chunk)
+    }
+
+    /// Groups the receipts of applied writes by the connections that wait for them.
+    pub fn route_receipts(&mut self, receipts: Vec<Receipt>) -> BTreeMap<ConnectionId, Vec<Receipt>> {
+        let mut routed: BTreeMap<ConnectionId, Vec<Receipt>> = BTreeMap::new();
+        for receipt in receipts {
+            for source in self.receipt_sources.remove(&receipt.write_id).unwrap_or_default() {
+                if let Source::Device(connection) = source {
+                    routed.entry(connection).or_default().push(receipt);
+                }
+            }
+        }
+        routed
+    }
+}

@@ -1,0 +1,293 @@
+//! The write and read paths of a restored server.
+//!
+//! An offered write waits in `admission`, joins a batch, is saved by the replicator, is applied to the record store,
+//! and only then gets its receipt. The record store therefore holds nothing but saved writes (rule T2).
+
+mod admission;
+mod credit;
+mod enrolment;
+mod offer_queue;
+mod producer_table;
+mod reads;
+mod salvage;
+
+use std::collections::{HashSet, VecDeque};
+
+use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_wire::client_message::{ClientReply, ClientRequest};
+use pallas_wire::identity::{Peer, RevocationList};
+use pallas_wire::ids::{ConnectionId, LogPoint};
+use pallas_wire::register::RegisterValue;
+use pallas_wire::time::Instant;
+use pallas_wire::write::{AdmittedWrite, Receipt};
+
+use self::admission::{Admission, Selection};
+pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
+use self::enrolment::Enrolments;
+use self::reads::Reads;
+use self::salvage::Salvage;
+use crate::context::Context;
+use crate::effect::LookupPurpose;
+use crate::effect::Source;
+use crate::merge_policy;
+use crate::roster::Roster;
+use crate::tail::{Batch, LogBuilder, LoggedBatch, Replicator};
+use crate::{Effect, ReceiptLookup, StoreEffect};
+
+/// The fragment bytes that a large write adds to each batch: 10 ms of a 50 Mbit/s link.
+const CODED_CHUNK_BYTES: usize = 64 << 10;
+
+/// Admission waits while the record store is this many batches behind.
+const MAX_UNAPPLIED_BATCHES: usize = 64;
+
+/// Admission waits while sealing is this far behind, which bounds the memory of the server and of its successor.
+const MAX_UNSEALED_BYTES: u64 = 512 << 20;
+
+/// A saved batch that the record store is applying.
+#[derive(Debug)]
+struct UnappliedBatch {
+    end: LogPoint,
+    raw_bytes: u64,
+    is_sealable: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Service {
+    admission: Admission,
+    enrolments: Enrolments,
+    pub reads: Reads,
+    pub salvage: Salvage,
+    log: LogBuilder,
+    unapplied: VecDeque<UnappliedBatch>,
+    /// The raw bytes applied since the last point at which the log can be sealed.
+    unreported_bytes: u64,
+    /// The sealable points above the sealed position, each with the raw bytes since the one before.
+    unsealed: VecDeque<(WritePosition, u64)>,
+    unsealed_bytes: u64,
+    /// When the next round starts, if there is work for it.
+    next_round_time: Option<Instant>,
+}
+
+impl Service {
+    pub fn new(
+        context: &mut Context,
+        roster: &Roster,
+        value: &RegisterValue,
+        restore_point: LogPoint,
+        last_writes: &[WriteId],
+    ) -> Self {
+        Self {
+            admission: Admission::new(last_writes, !value.loss_reports.is_empty()),
+            enrolments: Enrolments::default(),
+            reads: Reads::default(),
+            salvage: Salvage::start(context, roster, value),
+            log: LogBuilder::new(restore_point),
+            unapplied: VecDeque::new(),
+            unreported_bytes: 0,
+            unsealed: VecDeque::new(),
+            unsealed_bytes: 0,
+            next_round_time: None,
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.next_round_time
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        replicator: &Replicator,
+        connection: ConnectionId,
+        request: ClientRequest,
+    ) {
+        match request {
+            ClientRequest::Inquire(write_ids) => {
+                find_receipts(context, roster, write_ids, LookupPurpose::Inquiry(connection))
+            }
+            ClientRequest::RequestCredit { bytes } => self.admission.grants.push_request(connection, bytes),
+            ClientRequest::Offer { writes, is_outbox_start } => {
+                let Some(session) = context.sessions.get(&connection) else { return };
+                if self.admission.push_offer(connection, &session.peer, writes, is_outbox_start).is_err() {
+                    tracing::warn!(device = %session.peer.name, "closing a connection whose offers exceed its credit");
+                    context.emit_effect(Effect::Close(connection));
+                }
+            }
+            ClientRequest::Read(request) => {
+                self.reads.push_read(context, roster, replicator.rounds().last_started() + 1, connection, request);
+            }
+            ClientRequest::WatchSaved(_) | ClientRequest::WatchSealed(_) => {}
+        }
+    }
+
+    pub fn is_enrolment_refused(&self, revocations: &RevocationList, peer: &Peer) -> bool {
+        self.enrolments.is_refused(&self.admission.producers, revocations, peer)
+    }
+
+    /// Logs that `peer` has used its invitation, unless the log says so already.
+    pub fn record_enrolment(&mut self, peer: &Peer) {
+        if let Some(writes) = self.enrolments.claim_invitation(&self.admission.producers, peer) {
+            self.admission.push_recovered(Source::Enrolment, writes.into());
+        }
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.admission.remove_connection(connection);
+    }
+
+    pub fn on_tick(&mut self, context: &mut Context, roster: &Roster) {
+        self.admission.backlogged_devices.on_tick();
+        self.admission.push_recovered(Source::Salvage, self.salvage.take_writes(context, roster));
+    }
+
+    /// Applies what is saved, answers what is confirmed, and starts the next round if it is due.
+    pub fn run_due_work(&mut self, context: &mut Context, roster: &Roster, replicator: &mut Replicator) {
+        while let Some(batch) = replicator.pop_saved_batch() {
+            self.apply_batch(context, roster, batch);
+        }
+        self.reads.answer_confirmed(context, roster, replicator.rounds().last_confirmed());
+        if self.get_next_round_time(context, replicator).is_some_and(|time| time <= context.now) {
+            self.start_round(context, roster, replicator);
+        }
+        self.next_round_time = self.get_next_round_time(context, replicator);
+        while let Some((connection, bytes)) = self.admission.grants.pop_grant() {
+            roster.send_reply(context, connection, ClientReply::Credit { bytes });
+        }
+        let is_drained = replicator.is_drained() && self.unapplied.is_empty() && !self.admission.has_large_write();
+        if is_drained && context.archive.is_holding_admission() {
+            context.archive.on_tail_drained(context.now, &mut context.presence);
+        }
+    }
+
+    fn admits_offers(&self, context: &Context) -> bool {
+        !context.archive.is_holding_admission() && self.unsealed_bytes < MAX_UNSEALED_BYTES
+    }
+
+    fn can_create_batch(&self, context: &Context, replicator: &Replicator) -> bool {
+        (self.admission.has_large_write() || (self.admission.has_offers() && self.admits_offers(context)))
+            && self.unapplied.len() < MAX_UNAPPLIED_BATCHES
+            && replicator.can_take_batch()
+    }
+
+    fn get_next_round_time(&self, context: &Context, replicator: &Replicator) -> Option<Instant> {
+        let rounds = replicator.rounds();
+        let has_batch = self.can_create_batch(context, replicator);
+        let has_work = has_batch || self.reads.needs_round(rounds.last_started());
+        has_work.then(|| rounds.get_next_start_time(has_batch && self.admission.is_backlogged()))?
+    }
+
+    /// Writes the next batch to the local disk and the ensemble at the same time (rule T1).
+    fn start_round(&mut self, context: &mut Context, roster: &Roster, replicator: &mut Replicator) {
+        if self.can_create_batch(context, replicator)
+            && let Some(batch) = self.create_batch(context, roster, replicator.get_data_size(CODED_CHUNK_BYTES))
+        {
+            let LogPoint { batch: position, batch_hash: hash, .. } = batch.end;
+            context.emit_effect(Effect::AppendBatch { position, hash, ciphertext: batch.ciphertext.clone() });
+            replicator.push_batch(context, batch, false);
+        }
+        replicator.start_round(context, roster);
+    }
+
+    fn create_batch(&mut self, context: &mut Context, roster: &Roster, chunk_size: usize) -> Option<LoggedBatch> {
+        let Selection { chunk, writes, duplicates } =
+            self.admission.select_batch(chunk_size, self.admits_offers(context));
+        for (source, writes) in duplicates {
+            let write_ids = writes.iter().map(|admitted| admitted.write.id).collect();
+            find_receipts(context, roster, write_ids, LookupPurpose::Duplicates { source, writes });
+        }
+        if chunk.is_none() && writes.is_empty() {
+            return None;
+        }
+        let end = self.log.end();
+        let batch =
+            Batch { epoch: roster.epoch(), position: end.batch.next(), previous_hash: end.batch_hash, chunk, writes };
+        Some(self.log.append_batch(batch.encrypt(&context.config.data_key)))
+    }
+
+    fn apply_batch(&mut self, context: &mut Context, roster: &Roster, batch: LoggedBatch) {
+        let LoggedBatch { end, writes, is_sealable, .. } = batch;
+        if writes.is_empty() {
+            return;
+        }
+        self.unapplied.push_back(UnappliedBatch { end, raw_bytes: measure_raw_bytes(&writes), is_sealable });
+        let position_count: u64 = writes.iter().map(|admitted| admitted.write.position_count()).sum();
+        let effect = StoreEffect::Apply { first_position: WritePosition(end.write.0 - position_count + 1), writes };
+        context.emit_effect(Effect::Store { epoch: roster.epoch(), effect });
+    }
+
+    /// Sends the receipts of the oldest unapplied batch, and returns its last position.
+    pub fn on_applied(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        receipts: Vec<Receipt>,
+    ) -> Option<WritePosition> {
+        let UnappliedBatch { end, raw_bytes, is_sealable } = self.unapplied.pop_front()?;
+        for (connection, receipts) in self.admission.route_receipts(receipts) {
+            self.send_receipts(context, roster, connection, receipts);
+        }
+        if is_sealable {
+            self.record_sealable(context, end, raw_bytes);
+        } else {
+            self.unreported_bytes += raw_bytes;
+        }
+        Some(end.write)
+    }
+
+    /// Tells the archive that it may seal up to `end`, which adds `raw_bytes` to the record store.
+    pub fn record_sealable(&mut self, context: &mut Context, end: LogPoint, raw_bytes: u64) {
+        let raw_bytes = raw_bytes + std::mem::take(&mut self.unreported_bytes);
+        self.unsealed.push_back((end.write, raw_bytes));
+        self.unsealed_bytes += raw_bytes;
+        context.archive.on_saved(context.now, &mut context.presence, end, raw_bytes);
+    }
+
+    pub fn on_sealed(&mut self, sealed: LogPoint) {
+        while let Some((_, raw_bytes)) = self.unsealed.pop_front_if(|(position, _)| *position <= sealed.write) {
+            self.unsealed_bytes -= raw_bytes;
+        }
+        // A bulk load appends writes without batches, while admission is held.
+        if sealed.write > self.log.end().write {
+            self.log = LogBuilder::new(LogPoint { write: sealed.write, ..self.log.end() });
+        }
+    }
+
+    pub fn on_receipts_found(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        lookup: ReceiptLookup,
+        receipts: Vec<Receipt>,
+    ) {
+        match lookup.purpose {
+            LookupPurpose::Inquiry(connection) => {
+                roster.send_reply(context, connection, ClientReply::Logged { receipts })
+            }
+            LookupPurpose::Duplicates { source, mut writes } => {
+                let found: HashSet<WriteId> = receipts.iter().map(|receipt| receipt.write_id).collect();
+                writes.retain(|admitted| !found.contains(&admitted.write.id));
+                self.admission.fill_gaps(source, writes);
+                if let Source::Device(connection) = source {
+                    self.send_receipts(context, roster, connection, receipts);
+                }
+            }
+        }
+    }
+
+    fn send_receipts(&self, context: &mut Context, roster: &Roster, connection: ConnectionId, receipts: Vec<Receipt>) {
+        let credit_bytes = self.admission.backlogged_devices.get_credit_bytes();
+        roster.send_reply(context, connection, ClientReply::Saved { receipts, credit_bytes });
+    }
+}
+
+fn find_receipts(context: &mut Context, roster: &Roster, write_ids: Vec<WriteId>, purpose: LookupPurpose) {
+    let effect = StoreEffect::FindReceipts(ReceiptLookup { write_ids, purpose });
+    context.emit_effect(Effect::Store { epoch: roster.epoch(), effect });
+}
+
+/// Returns the size of `writes` as the merge policy counts it.
+pub(crate) fn measure_raw_bytes(writes: &[AdmittedWrite]) -> u64 {
+    let changes = writes.iter().flat_map(|admitted| &admitted.write.changes);
+    changes.map(|change| merge_policy::measure_raw_bytes(&change.key, &change.value)).sum()
+}

@@ -1,0 +1,104 @@
+//! The offered writes that wait for a batch, served in fair order between devices.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use pallas_wire::write::AdmittedWrite;
+
+use crate::effect::Source;
+
+/// The bytes that one source may add to a batch in one turn. Several writes a turn let the device refill its credit
+/// with one offer, which compresses better and takes fewer packets.
+pub const TURN_BYTES: usize = 32 << 10;
+
+/// A source with no more than this queued has a *short* turn.
+const MAX_SHORT_TURN_BYTES: usize = TURN_BYTES / 4;
+
+/// After short turns of this many bytes, one long turn follows, so that a backlog cannot starve.
+const MAX_CONSECUTIVE_SHORT_BYTES: usize = 4 * TURN_BYTES;
+
+#[derive(Debug)]
+pub struct OfferedWrite {
+    pub admitted: AdmittedWrite,
+    /// Whether the write may enter the log without its predecessor, which a forced recovery has lost.
+    pub is_predecessor_waived: bool,
+}
+
+#[derive(Debug, Default)]
+struct Queue {
+    writes: VecDeque<OfferedWrite>,
+    byte_count: usize,
+    is_scheduled: bool,
+}
+
+/// Round robin in two classes, so that a device with one new write goes ahead of the devices with backlogs.
+#[derive(Debug, Default)]
+pub struct OfferQueues {
+    /// Holds no empty queue.
+    queues: BTreeMap<Source, Queue>,
+    short_turns: VecDeque<Source>,
+    long_turns: VecDeque<Source>,
+    consecutive_short_bytes: usize,
+}
+
+impl OfferQueues {
+    pub fn get_byte_count(&self, source: Source) -> usize {
+        self.queues.get(&source).map_or(0, |queue| queue.byte_count)
+    }
+
+    pub fn has_turns(&self) -> bool {
+        !self.short_turns.is_empty() || !self.long_turns.is_empty()
+    }
+
+    pub fn push_writes(&mut self, source: Source, writes: impl IntoIterator<Item = OfferedWrite>) {
+        for offered in writes {
+            let queue = self.queues.entry(source).or_default();
+            queue.byte_count += offered.admitted.write.size_bytes();
+            queue.writes.push_back(offered);
+        }
+        self.schedule_turn(source);
+    }
+
+    /// Gives `source` a turn, if it has writes and no turn yet.
+    pub fn schedule_turn(&mut self, source: Source) {
+        if let Some(queue) = self.queues.get_mut(&source).filter(|queue| !queue.is_scheduled) {
+            queue.is_scheduled = true;
+            let is_short = queue.byte_count <= MAX_SHORT_TURN_BYTES;
+            if is_short { &mut self.short_turns } else { &mut self.long_turns }.push_back(source);
+        }
+    }
+
+    pub fn schedule_all(&mut self) {
+        for source in self.queues.keys().copied().collect::<Vec<_>>() {
+            self.schedule_turn(source);
+        }
+    }
+
+    pub fn pop_turn(&mut self) -> Option<Source> {
+        let is_long_due = self.short_turns.is_empty() || self.consecutive_short_bytes >= MAX_CONSECUTIVE_SHORT_BYTES;
+        let long_source = self.long_turns.pop_front_if(|_| is_long_due);
+        let source = long_source.or_else(|| self.short_turns.pop_front())?;
+        self.consecutive_short_bytes = match long_source {
+            Some(_) => 0,
+            None => self.consecutive_short_bytes.saturating_add(self.get_byte_count(source)),
+        };
+        self.queues.entry(source).and_modify(|queue| queue.is_scheduled = false);
+        Some(source)
+    }
+
+    /// Removes the oldest write of `source` that `is_ready` accepts.
+    pub fn take_write(&mut self, source: Source, is_ready: impl Fn(&OfferedWrite) -> bool) -> Option<AdmittedWrite> {
+        let queue = self.queues.get_mut(&source)?;
+        let OfferedWrite { admitted, .. } = queue.writes.remove(queue.writes.iter().position(is_ready)?)?;
+        queue.byte_count -= admitted.write.size_bytes();
+        if queue.writes.is_empty() {
+            self.queues.remove(&source);
+        }
+        Some(admitted)
+    }
+
+    pub fn remove_source(&mut self, source: Source) {
+        self.queues.remove(&source);
+        self.short_turns.retain(|scheduled| *scheduled != source);
+        self.long_turns.retain(|scheduled| *scheduled != source);
+    }
+}

@@ -1,0 +1,128 @@
+//! What a [`Server`](crate::Server) reports to its operators.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use pallas_codec::entry::WritePosition;
+use pallas_wire::ids::Member;
+use pallas_wire::quorum::get_voter_quorum;
+use pallas_wire::register::{EpochStart, Membership};
+use serde::{Deserialize, Serialize};
+
+use crate::archive::ArchiveStatus;
+use crate::archive::status::PrefetchStatus;
+use crate::membership::selection::MIN_ENSEMBLE_SIZE;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ServerState {
+    /// The site's first server waits for its first voters.
+    Bootstrapping,
+    /// The server looks for a quorum, either to win an epoch or because it has lost contact with one.
+    #[default]
+    Electing,
+    Restoring,
+    Serving,
+    /// Another server is in charge, or this one is unfit to serve.
+    Standby,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    pub state: ServerState,
+    /// The server's own epoch, or else the highest certified epoch that it knows of.
+    pub epoch: u64,
+    pub saved_position: WritePosition,
+    pub sealed_position: WritePosition,
+    pub connected_device_count: usize,
+    pub voters: Vec<MemberStatus>,
+    pub ensemble: Vec<MemberStatus>,
+    /// The devices that the register or the tail is waiting for.
+    pub needed_devices: Option<NeededDevices>,
+    pub fault: Option<ServerFault>,
+    /// Connected devices that have pinned another genesis hash (rule I3).
+    pub foreign_devices: Vec<Arc<str>>,
+    /// The keys in the committed revocation list (rule I4), in hexadecimal.
+    pub revoked_keys: Vec<String>,
+    pub epoch_history: Vec<EpochStart>,
+    pub forced_recoveries: Vec<ForcedRecoveryStatus>,
+    pub archive: ArchiveStatus,
+    /// Present while the server has no epoch.
+    pub prefetch: Option<PrefetchStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub name: Arc<str>,
+    pub is_online: bool,
+}
+
+pub(crate) fn list_member_statuses<'a>(
+    members: impl IntoIterator<Item = (&'a Member, &'a Arc<str>)>,
+    is_online: impl Fn(&Member) -> bool,
+) -> Vec<MemberStatus> {
+    members
+        .into_iter()
+        .map(|(member, name)| MemberStatus { name: name.clone(), is_online: is_online(member) })
+        .collect()
+}
+
+/// Why a server is unfit to serve.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum ServerFault {
+    #[error("the server cannot use its disk: {0}")]
+    Disk(String),
+    #[error("the server's credential is revoked")]
+    Revoked,
+    #[error(
+        "the site's history has format version {required}, but this build supports up to {supported}; upgrade pallas"
+    )]
+    TooOld { required: u32, supported: u32 },
+}
+
+/// The server needs at least `count` of the devices in `names`. If `names` is empty, any devices will do, also new ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NeededDevices {
+    pub count: usize,
+    pub names: Vec<Arc<str>>,
+}
+
+impl NeededDevices {
+    /// Returns the shortfall if `device_count` devices are too few to form a new ensemble.
+    pub fn find_site_shortfall(device_count: usize) -> Option<Self> {
+        let count = MIN_ENSEMBLE_SIZE.saturating_sub(device_count);
+        (count > 0).then(|| Self { count, names: Vec::new() })
+    }
+
+    /// Returns the shortfall if fewer than `quorum` of `members` are online.
+    pub(crate) fn find_shortfall(members: Vec<MemberStatus>, quorum: usize) -> Option<Self> {
+        let (online, offline): (Vec<_>, Vec<_>) = members.into_iter().partition(|member| member.is_online);
+        let count = quorum.saturating_sub(online.len());
+        (count > 0).then(|| Self { count, names: offline.into_iter().map(|member| member.name).collect() })
+    }
+}
+
+/// What a forced recovery may have lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForcedRecoveryStatus {
+    pub epoch: u64,
+    pub excluded_devices: Vec<Arc<str>>,
+    /// Writes that were saved after this position are lost, unless their author or a salvage supplies them.
+    pub restore_point: WritePosition,
+    /// The devices whose return may let the server salvage such writes.
+    pub salvage_devices: Vec<Arc<str>>,
+    /// The writes that the current epoch has read from those devices, including those that the log already had.
+    pub salvaged_write_count: usize,
+    /// Sealed writes within these positions are lost, unless their stripes were completed after the request.
+    pub incomplete_ranges: Vec<RangeInclusive<WritePosition>>,
+}
+
+pub(crate) fn find_needed_voters(
+    membership: &Membership,
+    is_online: impl Fn(&Member) -> bool,
+) -> Option<NeededDevices> {
+    membership.voter_sets.iter().find_map(|voters| {
+        NeededDevices::find_shortfall(list_member_statuses(voters, &is_online), get_voter_quorum(voters.len()))
+    })
+}

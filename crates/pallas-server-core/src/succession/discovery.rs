@@ -1,0 +1,163 @@
+//! What a candidate learns from the devices' reports (rule S1).
+
+use std::sync::Arc;
+
+use pallas_codec::hash::Hash;
+use pallas_wire::acceptor_message::{DeviceReport, KnownEpochs, Probe};
+use pallas_wire::forced_recovery::RecoveryOrder;
+use pallas_wire::ids::{ConnectionId, Member};
+use pallas_wire::message::ServerMessage;
+use pallas_wire::register::{Membership, RegisterValue, Version};
+
+use crate::Effect;
+use crate::context::{Context, Session};
+
+#[derive(Debug, Default)]
+pub(crate) struct Discovery {
+    /// The number of the current pre-vote round.
+    pub round: u64,
+    pub epochs: KnownEpochs,
+    /// The newest membership seen. Its genesis hash selects the history that this server follows.
+    pub membership: Option<Arc<Membership>>,
+    /// The newest value seen.
+    pub value: Option<Arc<RegisterValue>>,
+    /// Set once the server has created or served the history, after which it follows no other.
+    pub is_genesis_pinned: bool,
+    /// The device that was asked for a newer value. Asking one at a time keeps 600 devices from all sending it.
+    value_request: Option<ConnectionId>,
+}
+
+impl Discovery {
+    pub fn genesis(&self) -> Option<Hash> {
+        self.membership.as_ref().map(|membership| membership.genesis)
+    }
+
+    /// Returns whether the device has pinned another history (rule I3).
+    pub fn is_foreign(&self, session: &Session) -> bool {
+        get_pinned_genesis(session).is_some_and(|genesis| Some(genesis) != self.genesis())
+    }
+
+    /// Returns the device's identity, once it has reported and unless it is foreign.
+    pub fn get_member(&self, session: &Session) -> Option<Member> {
+        session.member().filter(|_| !self.is_foreign(session))
+    }
+
+    /// Returns whether a connected device has a newer value than [`Self::value`].
+    pub fn is_fetching_value(&self) -> bool {
+        self.value_request.is_some()
+    }
+
+    pub fn send_probe(&self, context: &mut Context, connection: ConnectionId) {
+        let Some(session) = context.sessions.get_mut(&connection) else { return };
+        session.probed_round = self.round;
+        let probe = Probe {
+            candidate: context.candidate,
+            round: self.round,
+            known_membership: self.membership.as_ref().map(|membership| (membership.genesis, membership.version)),
+            is_value_requested: self.value_request == Some(connection),
+        };
+        context.emit_effect(Effect::Send { connection, message: ServerMessage::Probe(probe) });
+    }
+
+    pub fn probe_all_devices(&self, context: &mut Context) {
+        context.list_connections().into_iter().for_each(|connection| self.send_probe(context, connection));
+    }
+
+    /// A device may have refused its first probe under a revocation that never committed.
+    pub fn probe_unreported_devices(&self, context: &mut Context) {
+        let mut connections = context.list_connections();
+        connections.retain(|connection| context.sessions[connection].report.is_none());
+        connections.into_iter().for_each(|connection| self.send_probe(context, connection));
+    }
+
+    pub fn record_report(&mut self, context: &mut Context, connection: ConnectionId, mut report: DeviceReport) {
+        let (membership, value) = (report.membership.take(), report.value.take());
+        let (genesis, epochs) = (report.genesis, report.epochs);
+        let Some(session) = context.sessions.get_mut(&connection) else { return };
+        // A report that was overtaken must not hide the version that a promise named.
+        report.value_version = report.value_version.max(get_value_version(session));
+        session.report = Some(report);
+
+        if genesis.is_some() && genesis != self.genesis() {
+            if membership.is_none() || !self.prefers_history(context, genesis) {
+                return;
+            }
+            *self = Self { round: self.round, ..Self::default() };
+        }
+        self.record_epochs(epochs);
+        if let Some(membership) = membership {
+            self.record_membership(membership);
+        }
+        if let Some(value) = value {
+            self.value_request.take_if(|asked| *asked == connection);
+            self.record_value(value);
+        }
+    }
+
+    /// A spare that meets two histories follows the one with more devices, so that one stray device captures nothing.
+    fn prefers_history(&self, context: &Context, genesis: Option<Hash>) -> bool {
+        let count_devices = |genesis: Option<Hash>| {
+            context
+                .sessions
+                .values()
+                .filter(|session| genesis.is_some() && get_pinned_genesis(session) == genesis)
+                .count()
+        };
+        !self.is_genesis_pinned && count_devices(genesis) > count_devices(self.genesis())
+    }
+
+    pub fn record_epochs(&mut self, epochs: KnownEpochs) {
+        self.epochs.highest = self.epochs.highest.max(epochs.highest);
+        self.epochs.certified = self.epochs.certified.max(epochs.certified);
+    }
+
+    pub fn record_membership(&mut self, membership: Arc<Membership>) {
+        if self.membership.as_ref().is_some_and(|known| known.version >= membership.version) {
+            return;
+        }
+        // Only a certified server proposes values.
+        self.record_epochs(KnownEpochs { highest: membership.version.epoch, certified: membership.version.epoch });
+        // The first server may have died before any device accepted a value.
+        if membership.version == Version::default() {
+            self.value = Some(Arc::new(RegisterValue::from_genesis(Membership::clone(&membership))));
+        }
+        self.membership = Some(membership);
+    }
+
+    pub fn record_value(&mut self, value: Arc<RegisterValue>) {
+        if self.value.as_ref().is_none_or(|known| known.version() < value.version()) {
+            self.record_membership(Arc::new(value.membership.clone()));
+            self.value = Some(value);
+        }
+    }
+
+    /// Asks the device with the newest value for it, unless that value is known or a request is outstanding.
+    pub fn fetch_newest_value(&mut self, context: &mut Context, order: Option<&RecoveryOrder>) {
+        if self.value_request.is_some_and(|asked| context.sessions.contains_key(&asked)) {
+            return;
+        }
+        // The device that was asked last may have replaced the value that it had reported.
+        self.value.take_if(|value| order.is_some_and(|order| order.request.excludes_version(value.version())));
+        let known_version = self.value.as_deref().map(RegisterValue::version).unwrap_or_default();
+        self.value_request = context
+            .sessions
+            .iter()
+            .filter(|(_, session)| get_value_version(session) > known_version && !self.is_foreign(session))
+            .filter(|(_, session)| {
+                order.is_none_or(|order| !order.request.excludes_version(get_value_version(session)))
+            })
+            .max_by_key(|(_, session)| get_value_version(session))
+            .map(|(&connection, _)| connection);
+        if let Some(connection) = self.value_request {
+            self.send_probe(context, connection);
+        }
+    }
+}
+
+fn get_pinned_genesis(session: &Session) -> Option<Hash> {
+    session.report.as_ref()?.genesis
+}
+
+fn get_value_version(session: &Session) -> Version {
+    session.report.as_ref().map(|report| report.value_version).unwrap_or_default()
+}

@@ -1,0 +1,85 @@
+//! Connects the archive's prefetcher to the devices while the server has no epoch (rule S9).
+
+use std::collections::{BTreeMap, VecDeque};
+
+use pallas_wire::holder_message::HolderResponse;
+use pallas_wire::ids::{ConnectionId, Member};
+use pallas_wire::message::ServerMessage;
+use pallas_wire::stripe::ArchiveRoot;
+use pallas_wire::time::Instant;
+use rand::Rng;
+
+use crate::Effect;
+use crate::archive::Prefetcher;
+use crate::context::Context;
+
+pub(crate) struct Standby {
+    pub prefetcher: Prefetcher,
+    /// The connection on which each device reported last.
+    connections: BTreeMap<Member, ConnectionId>,
+    /// The connections whose device declined, each with the time at which to ask it again.
+    declined: VecDeque<(Instant, ConnectionId)>,
+}
+
+impl Standby {
+    pub fn new(context: &mut Context) -> Self {
+        let prefetcher = Prefetcher::new(context.config.archive.clone(), context.rng.random());
+        Self { prefetcher, connections: BTreeMap::new(), declined: VecDeque::new() }
+    }
+
+    pub fn on_report(&mut self, context: &Context, connection: ConnectionId, member: Member) {
+        if self.connections.insert(member, connection) != Some(connection) {
+            self.prefetcher.on_offline(context.now, member);
+            self.prefetcher.on_online(context.now, member, context.sessions[&connection].peer.name.clone());
+        }
+    }
+
+    /// Must be called before the session is removed.
+    pub fn on_disconnected(&mut self, context: &Context, connection: ConnectionId) {
+        if let Some(member) = self.find_member(context, connection) {
+            self.connections.remove(&member);
+            self.prefetcher.on_offline(context.now, member);
+        }
+    }
+
+    pub fn on_response(&mut self, context: &Context, connection: ConnectionId, response: Option<HolderResponse>) {
+        let Some(member) = self.find_member(context, connection) else { return };
+        match response {
+            Some(HolderResponse::Data { request_id, data }) => {
+                self.prefetcher.on_data(context.now, member, request_id, data.as_ref());
+            }
+            _ => {
+                self.prefetcher.on_offline(context.now, member);
+                let config = &context.config.archive;
+                self.declined.retain(|&(_, other)| other != connection);
+                self.declined.push_back((context.now + config.drain_period.max(config.retry_delay), connection));
+            }
+        }
+    }
+
+    /// Prefetches `root`. `None` stops the prefetch.
+    pub fn update_prefetch(&mut self, context: &mut Context, root: Option<&ArchiveRoot>) {
+        while let Some((_, connection)) = self.declined.pop_front_if(|(retry_at, _)| *retry_at <= context.now) {
+            if let Some(member) = self.find_member(context, connection) {
+                self.connections.remove(&member);
+                self.on_report(context, connection, member);
+            }
+        }
+        match root {
+            Some(root) => self.prefetcher.continue_pass(context.now, root),
+            None => self.prefetcher.abandon_pass(),
+        }
+        while let Some((member, request)) = self.prefetcher.poll_message() {
+            if let Some(&connection) = self.connections.get(&member) {
+                context.emit_effect(Effect::Send { connection, message: ServerMessage::Prefetch(request) });
+            }
+        }
+        while let Some(effect) = self.prefetcher.poll_effect() {
+            context.emit_effect(Effect::Archive(effect));
+        }
+    }
+
+    fn find_member(&self, context: &Context, connection: ConnectionId) -> Option<Member> {
+        context.sessions.get(&connection)?.member().filter(|member| self.connections.get(member) == Some(&connection))
+    }
+}

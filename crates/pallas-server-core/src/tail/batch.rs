@@ -1,0 +1,121 @@
+//! The format of a batch, and the chaining of batches into the log (rule T1).
+
+use bytes::Bytes;
+use pallas_codec::cipher::DataKey;
+use pallas_codec::compression::{compress, decompress};
+use pallas_codec::hash::Hash;
+use pallas_codec::versioned::{DecodeError, Format};
+use pallas_wire::ids::{BatchPosition, Epoch, LogPoint};
+use pallas_wire::simulation::RareState;
+use pallas_wire::transport::MAX_MESSAGE_BYTES;
+use pallas_wire::write::AdmittedWrite;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const FORMAT: Format = Format::new("a batch", 1);
+const ENCRYPTION_DOMAIN: &str = "pallas batch";
+
+/// A piece of one large write.
+///
+/// Batches are saved in order, so a large write in one batch would delay every later write by its whole transfer.
+/// It is spread over consecutive batches instead, and enters the log with its last chunk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub offset: usize,
+    pub data: Bytes,
+    pub is_last: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    /// The epoch that created the batch. An epoch creates at most one batch for each position.
+    pub epoch: Epoch,
+    pub position: BatchPosition,
+    pub previous_hash: Hash,
+    /// A write that this chunk completes precedes `writes`.
+    pub chunk: Option<Chunk>,
+    pub writes: Vec<AdmittedWrite>,
+}
+
+/// A batch with its stored form.
+#[derive(Clone, Debug)]
+pub struct EncryptedBatch {
+    pub batch: Batch,
+    /// The hash of `ciphertext`.
+    pub hash: Hash,
+    pub ciphertext: Bytes,
+}
+
+impl Batch {
+    pub fn encrypt(self, data_key: &DataKey) -> EncryptedBatch {
+        let ciphertext = Bytes::from(data_key.encrypt(ENCRYPTION_DOMAIN, &compress(&FORMAT.encode(&self))));
+        EncryptedBatch { batch: self, hash: Hash::compute(&ciphertext), ciphertext }
+    }
+}
+
+impl EncryptedBatch {
+    pub fn decrypt(data_key: &DataKey, ciphertext: Bytes) -> Result<Self, DecodeError> {
+        let compressed =
+            data_key.decrypt(ENCRYPTION_DOMAIN, &ciphertext).map_err(|error| FORMAT.report_corruption(error))?;
+        Ok(Self { batch: decode_compressed(&compressed)?, hash: Hash::compute(&ciphertext), ciphertext })
+    }
+}
+
+/// Returns the bytes that the chunks of `write` carry.
+pub fn encode_large_write(write: &AdmittedWrite) -> Bytes {
+    compress(&FORMAT.encode(write)).into()
+}
+
+fn decode_compressed<T: DeserializeOwned>(compressed: &[u8]) -> Result<T, DecodeError> {
+    FORMAT.decode(&decompress(compressed, MAX_MESSAGE_BYTES).map_err(|error| FORMAT.report_corruption(error))?)
+}
+
+/// A batch with its position in the log.
+#[derive(Clone, Debug)]
+pub struct LoggedBatch {
+    pub end: LogPoint,
+    pub ciphertext: Bytes,
+    /// The writes that enter the log with this batch.
+    pub writes: Vec<AdmittedWrite>,
+    /// False in the middle of a large write: a seal there would delete its first chunks.
+    pub is_sealable: bool,
+}
+
+/// Assigns write positions to consecutive batches and reassembles large writes, when serving and recovering alike.
+#[derive(Debug, Default)]
+pub struct LogBuilder {
+    end: LogPoint,
+    /// The chunks so far of an unfinished large write.
+    chunk_data: Vec<u8>,
+}
+
+impl LogBuilder {
+    pub fn new(end: LogPoint) -> Self {
+        Self { end, chunk_data: Vec::new() }
+    }
+
+    pub fn end(&self) -> LogPoint {
+        self.end
+    }
+
+    pub fn append_batch(&mut self, encrypted: EncryptedBatch) -> LoggedBatch {
+        let EncryptedBatch { batch, hash, ciphertext } = encrypted;
+        let mut writes = batch.writes;
+        writes.splice(..0, self.append_chunk(batch.chunk));
+        self.end.batch = batch.position;
+        self.end.batch_hash = hash;
+        self.end.write.0 += writes.iter().map(|admitted| admitted.write.position_count()).sum::<u64>();
+        LoggedBatch { end: self.end, ciphertext, writes, is_sealable: self.chunk_data.is_empty() }
+    }
+
+    /// A write whose chunks were interrupted by a succession is dropped. Its author offers it again.
+    fn append_chunk(&mut self, chunk: Option<Chunk>) -> Option<AdmittedWrite> {
+        if !self.chunk_data.is_empty() && chunk.as_ref().is_none_or(|chunk| chunk.offset != self.chunk_data.len()) {
+            RareState::LargeWriteAbandoned.record();
+            self.chunk_data = Vec::new();
+        }
+        let chunk = chunk.filter(|chunk| chunk.offset == self.chunk_data.len())?;
+        self.chunk_data.extend_from_slice(&chunk.data);
+        chunk.is_last.then(|| decode_compressed(&std::mem::take(&mut self.chunk_data)).ok())?
+    }
+}

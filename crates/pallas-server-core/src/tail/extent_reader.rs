@@ -1,0 +1,227 @@
+//! Fetching the batches of one extent from its members.
+//!
+//! Each member first lists what it holds. The reader then requests exactly k fragments of each batch, in runs of
+//! positions spread over all members, and asks another member only when one stalls or sends a damaged fragment.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pallas_codec::cipher::DataKey;
+use pallas_codec::erasure::{FragmentAuthenticator, decode_fragments};
+use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse, TailFragment, TailInventory};
+use pallas_wire::ids::{BatchPosition, Member};
+use pallas_wire::position_set::PositionSet;
+use pallas_wire::register::Extent;
+use pallas_wire::simulation::RareState;
+use pallas_wire::time::Instant;
+
+use super::batch::EncryptedBatch;
+use crate::context::Context;
+use crate::roster::Roster;
+
+const POSITIONS_PER_REQUEST: usize = 32;
+const MAX_REQUESTS_PER_MEMBER: usize = 3;
+
+/// The requests of a member that has answered none for this long are repeated to other members.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A member's answer for one position (rule S5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    Present,
+    Absent,
+    Unknown,
+}
+
+#[derive(Clone, Debug, Default)]
+struct MemberState {
+    inventory: Option<TailInventory>,
+    /// Positions that the inventory lists as present, but whose fragments turned out to be damaged.
+    damaged: PositionSet,
+    requests: BTreeMap<u64, PositionSet>,
+    last_progress: Instant,
+}
+
+impl MemberState {
+    fn get_answer(&self, position: BatchPosition) -> Option<Answer> {
+        let inventory = self.inventory.as_ref()?;
+        Some(if inventory.present.contains(position) && !self.damaged.contains(position) {
+            Answer::Present
+        } else if inventory.is_absent(position) {
+            Answer::Absent
+        } else {
+            Answer::Unknown
+        })
+    }
+
+    fn has_requested(&self, position: BatchPosition) -> bool {
+        self.requests.values().any(|positions| positions.contains(position))
+    }
+}
+
+#[derive(Debug)]
+pub struct ExtentReader {
+    extent: Extent,
+    /// In the order of the ensemble's members.
+    members: Vec<MemberState>,
+    /// The verified fragments, by index, of the batches that are not complete yet.
+    fragments: BTreeMap<BatchPosition, BTreeMap<usize, Bytes>>,
+    completed: PositionSet,
+    /// The completed batches that have not been taken.
+    batches: BTreeMap<BatchPosition, EncryptedBatch>,
+    request_count: u64,
+}
+
+impl ExtentReader {
+    pub fn new(extent: Extent) -> Self {
+        Self {
+            members: vec![MemberState::default(); extent.ensemble.members.len()],
+            extent,
+            fragments: BTreeMap::new(),
+            completed: PositionSet::default(),
+            batches: BTreeMap::new(),
+            request_count: 0,
+        }
+    }
+
+    pub fn extent(&self) -> &Extent {
+        &self.extent
+    }
+
+    /// Iterates over the members and their answers for `position`, if they have given one.
+    pub fn iter_answers(&self, position: BatchPosition) -> impl Iterator<Item = (&Member, Option<Answer>)> {
+        self.extent.ensemble.members.iter().zip(self.members.iter().map(move |state| state.get_answer(position)))
+    }
+
+    pub fn count_answers(&self, position: BatchPosition, expected: Option<Answer>) -> usize {
+        self.iter_answers(position).filter(|(_, answer)| *answer == expected).count()
+    }
+
+    pub fn take_batch(&mut self, position: BatchPosition) -> Option<EncryptedBatch> {
+        self.batches.remove(&position)
+    }
+
+    /// Returns the completed batches in order, once no online member has an outstanding request.
+    pub fn take_batches_when_idle(&mut self, roster: &Roster) -> Vec<EncryptedBatch> {
+        let mut members = self.extent.ensemble.members.iter().zip(&self.members);
+        if members.any(|(member, state)| !state.requests.is_empty() && roster.is_online(member)) {
+            return Vec::new();
+        }
+        std::mem::take(&mut self.batches).into_values().collect()
+    }
+
+    /// Adds a batch that is known to belong to this extent.
+    pub fn insert_batch(&mut self, batch: EncryptedBatch) {
+        let position = batch.batch.position;
+        self.fragments.remove(&position);
+        self.completed.insert(position);
+        self.batches.insert(position, batch);
+    }
+
+    /// Asks `member` what it holds. Requests on its former connection are void.
+    pub fn request_inventory(&mut self, context: &mut Context, roster: &Roster, member: Member) {
+        if let Some(index) = self.extent.ensemble.find_member(member) {
+            self.members[index].requests.clear();
+            roster.send_request(context, member, AcceptorRequest::ListTail(self.extent.id));
+        }
+    }
+
+    /// Ignores a response about another extent, or from a device that is not a recorded member.
+    pub fn handle_response(&mut self, context: &Context, member: Member, response: &AcceptorResponse) {
+        let Some(index) = self.extent.ensemble.find_member(member) else { return };
+        let state = &mut self.members[index];
+        match response {
+            AcceptorResponse::TailInventory { extent, inventory } if *extent == self.extent.id => {
+                (state.inventory, state.damaged) = (Some(inventory.clone()), PositionSet::default());
+            }
+            AcceptorResponse::TailFragments { extent, request_id, fragments, unreadable }
+                if *extent == self.extent.id =>
+            {
+                state.requests.remove(request_id);
+                state.last_progress = context.now;
+                unreadable.iter().for_each(|&position| self.mark_damaged(index, position));
+                fragments.iter().for_each(|fragment| self.insert_fragment(&context.config.data_key, index, fragment));
+            }
+            _ => {}
+        }
+    }
+
+    fn insert_fragment(&mut self, data_key: &DataKey, index: usize, fragment: &TailFragment) {
+        let TailFragment { position, batch_hash, ref data } = *fragment;
+        if self.completed.contains(position) || !self.extent.contains(position) {
+            return;
+        }
+        let Ok(untagged) = FragmentAuthenticator::new(data_key, batch_hash).verify_fragment(index, data) else {
+            return self.mark_damaged(index, position);
+        };
+        let fragments = self.fragments.entry(position).or_default();
+        fragments.insert(index, data.slice_ref(untagged));
+        if fragments.len() < self.extent.ensemble.data_count {
+            return;
+        }
+        let batch = decode_fragments(self.extent.ensemble.data_count, std::mem::take(fragments))
+            .ok()
+            .and_then(|ciphertext| EncryptedBatch::decrypt(data_key, ciphertext.into()).ok());
+        match batch.filter(|decoded| decoded.hash == batch_hash && decoded.batch.position == position) {
+            Some(batch) => self.insert_batch(batch),
+            None => self.mark_damaged(index, position),
+        }
+    }
+
+    fn mark_damaged(&mut self, index: usize, position: BatchPosition) {
+        RareState::DamagedTailFragment.record();
+        self.members[index].damaged.insert(position);
+    }
+
+    /// Sends each online member requests for fragments that are still needed, up to its limit.
+    pub fn request_fragments(&mut self, context: &mut Context, roster: &Roster) {
+        for request_limit in 1..=MAX_REQUESTS_PER_MEMBER {
+            for index in 0..self.members.len() {
+                let member = self.extent.ensemble.members[index];
+                if self.members[index].requests.len() < request_limit
+                    && roster.is_online(&member)
+                    && let Some(request) = self.create_request(context.now, index)
+                {
+                    roster.send_request(context, member, request);
+                }
+            }
+        }
+    }
+
+    fn create_request(&mut self, now: Instant, index: usize) -> Option<AcceptorRequest> {
+        let positions: Vec<BatchPosition> = (self.members[index].inventory.as_ref()?.present)
+            .iter_from(self.completed.find_gap(self.extent.start))
+            .take_while(|&position| self.extent.contains(position))
+            .filter(|&position| self.needs_fragment(now, index, position))
+            .take(POSITIONS_PER_REQUEST)
+            .collect();
+        if positions.is_empty() {
+            return None;
+        }
+        self.request_count += 1;
+        let state = &mut self.members[index];
+        if state.requests.is_empty() {
+            state.last_progress = now;
+        }
+        state.requests.insert(self.request_count, positions.iter().copied().collect());
+        Some(AcceptorRequest::FetchTail { extent: self.extent.id, request_id: self.request_count, positions })
+    }
+
+    fn needs_fragment(&self, now: Instant, index: usize, position: BatchPosition) -> bool {
+        if self.completed.contains(position) {
+            return false;
+        }
+        let fragments = self.fragments.get(&position);
+        let is_received = |index: usize| fragments.is_some_and(|fragments| fragments.contains_key(&index));
+        let is_expected =
+            |state: &MemberState| now - state.last_progress < STALL_TIMEOUT && state.has_requested(position);
+        let sources =
+            self.members.iter().enumerate().filter(|(index, state)| is_received(*index) || is_expected(state));
+        let state = &self.members[index];
+        !is_received(index)
+            && !state.damaged.contains(position)
+            && !state.has_requested(position)
+            && sources.count() < self.extent.ensemble.data_count
+    }
+}

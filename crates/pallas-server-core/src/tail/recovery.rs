@@ -1,0 +1,220 @@
+//! Finding the end of the log after a succession (rule S5), and which batches need new holders (rule S6).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use pallas_codec::hash::Hash;
+use pallas_wire::acceptor_message::AcceptorResponse;
+use pallas_wire::ids::{BatchPosition, LogPoint, Member};
+use pallas_wire::register::{Extent, RegisterValue};
+use pallas_wire::simulation::{Mutation, RareState};
+use pallas_wire::time::Instant;
+
+use super::batch::{EncryptedBatch, LogBuilder, LoggedBatch};
+use super::extent_reader::{Answer, ExtentReader};
+use crate::context::Context;
+use crate::roster::Roster;
+use crate::status::list_member_statuses;
+use crate::{Effect, NeededDevices};
+
+/// Rewriting up to this much is quicker than waiting for members that are still connecting.
+const MAX_IMMEDIATE_REWRITE_BYTES: usize = 256 << 10;
+
+/// How long after the start of recovery a larger rewrite waits for those members. Only cost depends on it.
+const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The batches from the sealed position to the restore point.
+#[derive(Debug, Default)]
+pub struct RecoveredTail {
+    pub batches: Vec<LoggedBatch>,
+    pub restore_point: LogPoint,
+    /// Each batch up to here has k + 2f holders, and stays in its extent. Later ones move to the new extent.
+    pub placed_end: LogPoint,
+    /// The parts of extents that a forced recovery gave up.
+    pub abandoned_extents: Vec<Extent>,
+}
+
+#[derive(Debug)]
+pub struct TailRecovery {
+    readers: Vec<ExtentReader>,
+    sealed: LogPoint,
+    log: LogBuilder,
+    batches: Vec<LoggedBatch>,
+    /// The hashes in the local batch log, once it is loaded.
+    local_hashes: Option<BTreeSet<Hash>>,
+    /// The members that a recovery order gives up.
+    excluded: Option<BTreeSet<Member>>,
+    start_time: Instant,
+}
+
+impl TailRecovery {
+    pub fn start(context: &mut Context, value: &RegisterValue, excluded: Option<BTreeSet<Member>>) -> Self {
+        context.emit_effect(Effect::LoadBatches);
+        Self {
+            readers: value.extents.iter().cloned().map(ExtentReader::new).collect(),
+            sealed: value.archive.sealed,
+            log: LogBuilder::new(value.archive.sealed),
+            batches: Vec::new(),
+            local_hashes: None,
+            excluded,
+            start_time: context.now,
+        }
+    }
+
+    /// Uses the local batches that a hash chain connects to the adopted value.
+    ///
+    /// A chain starts at the recorded end of a closed extent, or at any batch of the open extent's epoch. The server
+    /// of that epoch created one batch for each position, so keeping it is as safe as decoding it from k fragments.
+    pub fn use_local_batches(&mut self, context: &mut Context, roster: &Roster, ciphertexts: Vec<Bytes>) {
+        let mut local: BTreeMap<Hash, EncryptedBatch> = ciphertexts
+            .into_iter()
+            .filter_map(|ciphertext| EncryptedBatch::decrypt(&context.config.data_key, ciphertext).ok())
+            .map(|batch| (batch.hash, batch))
+            .collect();
+        self.local_hashes = Some(local.keys().copied().collect());
+        let open_epoch = self.readers.last().map(|reader| reader.extent().id.epoch);
+        let open_hashes = local.values().filter(|local| Some(local.batch.epoch) == open_epoch).map(|local| local.hash);
+        let end_hashes = self.readers.iter().filter_map(|reader| Some(reader.extent().end?.batch_hash));
+        let mut trusted_hashes: Vec<Hash> = open_hashes.chain(end_hashes).collect();
+        while let Some(hash) = trusted_hashes.pop() {
+            if let Some(batch) = local.remove(&hash)
+                && let Some(index) = self.find_reader(batch.batch.position)
+            {
+                RareState::LocalBatchReused.record();
+                trusted_hashes.push(batch.batch.previous_hash);
+                self.readers[index].insert_batch(batch);
+            }
+        }
+        self.request_fragments(context, roster);
+    }
+
+    pub fn request_inventory(&mut self, context: &mut Context, roster: &Roster, member: Member) {
+        self.readers.iter_mut().for_each(|reader| reader.request_inventory(context, roster, member));
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        member: Member,
+        response: &AcceptorResponse,
+    ) {
+        self.readers.iter_mut().for_each(|reader| reader.handle_response(context, member, response));
+        self.request_fragments(context, roster);
+    }
+
+    pub fn request_fragments(&mut self, context: &mut Context, roster: &Roster) {
+        if self.local_hashes.is_some() {
+            self.readers.iter_mut().for_each(|reader| reader.request_fragments(context, roster));
+        }
+    }
+
+    /// Returns the tail once its end is decided.
+    pub fn poll_tail(&mut self, context: &mut Context, roster: &Roster) -> Option<RecoveredTail> {
+        self.local_hashes.as_ref()?;
+        while self.keep_next_batch(context).is_some() {}
+        let next_position = self.log.end().batch.next();
+        let mut abandoned_extents = Vec::new();
+        // Only the genesis value has no extent for the next position.
+        if let Some(index) = self.find_reader(next_position)
+            && !self.is_proven_unsaved(context.now, &self.readers[index], next_position)
+        {
+            if !self.is_given_up(roster, &self.readers[index], next_position) {
+                return None;
+            }
+            let remaining = self.readers[index..].iter().map(ExtentReader::extent);
+            abandoned_extents
+                .extend(remaining.map(|extent| Extent { start: extent.start.max(next_position), ..extent.clone() }));
+        }
+        let placed_end = self.find_placed_end(context.now)?;
+        if self.count_holders(next_position) > 0 {
+            RareState::PartialBatchCut.record();
+        }
+        let batches = std::mem::take(&mut self.batches);
+        Some(RecoveredTail { batches, restore_point: self.log.end(), placed_end, abandoned_extents })
+    }
+
+    fn keep_next_batch(&mut self, context: &mut Context) -> Option<()> {
+        let position = self.log.end().batch.next();
+        let index = self.find_reader(position)?;
+        let encrypted = self.readers[index].take_batch(position)?;
+        if encrypted.batch.previous_hash != self.log.end().batch_hash {
+            tracing::error!(position = position.0, "a recovered batch does not continue the log's hash chain");
+            return None;
+        }
+        if self.readers[index].extent().end.is_some_and(|end| end.batch == position) {
+            RareState::ClosedExtentRecovered.record();
+        }
+        let EncryptedBatch { hash, ref ciphertext, .. } = encrypted;
+        if !self.local_hashes.as_ref()?.contains(&hash) {
+            context.emit_effect(Effect::AppendBatch { position, hash, ciphertext: ciphertext.clone() });
+        }
+        self.batches.push(self.log.append_batch(encrypted));
+        Some(())
+    }
+
+    /// Returns whether n - w + f + 1 members of the open extent say *absent*.
+    fn is_proven_unsaved(&self, now: Instant, reader: &ExtentReader, position: BatchPosition) -> bool {
+        let is_fenced =
+            reader.count_answers(position, Some(Answer::Absent)) >= reader.extent().ensemble.get_fence_quorum();
+        let is_timed_out = Mutation::CutOnTimeout.is_enabled() && now - self.start_time >= INVENTORY_TIMEOUT;
+        reader.extent().end.is_none() && (is_fenced || is_timed_out)
+    }
+
+    /// Returns whether an order is in force, every member that it spares has answered, and under k hold the batch.
+    fn is_given_up(&self, roster: &Roster, reader: &ExtentReader, position: BatchPosition) -> bool {
+        let Some(excluded) = &self.excluded else { return false };
+        let answers: Option<Vec<Answer>> = reader
+            .iter_answers(position)
+            .filter(|(member, _)| !excluded.contains(member) || roster.is_online(member))
+            .map(|(_, answer)| answer)
+            .collect();
+        answers.is_some_and(|answers| {
+            answers.iter().filter(|&&answer| answer == Answer::Present).count() < reader.extent().ensemble.data_count
+        })
+    }
+
+    /// Returns the end of the batches that have enough holders, unless more answers are worth waiting for.
+    fn find_placed_end(&self, now: Instant) -> Option<LogPoint> {
+        let is_placed = |batch: &&LoggedBatch| {
+            self.get_reader(batch.end.batch).is_some_and(|reader| {
+                self.count_holders(batch.end.batch) >= reader.extent().ensemble.get_min_holder_count()
+            }) || Mutation::NoTailRewrite.is_enabled()
+        };
+        let (placed, unplaced) = self.batches.split_at(self.batches.iter().take_while(is_placed).count());
+        let rewrite_bytes: usize = unplaced.iter().map(|batch| batch.ciphertext.len()).sum();
+        let is_waiting = rewrite_bytes > MAX_IMMEDIATE_REWRITE_BYTES && now - self.start_time < INVENTORY_TIMEOUT;
+        (!is_waiting).then(|| placed.last().map_or(self.sealed, |batch| batch.end))
+    }
+
+    /// Names the offline members of the extent that blocks the recovery.
+    pub fn find_needed_devices(&self, roster: &Roster) -> Option<NeededDevices> {
+        let position = self.log.end().batch.next();
+        let reader = self.get_reader(position)?;
+        let ensemble = &reader.extent().ensemble;
+        let may_hold = |(member, answer): &(&Member, Option<Answer>)| {
+            roster.is_online(member) && answer.is_none_or(|answer| answer == Answer::Present)
+        };
+        let mut count = ensemble.data_count.saturating_sub(reader.iter_answers(position).filter(may_hold).count());
+        if reader.extent().end.is_none() {
+            count = count
+                .min(ensemble.get_fence_quorum().saturating_sub(reader.count_answers(position, Some(Answer::Absent))));
+        }
+        let members = list_member_statuses(reader.extent().iter_named_members(), |member| roster.is_online(member));
+        let online_count = members.iter().filter(|member| member.is_online).count();
+        NeededDevices::find_shortfall(members, online_count + count)
+    }
+
+    fn count_holders(&self, position: BatchPosition) -> usize {
+        self.get_reader(position).map_or(0, |reader| reader.count_answers(position, Some(Answer::Present)))
+    }
+
+    fn get_reader(&self, position: BatchPosition) -> Option<&ExtentReader> {
+        self.find_reader(position).map(|index| &self.readers[index])
+    }
+
+    fn find_reader(&self, position: BatchPosition) -> Option<usize> {
+        self.readers.iter().position(|reader| reader.extent().contains(position))
+    }
+}

@@ -1,0 +1,216 @@
+//! Saving batches on the open extent's ensemble, and confirming the epoch for reads (rules T1 to T4).
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use pallas_codec::erasure::FragmentAuthenticator;
+use pallas_codec::hash::Hash;
+use pallas_wire::acceptor_message::{AcceptorRequest, TailFragment};
+use pallas_wire::ids::{BatchPosition, LogPoint, Member};
+use pallas_wire::quorum::Ensemble;
+use pallas_wire::register::{Extent, ExtentId};
+use pallas_wire::simulation::{Mutation, RareState};
+
+use super::batch::LoggedBatch;
+use super::rounds::Rounds;
+use crate::context::Context;
+use crate::roster::Roster;
+
+/// The limit on unsaved fragment bytes: enough to fill a 50 Mbit/s link, yet only about 40 ms of queueing on it.
+const MAX_UNSAVED_BYTES: usize = 256 << 10;
+const MAX_UNSAVED_BATCHES: usize = 64;
+
+/// A slow member is sent no more until it catches up. It skips the batches that the others save meanwhile.
+const MAX_UNACKNOWLEDGED_BATCHES: usize = 64;
+
+#[derive(Clone, Debug, Default)]
+struct MemberProgress {
+    last_sent_position: BatchPosition,
+    last_sent_round: u64,
+    unacknowledged: BTreeSet<BatchPosition>,
+    last_acknowledged_position: BatchPosition,
+    last_acknowledged_round: u64,
+}
+
+#[derive(Debug)]
+struct UnsavedBatch {
+    batch: LoggedBatch,
+    /// The fragment of each member that has not acknowledged it.
+    fragments: Vec<Option<Bytes>>,
+    is_locally_durable: bool,
+}
+
+#[derive(Debug)]
+pub struct Replicator {
+    extent: Extent,
+    /// In the order of the ensemble's members.
+    progress: Vec<MemberProgress>,
+    unsaved: VecDeque<UnsavedBatch>,
+    saved: LogPoint,
+    rounds: Rounds,
+    /// Set from the proposal of another extent until its commit (rule T3).
+    is_suspended: bool,
+}
+
+impl Replicator {
+    /// Continues the log after `saved`, on the ensemble of `extent`.
+    pub fn new(extent: Extent, saved: LogPoint) -> Self {
+        let progress = vec![MemberProgress::default(); extent.ensemble.members.len()];
+        Self { extent, progress, unsaved: VecDeque::new(), saved, rounds: Rounds::default(), is_suspended: false }
+    }
+
+    pub fn extent(&self) -> &Extent {
+        &self.extent
+    }
+
+    pub fn saved(&self) -> LogPoint {
+        self.saved
+    }
+
+    pub fn rounds(&self) -> &Rounds {
+        &self.rounds
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.unsaved.is_empty()
+    }
+
+    pub fn can_take_batch(&self) -> bool {
+        self.unsaved.len() < MAX_UNSAVED_BATCHES && self.sum_unsaved_bytes() < self.get_data_size(MAX_UNSAVED_BYTES)
+    }
+
+    /// Returns whether the unsaved fragments are enough to queue on the link.
+    pub fn is_congested(&self) -> bool {
+        self.sum_unsaved_bytes() >= self.get_data_size(MAX_UNSAVED_BYTES / 2)
+    }
+
+    fn sum_unsaved_bytes(&self) -> usize {
+        self.unsaved.iter().map(|unsaved| unsaved.batch.ciphertext.len()).sum()
+    }
+
+    /// Returns the size of the data whose n fragments take `coded_size` bytes.
+    pub fn get_data_size(&self, coded_size: usize) -> usize {
+        coded_size * self.extent.ensemble.data_count / self.progress.len()
+    }
+
+    pub fn push_batch(&mut self, context: &Context, batch: LoggedBatch, is_locally_durable: bool) {
+        let fragments = encode_fragments(context, &self.extent.ensemble, &batch);
+        self.unsaved.push_back(UnsavedBatch { batch, fragments, is_locally_durable });
+    }
+
+    /// Starts a round, which carries the batches that were pushed since the last one.
+    pub fn start_round(&mut self, context: &mut Context, roster: &Roster) {
+        self.rounds.start_round(context.now);
+        (0..self.progress.len()).for_each(|index| self.send_append(context, roster, index));
+    }
+
+    /// Sends `member` everything that it has not acknowledged, after a new connection or a failure.
+    pub fn resend_to(&mut self, context: &mut Context, roster: &Roster, member: Member) {
+        let Some(index) = self.extent.ensemble.find_member(member) else { return };
+        let progress = &mut self.progress[index];
+        progress.last_sent_position = BatchPosition::default();
+        progress.last_sent_round = progress.last_acknowledged_round;
+        progress.unacknowledged.clear();
+        self.send_append(context, roster, index);
+    }
+
+    fn send_append(&mut self, context: &mut Context, roster: &Roster, index: usize) {
+        let (member, progress) = (self.extent.ensemble.members[index], &mut self.progress[index]);
+        let free_count = MAX_UNACKNOWLEDGED_BATCHES - progress.unacknowledged.len();
+        if self.is_suspended || free_count == 0 || !roster.is_online(&member) {
+            return;
+        }
+        let get_fragment = |unsaved: &UnsavedBatch| {
+            let LogPoint { batch: position, batch_hash, .. } = unsaved.batch.end;
+            let data = unsaved.fragments[index].as_ref().filter(|_| position > progress.last_sent_position)?;
+            Some(TailFragment { position, batch_hash, data: data.clone() })
+        };
+        let fragments: Vec<TailFragment> = self.unsaved.iter().filter_map(get_fragment).take(free_count).collect();
+        let round = self.rounds.last_started();
+        if fragments.is_empty() && (progress.last_sent_round == round || self.rounds.last_confirmed() == round) {
+            return;
+        }
+        progress.last_sent_round = round;
+        for fragment in &fragments {
+            progress.last_sent_position = fragment.position;
+            progress.unacknowledged.insert(fragment.position);
+        }
+        roster.send_request(context, member, AcceptorRequest::Append { extent: self.extent.id, round, fragments });
+    }
+
+    pub fn on_appended(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        member: Member,
+        round: u64,
+        positions: &[BatchPosition],
+    ) {
+        let Some(index) = self.extent.ensemble.find_member(member).filter(|_| !self.is_suspended) else { return };
+        let progress = &mut self.progress[index];
+        progress.last_acknowledged_round = progress.last_acknowledged_round.max(round);
+        for position in positions {
+            progress.unacknowledged.remove(position);
+            progress.last_acknowledged_position = progress.last_acknowledged_position.max(*position);
+            if let Ok(offset) = self.unsaved.binary_search_by_key(position, |unsaved| unsaved.batch.end.batch) {
+                self.unsaved[offset].fragments[index] = None;
+            }
+        }
+        let mut rounds: Vec<u64> = self.progress.iter().map(|progress| progress.last_acknowledged_round).collect();
+        rounds.sort_unstable();
+        self.rounds.confirm_through(context.now, rounds[rounds.len() - self.get_write_quorum()]);
+        self.send_append(context, roster, index);
+    }
+
+    pub fn on_batch_durable(&mut self, hash: Hash) {
+        if let Some(offset) = self.unsaved.iter().position(|unsaved| unsaved.batch.end.batch_hash == hash) {
+            self.unsaved.range_mut(..=offset).for_each(|unsaved| unsaved.is_locally_durable = true);
+        }
+    }
+
+    /// Returns the next batch once the server and w members have fsynced it (rule T2).
+    pub fn pop_saved_batch(&mut self) -> Option<LoggedBatch> {
+        let oldest = self.unsaved.front().filter(|oldest| oldest.is_locally_durable && !self.is_suspended)?;
+        if oldest.fragments.iter().filter(|fragment| fragment.is_none()).count() < self.get_write_quorum() {
+            return None;
+        }
+        self.saved = oldest.batch.end;
+        self.unsaved.pop_front().map(|unsaved| unsaved.batch)
+    }
+
+    /// Saves no batch and confirms no round until [`Self::replace_extent`] (rule T3).
+    pub fn suspend(&mut self) {
+        self.is_suspended = !Mutation::SaveDuringEnsembleChange.is_enabled();
+    }
+
+    /// Continues on the ensemble of the newly committed `extent`, and sends it the unsaved batches (rule T3).
+    pub fn replace_extent(&mut self, context: &mut Context, roster: &Roster, extent: Extent) {
+        if !self.is_drained() {
+            RareState::UnsavedBatchesResent.record();
+        }
+        for unsaved in &mut self.unsaved {
+            unsaved.fragments = encode_fragments(context, &extent.ensemble, &unsaved.batch);
+        }
+        self.progress = vec![MemberProgress::default(); extent.ensemble.members.len()];
+        self.extent = extent;
+        self.is_suspended = false;
+        self.start_round(context, roster);
+    }
+
+    /// Returns the newest fragment that `member` has acknowledged in this extent.
+    pub fn get_last_acknowledged(&self, member: Member) -> Option<(ExtentId, BatchPosition)> {
+        Some((self.extent.id, self.progress[self.extent.ensemble.find_member(member)?].last_acknowledged_position))
+    }
+
+    fn get_write_quorum(&self) -> usize {
+        self.extent.ensemble.write_quorum - usize::from(Mutation::SmallerWriteQuorum.is_enabled())
+    }
+}
+
+fn encode_fragments(context: &Context, ensemble: &Ensemble, batch: &LoggedBatch) -> Vec<Option<Bytes>> {
+    FragmentAuthenticator::new(&context.config.data_key, batch.end.batch_hash)
+        .encode_tagged_fragments(&batch.ciphertext, ensemble.data_count, 0..ensemble.members.len())
+        .into_iter()
+        .map(|fragment| Some(fragment.into()))
+        .collect()
+}

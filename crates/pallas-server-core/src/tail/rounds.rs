@@ -1,0 +1,62 @@
+//! The numbering and pacing of rounds to the ensemble. A round carries one batch, confirms reads, or does both.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use pallas_wire::time::Instant;
+
+/// A round costs at least two packets for each member, whatever it carries. On Wi-Fi, rounds are therefore
+/// [`MAX_INTERVAL`] apart. Below this round trip the link is faster than Wi-Fi, and the interval falls with its square.
+const WIRELESS_ROUND_TRIP: Duration = Duration::from_millis(13);
+const MIN_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_INTERVAL: Duration = Duration::from_millis(25);
+
+const MAX_UNCONFIRMED_ROUNDS: usize = 64;
+
+#[derive(Debug, Default)]
+pub struct Rounds {
+    last_started: u64,
+    last_start_time: Instant,
+    /// The start times of the unconfirmed rounds, oldest first.
+    unconfirmed: VecDeque<Instant>,
+    smoothed_round_trip: Duration,
+}
+
+impl Rounds {
+    pub fn last_started(&self) -> u64 {
+        self.last_started
+    }
+
+    /// The last round that w members have answered (rule T4).
+    pub fn last_confirmed(&self) -> u64 {
+        self.last_started - self.unconfirmed.len() as u64
+    }
+
+    /// Returns when the next round may start, or `None` while too many are unconfirmed.
+    pub fn get_next_start_time(&self, is_batch_full: bool) -> Option<Instant> {
+        let interval = MAX_INTERVAL.mul_f64(self.smoothed_round_trip.div_duration_f64(WIRELESS_ROUND_TRIP).powi(2));
+        let interval = if is_batch_full { MIN_INTERVAL } else { interval.max(MIN_INTERVAL) };
+        (self.unconfirmed.len() < MAX_UNCONFIRMED_ROUNDS).then(|| self.last_start_time + interval)
+    }
+
+    /// Returns for how long the oldest unconfirmed round has been waiting.
+    pub fn get_stall_duration(&self, now: Instant) -> Duration {
+        self.unconfirmed.front().map_or(Duration::ZERO, |&start_time| now - start_time)
+    }
+
+    pub fn start_round(&mut self, now: Instant) {
+        self.last_started += 1;
+        self.last_start_time = now;
+        self.unconfirmed.push_back(now);
+    }
+
+    pub fn confirm_through(&mut self, now: Instant, round: u64) {
+        while self.last_confirmed() < round
+            && let Some(start_time) = self.unconfirmed.pop_front()
+        {
+            // The cap keeps one stall from slowing the rounds after it.
+            let round_trip = (now - start_time).min(WIRELESS_ROUND_TRIP);
+            self.smoothed_round_trip = (self.smoothed_round_trip * 7 + round_trip) / 8;
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The order-preserving encoding of indexed values.
+
+use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
+
+use super::{TermRange, TextMatching};
+
+const BOOLEAN_TAG: u8 = 1;
+const NUMBER_TAG: u8 = 2;
+const STRING_TAG: u8 = 3;
+
+/// A type tag and a payload. Terms sort bytewise: booleans, then numbers by value, then strings.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct IndexTerm(pub Vec<u8>);
+
+impl IndexTerm {
+    /// Encodes one valid JSON value. Null, objects and arrays have no term.
+    pub(super) fn from_json(json: &str, matching: TextMatching) -> Option<Self> {
+        match json.as_bytes().first()? {
+            b'"' => Some(Self::from_text(&serde_json::from_str::<String>(json).ok()?, matching)),
+            b't' | b'f' => Some(Self(vec![BOOLEAN_TAG, u8::from(json == "true")])),
+            _ => Self::from_number(json),
+        }
+    }
+
+    pub(super) fn from_text(text: &str, matching: TextMatching) -> Self {
+        let mut encoded = String::with_capacity(text.len() + 1);
+        encoded.push(char::from(STRING_TAG));
+        match matching {
+            TextMatching::Exact => encoded.push_str(text),
+            TextMatching::Folded | TextMatching::Words => append_folded(text, &mut encoded),
+        }
+        Self(encoded.into_bytes())
+    }
+
+    /// Encodes the nearest double, then an integer's distance from it, so that long numeric ids stay distinct.
+    fn from_number(json: &str) -> Option<Self> {
+        // Adding zero turns -0 into 0.
+        let nearest = json.parse::<f64>().ok()? + 0.0;
+        let ordered_double = if nearest < 0.0 { !nearest.to_bits() } else { nearest.to_bits() | 1 << 63 };
+        let distance = json.parse::<i128>().map_or(0, |integer| integer - nearest as i128);
+        let ordered_distance = distance ^ i128::MIN;
+        Some(Self([&[NUMBER_TAG][..], &ordered_double.to_be_bytes(), &ordered_distance.to_be_bytes()].concat()))
+    }
+
+    /// Returns a term for each word of a string.
+    pub(super) fn split_words(&self) -> impl Iterator<Item = Self> {
+        let text = self.0.strip_prefix(&[STRING_TAG]).unwrap_or_default();
+        let words = text.split(|byte| *byte == b' ' || byte.is_ascii_punctuation()).filter(|word| !word.is_empty());
+        words.map(|word| Self([&[STRING_TAG], word].concat()))
+    }
+
+    /// Returns the lowest term above this one.
+    pub(super) fn into_successor(mut self) -> Self {
+        self.0.push(0);
+        self
+    }
+
+    /// Returns the terms that start with this string or empty term. Neither UTF-8 nor a tag contains the byte 255.
+    pub(super) fn into_prefix_range(self) -> TermRange {
+        let end = Self([&self.0[..], &[u8::MAX]].concat());
+        self..end
+    }
+
+    /// Returns all terms of this term's type.
+    pub(super) fn get_type_range(&self) -> TermRange {
+        Self(vec![self.0[0]])..Self(vec![self.0[0] + 1])
+    }
+}
+
+/// Appends `text` in lower case, without accents, and with one space between words.
+fn append_folded(text: &str, output: &mut String) {
+    for (index, word) in text.split_whitespace().enumerate() {
+        if index > 0 {
+            output.push(' ');
+        }
+        if word.is_ascii() {
+            output.extend(word.chars().map(|character| character.to_ascii_lowercase()));
+        } else {
+            word.nfkd().flat_map(char::to_lowercase).for_each(|character| append_base_letter(character, output));
+        }
+    }
+}
+
+fn append_base_letter(character: char, output: &mut String) {
+    match character {
+        // Diacritics, Hebrew points, Arabic vowel marks and the tatweel are optional in writing. The combining vowel
+        // signs of Indic and Southeast Asian scripts are not, so they stay.
+        '\u{300}'..='\u{36f}' | '\u{591}'..='\u{5bd}' | '\u{5c1}' | '\u{5c2}' => {}
+        '\u{640}' | '\u{64b}'..='\u{65f}' | '\u{670}' => {}
+        // Unicode defines no decomposition for these letters.
+        'ß' => output.push_str("ss"),
+        'æ' => output.push_str("ae"),
+        'œ' => output.push_str("oe"),
+        'ø' => output.push('o'),
+        'đ' => output.push('d'),
+        'ħ' => output.push('h'),
+        'ı' => output.push('i'),
+        'ł' => output.push('l'),
+        'ς' => output.push('σ'),
+        '’' => output.push('\''),
+        _ => output.push(character),
+    }
+}

@@ -1,0 +1,152 @@
+//! The envelopes of all messages between servers and devices, and their wire format.
+//!
+//! Messages may be reordered or duplicated, but are lost only together with their connection. A driver that cannot
+//! deliver or decode a message closes the connection.
+
+use pallas_codec::compression::{compress, decompress};
+use pallas_codec::versioned::{DecodeError, Format};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::acceptor_message::{AcceptorRequest, AcceptorResponse, DeviceReport, Probe, Refusal};
+use crate::client_message::{ClientReply, ClientRequest};
+use crate::holder_message::{HolderRequest, HolderResponse};
+use crate::ids::Epoch;
+use crate::register::RegisterValue;
+use crate::stripe::ArchiveRoot;
+use crate::transport::MAX_MESSAGE_BYTES;
+pub use crate::transport::Priority;
+
+const FORMAT: Format = Format::new("a protocol message", 1);
+
+/// Compressing a shorter message saves less than the compressor's header.
+const MIN_COMPRESSED_BYTES: usize = 400;
+/// No log reaches this position, and no sum of positions below it overflows.
+const MAX_POSITION: u64 = 1 << 62;
+/// A root takes about 1 kB for each segment.
+const MAX_MANIFEST_ROOT_BYTES: u32 = 16 << 20;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ServerMessage {
+    /// Carries no epoch and raises none (rule R4).
+    Probe(Probe),
+    /// A device that has promised or seen a higher epoch refuses `body` (rule R4).
+    Fenced { epoch: Epoch, body: ServerBody },
+    /// A standby's [`HolderRequest::Read`]. It carries no epoch and changes nothing (rule S9).
+    Prefetch(HolderRequest),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ServerBody {
+    Acceptor(AcceptorRequest),
+    Holder(HolderRequest),
+    Client(ClientReply),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DeviceMessage {
+    Report(DeviceReport),
+    Refusal(Refusal),
+    /// A server ignores `body` unless it is claiming or holding `epoch`.
+    Fenced {
+        epoch: Epoch,
+        body: DeviceBody,
+    },
+    /// The answer to [`ServerMessage::Prefetch`]. `None` declines it.
+    Prefetched(Option<HolderResponse>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DeviceBody {
+    Acceptor(AcceptorResponse),
+    Holder(HolderResponse),
+    Client(ClientRequest),
+}
+
+impl ServerMessage {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Probe(_) => Priority::Control,
+            Self::Prefetch(_) => Priority::Bulk,
+            Self::Fenced { body: ServerBody::Acceptor(request), .. } => request.priority(),
+            Self::Fenced { body: ServerBody::Holder(request), .. } => request.priority(),
+            Self::Fenced { body: ServerBody::Client(reply), .. } => reply.priority(),
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        encode_frame(self, matches!(self, Self::Fenced { body: ServerBody::Client(_), .. }))
+    }
+
+    pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
+        let message = decode_frame(encoded)?;
+        if let Self::Fenced { body: ServerBody::Acceptor(AcceptorRequest::Accept(value)), .. } = &message {
+            check_value(value)?;
+        }
+        Ok(message)
+    }
+}
+
+impl DeviceMessage {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Report(_) | Self::Refusal(_) => Priority::Control,
+            Self::Prefetched(_) => Priority::Bulk,
+            Self::Fenced { body: DeviceBody::Acceptor(response), .. } => response.priority(),
+            Self::Fenced { body: DeviceBody::Holder(response), .. } => response.priority(),
+            Self::Fenced { body: DeviceBody::Client(request), .. } => request.priority(),
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        encode_frame(self, matches!(self, Self::Fenced { body: DeviceBody::Client(_), .. }))
+    }
+
+    pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
+        let message = decode_frame(encoded)?;
+        if let Self::Report(DeviceReport { value: Some(value), .. }) = &message {
+            check_value(value)?;
+        }
+        Ok(message)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum Frame<M> {
+    Plain(M),
+    /// The zstd compression of an encoded plain frame of `size` bytes.
+    Compressed {
+        size: usize,
+        data: bytes::Bytes,
+    },
+}
+
+/// A server counts on from a value's positions, and allocates the size of its manifest root.
+fn check_value(value: &RegisterValue) -> Result<(), DecodeError> {
+    let ArchiveRoot { sealed, manifest, .. } = &value.archive;
+    let is_in_range = sealed.batch.0.max(sealed.write.0) < MAX_POSITION
+        && manifest.as_ref().is_none_or(|root| root.content.size <= MAX_MANIFEST_ROOT_BYTES);
+    is_in_range
+        .then_some(())
+        .ok_or_else(|| FORMAT.report_corruption("a position or size of its register value is out of range"))
+}
+
+/// Only client messages are compressible: fragments are ciphertext.
+fn encode_frame<M: Serialize>(message: &M, is_compressible: bool) -> Vec<u8> {
+    let plain = FORMAT.encode(&Frame::Plain(message));
+    if !is_compressible || plain.len() < MIN_COMPRESSED_BYTES {
+        return plain;
+    }
+    FORMAT.encode(&Frame::<M>::Compressed { size: plain.len(), data: compress(&plain).into() })
+}
+
+fn decode_frame<M: DeserializeOwned>(encoded: &[u8]) -> Result<M, DecodeError> {
+    let plain = match FORMAT.decode(encoded)? {
+        Frame::Plain(message) => return Ok(message),
+        Frame::Compressed { size, data } => decompress(&data, size.min(MAX_MESSAGE_BYTES)),
+    };
+    match FORMAT.decode(&plain.map_err(|error| FORMAT.report_corruption(error))?)? {
+        Frame::Plain(message) => Ok(message),
+        Frame::Compressed { .. } => Err(FORMAT.report_corruption("it is compressed twice")),
+    }
+}

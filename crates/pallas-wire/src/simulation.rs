@@ -1,0 +1,125 @@
+//! Hooks for the deterministic simulator: deliberate bugs that it must catch, and counters of rare states.
+//!
+//! Both are thread-local and do nothing without the `simulation` feature. A mutation also needs debug assertions, so
+//! feature unification cannot bring one into a release build.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+
+/// Whether this build can enable a [`Mutation`].
+pub const SUPPORTS_MUTATIONS: bool = cfg!(all(feature = "simulation", debug_assertions));
+
+thread_local! {
+    static ENABLED_MUTATION: Cell<Option<Mutation>> = const { Cell::new(None) };
+    static RARE_STATE_COUNTS: RefCell<BTreeMap<RareState, u64>> = const { RefCell::new(BTreeMap::new()) };
+}
+
+/// A deliberate violation of one rule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray)]
+pub enum Mutation {
+    /// I2: a wiped store keeps its identity.
+    ConstantStoreId,
+    /// R1: a device replaces its value with an older one.
+    AcceptOlderValue,
+    /// R2: q - 1 voters form a quorum.
+    SmallerVoterQuorum,
+    /// R3: a voter change skips the joint value.
+    SkipJointVoters,
+    /// R4: a device obeys a lower epoch.
+    AcceptStaleEpoch,
+    /// W3: a device releases a write as soon as it is saved.
+    ReleaseUnsealedWrite,
+    /// W4: a device overlays writes that the answer already includes.
+    OverlayIncludedWrites,
+    /// W2: a write that is in the log is applied again.
+    NoDeduplication,
+    /// W2: a write is applied before its predecessor.
+    NoPredecessorCheck,
+    /// T2: w - 1 members save a batch.
+    SmallerWriteQuorum,
+    /// T3: batches are saved while an ensemble change is uncommitted.
+    SaveDuringEnsembleChange,
+    /// T4: a confirmed read is answered without a round.
+    UnconfirmedRead,
+    /// S3: a device promises one epoch to two candidates.
+    PromiseEpochTwice,
+    /// S5: one *absent* answer fewer cuts the tail.
+    SmallerFenceQuorum,
+    /// S5: the tail is cut on a timeout.
+    CutOnTimeout,
+    /// S5: a member answers *absent* for a damaged fragment.
+    DamagedFragmentIsAbsent,
+    /// S6: batches with too few holders stay in their old extent.
+    NoTailRewrite,
+    /// S7: the server serves before every stripe is verified.
+    ServeBeforeVerification,
+    /// D2: tail fragments are deleted up to the saved position instead of the sealed one.
+    TrimUnsealedTail,
+    /// D1: the deletion floor does not protect unfinished placements.
+    NoDeletionFloor,
+}
+
+/// A branch that only an unusual schedule reaches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray)]
+pub enum RareState {
+    StaleEpochRefused,
+    PromiseOverridden,
+    PreVoteRefused,
+    ClaimAbandoned,
+    JointValueAdopted,
+    SteppedDown,
+    StripesPrefetched,
+    ReelectedWhileServing,
+    RegressedMember,
+    ClosedExtentRecovered,
+    PartialBatchCut,
+    DamagedTailFragment,
+    LocalBatchReused,
+    TailRewritten,
+    EnsembleChanged,
+    UnsavedBatchesResent,
+    VotersChanged,
+    DuplicateWriteOffered,
+    LargeWriteAbandoned,
+    ForcedRecovery,
+    PredecessorWaived,
+    BatchSalvaged,
+    SegmentsMerged,
+    MergeStaged,
+    FragmentRepaired,
+    StripeNarrowed,
+    AuditFoundLoss,
+    JobAbandoned,
+    LocalStripeReplaced,
+    StripeIncomplete,
+    DeletionAboveFloorRefused,
+    UnreadableOutboxEntry,
+    ReadOvertakenByRelease,
+}
+
+impl Mutation {
+    /// Is the constant `false` unless [`SUPPORTS_MUTATIONS`] is true.
+    #[inline]
+    pub fn is_enabled(self) -> bool {
+        SUPPORTS_MUTATIONS && ENABLED_MUTATION.get() == Some(self)
+    }
+}
+
+impl RareState {
+    #[inline]
+    pub fn record(self) {
+        if cfg!(feature = "simulation") {
+            RARE_STATE_COUNTS.with_borrow_mut(|counts| *counts.entry(self).or_default() += 1);
+        }
+    }
+}
+
+/// Sets the one mutation that is enabled on this thread.
+pub fn set_mutation(mutation: Option<Mutation>) {
+    ENABLED_MUTATION.set(mutation);
+}
+
+/// Returns and resets this thread's counts.
+pub fn take_rare_state_counts() -> BTreeMap<RareState, u64> {
+    RARE_STATE_COUNTS.take()
+}
