@@ -1,7 +1,7 @@
 # Code review
 
 A model that had not written the code checked its assumptions about libraries, its style, and the tests of
-[field faults](../docs/field-faults.md). It read the device store and runtime, the server's runtime and file handling,
+[field faults](../docs/testing.md#faults-reported-in-similar-systems). It read the device store and runtime, the server's runtime and file handling,
 the transport, encryption and erasure coding. It did not read the columnar codec, the lab, the simulator, the commands
 or most of the protocol's state machines; only the mechanical checks under "Style" cover those.
 

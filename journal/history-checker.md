@@ -4,7 +4,7 @@
 
 A full run has 11 million preloaded writes and over 500,000 live requests. Many have no response, and device stores are
 wiped, rolled back, cloned and corrupted. The checker must find every kind of violation without the product's code, and
-must not report a legal history. docs/checker.md has its time and memory.
+must not report a legal history. docs/testing.md has its time and memory.
 
 ## Decisions
 

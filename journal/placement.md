@@ -1,7 +1,7 @@
 # Placement that follows attendance
 
 The first placement code passed its unit tests. A simulated year and three lab scenarios then found the faults below.
-[docs/placement.md](../docs/placement.md) has the model and the current figures.
+[docs/architecture.md](../docs/architecture.md#placement) has the model and the current figures.
 
 ## Stripes at a change of shift
 

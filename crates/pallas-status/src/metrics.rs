@@ -109,7 +109,7 @@ mod tests {
         let metrics =
             encode_metrics(&ServerStatus { archive, ..ServerStatus::default() }, &NetworkStatistics::default());
 
-        for text in [include_str!("../../../packaging/alerts.yml"), include_str!("../../../docs/monitoring.md")] {
+        for text in [include_str!("../../../packaging/alerts.yml"), include_str!("../../../docs/operations.md")] {
             let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
             for name in words.filter(|word| word.starts_with("pallas_") && *word != "pallas_net") {
                 assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name}");

@@ -1,4 +1,4 @@
-//! The history checker: judges each promise from the run record alone. See docs/checker.md.
+//! The history checker: judges each promise from the run record alone. See docs/testing.md.
 //!
 //! It is written from the requirements and the user documentation, and uses no other crate of the workspace.
 

@@ -1,4 +1,4 @@
-//! Traces: their format, a streaming reader and the seeded generator. See docs/workloads.md.
+//! Traces: their format, a streaming reader and the seeded generator. See docs/lab.md.
 
 mod generator;
 mod profiles;

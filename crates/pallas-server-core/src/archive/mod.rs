@@ -1,7 +1,7 @@
 //! The sealed history on the devices: its manifest, placement, restore, repair and deletion.
 //!
 //! [`Archive`] is a part of the server's state machine. It sends [`HolderRequest`]s to devices, hands heavy [`Work`] to
-//! the driver, and proposes each new [`ArchiveRoot`] for the register. docs/placement.md describes its policies.
+//! the driver, and proposes each new [`ArchiveRoot`] for the register. docs/architecture.md describes its policies.
 
 mod coding;
 mod config;

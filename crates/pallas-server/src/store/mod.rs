@@ -1,6 +1,6 @@
 //! The server's record store: the saved log, readable by key, by position and by indexed field.
 //!
-//! Its files are only a cache of verified stripes. docs/storage.md describes the design.
+//! Its files are only a cache of verified stripes. docs/architecture.md describes the design.
 
 mod block;
 mod builder;
