@@ -1,14 +1,28 @@
 //! The encoding of stored and wire formats: one version byte, then the value in postcard.
+//!
+//! To change a stored type, keep its old definition as `ThingV1`, implement `From<ThingV1> for Thing`, raise the
+//! format's version, and decode with `FORMAT.decode_migrating(encoded, &[migrate::<ThingV1, _>])`.
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// Why encoded bytes could not be decoded.
+/// Why encoded bytes could not be decoded. Only `Corrupt` data may be repaired or deleted; the rest is intact.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     #[error("{format} has format version {version}, but this build supports up to {supported}; upgrade pallas")]
     TooNew { format: &'static str, version: u8, supported: u8 },
+    #[error("{format} has format version {version}, which this build cannot migrate to version {supported}")]
+    TooOld { format: &'static str, version: u8, supported: u8 },
     #[error("{format} is corrupt: {reason}")]
     Corrupt { format: &'static str, reason: String },
+}
+
+/// Decodes the body of one older version into the current type `T`, and returns it with the bytes that follow it.
+pub type Migration<T> = fn(&[u8]) -> postcard::Result<(T, &[u8])>;
+
+/// The [`Migration`] from the version whose type was `Old`. A type that did not change is its own `Old`.
+pub fn migrate<Old: DeserializeOwned + Into<T>, T>(body: &[u8]) -> postcard::Result<(T, &[u8])> {
+    postcard::take_from_bytes::<Old>(body).map(|(old, trailing)| (old.into(), trailing))
 }
 
 /// The name and current version of a format. Versions start at 1, so that zeroed bytes are corrupt.
@@ -27,24 +41,55 @@ impl Format {
         postcard::to_extend(value, vec![self.version]).expect("postcard supports every type of a versioned format")
     }
 
-    /// Decodes the output of [`Self::encode`]. Trailing bytes are an error.
+    /// Decodes the output of [`Self::encode`] at the current version only. Trailing bytes are an error.
     pub fn decode<'a, T: Deserialize<'a>>(self, encoded: &'a [u8]) -> Result<T, DecodeError> {
-        match postcard::take_from_bytes(self.strip_version(encoded)?) {
-            Ok((value, [])) => Ok(value),
-            Ok((_, trailing)) => Err(self.report_corruption(format_args!("{} trailing bytes", trailing.len()))),
-            Err(error) => Err(self.report_corruption(error)),
+        self.reject_trailing_bytes(postcard::take_from_bytes(self.strip_version(encoded)?))
+    }
+
+    /// Like [`Self::decode`], but also reads older versions: version 1 with `migrations[0]`, and so on.
+    pub fn decode_migrating<'a, T: Deserialize<'a>>(
+        self,
+        encoded: &'a [u8],
+        migrations: &[Migration<T>],
+    ) -> Result<T, DecodeError> {
+        debug_assert_eq!(
+            migrations.len() + 1,
+            usize::from(self.version),
+            "{} needs one migration per old version",
+            self.name
+        );
+        let (version, body) = self.split_version(encoded)?;
+        match migrations.get(usize::from(version) - 1) {
+            Some(migration) => self.reject_trailing_bytes(migration(body)),
+            None => self.decode(encoded),
         }
     }
 
-    /// Checks the version byte of `encoded` and returns the bytes after it.
-    pub fn strip_version(self, encoded: &[u8]) -> Result<&[u8], DecodeError> {
+    /// Returns the version of `encoded`, from 1 to the current one, and the bytes after it.
+    pub fn split_version(self, encoded: &[u8]) -> Result<(u8, &[u8]), DecodeError> {
         match encoded.split_first() {
-            Some((&version, body)) if version == self.version => Ok(body),
+            None => Err(self.report_corruption("the input is empty")),
+            Some((0, _)) => Err(self.report_corruption("format version 0 does not exist")),
             Some((&version, _)) if version > self.version => {
                 Err(DecodeError::TooNew { format: self.name, version, supported: self.version })
             }
-            Some((version, _)) => Err(self.report_corruption(format_args!("format version {version} does not exist"))),
-            None => Err(self.report_corruption("the input is empty")),
+            Some((&version, body)) => Ok((version, body)),
+        }
+    }
+
+    /// Checks that `encoded` has the current version and returns the bytes after the version byte.
+    pub fn strip_version(self, encoded: &[u8]) -> Result<&[u8], DecodeError> {
+        match self.split_version(encoded)? {
+            (version, body) if version == self.version => Ok(body),
+            (version, _) => Err(DecodeError::TooOld { format: self.name, version, supported: self.version }),
+        }
+    }
+
+    fn reject_trailing_bytes<T>(self, decoded: postcard::Result<(T, &[u8])>) -> Result<T, DecodeError> {
+        match decoded {
+            Ok((value, [])) => Ok(value),
+            Ok((_, trailing)) => Err(self.report_corruption(format_args!("{} trailing bytes", trailing.len()))),
+            Err(error) => Err(self.report_corruption(error)),
         }
     }
 
@@ -71,5 +116,21 @@ mod tests {
         for encoded in [&[][..], &[0, 0], &[1], &[1, 0, 0]] {
             assert!(matches!(FORMAT.decode::<u8>(encoded), Err(DecodeError::Corrupt { .. })), "{encoded:?}");
         }
+    }
+
+    #[test]
+    fn migrates_every_older_version() {
+        let format = Format::new("test value", 3);
+        let decode = |encoded: &[u8]| format.decode_migrating(encoded, &[migrate::<bool, i64>, migrate::<u8, i64>]);
+        assert_eq!(decode(&FORMAT.encode(&true)), Ok(1));
+        assert_eq!(decode(&[2, 200]), Ok(200));
+        assert_eq!(decode(&format.encode(&-5i64)), Ok(-5));
+        assert!(matches!(decode(&[2, 200, 0]), Err(DecodeError::Corrupt { .. })));
+    }
+
+    #[test]
+    fn does_not_report_an_older_version_as_corrupt() {
+        let result = Format::new("test value", 2).decode::<u8>(&FORMAT.encode(&0u8));
+        assert!(matches!(result, Err(DecodeError::TooOld { version: 1, supported: 2, .. })));
     }
 }

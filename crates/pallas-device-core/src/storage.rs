@@ -64,7 +64,7 @@ pub enum StorageError {
 impl From<DecodeError> for StorageError {
     fn from(error: DecodeError) -> Self {
         match error {
-            DecodeError::TooNew { .. } => Self::Io(error.to_string()),
+            DecodeError::TooNew { .. } | DecodeError::TooOld { .. } => Self::Io(error.to_string()),
             DecodeError::Corrupt { .. } => Self::Corrupt,
         }
     }

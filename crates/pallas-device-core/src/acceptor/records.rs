@@ -21,7 +21,7 @@ pub(super) trait Record: Serialize + DeserializeOwned {
     fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
         let encoded = storage.get(Table::Register, Self::KEY)?.ok_or(StorageError::Corrupt)?;
         FORMAT.decode(&encoded).map_err(|error| match error {
-            DecodeError::TooNew { .. } => StorageError::Io(error.to_string()),
+            DecodeError::TooNew { .. } | DecodeError::TooOld { .. } => StorageError::Io(error.to_string()),
             DecodeError::Corrupt { .. } => StorageError::Corrupt,
         })
     }
