@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use pallas_wire::holder_message::HolderRequest;
-use pallas_wire::ids::Member;
+use pallas_wire::ids::{LogPoint, Member};
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 use rand::SeedableRng;
@@ -11,7 +11,6 @@ use rand_chacha::ChaCha8Rng;
 
 use super::config::ArchiveConfig;
 use super::effect::{AdminError, AdminReply, ArchiveEffect, JobId, RequestId, Work, Workspace};
-use super::maintenance::UnsealedTail;
 use super::readiness::QuorumNeed;
 use crate::membership::presence::Presence;
 
@@ -24,9 +23,28 @@ pub(super) struct SharedState {
     pub deadline: Option<Instant>,
     pub last_error: Option<String>,
     pub tail: UnsealedTail,
+    /// Until then the link is left to the outboxes.
+    pub drained_at: Instant,
     pub quorum_needs: Vec<QuorumNeed>,
     next_job: JobId,
     next_request_id: u64,
+}
+
+/// What has been saved since the last seal began.
+#[derive(Clone, Copy, Default)]
+pub(super) struct UnsealedTail {
+    pub saved: LogPoint,
+    pub raw_bytes: u64,
+    pub first_saved_at: Option<Instant>,
+    pub is_seal_requested: bool,
+}
+
+impl UnsealedTail {
+    pub fn record_batch(&mut self, now: Instant, saved: LogPoint, raw_bytes: u64) {
+        self.saved = saved;
+        self.raw_bytes += raw_bytes;
+        self.first_saved_at.get_or_insert(now);
+    }
 }
 
 /// Exists while one input is handled.
@@ -46,6 +64,7 @@ impl SharedState {
             deadline: None,
             last_error: None,
             tail: UnsealedTail::default(),
+            drained_at: Instant::default(),
             quorum_needs: Vec::new(),
             next_job: first_job,
             next_request_id: 0,

@@ -35,9 +35,9 @@ use pallas_wire::stripe::ArchiveRoot;
 use pallas_wire::time::Instant;
 
 pub use self::config::ArchiveConfig;
-use self::context::{Context, SharedState};
+use self::context::{Context, SharedState, UnsealedTail};
 pub use self::effect::*;
-use self::maintenance::{Maintenance, UnsealedTail};
+use self::maintenance::Maintenance;
 pub use self::manifest::{Manifest, Segment};
 pub use self::prefetch::Prefetcher;
 use self::restore::{Restore, RestorePurpose};

@@ -5,24 +5,86 @@ use std::time::Duration;
 use pallas_wire::stripe::ArchiveRoot;
 use pallas_wire::time::Instant;
 
+use super::audit::Auditor;
 use crate::archive::context::Context;
-use crate::archive::effect::{RequestId, Work, WorkError, WorkOutput, Workspace};
+use crate::archive::effect::{AdminReply, JobId, RequestId, Work, WorkError, WorkOutput, Workspace};
+use crate::archive::pull::Puller;
 use crate::archive::restore::{Restore, RestorePurpose};
-use crate::archive::status::{DrillOutcome, DrillReport};
+use crate::archive::status::{DrillOutcome, DrillReport, JobKind, JobStatus};
 
 /// A drill gives up when only blocked stripes have been left for this long.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(super) struct Drill {
-    pub restore: Restore,
-    pub waiting_requests: Vec<RequestId>,
+/// Runs one drill at a time, on request or on schedule.
+pub(super) struct DrillRunner {
+    current: Option<Drill>,
+    last_ended_at: Instant,
+    pub last_report: Option<DrillReport>,
+}
+
+impl DrillRunner {
+    pub fn new(now: Instant) -> Self {
+        Self { current: None, last_ended_at: now, last_report: None }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.current.is_some()
+    }
+
+    pub fn owns_job(&self, job: JobId) -> bool {
+        self.current.as_ref().is_some_and(|drill| drill.restore.job == job)
+    }
+
+    pub fn puller_mut(&mut self) -> Option<&mut Puller> {
+        self.current.as_mut().map(|drill| &mut drill.restore.puller)
+    }
+
+    /// Joins the drill that is already running, if there is one.
+    pub fn request_drill(&mut self, context: &mut Context, root: &ArchiveRoot, request: Option<RequestId>) {
+        self.current.get_or_insert_with(|| Drill::start(context, root)).waiting_requests.extend(request);
+    }
+
+    pub fn on_finished(&mut self, context: &mut Context, result: Result<WorkOutput, WorkError>) {
+        if let Some(drill) = &mut self.current {
+            drill.on_finished(context, result);
+        }
+    }
+
+    pub fn run_due_work(&mut self, context: &mut Context, root: &ArchiveRoot, auditor: &mut Auditor) {
+        if context.config.drill_interval.is_some_and(|interval| context.is_due(self.last_ended_at + interval)) {
+            self.request_drill(context, root, None);
+        }
+        let Some(report) = self.current.as_mut().and_then(|drill| drill.poll_report(context)) else { return };
+        let Some(drill) = self.current.take() else { return };
+        tracing::info!(outcome = ?report.outcome, duration_ms = report.duration_ms, "the drill has ended");
+        auditor.add_suspects(drill.restore.puller.faulty_holders());
+        for request in drill.stop(context) {
+            context.send_reply(request, Ok(AdminReply::Drill(report.clone())));
+        }
+        (self.last_ended_at, self.last_report) = (context.now, Some(report));
+    }
+
+    pub fn get_job_status(&self) -> Option<JobStatus> {
+        let remaining_stripe_count = Some(self.current.as_ref()?.restore.remaining_stripe_count());
+        Some(JobStatus { kind: JobKind::Drill, remaining_stripe_count })
+    }
+
+    /// Returns the requests that wait for a report.
+    pub fn stop(self, context: &mut Context) -> Vec<RequestId> {
+        self.current.map(|drill| drill.stop(context)).unwrap_or_default()
+    }
+}
+
+struct Drill {
+    restore: Restore,
+    waiting_requests: Vec<RequestId>,
     sealed_position: u64,
     last_active_at: Instant,
     outcome: Option<DrillOutcome>,
 }
 
 impl Drill {
-    pub fn start(context: &mut Context, root: &ArchiveRoot) -> Self {
+    fn start(context: &mut Context, root: &ArchiveRoot) -> Self {
         Self {
             restore: Restore::start(context, root.manifest.clone(), RestorePurpose::Drill),
             waiting_requests: Vec::new(),
@@ -32,7 +94,7 @@ impl Drill {
         }
     }
 
-    pub fn on_finished(&mut self, context: &mut Context, result: Result<WorkOutput, WorkError>) {
+    fn on_finished(&mut self, context: &mut Context, result: Result<WorkOutput, WorkError>) {
         self.last_active_at = context.now;
         let was_complete = self.restore.is_complete();
         if was_complete && result == Ok(WorkOutput::Done) {
@@ -45,7 +107,7 @@ impl Drill {
     }
 
     /// Returns the report once the drill has ended.
-    pub fn poll_report(&mut self, context: &mut Context) -> Option<DrillReport> {
+    fn poll_report(&mut self, context: &mut Context) -> Option<DrillReport> {
         self.restore.puller.send_requests(context);
         if !self.restore.is_blocked() {
             self.last_active_at = context.now;
@@ -68,7 +130,7 @@ impl Drill {
     }
 
     /// Deletes the scratch space and returns the requests that wait for the report.
-    pub fn stop(self, context: &mut Context) -> Vec<RequestId> {
+    fn stop(self, context: &mut Context) -> Vec<RequestId> {
         context.start_work(self.restore.job, Workspace::Scratch, Work::DiscardScratch);
         self.waiting_requests
     }

@@ -9,14 +9,13 @@ use pallas_codec::hash::Hash;
 use pallas_wire::ids::LogPoint;
 use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::{Stripe, StripeContent};
+use pallas_wire::time::Instant;
 
-use super::Maintenance;
-use super::edit::{Edit, PlacedSegment};
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, Workspace};
-use crate::archive::manifest::Segment;
-use crate::archive::placement::{Placement, PlacementOutcome, Planner, Redundancy};
-use crate::archive::status::JobKind;
+use crate::archive::manifest::Manifest;
+use crate::archive::placement::{Placement, Placer, Planner, Redundancy};
+use crate::archive::status::{JobKind, JobStatus};
 
 pub(super) enum Purpose {
     Seal {
@@ -42,8 +41,8 @@ pub(super) enum Purpose {
 pub(super) struct Job {
     pub purpose: Purpose,
     /// What the driver built, in order.
-    built_hashes: Vec<Hash>,
-    raw_bytes: u64,
+    pub built_hashes: Vec<Hash>,
+    pub raw_bytes: u64,
 }
 
 impl Job {
@@ -58,50 +57,93 @@ impl Job {
     }
 }
 
-impl Maintenance {
-    pub(super) fn create_job(&mut self, context: &mut Context, purpose: Purpose) -> JobId {
+pub(super) struct Jobs {
+    /// The jobs that are building or placing.
+    running: BTreeMap<JobId, Job>,
+    /// Those, and the jobs whose results await their commit (rule D1).
+    unfinished: BTreeMap<JobId, JobKind>,
+    /// For each kind whose last job failed: when to try again, and the number of consecutive failures.
+    backoffs: BTreeMap<JobKind, (Instant, u32)>,
+    pub placer: Placer,
+    /// The stripes of a bulk load, while narrowing frees space for them.
+    deferred_placement: Option<Placement>,
+}
+
+impl Jobs {
+    pub fn new(placer: Placer) -> Self {
+        Self {
+            running: BTreeMap::new(),
+            unfinished: BTreeMap::new(),
+            backoffs: BTreeMap::new(),
+            placer,
+            deferred_placement: None,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unfinished.is_empty()
+    }
+
+    /// Returns `None` once the job is finished or abandoned.
+    pub fn get_kind(&self, id: JobId) -> Option<JobKind> {
+        self.unfinished.get(&id).copied()
+    }
+
+    /// Returns whether the last job of `kind` failed.
+    pub fn has_failed(&self, kind: JobKind) -> bool {
+        self.backoffs.contains_key(&kind)
+    }
+
+    pub fn create_job(&mut self, context: &mut Context, purpose: Purpose) -> JobId {
         self.register_job(context, Job { purpose, built_hashes: Vec::new(), raw_bytes: 0 })
     }
 
     fn register_job(&mut self, context: &mut Context, job: Job) -> JobId {
         let id = context.allocate_job();
-        self.unfinished_jobs.insert(id, job.kind());
-        self.running_jobs.insert(id, job);
+        self.unfinished.insert(id, job.kind());
+        self.running.insert(id, job);
         id
     }
 
-    pub(super) fn start_build(&mut self, context: &mut Context, purpose: Purpose, work: Work) {
+    pub fn start_build(&mut self, context: &mut Context, purpose: Purpose, work: Work) {
         let job = self.create_job(context, purpose);
         context.start_work(job, Workspace::Live, work);
     }
 
     /// Returns whether a job of `kind` is running, or its result is not yet committed.
-    pub(super) fn has_unfinished_job(&self, kind: JobKind) -> bool {
-        self.unfinished_jobs.values().any(|&other| other == kind)
+    pub fn has_unfinished(&self, kind: JobKind) -> bool {
+        self.unfinished.values().any(|&other| other == kind)
     }
 
     /// Returns whether a job of `kind` may start: there is no other, and the last did not fail just now.
-    pub(super) fn may_start_job(&self, context: &mut Context, kind: JobKind) -> bool {
-        !self.has_unfinished_job(kind) && self.backoffs.get(&kind).is_none_or(|&(retry_at, _)| context.is_due(retry_at))
+    pub fn may_start(&self, context: &mut Context, kind: JobKind) -> bool {
+        !self.has_unfinished(kind) && self.backoffs.get(&kind).is_none_or(|&(retry_at, _)| context.is_due(retry_at))
     }
 
-    pub(super) fn on_built(&mut self, context: &mut Context, id: JobId, contents: Vec<StripeContent>, raw_bytes: u64) {
-        let Some(job) = self.running_jobs.get_mut(&id) else { return };
+    /// Starts the placement. That of an import is deferred until stripes are narrowed to the returned redundancy.
+    pub fn on_built(
+        &mut self,
+        context: &Context,
+        manifest: &Manifest,
+        id: JobId,
+        contents: Vec<StripeContent>,
+        raw_bytes: u64,
+    ) -> Option<Redundancy> {
+        let job = self.running.get_mut(&id)?;
         (job.built_hashes, job.raw_bytes) = (contents.iter().map(|content| content.hash).collect(), raw_bytes);
         let kind = job.kind();
         let min_data_count = if let Purpose::Merge { min_data_count, .. } = job.purpose { min_data_count } else { 1 };
 
         let mut seen_hashes = BTreeSet::new();
         let mut new_contents = contents;
-        new_contents
-            .retain(|content| self.manifest.get_stripe(content.hash).is_none() && seen_hashes.insert(content.hash));
+        new_contents.retain(|content| manifest.get_stripe(content.hash).is_none() && seen_hashes.insert(content.hash));
         let redundancy = if kind == JobKind::Import {
             let incoming_bytes = new_contents.iter().map(|content| u64::from(content.size)).sum();
-            Redundancy::measure_for_import(context.presence, &self.manifest, incoming_bytes)
+            Redundancy::measure_for_import(context.presence, manifest, incoming_bytes)
         } else {
-            Redundancy::measure(context.presence, &self.manifest)
+            Redundancy::measure(context.presence, manifest)
         };
-        let planner = Planner::new(context, &self.manifest, redundancy);
+        let planner = Planner::new(context, manifest, redundancy);
         let (device_count, stripe_count) = (planner.count_writable_devices(), new_contents.len() as u64);
         let create_stripe = |content: StripeContent| {
             let mut data_count = redundancy.choose_data_count(context.config, content.size.into(), device_count);
@@ -114,72 +156,57 @@ impl Maintenance {
         let placement =
             Placement { job: id, kind, redundancy, stripes: new_contents.into_iter().map(create_stripe).collect() };
         if kind == JobKind::Import {
-            self.narrow_stripes(context, redundancy);
             self.deferred_placement = Some(placement);
         } else {
             self.placer.start_placement(placement);
         }
+        (kind == JobKind::Import).then_some(redundancy)
     }
 
-    /// Gives the job a new placement number, because the deletion floor has passed the old one (rule D1).
-    pub(super) fn start_deferred_placement(&mut self, context: &mut Context, placement: Placement) {
-        let Some(state) = self.running_jobs.remove(&placement.job) else { return };
-        self.unfinished_jobs.remove(&placement.job);
+    /// Gives the deferred job a new placement number, because the deletion floor has passed the old one (rule D1).
+    pub fn start_deferred_placement(&mut self, context: &mut Context) {
+        let Some(placement) = self.deferred_placement.take() else { return };
+        let Some(state) = self.running.remove(&placement.job) else { return };
+        self.unfinished.remove(&placement.job);
         let job = self.register_job(context, state);
         self.placer.start_placement(Placement { job, ..placement });
     }
 
-    pub(super) fn on_placement_ended(&mut self, context: &mut Context, outcome: PlacementOutcome) {
-        let PlacementOutcome { job: id, stripes, is_placed } = outcome;
-        if !is_placed && self.unfinished_jobs.get(&id) != Some(&JobKind::Repair) {
-            self.garbage.add_stripes(context, &stripes);
-            return self.abandon_job(context, id, "too few devices with free space are online");
-        }
-        let Some(Job { purpose, built_hashes, raw_bytes }) = self.running_jobs.remove(&id) else { return };
-        self.backoffs.retain(|kind, _| self.unfinished_jobs.get(&id) != Some(kind));
-        let new_stripes: Vec<Arc<Stripe>> = stripes.into_iter().map(Arc::new).collect();
-        let create_segment =
-            |positions| Segment { positions, raw_bytes, has_gaps: false, page: None, stripes: built_hashes.clone() };
-        let edits = match purpose {
-            Purpose::Manifest => return self.on_metadata_placed(context, id, &built_hashes, new_stripes),
-            Purpose::Seal { positions, sealed } | Purpose::Import { positions, sealed } => {
-                vec![Edit::Append { placed: PlacedSegment { segment: create_segment(positions), new_stripes }, sealed }]
-            }
-            Purpose::Merge { positions, .. } => {
-                self.finish_merge(context, PlacedSegment { segment: create_segment(positions), new_stripes })
-            }
-            Purpose::Repair { originals } => self.finish_repair(&originals, &new_stripes),
-        };
-        if edits.is_empty() {
-            self.unfinished_jobs.remove(&id);
-        } else {
-            self.publisher.queue_edits(Some(id), edits);
-        }
+    /// Takes a job whose stripes are placed. It stays unfinished until [`Self::finish_jobs`].
+    pub fn take_placed_job(&mut self, id: JobId) -> Option<Job> {
+        self.running.remove(&id).inspect(|job| _ = self.backoffs.remove(&job.kind()))
+    }
+
+    pub fn finish_jobs(&mut self, ids: &[JobId]) {
+        self.unfinished.retain(|id, _| !ids.contains(id));
     }
 
     /// Ends a failed job for good (rule D1). Its kind pauses, twice as long after each consecutive failure.
-    pub(super) fn abandon_job(&mut self, context: &mut Context, id: JobId, reason: impl std::fmt::Display) {
+    pub fn abandon_job(&mut self, context: &Context, id: JobId) -> Option<JobKind> {
         /// With the default `retry_delay`, a seal pauses for at most 32 s, and a merge for about 9 hours.
         const MAX_DOUBLINGS: u32 = 4;
         const MAX_MERGE_DOUBLINGS: u32 = 14;
 
-        let Some(job) = self.running_jobs.remove(&id) else { return };
-        let kind = job.kind();
-        self.unfinished_jobs.remove(&id);
-        if let Some(outcome) = self.placer.remove_job(id) {
-            self.garbage.add_stripes(context, &outcome.stripes);
-        }
+        let kind = self.running.remove(&id)?.kind();
+        self.unfinished.remove(&id);
         RareState::JobAbandoned.record();
-        context.record_error(&format!("{kind:?} job"), &reason);
         let failure_count = self.backoffs.get(&kind).map_or(0, |&(_, count)| count);
         let doublings = failure_count.min(if kind == JobKind::Merge { MAX_MERGE_DOUBLINGS } else { MAX_DOUBLINGS });
         self.backoffs.insert(kind, (context.now + context.config.retry_delay * (1 << doublings), doublings + 1));
-        match kind {
-            JobKind::Manifest => self.abandon_publication(context),
-            JobKind::Import => self.fail_import(context, reason.to_string()),
-            _ => {}
-        }
-        // The job's fragments can be deleted only under a new deletion floor.
-        self.publisher.request_publication();
+        Some(kind)
+    }
+
+    /// Returns the oldest job, other than `committed`, whose fragments the deletion floor must protect (rule D1).
+    pub fn find_oldest_unfinished(&self, committed: &[JobId]) -> Option<JobId> {
+        // A deferred job has stamped nothing yet, and waits for deletions that need a floor above it.
+        let deferred_job = self.deferred_placement.as_ref().map(|placement| placement.job);
+        self.unfinished.keys().copied().find(|&job| !committed.contains(&job) && Some(job) != deferred_job)
+    }
+
+    pub fn iter_statuses(&self) -> impl Iterator<Item = JobStatus> {
+        self.running.iter().map(|(&id, job)| JobStatus {
+            kind: job.kind(),
+            remaining_stripe_count: self.placer.count_remaining_stripes(job.kind(), id),
+        })
     }
 }

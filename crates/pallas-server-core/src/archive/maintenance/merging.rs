@@ -4,20 +4,21 @@
 //! several shifts, while its result can go only to the devices that are online. The result is therefore *staged*
 //! beside its inputs, and replaces them once repair has widened it as far.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pallas_codec::entry::WritePosition;
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::Stripe;
+use pallas_wire::time::Instant;
 
-use super::Maintenance;
 use super::edit::{Edit, PlacedSegment};
-use super::jobs::Purpose;
+use super::jobs::{Jobs, Purpose};
 use crate::archive::context::Context;
 use crate::archive::effect::Work;
-use crate::archive::manifest::Segment;
+use crate::archive::manifest::{Manifest, Segment};
 use crate::archive::placement::{Planner, Redundancy};
 use crate::archive::status::JobKind;
 
@@ -26,43 +27,48 @@ const MAX_FREE_SPACE_SHARE: f64 = 0.75;
 /// A staged segment that repair could not widen within this many presence slots is dropped.
 const STAGING_LIMIT_SLOTS: u32 = 168;
 
-impl Maintenance {
-    pub(super) fn start_merge_if_due(&mut self, context: &mut Context) {
-        let is_importing = self.import.is_some() || context.now < self.import_settled_at;
-        if !self.is_merge_check_due || is_importing || !self.may_start_job(context, JobKind::Merge) {
+pub(super) struct Merger {
+    /// When each staged segment was staged, by its first position.
+    staged_at: BTreeMap<WritePosition, Instant>,
+    pub is_check_due: bool,
+    last_full_merge_at: Option<Instant>,
+}
+
+impl Merger {
+    pub fn new() -> Self {
+        Self { staged_at: BTreeMap::new(), is_check_due: true, last_full_merge_at: None }
+    }
+
+    pub fn start_merge_if_due(&mut self, context: &mut Context, jobs: &mut Jobs, manifest: &Manifest) {
+        if !self.is_check_due || !jobs.may_start(context, JobKind::Merge) {
             return;
         }
-        self.is_merge_check_due = false;
-        let planner = Planner::new(context, &self.manifest, Redundancy::measure(context.presence, &self.manifest));
-        let is_staged = |input: &Segment| self.manifest.staged_segments.iter().any(|staged| staged.contains(input));
-        let first_index = self.manifest.segments.iter().rposition(is_staged).map_or(0, |index| index + 1);
-        let (policy, segments) = (context.config.merge_policy, &self.manifest.segments);
+        self.is_check_due = false;
+        let planner = Planner::new(context, manifest, Redundancy::measure(context.presence, manifest));
+        let is_staged = |input: &Segment| manifest.staged_segments.iter().any(|staged| staged.contains(input));
+        let first_index = manifest.segments.iter().rposition(is_staged).map_or(0, |index| index + 1);
+        let (policy, segments) = (context.config.merge_policy, &manifest.segments);
         let raw_sizes: Vec<u64> = segments.iter().map(|segment| segment.raw_bytes).collect();
         if first_index == 0
             && policy.is_full_merge_due(&raw_sizes)
             && self.is_full_merge_affordable(context, &planner)
-            && let Some(min_data_count) = self.choose_merge_data_count(context, &planner, segments)
+            && let Some(min_data_count) = choose_merge_data_count(context, manifest, &planner, segments)
         {
             self.last_full_merge_at = Some(context.now);
-            return self.start_merge(context, 0..raw_sizes.len(), min_data_count);
+            return start_merge(context, jobs, segments, min_data_count);
         }
         let has_base = raw_sizes.first().is_some_and(|&raw_bytes| policy.is_base(raw_bytes));
         let mut start = first_index.max(has_base.into());
         // If a large merge has to wait for devices or space, the segments after its first are merged among themselves.
         while let Some(range) = policy.select_tier_merge(&raw_sizes[start..]) {
             let indexes = start + range.start..start + range.end;
-            if let Some(min_data_count) = self.choose_merge_data_count(context, &planner, &segments[indexes.clone()]) {
-                return self.start_merge(context, indexes, min_data_count);
+            if let Some(min_data_count) =
+                choose_merge_data_count(context, manifest, &planner, &segments[indexes.clone()])
+            {
+                return start_merge(context, jobs, &segments[indexes], min_data_count);
             }
             start = indexes.start + 1;
         }
-    }
-
-    fn start_merge(&mut self, context: &mut Context, indexes: Range<usize>, min_data_count: u8) {
-        let segments = &self.manifest.segments;
-        let positions = *segments[indexes.start].positions.start()..=*segments[indexes.end - 1].positions.end();
-        let purpose = Purpose::Merge { positions: positions.clone(), min_data_count };
-        self.start_build(context, purpose, Work::BuildSegment(positions));
     }
 
     /// Returns whether the budget since the last full merge covers another. The first of an epoch waits for one presence
@@ -70,26 +76,14 @@ impl Maintenance {
     fn is_full_merge_affordable(&self, context: &Context, planner: &Planner) -> bool {
         let fragment_bytes = planner.redundancy.stored_bytes as f64 * planner.redundancy.expansion();
         let interval = Duration::from_secs(fragment_bytes as u64 / context.config.full_merge_bytes_per_second.max(1));
-        let first_merge_at = self.drained_at + interval.min(context.config.presence_slot);
+        let first_merge_at = context.state.drained_at + interval.min(context.config.presence_slot);
         self.last_full_merge_at.map_or(first_merge_at, |time| time + interval) <= context.now
     }
 
-    /// Returns the lowest k with which the result can be as durable as `inputs`, or `None` if it cannot be placed now.
-    fn choose_merge_data_count(&self, context: &Context, planner: &Planner, inputs: &[Segment]) -> Option<u8> {
-        let input_stripes = inputs.iter().flat_map(|input| self.manifest.iter_segment_stripes(input));
-        let data_count =
-            input_stripes.map(|stripe| stripe.data_count).max()?.min(get_site_data_count(context, planner));
-        let holder_count = planner.redundancy.get_target_count(data_count).min(planner.device_count());
-        let min_online_count = (holder_count / 2).max(usize::from(data_count) + 2 * FAULT_BOUND);
-        let fragment_bytes = self.manifest.sum_stored_bytes(inputs) as f64 * planner.redundancy.expansion();
-        let has_space = fragment_bytes <= MAX_FREE_SPACE_SHARE * planner.sum_writable_bytes() as f64;
-        (has_space && planner.count_writable_devices() >= min_online_count).then_some(data_count)
-    }
-
-    pub(super) fn finish_merge(&mut self, context: &Context, placed: PlacedSegment) -> Vec<Edit> {
-        let planner = Planner::new(context, &self.manifest, Redundancy::measure(context.presence, &self.manifest));
+    pub fn finish_merge(&mut self, context: &Context, manifest: &Manifest, placed: PlacedSegment) -> Vec<Edit> {
+        let planner = Planner::new(context, manifest, Redundancy::measure(context.presence, manifest));
         let positions = placed.segment.positions.clone();
-        if self.is_as_durable_as_inputs(context, &planner, &placed.segment, placed.new_stripes.iter()) {
+        if is_as_durable_as_inputs(context, manifest, &planner, &placed.segment, placed.new_stripes.iter()) {
             return vec![Edit::Stage(placed), Edit::Promote(positions)];
         }
         RareState::MergeStaged.record();
@@ -98,14 +92,20 @@ impl Maintenance {
     }
 
     /// Returns the edits that promote or drop staged segments.
-    pub(super) fn resolve_staged_segments(&mut self, context: &Context, planner: &Planner) -> Vec<Edit> {
+    pub fn resolve_staged_segments(
+        &mut self,
+        context: &Context,
+        manifest: &Manifest,
+        planner: &Planner,
+        jobs: &Jobs,
+    ) -> Vec<Edit> {
         let staging_limit = context.config.presence_slot * STAGING_LIMIT_SLOTS;
         // A staged segment is a second copy, whose space the seals need more.
-        let is_space_needed = planner.redundancy.is_scarce() && self.backoffs.contains_key(&JobKind::Seal);
+        let is_space_needed = planner.redundancy.is_scarce() && jobs.has_failed(JobKind::Seal);
         let mut edits = Vec::new();
-        for staged in &self.manifest.staged_segments {
+        for staged in &manifest.staged_segments {
             let positions = staged.positions.clone();
-            if self.is_as_durable_as_inputs(context, planner, staged, self.manifest.iter_segment_stripes(staged)) {
+            if is_as_durable_as_inputs(context, manifest, planner, staged, manifest.iter_segment_stripes(staged)) {
                 edits.push(Edit::Promote(positions));
             } else if is_space_needed
                 || self.staged_at.get(positions.start()).is_none_or(|&time| context.now - time >= staging_limit)
@@ -118,30 +118,50 @@ impl Maintenance {
         }
         edits
     }
+}
 
-    /// Margin above the target of a stripe does not count: narrowing may remove it at any time. When storage is scarce,
-    /// only half of it counts, because the fullest devices take no more fragments and no result could reach all of it.
-    fn is_as_durable_as_inputs<'a>(
-        &self,
-        context: &Context,
-        planner: &Planner,
-        merged: &Segment,
-        merged_stripes: impl Iterator<Item = &'a Arc<Stripe>>,
-    ) -> bool {
-        let site_margin = planner.device_count() as i32 - i32::from(get_site_data_count(context, planner));
-        let compute_margin = |stripe: &Arc<Stripe>| {
-            let target_margin = planner.get_target_holder_count(stripe) as i32 - i32::from(stripe.data_count);
-            let target_margin = if planner.redundancy.is_scarce() { target_margin / 2 } else { target_margin };
-            planner.compute_durable_margin(stripe).min(target_margin.max(2 * FAULT_BOUND as i32)).min(site_margin)
-        };
-        let inputs = || self.manifest.segments.iter().filter(|input| merged.contains(input));
-        let input_margins =
-            inputs().filter_map(|input| self.manifest.iter_segment_stripes(input).map(compute_margin).min());
-        let required_margin = input_margins.max().unwrap_or(0);
-        let mut new_stripes =
-            merged_stripes.filter(|stripe| inputs().all(|input| !input.stripes.contains(&stripe.hash())));
-        new_stripes.all(|stripe| planner.compute_durable_margin(stripe) >= required_margin)
-    }
+fn start_merge(context: &mut Context, jobs: &mut Jobs, inputs: &[Segment], min_data_count: u8) {
+    let positions = *inputs[0].positions.start()..=*inputs[inputs.len() - 1].positions.end();
+    let purpose = Purpose::Merge { positions: positions.clone(), min_data_count };
+    jobs.start_build(context, purpose, Work::BuildSegment(positions));
+}
+
+/// Returns the lowest k with which the result can be as durable as `inputs`, or `None` if it cannot be placed now.
+fn choose_merge_data_count(
+    context: &Context,
+    manifest: &Manifest,
+    planner: &Planner,
+    inputs: &[Segment],
+) -> Option<u8> {
+    let input_stripes = inputs.iter().flat_map(|input| manifest.iter_segment_stripes(input));
+    let data_count = input_stripes.map(|stripe| stripe.data_count).max()?.min(get_site_data_count(context, planner));
+    let holder_count = planner.redundancy.get_target_count(data_count).min(planner.device_count());
+    let min_online_count = (holder_count / 2).max(usize::from(data_count) + 2 * FAULT_BOUND);
+    let fragment_bytes = manifest.sum_stored_bytes(inputs) as f64 * planner.redundancy.expansion();
+    let has_space = fragment_bytes <= MAX_FREE_SPACE_SHARE * planner.sum_writable_bytes() as f64;
+    (has_space && planner.count_writable_devices() >= min_online_count).then_some(data_count)
+}
+
+/// Margin above the target of a stripe does not count: narrowing may remove it at any time. When storage is scarce,
+/// only half of it counts, because the fullest devices take no more fragments and no result could reach all of it.
+fn is_as_durable_as_inputs<'a>(
+    context: &Context,
+    manifest: &Manifest,
+    planner: &Planner,
+    merged: &Segment,
+    merged_stripes: impl Iterator<Item = &'a Arc<Stripe>>,
+) -> bool {
+    let site_margin = planner.device_count() as i32 - i32::from(get_site_data_count(context, planner));
+    let compute_margin = |stripe: &Arc<Stripe>| {
+        let target_margin = planner.get_target_holder_count(stripe) as i32 - i32::from(stripe.data_count);
+        let target_margin = if planner.redundancy.is_scarce() { target_margin / 2 } else { target_margin };
+        planner.compute_durable_margin(stripe).min(target_margin.max(2 * FAULT_BOUND as i32)).min(site_margin)
+    };
+    let inputs = || manifest.segments.iter().filter(|input| merged.contains(input));
+    let input_margins = inputs().filter_map(|input| manifest.iter_segment_stripes(input).map(compute_margin).min());
+    let required_margin = input_margins.max().unwrap_or(0);
+    let mut new_stripes = merged_stripes.filter(|stripe| inputs().all(|input| !input.stripes.contains(&stripe.hash())));
+    new_stripes.all(|stripe| planner.compute_durable_margin(stripe) >= required_margin)
 }
 
 /// Returns the k of a large stripe when every device is online.

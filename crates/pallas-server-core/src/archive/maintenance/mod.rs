@@ -2,82 +2,62 @@
 //!
 //! It exists only once this server has committed a value and verified its whole manifest, as rule D2 requires.
 
-mod admin;
 mod audit;
 mod drill;
 mod edit;
 mod garbage;
+mod import;
 mod jobs;
-mod liveness_probe;
 mod local_files;
 mod merging;
 mod publisher;
+mod readiness_monitor;
 mod repair;
 mod sealing;
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use pallas_codec::entry::WritePosition;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::Epoch;
-use pallas_wire::stripe::ArchiveRoot;
-use pallas_wire::stripe::HolderId;
+use pallas_wire::stripe::{ArchiveRoot, HolderId, Stripe};
 use pallas_wire::time::Instant;
 
 use self::audit::{Auditor, Inventory};
-use self::drill::Drill;
+use self::drill::DrillRunner;
+use self::edit::{Edit, PlacedSegment};
 use self::garbage::Garbage;
-use self::jobs::Job;
-use self::liveness_probe::LivenessProbe;
+use self::import::Importer;
+use self::jobs::{Job, Jobs, Purpose};
 use self::local_files::LocalFiles;
-use self::publisher::Publisher;
-use self::repair::RepairBudget;
-use self::sealing::ImportSession;
-pub(super) use self::sealing::UnsealedTail;
+use self::merging::Merger;
+use self::publisher::{Commit, Publisher};
+use self::readiness_monitor::ReadinessMonitor;
+use self::repair::Repairer;
 use super::context::Context;
-use super::effect::{JobId, WorkError, WorkOutput};
-use super::manifest::Manifest;
-use super::placement::{Placement, Placer, Planner, Redundancy};
+use super::effect::{AdminError, AdminRequest, JobId, RequestId, WorkError, WorkOutput};
+use super::manifest::{Manifest, Segment};
+use super::placement::{PlacementOutcome, Placer, Planner, Redundancy};
 use super::pull::Puller;
-use super::readiness::evaluate_readiness;
 use super::restore::Restore;
-use super::status::{ArchiveStatus, DrillReport, JobKind, JobStatus, ReadinessReport};
+use super::status::{ArchiveStatus, JobKind};
 
+/// Holds the committed state, routes events to one component for each job, and decides the order in which they run.
 pub(super) struct Maintenance {
     epoch: Epoch,
     /// The root and the manifest of the last committed value.
     root: ArchiveRoot,
     pub manifest: Manifest,
-    /// The jobs that are building or placing.
-    running_jobs: BTreeMap<JobId, Job>,
-    /// Those, and the jobs whose results await their commit (rule D1).
-    unfinished_jobs: BTreeMap<JobId, JobKind>,
-    /// For each kind whose last job failed: when to try again, and the number of consecutive failures.
-    backoffs: BTreeMap<JobKind, (Instant, u32)>,
-    placer: Placer,
-    /// The stripes of a bulk load, while narrowing frees space for them.
-    deferred_placement: Option<Placement>,
+    jobs: Jobs,
     publisher: Publisher,
     garbage: Garbage,
     auditor: Auditor,
     local_files: LocalFiles,
-    repair_budget: RepairBudget,
-    import: Option<ImportSession>,
-    /// When each staged segment was staged, by its first position.
-    staged_at: BTreeMap<WritePosition, Instant>,
-    is_merge_check_due: bool,
-    last_full_merge_at: Option<Instant>,
-    /// Until then another chunk of the last import may follow, so a merge would be premature.
-    import_settled_at: Instant,
-    /// Until then the link is left to the outboxes.
-    drained_at: Instant,
+    repairer: Repairer,
+    merger: Merger,
+    importer: Importer,
+    readiness: ReadinessMonitor,
+    drills: DrillRunner,
     next_scan_at: Instant,
-    next_evaluation_at: Instant,
-    readiness: Option<ReadinessReport>,
-    probe: Option<LivenessProbe>,
-    drill: Option<Drill>,
-    last_drill_at: Instant,
-    last_drill: Option<DrillReport>,
 }
 
 impl Maintenance {
@@ -88,34 +68,57 @@ impl Maintenance {
         if restore.manifest.has_unpublished_losses() {
             publisher.request_publication();
         }
+        context.state.drained_at = context.now + context.config.drain_period;
         Self {
             epoch,
             root,
             manifest: restore.manifest,
-            running_jobs: BTreeMap::new(),
-            unfinished_jobs: BTreeMap::new(),
-            backoffs: BTreeMap::new(),
-            placer: Placer::new(context.now, epoch),
-            deferred_placement: None,
+            jobs: Jobs::new(Placer::new(context.now, epoch)),
             publisher,
             garbage: Garbage::new(epoch),
             auditor,
             local_files: LocalFiles::new(context),
-            repair_budget: RepairBudget::new(context),
-            import: None,
-            staged_at: BTreeMap::new(),
-            is_merge_check_due: true,
-            last_full_merge_at: None,
-            import_settled_at: context.now,
-            drained_at: context.now + context.config.drain_period,
+            repairer: Repairer::new(context),
+            merger: Merger::new(),
+            importer: Importer::default(),
+            readiness: ReadinessMonitor::default(),
+            drills: DrillRunner::new(context.now),
             next_scan_at: context.now,
-            next_evaluation_at: context.now,
-            readiness: None,
-            probe: None,
-            drill: None,
-            last_drill_at: context.now,
-            last_drill: None,
         }
+    }
+
+    /// Refuses every request that still waits.
+    pub fn stop(mut self, context: &mut Context) {
+        self.importer.answer_request(context, Err(AdminError::NotServing));
+        for request in [self.readiness.into_waiting_requests(), self.drills.stop(context)].concat() {
+            context.send_reply(request, Err(AdminError::NotServing));
+        }
+    }
+
+    pub fn on_request(
+        &mut self,
+        context: &mut Context,
+        request: RequestId,
+        body: AdminRequest,
+    ) -> Result<(), AdminError> {
+        match body {
+            AdminRequest::BeginImport => self.importer.begin_session(context.now, &mut self.jobs, request)?,
+            AdminRequest::ImportSegment { session, positions } => {
+                self.importer.import_segment(context, &mut self.jobs, self.root.sealed, request, session, positions)?
+            }
+            AdminRequest::EndImport { session } => self.importer.end_session(context.now, &mut self.jobs, session),
+            AdminRequest::CheckReadiness => self.readiness.request_check(context, &self.manifest, request),
+            AdminRequest::RunDrill => self.drills.request_drill(context, &self.root, Some(request)),
+        }
+        Ok(())
+    }
+
+    pub fn is_holding_admission(&self) -> bool {
+        self.importer.is_holding_admission(&self.jobs)
+    }
+
+    pub fn on_tail_drained(&mut self) {
+        self.importer.on_tail_drained();
     }
 
     pub fn on_online(&mut self, context: &Context, holder: HolderId) {
@@ -124,7 +127,7 @@ impl Maintenance {
     }
 
     pub fn on_offline(&mut self, context: &Context, holder: HolderId) {
-        self.placer.on_offline(holder);
+        self.jobs.placer.on_offline(holder);
         self.auditor.on_offline(holder);
         self.iter_pullers().for_each(|puller| puller.on_offline(context.presence, holder));
     }
@@ -136,10 +139,10 @@ impl Maintenance {
     pub fn on_response(&mut self, context: &mut Context, holder: HolderId, response: HolderResponse) {
         match response {
             HolderResponse::Stored { id, stamp, is_stored, .. } => {
-                self.placer.on_stored(context.now, holder, id, stamp, is_stored)
+                self.jobs.placer.on_stored(context.now, holder, id, stamp, is_stored)
             }
             HolderResponse::Data { request_id, data } => {
-                self.probe.iter_mut().for_each(|probe| probe.on_data(holder, request_id, data.is_some()));
+                self.readiness.on_data(holder, request_id, data.is_some());
                 self.iter_pullers().for_each(|puller| puller.on_data(context.now, holder, request_id, data.as_ref()));
             }
             HolderResponse::Inventory { start, fragments, next, .. } => {
@@ -152,85 +155,144 @@ impl Maintenance {
     }
 
     pub fn on_finished(&mut self, context: &mut Context, job: JobId, result: Result<WorkOutput, WorkError>) {
-        if let Some(drill) = self.drill.as_mut().filter(|drill| drill.restore.job == job) {
-            return drill.on_finished(context, result);
+        if self.drills.owns_job(job) {
+            return self.drills.on_finished(context, result);
         }
         if let Err(WorkError::Damaged(hash)) = result {
             self.local_files.replace_damaged_stripe(&self.manifest, hash);
         }
         match result {
             result if self.local_files.owns_job(job) => self.local_files.on_finished(context, job, result),
-            Ok(WorkOutput::Built { stripes, raw_bytes }) => self.on_built(context, job, stripes, raw_bytes),
-            Ok(WorkOutput::Encoded { hash, fragments }) => self.placer.on_encoded(job, hash, fragments),
+            Ok(WorkOutput::Built { stripes, raw_bytes }) => {
+                if let Some(redundancy) = self.jobs.on_built(context, &self.manifest, job, stripes, raw_bytes) {
+                    self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy));
+                }
+            }
+            Ok(WorkOutput::Encoded { hash, fragments }) => self.jobs.placer.on_encoded(job, hash, fragments),
             Ok(_) => {}
             Err(error) => self.abandon_job(context, job, error),
         }
     }
 
+    fn on_placement_ended(&mut self, context: &mut Context, outcome: PlacementOutcome) {
+        let PlacementOutcome { job: id, stripes, is_placed } = outcome;
+        if !is_placed && self.jobs.get_kind(id) != Some(JobKind::Repair) {
+            self.garbage.add_stripes(context, &stripes);
+            return self.abandon_job(context, id, "too few devices with free space are online");
+        }
+        let Some(Job { purpose, built_hashes, raw_bytes }) = self.jobs.take_placed_job(id) else { return };
+        let new_stripes: Vec<Arc<Stripe>> = stripes.into_iter().map(Arc::new).collect();
+        let create_segment =
+            |positions| Segment { positions, raw_bytes, has_gaps: false, page: None, stripes: built_hashes.clone() };
+        let edits = match purpose {
+            Purpose::Manifest => {
+                return self.publisher.on_metadata_placed(context, &mut self.jobs, id, &built_hashes, new_stripes);
+            }
+            Purpose::Seal { positions, sealed } | Purpose::Import { positions, sealed } => {
+                vec![Edit::Append { placed: PlacedSegment { segment: create_segment(positions), new_stripes }, sealed }]
+            }
+            Purpose::Merge { positions, .. } => {
+                let placed = PlacedSegment { segment: create_segment(positions), new_stripes };
+                self.merger.finish_merge(context, &self.manifest, placed)
+            }
+            Purpose::Repair { originals } => repair::finish_repair(&originals, &new_stripes),
+        };
+        if edits.is_empty() {
+            self.jobs.finish_jobs(&[id]);
+        } else {
+            self.publisher.queue_edits(Some(id), edits);
+        }
+    }
+
+    fn abandon_job(&mut self, context: &mut Context, id: JobId, reason: impl std::fmt::Display) {
+        let Some(kind) = self.jobs.abandon_job(context, id) else { return };
+        if let Some(outcome) = self.jobs.placer.remove_job(id) {
+            self.garbage.add_stripes(context, &outcome.stripes);
+        }
+        context.record_error(&format!("{kind:?} job"), &reason);
+        match kind {
+            JobKind::Manifest => self.publisher.abandon_publication(context, &mut self.jobs, &mut self.garbage),
+            JobKind::Import => self.importer.answer_request(context, Err(AdminError::Failed(reason.to_string()))),
+            _ => {}
+        }
+        // The job's fragments can be deleted only under a new deletion floor.
+        self.publisher.request_publication();
+    }
+
+    pub fn take_proposal(&mut self, context: &Context) -> Option<ArchiveRoot> {
+        self.publisher.take_proposal(context, &self.jobs, self.epoch)
+    }
+
+    pub fn on_committed(&mut self, context: &mut Context) {
+        let Some(Commit { root, manifest, jobs }) = self.publisher.take_commit() else { return };
+        self.root = root;
+        self.jobs.finish_jobs(&jobs);
+        let previous = std::mem::replace(&mut self.manifest, manifest);
+        self.garbage.add_unlisted(context, &previous, &self.manifest, jobs.last().copied());
+        self.local_files.on_manifest_changed(previous.list_segments() != self.manifest.list_segments());
+        self.merger.is_check_due = true;
+    }
+
     pub fn run_due_work(&mut self, context: &mut Context) {
-        self.advance_probe(context);
-        self.advance_drill(context);
+        self.readiness.answer_finished_check(context, &self.manifest, &mut self.auditor);
+        self.drills.run_due_work(context, &self.root, &mut self.auditor);
         // A drill reads the fragments of an older manifest.
-        if self.drill.is_none() {
+        if !self.drills.is_running() {
             self.garbage.send_deletions(context, &self.manifest, self.root.deletion_floor);
         }
         loop {
-            self.local_files.reconcile_files(context, &self.manifest, !self.unfinished_jobs.is_empty());
+            self.local_files.reconcile_files(context, &self.manifest, !self.jobs.is_idle());
             if self.local_files.is_current() {
                 self.start_due_jobs(context);
             }
-            let outcomes = self.placer.poll_outcomes(context, &self.manifest);
+            let outcomes = self.jobs.placer.poll_outcomes(context, &self.manifest);
             if outcomes.is_empty() {
                 break;
             }
             outcomes.into_iter().for_each(|outcome| self.on_placement_ended(context, outcome));
         }
-        if context.is_due(self.next_evaluation_at) {
-            let online = context.presence.iter().filter(|(_, device)| device.is_online()).map(|(holder, _)| holder);
-            self.readiness = Some(evaluate_readiness(context, &self.manifest, &online.collect()));
-            self.next_evaluation_at = context.now + context.config.scan_interval;
-            context.schedule_timer(self.next_evaluation_at);
-        }
+        self.readiness.evaluate_if_due(context, &self.manifest);
     }
 
     fn start_due_jobs(&mut self, context: &mut Context) {
-        self.start_seal_if_due(context);
-        self.advance_import(context);
-        let is_space_freed = self.publisher.is_idle() && !self.garbage.is_backlogged();
-        if let Some(placement) = self.deferred_placement.take_if(|_| is_space_freed) {
-            self.start_deferred_placement(context, placement);
+        sealing::start_seal_if_due(context, &mut self.jobs, self.root.sealed, self.importer.is_tail_drained());
+        self.importer.answer_if_sealed(context, &self.jobs, self.root.sealed);
+        if self.publisher.is_idle() && !self.garbage.is_backlogged() {
+            self.jobs.start_deferred_placement(context);
         }
-        if context.is_due(self.drained_at) {
+        if context.is_due(context.state.drained_at) {
             self.scan_manifest_if_due(context);
-            self.start_merge_if_due(context);
-            if self.drill.is_none() {
+            if !self.importer.expects_chunks(context.now) {
+                self.merger.start_merge_if_due(context, &mut self.jobs, &self.manifest);
+            }
+            if !self.drills.is_running() {
                 self.auditor.start_due_audits(context, &self.manifest);
             }
         }
-        self.start_publication(context);
+        self.publisher.start_publication(context, &mut self.jobs, &self.manifest, self.root.sealed);
     }
 
     /// Compares the manifest with the current devices. It waits until earlier decisions have been committed.
     fn scan_manifest_if_due(&mut self, context: &mut Context) {
         let is_settled =
-            self.publisher.is_idle() && self.import.is_none() && self.may_start_job(context, JobKind::Repair);
+            self.publisher.is_idle() && !self.importer.has_session() && self.jobs.may_start(context, JobKind::Repair);
         if !is_settled || !context.is_due(self.next_scan_at) {
             return;
         }
         self.next_scan_at = context.now + context.config.scan_interval;
         context.schedule_timer(self.next_scan_at);
-        self.is_merge_check_due = true;
+        self.merger.is_check_due = true;
 
         let redundancy = Redundancy::measure(context.presence, &self.manifest);
         let planner = Planner::new(context, &self.manifest, redundancy);
-        let edits = self.resolve_staged_segments(context, &planner);
+        let edits = self.merger.resolve_staged_segments(context, &self.manifest, &planner, &self.jobs);
         self.publisher.queue_edits(None, edits);
         // The fragments of a running merge are not listed yet, so the capacity looks smaller than it is.
-        if !self.has_unfinished_job(JobKind::Merge) && !self.garbage.is_backlogged() {
-            self.narrow_stripes(context, redundancy);
+        if !self.jobs.has_unfinished(JobKind::Merge) && !self.garbage.is_backlogged() {
+            self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy));
         }
-        if self.publisher.is_idle() {
-            self.start_repair(context, planner);
+        if self.publisher.is_idle() && self.repairer.start_repair(context, &mut self.jobs, &self.manifest, planner) {
+            self.next_scan_at = context.now;
         }
         if context.presence.has_changed_snapshot() {
             self.publisher.request_publication();
@@ -238,24 +300,16 @@ impl Maintenance {
     }
 
     fn iter_pullers(&mut self) -> impl Iterator<Item = &mut Puller> {
-        self.drill.iter_mut().map(|drill| &mut drill.restore.puller).chain([&mut self.local_files.puller])
+        self.drills.puller_mut().into_iter().chain([&mut self.local_files.puller])
     }
 
     /// Returns the fields of the status that exist only while serving.
     pub fn get_status(&self) -> ArchiveStatus {
-        let jobs = self.running_jobs.iter().map(|(&id, job)| JobStatus {
-            kind: job.kind(),
-            remaining_stripe_count: self.placer.count_remaining_stripes(job.kind(), id),
-        });
-        let drill = self.drill.iter().map(|drill| JobStatus {
-            kind: JobKind::Drill,
-            remaining_stripe_count: Some(drill.restore.remaining_stripe_count()),
-        });
         ArchiveStatus {
-            readiness: self.readiness.clone(),
-            jobs: jobs.chain(drill).collect(),
-            traffic: self.placer.sent_bytes.clone(),
-            last_drill: self.last_drill.clone(),
+            readiness: self.readiness.last_report.clone(),
+            jobs: self.jobs.iter_statuses().chain(self.drills.get_job_status()).collect(),
+            traffic: self.jobs.placer.sent_bytes.clone(),
+            last_drill: self.drills.last_report.clone(),
             ..ArchiveStatus::default()
         }
     }

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use pallas_codec::hash::Hash;
-use pallas_wire::ids::LogPoint;
+use pallas_wire::ids::{Epoch, LogPoint};
 use pallas_wire::simulation::Mutation;
 use pallas_wire::stripe::ArchiveRoot;
 use pallas_wire::stripe::{Stamp, Stripe};
 
-use super::Maintenance;
 use super::edit::Edit;
-use super::jobs::Purpose;
+use super::garbage::Garbage;
+use super::jobs::{Jobs, Purpose};
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work};
 use crate::archive::manifest::{Manifest, PRESENCE_FORMAT};
@@ -41,6 +41,13 @@ struct Publication {
     step: Step,
 }
 
+pub(super) struct Commit {
+    pub root: ArchiveRoot,
+    pub manifest: Manifest,
+    /// The jobs whose placements it lists. The last placed the root.
+    pub jobs: Vec<JobId>,
+}
+
 #[derive(Default)]
 pub(super) struct Publisher {
     queued: Option<ChangeSet>,
@@ -63,36 +70,38 @@ impl Publisher {
             queued.edits.extend(edits);
         }
     }
-}
 
-impl Maintenance {
-    pub(super) fn start_publication(&mut self, context: &mut Context) {
-        if self.publisher.queued.is_none()
-            || self.publisher.current.is_some()
-            || !self.may_start_job(context, JobKind::Manifest)
-        {
+    pub fn start_publication(
+        &mut self,
+        context: &mut Context,
+        jobs: &mut Jobs,
+        committed: &Manifest,
+        mut sealed: LogPoint,
+    ) {
+        if self.queued.is_none() || self.current.is_some() || !jobs.may_start(context, JobKind::Manifest) {
             return;
         }
-        let changes = self.publisher.queued.take().unwrap_or_default();
-        let (mut manifest, mut sealed) = (self.manifest.clone(), self.root.sealed);
+        let changes = self.queued.take().unwrap_or_default();
+        let mut manifest = committed.clone();
         let unfit_count = changes.edits.iter().filter(|edit| !edit.apply(&mut manifest, &mut sealed)).count();
         tracing::debug!(edit_count = changes.edits.len(), unfit_count, "publishing a manifest");
 
         let changed_segments = manifest.iter_all_segments().filter(|segment| segment.page.is_none());
         let mut payloads: Vec<Vec<u8>> = changed_segments.map(|segment| manifest.encode_page(segment)).collect();
         payloads.extend(context.presence.take_changed_snapshot().map(|snapshot| PRESENCE_FORMAT.encode(&snapshot)));
-        self.publisher.current = Some(Publication { changes, manifest, sealed, step: Step::PlacingPages });
-        self.start_build(context, Purpose::Manifest, Work::BuildMetadata(payloads));
+        self.current = Some(Publication { changes, manifest, sealed, step: Step::PlacingPages });
+        jobs.start_build(context, Purpose::Manifest, Work::BuildMetadata(payloads));
     }
 
-    pub(super) fn on_metadata_placed(
+    pub fn on_metadata_placed(
         &mut self,
         context: &mut Context,
+        jobs: &mut Jobs,
         job: JobId,
         hashes: &[Hash],
         new_stripes: Vec<Arc<Stripe>>,
     ) {
-        let Some(Publication { changes, manifest, step, .. }) = &mut self.publisher.current else { return };
+        let Some(Publication { changes, manifest, step, .. }) = &mut self.current else { return };
         changes.jobs.push(job);
         new_stripes.into_iter().for_each(|stripe| manifest.insert_stripe(stripe));
         let mut hashes = hashes.iter().copied();
@@ -108,49 +117,38 @@ impl Maintenance {
         manifest.presence_page = hashes.next().or(manifest.presence_page);
         *step = Step::PlacingRoot;
         let payloads = vec![manifest.encode_root()];
-        self.start_build(context, Purpose::Manifest, Work::BuildMetadata(payloads));
+        jobs.start_build(context, Purpose::Manifest, Work::BuildMetadata(payloads));
     }
 
     /// Queues the edits of a publication again after its pages or root could not be placed.
-    pub(super) fn abandon_publication(&mut self, context: &mut Context) {
-        let Some(Publication { mut changes, manifest, .. }) = self.publisher.current.take() else { return };
-        self.garbage.add_stripes(context, manifest.iter_pages().map(Arc::as_ref));
-        self.unfinished_jobs.retain(|_, kind| *kind != JobKind::Manifest);
+    pub fn abandon_publication(&mut self, context: &mut Context, jobs: &mut Jobs, garbage: &mut Garbage) {
+        let Some(Publication { mut changes, manifest, .. }) = self.current.take() else { return };
+        garbage.add_stripes(context, manifest.iter_pages().map(Arc::as_ref));
+        let metadata_jobs: Vec<_> =
+            changes.jobs.extract_if(.., |job| jobs.get_kind(*job) == Some(JobKind::Manifest)).collect();
+        jobs.finish_jobs(&metadata_jobs);
         context.presence.invalidate_snapshot();
-        let later = self.publisher.queued.take().unwrap_or_default();
+        let later = self.queued.take().unwrap_or_default();
         changes.edits.extend(later.edits);
         changes.jobs.extend(later.jobs);
-        changes.jobs.retain(|job| self.unfinished_jobs.contains_key(job));
-        self.publisher.queued = Some(changes);
+        self.queued = Some(changes);
     }
 
-    pub fn take_proposal(&mut self, context: &Context) -> Option<ArchiveRoot> {
-        let publication = self.publisher.current.as_mut().filter(|publication| publication.step == Step::Ready)?;
-        // A deferred job has stamped nothing yet, and waits for deletions that need a floor above it.
-        let deferred_job = self.deferred_placement.as_ref().map(|placement| &placement.job);
-        let mut still_unfinished = self
-            .unfinished_jobs
-            .keys()
-            .filter(|&job| !publication.changes.jobs.contains(job) && Some(job) != deferred_job);
-        let oldest_job = still_unfinished.next().copied().unwrap_or(context.next_job());
+    pub fn take_proposal(&mut self, context: &Context, jobs: &Jobs, epoch: Epoch) -> Option<ArchiveRoot> {
+        let publication = self.current.as_mut().filter(|publication| publication.step == Step::Ready)?;
+        let oldest_job = jobs.find_oldest_unfinished(&publication.changes.jobs).unwrap_or(context.next_job());
         let placement = if Mutation::NoDeletionFloor.is_enabled() { u64::MAX } else { oldest_job.0 };
-        let deletion_floor = Stamp { epoch: self.epoch, placement };
+        let deletion_floor = Stamp { epoch, placement };
         publication.step = Step::Proposed { deletion_floor };
         Some(publication.create_root(deletion_floor))
     }
 
-    pub fn on_committed(&mut self, context: &mut Context) {
-        let Some(Step::Proposed { deletion_floor }) = self.publisher.current.as_ref().map(|current| current.step)
-        else {
-            return;
-        };
-        let Some(publication) = self.publisher.current.take() else { return };
-        self.root = publication.create_root(deletion_floor);
-        self.unfinished_jobs.retain(|job, _| !publication.changes.jobs.contains(job));
-        let previous = std::mem::replace(&mut self.manifest, publication.manifest);
-        self.garbage.add_unlisted(context, &previous, &self.manifest, publication.changes.jobs.last().copied());
-        self.local_files.on_manifest_changed(previous.list_segments() != self.manifest.list_segments());
-        self.is_merge_check_due = true;
+    /// Takes the proposed publication, once its value is committed.
+    pub fn take_commit(&mut self) -> Option<Commit> {
+        let Step::Proposed { deletion_floor } = self.current.as_ref()?.step else { return None };
+        let publication = self.current.take()?;
+        let root = publication.create_root(deletion_floor);
+        Some(Commit { root, manifest: publication.manifest, jobs: publication.changes.jobs })
     }
 }
 

@@ -9,10 +9,10 @@ use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::stripe::Stripe;
 use pallas_wire::time::Instant;
 
-use super::Maintenance;
 use super::edit::Edit;
-use super::jobs::Purpose;
+use super::jobs::{Jobs, Purpose};
 use crate::archive::context::Context;
+use crate::archive::manifest::Manifest;
 use crate::archive::placement::{Placement, Planner, Redundancy};
 use crate::archive::status::JobKind;
 
@@ -22,44 +22,39 @@ const INITIAL_BUDGET_PERIOD: Duration = Duration::from_secs(30 * 60);
 /// A job ends with a commit, which makes its fragments count and lets the next one plan afresh.
 const MAX_JOB_BYTES: u64 = 64 << 20;
 
-/// A token bucket of repair bytes. A job may overdraw it.
-pub(super) struct RepairBudget {
+pub(super) struct Repairer {
+    /// A token bucket of repair bytes. A job may overdraw it.
     available_bytes: f64,
     updated_at: Instant,
 }
 
-impl RepairBudget {
+impl Repairer {
     pub fn new(context: &Context) -> Self {
         let available_bytes = context.config.repair_bytes_per_second as f64 * INITIAL_BUDGET_PERIOD.as_secs_f64();
         Self { available_bytes, updated_at: context.now }
     }
 
-    fn refill(&mut self, context: &Context) {
+    fn refill_budget(&mut self, context: &Context) {
         let rate = context.config.repair_bytes_per_second as f64;
         let earned_bytes = rate * (context.now - self.updated_at).as_secs_f64();
         self.available_bytes = (self.available_bytes + earned_bytes).min(rate * MAX_BUDGET_PERIOD.as_secs_f64());
         self.updated_at = context.now;
     }
-}
-
-impl Maintenance {
-    pub(super) fn narrow_stripes(&mut self, context: &Context, redundancy: Redundancy) {
-        let mut planner = Planner::new(context, &self.manifest, redundancy);
-        let plan_edit = |stripe: &Arc<Stripe>| {
-            let removed = planner.plan_removals(stripe);
-            (!removed.is_empty()).then(|| Edit::remove_locations(stripe.hash(), stripe.data_count, removed))
-        };
-        self.publisher.queue_edits(None, self.manifest.iter_stripes().filter_map(plan_edit).collect());
-    }
 
     /// Starts a job for the stripes that are closest to being lost, then for those closest to being unreachable.
-    pub(super) fn start_repair(&mut self, context: &mut Context, mut planner: Planner) {
-        self.repair_budget.refill(context);
-        let staged: BTreeSet<&Hash> = self.manifest.staged_segments.iter().flat_map(|staged| &staged.stripes).collect();
+    /// Returns whether the job has reached its size limit, so that more stripes may need repair.
+    pub fn start_repair(
+        &mut self,
+        context: &mut Context,
+        jobs: &mut Jobs,
+        manifest: &Manifest,
+        mut planner: Planner,
+    ) -> bool {
+        self.refill_budget(context);
+        let staged: BTreeSet<&Hash> = manifest.staged_segments.iter().flat_map(|staged| &staged.stripes).collect();
         let is_below_min_margin =
             |planner: &Planner, stripe: &Stripe| planner.compute_durable_margin(stripe) < 2 * FAULT_BOUND as i32;
-        let mut candidates: Vec<&Arc<Stripe>> = self
-            .manifest
+        let mut candidates: Vec<&Arc<Stripe>> = manifest
             .iter_stripes()
             .filter(|stripe| staged.contains(&stripe.hash()) || planner.needs_repair(stripe))
             .collect();
@@ -74,38 +69,45 @@ impl Maintenance {
         let mut originals = BTreeMap::new();
         let mut job_bytes = 0;
         for stripe in candidates {
-            let is_within_budget = self.repair_budget.available_bytes > 0.0 || is_below_min_margin(&planner, stripe);
+            let is_within_budget = self.available_bytes > 0.0 || is_below_min_margin(&planner, stripe);
             if job_bytes >= MAX_JOB_BYTES || !is_within_budget {
                 break;
             }
             let stripe_bytes = planner.plan_additions(stripe, &BTreeSet::new()).len() as u64 * stripe.fragment_size();
             originals.extend((stripe_bytes > 0).then(|| (stripe.hash(), stripe.clone())));
-            self.repair_budget.available_bytes -= stripe_bytes as f64;
+            self.available_bytes -= stripe_bytes as f64;
             job_bytes += stripe_bytes;
-        }
-        if job_bytes >= MAX_JOB_BYTES {
-            self.next_scan_at = context.now;
         }
         if !originals.is_empty() {
             let stripes = originals.values().map(|stripe| Stripe::clone(stripe)).collect();
-            let job = self.create_job(context, Purpose::Repair { originals });
-            self.placer.start_placement(Placement {
+            let job = jobs.create_job(context, Purpose::Repair { originals });
+            jobs.placer.start_placement(Placement {
                 job,
                 kind: JobKind::Repair,
                 redundancy: planner.redundancy,
                 stripes,
             });
         }
+        job_bytes >= MAX_JOB_BYTES
     }
+}
 
-    /// Lists only the fragments that the job itself stamped (rule D1).
-    pub(super) fn finish_repair(&self, originals: &BTreeMap<Hash, Arc<Stripe>>, repaired: &[Arc<Stripe>]) -> Vec<Edit> {
-        let create_edit = |stripe: &Arc<Stripe>| {
-            let original = originals.get(&stripe.hash())?;
-            let added: Vec<_> =
-                stripe.locations.iter().copied().filter(|location| !original.locations.contains(location)).collect();
-            (!added.is_empty()).then(|| Edit::add_locations(stripe, added))
-        };
-        repaired.iter().filter_map(create_edit).collect()
-    }
+pub(super) fn plan_narrowing(context: &Context, manifest: &Manifest, redundancy: Redundancy) -> Vec<Edit> {
+    let mut planner = Planner::new(context, manifest, redundancy);
+    let plan_edit = |stripe: &Arc<Stripe>| {
+        let removed = planner.plan_removals(stripe);
+        (!removed.is_empty()).then(|| Edit::remove_locations(stripe.hash(), stripe.data_count, removed))
+    };
+    manifest.iter_stripes().filter_map(plan_edit).collect()
+}
+
+/// Lists only the fragments that the job itself stamped (rule D1).
+pub(super) fn finish_repair(originals: &BTreeMap<Hash, Arc<Stripe>>, repaired: &[Arc<Stripe>]) -> Vec<Edit> {
+    let create_edit = |stripe: &Arc<Stripe>| {
+        let original = originals.get(&stripe.hash())?;
+        let added: Vec<_> =
+            stripe.locations.iter().copied().filter(|location| !original.locations.contains(location)).collect();
+        (!added.is_empty()).then(|| Edit::add_locations(stripe, added))
+    };
+    repaired.iter().filter_map(create_edit).collect()
 }

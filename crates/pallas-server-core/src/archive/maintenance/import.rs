@@ -1,0 +1,110 @@
+//! Bulk loads, which hold admission and append segments without batches (rule T5).
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use pallas_codec::entry::WritePosition;
+use pallas_wire::ids::LogPoint;
+use pallas_wire::time::Instant;
+
+use super::jobs::{Jobs, Purpose};
+use crate::archive::context::Context;
+use crate::archive::effect::{AdminError, AdminReply, RequestId, Work};
+use crate::archive::status::JobKind;
+use crate::archive::window::Urgency;
+
+/// The longest time that `pallas import` is expected to take between two chunks.
+const IMPORT_CHUNK_GAP: Duration = Duration::from_secs(10);
+
+struct ImportSession {
+    id: RequestId,
+    /// Whether every admitted write has been saved.
+    is_drained: bool,
+    /// The request to answer once nothing is left to seal or commit.
+    waiting_request: Option<RequestId>,
+}
+
+#[derive(Default)]
+pub(super) struct Importer {
+    session: Option<ImportSession>,
+    settled_at: Instant,
+}
+
+impl Importer {
+    pub fn has_session(&self) -> bool {
+        self.session.is_some()
+    }
+
+    /// Returns whether another chunk of an import may follow, so that a merge would be premature.
+    pub fn expects_chunks(&self, now: Instant) -> bool {
+        self.has_session() || now < self.settled_at
+    }
+
+    pub fn is_holding_admission(&self, jobs: &Jobs) -> bool {
+        self.has_session() || jobs.has_unfinished(JobKind::Import)
+    }
+
+    pub fn is_tail_drained(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.is_drained)
+    }
+
+    pub fn on_tail_drained(&mut self) {
+        self.session.iter_mut().for_each(|session| session.is_drained = true);
+    }
+
+    pub fn begin_session(&mut self, now: Instant, jobs: &mut Jobs, request: RequestId) -> Result<(), AdminError> {
+        if self.is_holding_admission(jobs) {
+            return Err(AdminError::ImportInProgress);
+        }
+        self.session = Some(ImportSession { id: request, is_drained: false, waiting_request: Some(request) });
+        jobs.placer.set_urgency(now, Urgency::Foreground);
+        Ok(())
+    }
+
+    pub fn import_segment(
+        &mut self,
+        context: &mut Context,
+        jobs: &mut Jobs,
+        committed: LogPoint,
+        request: RequestId,
+        session_id: RequestId,
+        positions: RangeInclusive<WritePosition>,
+    ) -> Result<(), AdminError> {
+        let session = self.session.as_mut().filter(|session| session.id == session_id).ok_or(AdminError::NotServing)?;
+        if session.waiting_request.is_some() {
+            return Err(AdminError::ImportInProgress);
+        }
+        if positions.is_empty() || positions.start().0 != committed.write.0 + 1 {
+            return Err(AdminError::NotContiguous { first: *positions.start(), sealed: committed.write });
+        }
+        session.waiting_request = Some(request);
+        let sealed = LogPoint { write: *positions.end(), ..committed };
+        jobs.start_build(
+            context,
+            Purpose::Import { positions: positions.clone(), sealed },
+            Work::BuildSegment(positions),
+        );
+        Ok(())
+    }
+
+    pub fn end_session(&mut self, now: Instant, jobs: &mut Jobs, session_id: RequestId) {
+        if self.session.take_if(|session| session.id == session_id).is_some() {
+            self.settled_at = now + IMPORT_CHUNK_GAP;
+            jobs.placer.set_urgency(now, Urgency::Background);
+        }
+    }
+
+    /// Must be called only while the record store has the committed segments.
+    pub fn answer_if_sealed(&mut self, context: &mut Context, jobs: &Jobs, committed: LogPoint) {
+        let is_sealed = context.state.tail.saved.write <= committed.write && !jobs.has_unfinished(JobKind::Import);
+        if is_sealed && self.is_tail_drained() {
+            self.answer_request(context, Ok(AdminReply::Sealed(committed.write)));
+        }
+    }
+
+    pub fn answer_request(&mut self, context: &mut Context, result: Result<AdminReply, AdminError>) {
+        if let Some(request) = self.session.as_mut().and_then(|session| session.waiting_request.take()) {
+            context.send_reply(request, result);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Evaluates the site's readiness for a rebuild, periodically and on request.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pallas_wire::holder_message::HolderRequest;
+use pallas_wire::stripe::{FragmentId, HolderId};
+use pallas_wire::time::Instant;
+
+use super::audit::Auditor;
+use crate::archive::context::Context;
+use crate::archive::effect::{AdminReply, RequestId};
+use crate::archive::manifest::Manifest;
+use crate::archive::readiness::evaluate_readiness;
+use crate::archive::status::ReadinessReport;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct ReadinessMonitor {
+    pub last_report: Option<ReadinessReport>,
+    probe: Option<LivenessProbe>,
+    next_evaluation_at: Instant,
+}
+
+impl ReadinessMonitor {
+    pub fn request_check(&mut self, context: &mut Context, manifest: &Manifest, request: RequestId) {
+        self.probe.get_or_insert_with(|| LivenessProbe::start(context, manifest)).waiting_requests.push(request);
+    }
+
+    pub fn on_data(&mut self, holder: HolderId, request_id: u64, has_data: bool) {
+        self.probe.iter_mut().for_each(|probe| probe.on_data(holder, request_id, has_data));
+    }
+
+    pub fn answer_finished_check(&mut self, context: &mut Context, manifest: &Manifest, auditor: &mut Auditor) {
+        let Some(probe) = self.probe.take_if(|probe| probe.is_over(context)) else { return };
+        auditor.add_suspects(&probe.faulty_holders);
+        let report = evaluate_readiness(context, manifest, &probe.live_holders.into_iter().collect());
+        for request in probe.waiting_requests {
+            context.send_reply(request, Ok(AdminReply::Readiness(Box::new(report.clone()))));
+        }
+        self.last_report = Some(report);
+    }
+
+    pub fn evaluate_if_due(&mut self, context: &mut Context, manifest: &Manifest) {
+        if context.is_due(self.next_evaluation_at) {
+            let online = context.presence.iter().filter(|(_, device)| device.is_online()).map(|(holder, _)| holder);
+            self.last_report = Some(evaluate_readiness(context, manifest, &online.collect()));
+            self.next_evaluation_at = context.now + context.config.scan_interval;
+            context.schedule_timer(self.next_evaluation_at);
+        }
+    }
+
+    pub fn into_waiting_requests(self) -> Vec<RequestId> {
+        self.probe.map(|probe| probe.waiting_requests).unwrap_or_default()
+    }
+}
+
+/// Finds out which devices answer right now. An idle connection outlives its device by about a minute, so a check that
+/// trusted the connections could call a site ready that is not.
+struct LivenessProbe {
+    waiting_requests: Vec<RequestId>,
+    live_holders: BTreeSet<HolderId>,
+    /// The devices that answered but lack the fragment, as after a rollback of their store.
+    faulty_holders: BTreeSet<HolderId>,
+    /// By request id.
+    unanswered: BTreeMap<u64, HolderId>,
+    expires_at: Instant,
+}
+
+impl LivenessProbe {
+    /// Asks each online device for one byte of its newest fragment, or for no byte if it holds none.
+    fn start(context: &mut Context, manifest: &Manifest) -> Self {
+        let online = context.presence.iter().filter(|(_, device)| device.is_online());
+        let mut samples: BTreeMap<HolderId, Option<FragmentId>> = online.map(|(holder, _)| (holder, None)).collect();
+        for stripe in manifest.iter_required_stripes() {
+            for location in &stripe.locations {
+                samples
+                    .entry(location.holder)
+                    .and_modify(|sample| *sample = Some(stripe.get_fragment_id(location.index)));
+            }
+        }
+        let mut unanswered = BTreeMap::new();
+        for (holder, sample) in samples {
+            let (request_id, id) = (context.allocate_request_id(), sample.unwrap_or_default());
+            context.send_request(
+                holder,
+                HolderRequest::Read { request_id, id, offset: 0, length: sample.is_some().into() },
+            );
+            unanswered.insert(request_id, holder);
+        }
+        Self {
+            waiting_requests: Vec::new(),
+            live_holders: BTreeSet::new(),
+            faulty_holders: BTreeSet::new(),
+            unanswered,
+            expires_at: context.now + PROBE_TIMEOUT,
+        }
+    }
+
+    fn on_data(&mut self, holder: HolderId, request_id: u64, has_data: bool) {
+        if self.unanswered.get(&request_id) == Some(&holder) {
+            self.unanswered.remove(&request_id);
+            if has_data { &mut self.live_holders } else { &mut self.faulty_holders }.insert(holder);
+        }
+    }
+
+    fn is_over(&self, context: &mut Context) -> bool {
+        self.unanswered.is_empty() || context.is_due(self.expires_at)
+    }
+}
