@@ -1,12 +1,14 @@
 //! The model of one shared medium. It decides when a packet arrives, if at all, and does no I/O.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
-use crate::scenario::{BitRate, LinkConfig, LossScope};
+use super::cell::{Cell, Direction, Frame};
+use crate::scenario::{BitRate, LinkConfig, LossScope, MediumKind};
 
 /// The sizes of an IPv4 header and a UDP header.
 const HEADER_BYTES: usize = 28;
@@ -15,12 +17,8 @@ const MTU_BYTES: usize = 1500;
 const MAX_REORDER_DELAY: Duration = Duration::from_millis(20);
 /// The relay sends a broadcast as one packet per device. Sent at once, thousands would delay all other packets.
 const BROADCAST_STAGGER: Duration = Duration::from_micros(50);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direction {
-    ToServer,
-    ToDevice,
-}
+/// An access point sends broadcasts at its lowest basic rate.
+const BROADCAST_BITS_PER_SECOND: f64 = 6e6;
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct LinkCounters {
@@ -33,6 +31,9 @@ pub struct LinkCounters {
     /// Packets dropped at the full queue, which take no airtime.
     pub overflow_packets: u64,
     pub airtime_s: f64,
+    /// Transmissions, each of which may aggregate several packets. Includes `collisions`.
+    pub channel_accesses: u64,
+    pub collisions: u64,
 }
 
 impl LinkCounters {
@@ -52,6 +53,8 @@ impl std::ops::Sub for LinkCounters {
             lost_packets: self.lost_packets - earlier.lost_packets,
             overflow_packets: self.overflow_packets - earlier.overflow_packets,
             airtime_s: self.airtime_s - earlier.airtime_s,
+            channel_accesses: self.channel_accesses - earlier.channel_accesses,
+            collisions: self.collisions - earlier.collisions,
         }
     }
 }
@@ -72,25 +75,31 @@ pub struct Station {
     is_in_loss_burst: bool,
 }
 
-/// One first-in, first-out queue and one transmitter for both directions. Times count from any fixed origin.
+/// Carries packets of type `P` in both directions. Times count from any fixed origin.
 #[derive(Debug)]
-pub struct Medium {
+pub struct Medium<P> {
     pub config: LinkConfig,
     /// Indexed by device number.
     pub stations: Vec<Station>,
     pub counters: LinkCounters,
+    /// When the last packet in the queue of [`MediumKind::Fifo`] ends.
     busy_until: Duration,
+    /// Has the queues of [`MediumKind::Wifi`].
+    cell: Cell<P>,
+    arrivals: VecDeque<(Duration, P)>,
     is_in_loss_burst: bool,
     rng: SmallRng,
 }
 
-impl Medium {
+impl<P: Clone> Medium<P> {
     pub fn new(seed: u64) -> Self {
         Self {
             config: LinkConfig::default(),
             stations: Vec::new(),
             counters: LinkCounters::default(),
             busy_until: Duration::ZERO,
+            cell: Cell::new(seed),
+            arrivals: VecDeque::new(),
             is_in_loss_burst: false,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -105,28 +114,68 @@ impl Medium {
         });
     }
 
-    /// Transmits a packet to or from `device`, and returns the arrival time of each copy: none, one or two.
-    pub fn transmit_packet(
-        &mut self,
-        now: Duration,
-        device: usize,
-        direction: Direction,
-        payload_bytes: usize,
-    ) -> impl Iterator<Item = Duration> + use<> {
-        let departure = self.reserve_airtime(now, payload_bytes, self.stations[device].rate);
-        if departure.is_some() {
-            self.count_packets(device, direction, 1, payload_bytes);
+    /// Queues a packet to or from `device`, unless it exceeds the MTU or its queue is full.
+    pub fn send_packet(&mut self, now: Duration, device: usize, direction: Direction, payload_bytes: usize, packet: P) {
+        let (bytes, bits_per_second) =
+            (payload_bytes + HEADER_BYTES, self.config.rate.0.min(self.stations[device].rate.0));
+        if bytes > MTU_BYTES {
+            return;
         }
-        let departure = departure.filter(|_| !self.draw_loss(device));
-        let duplicate = departure.filter(|_| self.rng.random_bool(self.config.duplicate));
-        [departure, duplicate].map(|time| Some(time? + self.draw_delay(device))).into_iter().flatten()
+        let frame = Frame { station: device, direction, bytes, bits_per_second, packet };
+        match self.config.medium {
+            MediumKind::Fifo => {
+                if let Some(departure) = self.reserve_fifo_airtime(now, bytes, bits_per_second) {
+                    self.schedule_arrivals(departure, frame);
+                }
+            }
+            MediumKind::Wifi => {
+                self.cell.uses_rts = self.config.rts;
+                self.counters.overflow_packets += u64::from(!self.cell.enqueue_frame(now, frame, self.config.queue.0));
+            }
+        }
+    }
+
+    /// Returns a packet whose arrival time is decided at `now`, with that time.
+    pub fn poll_arrival(&mut self, now: Duration) -> Option<(Duration, P)> {
+        self.cell.run_until(now);
+        let channel_use = std::mem::take(&mut self.cell.channel_use);
+        self.counters.airtime_s += channel_use.airtime.as_secs_f64();
+        self.counters.channel_accesses += channel_use.access_count;
+        self.counters.collisions += channel_use.collision_count;
+        while let Some((departure, frame)) = self.cell.departures.pop_front() {
+            self.schedule_arrivals(departure, frame);
+        }
+        self.arrivals.pop_front()
+    }
+
+    /// Returns when [`Self::poll_arrival`] must be called again.
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        self.cell.get_next_access_time()
+    }
+
+    /// A transmitted frame arrives never, once or twice.
+    fn schedule_arrivals(&mut self, departure: Duration, Frame { station, direction, bytes, packet, .. }: Frame<P>) {
+        self.count_packets(station, direction, 1, bytes - HEADER_BYTES);
+        if !self.draw_loss(station) {
+            for copy in std::iter::repeat_n(packet, 1 + usize::from(self.rng.random_bool(self.config.duplicate))) {
+                let arrival = departure + self.draw_delay(station);
+                self.arrivals.push_back((arrival, copy));
+            }
+        }
     }
 
     /// Transmits one broadcast packet, and returns the devices that receive it with their arrival times.
     pub fn transmit_broadcast(&mut self, now: Duration, payload_bytes: usize) -> Vec<(usize, Duration)> {
-        let Some(departure) = self.reserve_airtime(now, payload_bytes, BitRate::UNLIMITED) else { return Vec::new() };
+        let (bytes, rate) = (payload_bytes + HEADER_BYTES, self.config.rate.0);
+        let departure = match self.config.medium {
+            MediumKind::Fifo => self.reserve_fifo_airtime(now, bytes, rate),
+            MediumKind::Wifi => {
+                Some(self.cell.reserve_channel(now, compute_airtime(bytes, rate.min(BROADCAST_BITS_PER_SECOND))))
+            }
+        };
+        let Some(departure) = departure else { return Vec::new() };
         self.counters.packets += 1;
-        self.counters.downlink_bytes += (payload_bytes + HEADER_BYTES) as u64;
+        self.counters.downlink_bytes += bytes as u64;
         (0..self.stations.len())
             .filter_map(|device| {
                 let is_lost = self.rng.random_bool(self.config.loss);
@@ -149,18 +198,14 @@ impl Medium {
         }
     }
 
-    /// Returns when the packet's transmission ends, or `None` if it exceeds the MTU or the queue is full.
-    fn reserve_airtime(&mut self, now: Duration, payload_bytes: usize, station_rate: BitRate) -> Option<Duration> {
-        let bytes = payload_bytes + HEADER_BYTES;
-        if bytes > MTU_BYTES {
-            return None;
-        }
+    /// Returns when the packet's transmission ends, or `None` if the queue is full.
+    fn reserve_fifo_airtime(&mut self, now: Duration, bytes: usize, bits_per_second: f64) -> Option<Duration> {
         if self.busy_until > now + self.config.queue.0 {
             self.counters.overflow_packets += 1;
             return None;
         }
-        let rate = self.config.rate.0.min(station_rate.0);
-        let airtime = Duration::from_secs_f64(8.0 * bytes as f64 / rate) + self.config.packet_overhead.0;
+        self.counters.channel_accesses += 1;
+        let airtime = compute_airtime(bytes, bits_per_second) + self.config.packet_overhead.0;
         self.counters.airtime_s += airtime.as_secs_f64();
         self.busy_until = self.busy_until.max(now) + airtime;
         Some(self.busy_until)
@@ -193,6 +238,10 @@ impl Medium {
     }
 }
 
+fn compute_airtime(bytes: usize, bits_per_second: f64) -> Duration {
+    Duration::from_secs_f64(8.0 * bytes as f64 / bits_per_second)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -200,7 +249,7 @@ mod tests {
     /// With headers, this payload takes 1 ms at 8 Mbit/s.
     const PAYLOAD_BYTES: usize = 1000 - HEADER_BYTES;
 
-    fn create_medium(keys: toml::Table) -> Medium {
+    fn create_medium(keys: toml::Table) -> Medium<()> {
         let mut medium = Medium::new(1);
         medium.config = LinkConfig::from_keys(&keys).unwrap();
         medium.add_station();
@@ -208,8 +257,9 @@ mod tests {
         medium
     }
 
-    fn list_arrivals_us(medium: &mut Medium, device: usize, direction: Direction) -> Vec<u128> {
-        medium.transmit_packet(Duration::ZERO, device, direction, PAYLOAD_BYTES).map(|time| time.as_micros()).collect()
+    fn list_arrivals_us(medium: &mut Medium<()>, device: usize, direction: Direction) -> Vec<u128> {
+        medium.send_packet(Duration::ZERO, device, direction, PAYLOAD_BYTES, ());
+        std::iter::from_fn(|| medium.poll_arrival(Duration::ZERO)).map(|(time, ())| time.as_micros()).collect()
     }
 
     #[test]
@@ -230,6 +280,15 @@ mod tests {
         }
         let counters = medium.counters;
         assert_eq!((counters.sum_bytes(), counters.lost_packets, counters.overflow_packets), (10_000, 10, 15));
+    }
+
+    #[test]
+    fn a_full_wifi_queue_drops_only_the_packets_of_its_station() {
+        let mut medium = create_medium(toml::toml! { medium = "wifi" rate = "8Mbit" queue = "9500us" });
+        (0..25).for_each(|_| medium.send_packet(Duration::ZERO, 0, Direction::ToServer, PAYLOAD_BYTES, ()));
+        medium.send_packet(Duration::ZERO, 1, Direction::ToServer, PAYLOAD_BYTES, ());
+        assert_eq!(std::iter::from_fn(|| medium.poll_arrival(Duration::from_secs(1))).count(), 11);
+        assert_eq!((medium.stations[1].upload.packets, medium.counters.overflow_packets), (1, 15));
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! Nodes never learn each other's real addresses. A server sends its beacon to the relay, which passes it to each
 //! device from that server's proxy socket; the device dials that socket.
 
+mod cell;
 mod medium;
 mod relay;
 mod sockets;

@@ -5,20 +5,23 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::medium::{Direction, Medium};
+use super::cell::Direction;
+use super::medium::Medium;
 use super::sockets::{PacketBatch, SocketRole, SocketTable};
 use super::topology::Topology;
 use crate::host::{NodeAddresses, NodeId};
 use crate::statistics::Histogram;
 
-struct Delivery {
+#[derive(Clone)]
+pub struct Delivery {
     socket: SocketRole,
     destination: SocketAddr,
     payload: Vec<u8>,
 }
 
 pub struct Relay {
-    pub medium: Medium,
+    /// Carries `None` for a packet without a route.
+    pub medium: Medium<Option<Delivery>>,
     pub topology: Topology,
     pub sockets: SocketTable,
     /// Whether whole batches are forwarded at once, without the medium. The preload needs this throughput.
@@ -34,7 +37,7 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn new(medium: Medium, sockets: SocketTable) -> Self {
+    pub fn new(medium: Medium<Option<Delivery>>, sockets: SocketTable) -> Self {
         Self {
             medium,
             topology: Topology::default(),
@@ -101,11 +104,9 @@ impl Relay {
             return route.map_or(Ok(()), |(socket, destination)| self.sockets.send_batch(socket, destination, batch));
         }
         for payload in packets {
-            for arrival in self.medium.transmit_packet(now, device, direction, payload.len()) {
-                if let Some((socket, destination)) = route {
-                    self.schedule_delivery(arrival, Delivery { socket, destination, payload: payload.to_vec() });
-                }
-            }
+            let delivery =
+                route.map(|(socket, destination)| Delivery { socket, destination, payload: payload.to_vec() });
+            self.medium.send_packet(now, device, direction, payload.len(), delivery);
         }
         Ok(())
     }
@@ -136,18 +137,24 @@ impl Relay {
         self.in_flight.insert((arrival, self.next_sequence), delivery);
     }
 
-    /// Sends the packets that are due at `now`, and returns the arrival time of the next one.
+    /// Sends the packets that are due at `now`, and returns when the next one may be.
     pub fn deliver_packets(&mut self, now: Duration) -> io::Result<Option<Duration>> {
+        while let Some((arrival, delivery)) = self.medium.poll_arrival(now) {
+            if let Some(delivery) = delivery {
+                self.schedule_delivery(arrival, delivery);
+            }
+        }
         while let Some(entry) = self.in_flight.first_entry() {
             let (arrival, _) = *entry.key();
             if arrival > now {
-                return Ok(Some(arrival));
+                break;
             }
             let Delivery { socket, destination, payload } = entry.remove();
             self.lateness.record_duration(now - arrival);
             let batch = PacketBatch { contents: &payload, packet_bytes: payload.len() };
             self.sockets.send_batch(socket, destination, batch)?;
         }
-        Ok(None)
+        let next_arrival = self.in_flight.keys().next().map(|(arrival, _)| *arrival);
+        Ok(next_arrival.into_iter().chain(self.medium.get_next_deadline()).min())
     }
 }

@@ -16,9 +16,21 @@ pub enum LossScope {
     Device,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MediumKind {
+    /// One first-in, first-out queue and one transmitter for both directions.
+    Fifo,
+    /// An 802.11n cell, in which the stations and the access point contend for the channel.
+    Wifi,
+}
+
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LinkConfig {
+    pub medium: MediumKind,
+    /// Whether [`MediumKind::Wifi`] protects large transmissions with RTS/CTS.
+    pub rts: bool,
     pub rate: BitRate,
     pub round_trip: RoundTrip,
     /// A packet that would wait longer than this for the medium is dropped.
@@ -36,6 +48,8 @@ impl Default for LinkConfig {
     /// An ideal link: no rate limit, delay or loss.
     fn default() -> Self {
         Self {
+            medium: MediumKind::Fifo,
+            rts: false,
             rate: BitRate::UNLIMITED,
             round_trip: RoundTrip::Fixed(Interval::default()),
             queue: Interval(Duration::from_millis(100)),
