@@ -22,6 +22,7 @@ use clap::{CommandFactory, Subcommand};
 #[derive(Subcommand)]
 pub enum Command {
     /// Run a small site: load it, kill its server, rebuild it on a spare and verify every write
+    #[cfg(feature = "lab")]
     Demo,
     /// Run a server. With an empty or old disk, it first rebuilds the site from the devices
     Serve(serve::ServeCommand),
@@ -63,13 +64,16 @@ pub enum Command {
     },
     /// Test sites of real processes on an emulated link
     #[command(subcommand)]
+    #[cfg(feature = "lab")]
     Lab(pallas_lab::cli::LabCommand),
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            #[cfg(feature = "lab")]
             Self::Demo => pallas_lab::demo::run_demo(),
+            #[cfg(feature = "lab")]
             Self::Lab(command) => command.run(),
             Self::Serve(command) => command.run(),
             Self::Import(command) => command.run(),

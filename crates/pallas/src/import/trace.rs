@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, ProducerId, RecordKey, WriteId};
-use pallas_lab::workload::{self, TraceLine, TraceReader};
+use pallas_trace::{TraceLine, TraceReader};
 use pallas_wire::write::{AdmittedWrite, Change, Write};
 
 struct Author {
@@ -42,10 +42,10 @@ impl TraceSource {
         author.last_write_id.sequence += 1;
         let change = Change {
             operation: match line.op {
-                workload::Operation::Put => Operation::Put,
-                workload::Operation::Patch => Operation::Patch,
-                workload::Operation::Increment => Operation::Increment,
-                workload::Operation::Delete => Operation::Delete,
+                pallas_trace::Operation::Put => Operation::Put,
+                pallas_trace::Operation::Patch => Operation::Patch,
+                pallas_trace::Operation::Increment => Operation::Increment,
+                pallas_trace::Operation::Delete => Operation::Delete,
             },
             value: Bytes::copy_from_slice(line.get_value_text().unwrap_or_default().as_bytes()),
             key: RecordKey { collection: line.collection.into_owned(), id: line.id.into_owned() },

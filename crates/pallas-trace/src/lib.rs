@@ -1,0 +1,7 @@
+//! The trace format, one write per line, which the lab generates and `pallas import` loads. See docs/lab.md.
+
+mod line;
+mod reader;
+
+pub use line::{Key, Operation, TraceLine};
+pub use reader::{TraceChunk, TraceReader};
