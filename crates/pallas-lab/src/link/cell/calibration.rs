@@ -12,11 +12,12 @@ const RESPONSE_PACKET_COUNT: usize = 23;
 const PACKETS_PER_ACK: usize = 10;
 
 /// UDP goodput in Mbit/s, without and with RTS/CTS, for: saturated, saturated with 20% slow, pull, pull with 20% slow.
+/// Each figure is from one run of 5 s, except 19.9, the mean of five runs that gave 18.0 to 22.2.
 const NS3_GOODPUT: [(usize, [[f64; 2]; 4]); 5] = [
     (1, [[53.7, 52.8], [53.7, 52.8], [48.1, 51.2], [48.1, 51.2]]),
     (4, [[45.6, 53.1], [36.7, 44.0], [42.6, 51.2], [14.9, 17.0]]),
     (16, [[35.5, 53.1], [31.9, 45.1], [43.5, 50.9], [15.4, 19.0]]),
-    (64, [[26.7, 52.8], [19.1, 44.5], [45.1, 49.9], [15.1, 18.5]]),
+    (64, [[26.7, 52.8], [19.9, 44.5], [45.1, 49.9], [15.1, 18.5]]),
     (200, [[15.7, 52.1], [12.4, 44.4], [45.9, 49.2], [16.1, 19.3]]),
 ];
 
