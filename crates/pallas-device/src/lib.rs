@@ -25,7 +25,7 @@ mod store;
 
 pub use client::{
     ATTACHMENT_CHUNK_BYTES, Answer, Attachment, AttachmentKey, AttachmentUpload, ChangeFeed, Device, EntryPage,
-    ListOptions, MAX_ATTACHMENT_BYTES, RecordPage, create_key,
+    ListOptions, MAX_ATTACHMENT_BYTES, RecordPage, create_key, list_figures,
 };
 pub use options::{DEFAULT_STORAGE_CAP_BYTES, DeviceOptions, MIN_STORAGE_CAP_BYTES, OpenError};
 pub use pallas_codec::cipher::DataKey;
@@ -34,6 +34,7 @@ pub use pallas_device_core::{
     ClientError, Consistency, RecordView, Source, SubscriptionStatus, WriteFilter, WriteState, WriteSummary,
 };
 pub use pallas_net::{Credential, DeviceNetworkOptions};
+pub use pallas_status::finding::{Finding, Level};
 pub use pallas_wire::client_message::{ReadRefusal, RestoreProgress};
 pub use pallas_wire::index::{IndexCondition, IndexDefinition, TextMatching};
 pub use pallas_wire::query::{ChangeFilter, Page, QueryError, Selection};

@@ -22,6 +22,7 @@ pub struct DeviceOptions {
     /// The limit on the total size of the files in `data_directory`.
     pub storage_cap_bytes: u64,
     /// A secret from the host's keystore, without which the outbox and the cache cannot be read.
+    /// Required on Android and iOS.
     pub encryption_key: Option<DataKey>,
     pub network: DeviceNetworkOptions,
 }
@@ -42,6 +43,8 @@ pub enum OpenError {
     StorageCapTooSmall(u64),
     #[error("the data directory is encrypted under another key; supply the key that it was last opened with")]
     WrongEncryptionKey,
+    #[error("encryption_key is required on Android and iOS; supply 32 random bytes that the host's keystore protects")]
+    MissingEncryptionKey,
     #[error("cannot start the device's storage thread: {0}")]
     Thread(std::io::Error),
 }
@@ -61,6 +64,9 @@ impl DeviceOptions {
     pub(crate) fn open_directory(&mut self) -> Result<DataDirectory, OpenError> {
         if self.storage_cap_bytes < MIN_STORAGE_CAP_BYTES {
             return Err(OpenError::StorageCapTooSmall(self.storage_cap_bytes));
+        }
+        if cfg!(any(target_os = "android", target_os = "ios")) && self.encryption_key.is_none() {
+            return Err(OpenError::MissingEncryptionKey);
         }
         let is_invitation = self.credential.role() == Role::Invitation;
         if is_invitation {

@@ -71,6 +71,7 @@ pub struct Device(pub(crate) pallas_device::Device);
 /// Opens or creates the store, and starts to look for the site's server. It works at once, offline too.
 #[uniffi::export(async_runtime = "tokio")]
 pub async fn open_device(options: DeviceOptions) -> Result<Device> {
+    tracing::info!(version = env!("CARGO_PKG_VERSION"), "opening a device");
     pallas_device::Device::open(options.try_into()?).await.map(Device).map_err(PallasError::from_open_failure)
 }
 

@@ -3,7 +3,9 @@
 mod attachments;
 mod device;
 mod error;
+mod findings;
 mod indexes;
+mod logs;
 mod options;
 mod reads;
 mod scalars;

@@ -44,6 +44,7 @@ private suspend fun verifyRebuiltSite(device: Device) {
 }
 
 private suspend fun runTest(options: DeviceOptions) {
+    val log = followLog()
     val device = openDevice(options)
     val changes = device.followChanges(ChangeFilter("stock"), 0u)
     writeOnline(device)
@@ -60,6 +61,8 @@ private suspend fun runTest(options: DeviceOptions) {
     check(changes.nextEntry().operation == Operation.INCREMENT)
     check(device.getStatus().epoch > firstEpoch)
     verifyRebuiltSite(device)
+    check(device.listFindings().first().headline in device.renderStatusPage())
+    check(log.nextRecord().target.startsWith("pallas"))
     device.shutdown()
 }
 

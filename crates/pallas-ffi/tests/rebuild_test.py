@@ -91,6 +91,7 @@ async def main(credential_path: str, data_directory: str, probe_addresses: str) 
         multicast=False,
         probe_addresses=probe_addresses.split(","),
     )
+    log = pallas.follow_log()
     device = await pallas.open_device(options)
     feed = device.follow_changes(pallas.ChangeFilter(collection="stock"), 0)
     await write_online(device)
@@ -106,6 +107,9 @@ async def main(credential_path: str, data_directory: str, probe_addresses: str) 
     assert (await feed.next_entry()).operation == Operation.INCREMENT
     assert device.get_status().epoch > first_epoch
     await verify_rebuilt_site(device)
+    assert (await device.list_findings())[0].headline == "Work is being saved."
+    assert "Work is being saved." in await device.render_status_page()
+    assert (await log.next_record()).target.startswith("pallas")
 
     await device.shutdown()
     options.encryption_key = bytes(32)

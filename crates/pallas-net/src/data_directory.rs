@@ -1,12 +1,14 @@
 //! The data directory of a server or device.
 
-use std::fs::{self, File, Permissions, TryLockError};
+use std::fs::{self, File, Permissions};
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use pallas_codec::versioned::{DecodeError, Format};
 use pallas_wire::identity::{Role, Site};
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::Credential;
@@ -64,9 +66,10 @@ impl DataDirectory {
     pub fn open(path: &Path, credential: &Credential, format_version: u32) -> Result<Self, DataDirectoryError> {
         files::create_private_directory(path)?;
         let lock = File::open(path).map_err(FileError::wrap("open", path))?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => DataDirectoryError::InUse(path.to_owned()),
-            TryLockError::Error(cause) => FileError::wrap("lock", path)(cause).into(),
+        // `File::try_lock` is unsupported on Android.
+        flock(&lock, FlockOperation::NonBlockingLockExclusive).map_err(|error| match error {
+            Errno::WOULDBLOCK => DataDirectoryError::InUse(path.to_owned()),
+            cause => FileError::wrap("lock", path)(cause.into()).into(),
         })?;
         let directory = Self { path: path.to_owned(), _lock: lock };
         let expected = Binding { format_version, site: credential.site().clone(), role: credential.role() };

@@ -1,23 +1,26 @@
-//! The device's status page. It needs no token, and shows no record.
+//! The status in plain words, and the page that shows it to staff.
 
-use axum::Json;
-use axum::extract::State;
-use axum::response::IntoResponse;
-use pallas_device::{ConnectionState, Device, Status};
 use pallas_server_core::ServerState;
 use pallas_status::finding::{Finding, Level, format_bytes, format_count};
-use pallas_status::page::{HEADERS, render_device_page};
+use pallas_status::page::render_device_page;
 use pallas_status::server::ServerSnapshot;
 
-pub async fn get_status_page(State(device): State<Device>) -> impl IntoResponse {
-    let (status, findings, snapshot) = query_findings(&device).await;
-    let title = format!("Site {}, device {}", status.site, status.device);
-    (HEADERS, render_device_page(&title, &findings, &list_figures(&status), snapshot.as_ref()))
-}
+use super::Device;
+use crate::{ConnectionState, Status};
 
-pub async fn list_findings(State(device): State<Device>) -> Json<Vec<Finding>> {
-    let (_, findings, _) = query_findings(&device).await;
-    Json(findings)
+impl Device {
+    /// Asks the servers for their status. The first finding says whether work is being saved.
+    pub async fn list_findings(&self) -> Vec<Finding> {
+        let (_, findings, _) = query_findings(self).await;
+        findings
+    }
+
+    /// Returns the findings as an HTML page, which shows no record and needs no other file.
+    pub async fn render_status_page(&self) -> String {
+        let (status, findings, snapshot) = query_findings(self).await;
+        let title = format!("Site {}, device {}", status.site, status.device);
+        render_device_page(&title, &findings, &list_figures(&status), snapshot.as_ref())
+    }
 }
 
 /// Queries the servers, because an idle device's own status outlives its server until the connection times out.

@@ -2,6 +2,7 @@
 
 mod attachments;
 mod feeds;
+mod findings;
 mod indexes;
 mod reads;
 mod writes;
@@ -17,6 +18,7 @@ pub use self::attachments::{
     ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey, AttachmentUpload, MAX_ATTACHMENT_BYTES,
 };
 pub use self::feeds::ChangeFeed;
+pub use self::findings::list_figures;
 pub use self::reads::{Answer, EntryPage, ListOptions, RecordPage};
 use crate::runtime::{Command, Engine, HostEvent, NetworkMonitor, Responder, start_driver};
 use crate::{DeviceOptions, OpenError, Status};

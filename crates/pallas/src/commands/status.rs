@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use super::serve::DEFAULT_HTTP_ADDRESS;
-use crate::device_api::{TOKEN_FILE, status_page};
+use crate::device_api::TOKEN_FILE;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -71,7 +71,7 @@ impl StatusArguments {
             }
             NodeStatus::Device { status, findings } => {
                 println!("Site {}, device {}", status.site, status.device);
-                print_status(&findings, &status_page::list_figures(&status));
+                print_status(&findings, &pallas_device::list_figures(&status));
             }
         }
         Ok(())

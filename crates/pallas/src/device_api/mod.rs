@@ -5,11 +5,11 @@ mod attachments;
 mod error;
 mod events;
 mod extract;
+mod findings;
 mod host;
 mod indexes;
 mod reads;
 mod representation;
-pub mod status_page;
 mod writes;
 
 use std::net::SocketAddr;
@@ -54,11 +54,11 @@ pub fn create_router(device: Device, data_directory: &Path, access: AccessArgume
             get(indexes::get_subscription).put(indexes::put_subscription).delete(indexes::delete_subscription),
         )
         .route("/v1/status", get(host::get_status))
-        .route("/v1/status/findings", get(status_page::list_findings))
+        .route("/v1/status/findings", get(findings::list_findings))
         .route("/v1/status/stream", get(events::stream_status))
         .route("/v1/host", post(host::update_host));
     let public_routes = Router::new()
-        .route("/", get(status_page::get_status_page))
+        .route("/", get(findings::get_status_page))
         .route("/v1/openapi.yaml", get(OPENAPI_DESCRIPTION))
         .fallback(report_unknown_path);
     let authenticated_routes = authenticated_routes.method_not_allowed_fallback(report_unknown_method);

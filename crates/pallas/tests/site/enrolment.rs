@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::harness::{Node, Site, wait_until};
 
 /// Writes the invitation of each row of `csv` to `NAME.credential`, as a phone does after it has scanned the code.
-fn invite_devices(site: &Site, arguments: &str, csv: &str) {
+pub fn invite_devices(site: &Site, arguments: &str, csv: &str) {
     fs::write(site.get_path("devices.csv"), csv).unwrap();
     fs::write(site.get_path("roles.toml"), "storekeeper = { read = ['stock'], write = ['stock'] }").unwrap();
     let output = site.run_command(&format!("invite devices.csv {arguments} --output sheet.html --json"));
