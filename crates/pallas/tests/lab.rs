@@ -128,7 +128,9 @@ fn cached_preload_of_a_trace_file_is_reused() {
     first.wait_for_log_text("starting live load");
     let mut second = LabProcess::start_scenario("rebuild", &arguments);
     second.wait_for_log_text("copying the preloaded site");
-    assert_eq!(first.wait_for_clean_rebuild()["preloaded_writes"], second.wait_for_clean_rebuild()["preloaded_writes"]);
+    let report = second.wait_for_clean_rebuild();
+    assert_eq!(first.wait_for_clean_rebuild()["preloaded_writes"], report["preloaded_writes"]);
+    assert!(["time_to_search_s", "server_cpu_s"].iter().all(|field| report["rebuilds"][0][field].is_number()));
     assert!(fs::read_to_string(second.get_path("output/link-use.svg")).unwrap().contains("spare ready"));
 }
 

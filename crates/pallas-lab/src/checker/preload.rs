@@ -106,6 +106,11 @@ impl PreloadModel {
         });
     }
 
+    /// Counts a write to a reserved collection, which no request of the lab reads.
+    pub fn skip_position(&mut self) {
+        self.last_position += 1;
+    }
+
     /// The position of the last preloaded write: the `after` of the first page of changes that the lab collects.
     pub fn get_last_position(&self) -> u64 {
         self.last_position

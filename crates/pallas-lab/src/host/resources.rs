@@ -54,6 +54,17 @@ pub fn read_process_memory(process_id: u32) -> Option<ProcessMemory> {
     })
 }
 
+/// Returns the user and system time of all threads of a process, ended ones included.
+pub fn read_process_cpu_ms(process_id: u32) -> Option<u64> {
+    /// Linux reports times in units of 1/100 s on all common architectures.
+    const MILLISECONDS_PER_TICK: u64 = 10;
+    let statistics = fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;
+    // `utime` and `stime` are the 12th and 13th field after the parenthesized name.
+    let ticks =
+        statistics.rsplit_once(')')?.1.split_whitespace().skip(11).take(2).map(|field| field.parse::<u64>().ok());
+    Some(ticks.sum::<Option<u64>>()? * MILLISECONDS_PER_TICK)
+}
+
 /// Returns the bytes of a line such as `MemTotal: 1024 kB`.
 fn find_size_field(text: &str, label: &str) -> Option<u64> {
     let value = text.lines().find_map(|line| line.strip_prefix(label))?;

@@ -98,9 +98,10 @@ pub enum HostEvent {
         node: NodeId,
         reason: String,
     },
-    PeakMemory {
+    ServerUsage {
         server: usize,
-        bytes: u64,
+        peak_rss_bytes: u64,
+        cpu_ms: u64,
     },
     StorageUse {
         device: usize,

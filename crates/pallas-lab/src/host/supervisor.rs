@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use super::resources::{LoadSampler, read_process_memory};
+use super::resources::{LoadSampler, read_process_cpu_ms, read_process_memory};
 use super::shim::DiskFault;
 use super::{
     HostConfig, HostEvent, HttpEndpoint, Launch, NodeAction, NodeAddresses, NodeId, Step, TOKEN_FILE, corruption,
@@ -173,13 +173,14 @@ impl Supervisor {
         (self.emit_event)(HostEvent::Crashed { node, reason: format!("{cause}; see {}", log_path.display()) });
     }
 
-    /// Reports each server's peak memory, and kills one above the scenario's limit as the kernel would.
+    /// Reports each server's peak memory and CPU time, and kills one above the scenario's limit as the kernel would.
     fn enforce_server_memory(&mut self) {
         for node in self.list_running_nodes() {
             let NodeId::Server(server) = node else { continue };
             let NodeProcess { child, launch, .. } = &self.processes[&node];
             let Some(memory) = read_process_memory(child.id()) else { continue };
-            (self.emit_event)(HostEvent::PeakMemory { server, bytes: memory.peak_resident_bytes });
+            let cpu_ms = read_process_cpu_ms(child.id()).unwrap_or_default();
+            (self.emit_event)(HostEvent::ServerUsage { server, peak_rss_bytes: memory.peak_resident_bytes, cpu_ms });
             if let Some(limit) = self.config.scenario.server.memory
                 && launch.is_live
                 && memory.anonymous_bytes > limit.0

@@ -104,6 +104,10 @@ impl Importer {
 
     /// Writes `lines` to the pipe while the model applies them and the reader refills its lookahead.
     fn send_lines(&mut self, lines: &[TraceLine], stdin: &mut ChildStdin) -> Result<()> {
+        if let Some(index) = self.site.spec.scenario.workload.index.as_ref().filter(|_| self.imported_bytes == 0) {
+            write_lines(&[super::search::create_definition_line(index)?], stdin)?;
+            self.model.skip_position();
+        }
         let Self { reader, model, sample, rng, history_end_ms, .. } = self;
         std::thread::scope(|scope| {
             let writer = scope.spawn(|| write_lines(lines, stdin));

@@ -6,6 +6,7 @@ mod import;
 mod live;
 mod preload;
 mod rebuild;
+mod search;
 mod trace_source;
 
 use std::path::PathBuf;

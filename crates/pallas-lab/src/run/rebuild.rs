@@ -1,7 +1,7 @@
 //! Measures each start of a server, up to the moment at which the site is ready and drained.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use super::live::LiveRun;
+use super::search::search_sampled_records;
 use crate::checker::Consistency;
 use crate::load::{Load, api};
 use crate::polling::{POLL_PERIOD, wait_until};
@@ -21,6 +22,7 @@ const READY_DEVICE_PERCENT: usize = 95;
 const CONCURRENT_READS: usize = 250;
 /// After this long, a read is sent again through another device, because its device may have left.
 const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+const CPU_SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_RETRY_PERIOD: Duration = Duration::from_secs(1);
 
 /// Times count from the start of the server's process, and are `None` if they were never reached.
@@ -36,11 +38,15 @@ pub struct RebuildReport {
     pub time_to_devices_saved_s: Option<f64>,
     pub time_to_keys_read_s: Option<f64>,
     pub time_to_ready_s: Option<f64>,
+    /// When searches by the scenario's `workload.index` were answered.
+    pub time_to_search_s: Option<f64>,
     /// Counts from serving.
     pub time_to_drain_s: Option<f64>,
     pub stored_bytes: Option<u64>,
     pub link_bytes: Option<u64>,
     pub server_peak_rss_bytes: Option<u64>,
+    /// The CPU time of the server in the first sample after it was ready.
+    pub server_cpu_s: Option<f64>,
 }
 
 pub struct Rebuild {
@@ -48,6 +54,7 @@ pub struct Rebuild {
     pub start: Instant,
     pub report: Mutex<RebuildReport>,
     link_bytes_at_start: u64,
+    is_complete: AtomicBool,
 }
 
 impl Rebuild {
@@ -60,7 +67,13 @@ impl Rebuild {
             stored_bytes: site.get_last_serving_observation().map(|observation| observation.archive.stored_bytes),
             ..RebuildReport::default()
         });
-        Self { server, start: Instant::now(), report, link_bytes_at_start: site.link.get_counters().sum_bytes() }
+        Self {
+            server,
+            start: Instant::now(),
+            report,
+            link_bytes_at_start: site.link.get_counters().sum_bytes(),
+            is_complete: false.into(),
+        }
     }
 
     /// Fills in the report for as long as the process that has just started runs.
@@ -96,8 +109,28 @@ impl Rebuild {
             wait_until_drained(&run.load, &self.server).await;
             self.report.lock().time_to_drain_s = Some(serving_since.elapsed().as_secs_f64());
         };
-        tokio::join!(measure_drain, self.measure_readiness(run, serving_since));
+        let measure_readiness = async {
+            self.measure_readiness(run, serving_since).await;
+            self.measure_cpu_time().await;
+        };
+        tokio::join!(measure_drain, measure_readiness, self.measure_search(run));
+        self.is_complete.store(true, Ordering::Relaxed);
         read_own_writes(&run.load);
+    }
+
+    async fn measure_search(&self, run: &LiveRun) {
+        if let Some(index) = &run.site.spec.scenario.workload.index {
+            let choose_device = || choose_connected_device(&run.site, &self.server);
+            search_sampled_records(&run.site, index, &run.preload.sampled_keys, choose_device).await;
+            self.report.lock().time_to_search_s = self.get_elapsed_seconds();
+        }
+    }
+
+    async fn measure_cpu_time(&self) {
+        let get_cpu_ms = || self.server.cpu_ms.load(Ordering::Relaxed);
+        let previous_ms = get_cpu_ms();
+        let _ = tokio::time::timeout(CPU_SAMPLE_TIMEOUT, wait_until(|| get_cpu_ms() != previous_ms)).await;
+        self.report.lock().server_cpu_s = Some(get_cpu_ms() as f64 / 1000.0).filter(|seconds| *seconds > 0.0);
     }
 
     async fn measure_readiness(&self, run: &LiveRun, serving_since: Instant) {
@@ -134,8 +167,7 @@ impl Rebuild {
     }
 
     pub fn is_complete(&self) -> bool {
-        let report = self.report.lock();
-        report.time_to_ready_s.is_some() && report.time_to_drain_s.is_some()
+        self.is_complete.load(Ordering::Relaxed)
     }
 }
 

@@ -56,6 +56,15 @@ pub struct Workload {
     pub profile: crate::workload::Profile,
     /// Replaces the run's seed for the trace and the preload, so that runs with different seeds can share a preload.
     pub seed: Option<u64>,
+    /// An index that is defined before the history, and searched after each rebuild.
+    pub index: Option<IndexedField>,
+}
+
+#[derive(Clone, Debug, serde::Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct IndexedField {
+    pub collection: String,
+    pub field: String,
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]

@@ -20,8 +20,9 @@ impl Site {
                     drop(self.get_node(node).endpoint.send_replace(Some(endpoint)))
                 }
                 HostEvent::Crashed { node, reason } => self.handle_crash(&self.get_node(node), &reason),
-                HostEvent::PeakMemory { server, bytes } => {
-                    self.servers[server].peak_rss_bytes.store(bytes, Ordering::Relaxed);
+                HostEvent::ServerUsage { server, peak_rss_bytes, cpu_ms } => {
+                    self.servers[server].peak_rss_bytes.store(peak_rss_bytes, Ordering::Relaxed);
+                    self.servers[server].cpu_ms.store(cpu_ms, Ordering::Relaxed);
                 }
                 HostEvent::StorageUse { device, bytes } => self.record_storage_use(device, bytes),
                 HostEvent::Load(load) => self.host_usage.lock()[host].add_sample(load, self.load_start.initialized()),

@@ -21,6 +21,7 @@ const STATUS_RECORD_PERIOD: Duration = Duration::from_millis(250);
 pub struct Server {
     pub node: Arc<Node>,
     pub peak_rss_bytes: AtomicU64,
+    pub cpu_ms: AtomicU64,
     /// `None` while the server does not answer.
     observation: Mutex<Option<Arc<Observation>>>,
 }
@@ -67,7 +68,12 @@ pub struct EpochStart {
 
 impl Server {
     pub(super) fn new(node: Node) -> Self {
-        Self { node: Arc::new(node), peak_rss_bytes: AtomicU64::new(0), observation: Mutex::new(None) }
+        Self {
+            node: Arc::new(node),
+            peak_rss_bytes: AtomicU64::new(0),
+            cpu_ms: AtomicU64::new(0),
+            observation: Mutex::new(None),
+        }
     }
 
     pub fn get_observation(&self) -> Option<Arc<Observation>> {
