@@ -26,6 +26,8 @@ const ORDERS_DIRECTORY: &str = "recovery-orders";
 
 #[derive(Debug, thiserror::Error)]
 pub enum FleetError {
+    #[error("the site has used all of its 255 recovery orders; export it, and import the data into a new site")]
+    GenerationsExhausted,
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]
@@ -181,14 +183,15 @@ impl FleetDirectory {
     /// Signs `request` under a generation above that of every earlier order for its site, and records the order.
     ///
     /// A certificate under an order may need no promise, so only the signer can keep two spares out of one epoch.
-    pub fn sign_recovery_request(&self, mut request: RecoveryRequest) -> Result<RecoveryOrder, FleetError> {
+    pub fn sign_recovery_request(&self, request: RecoveryRequest) -> Result<RecoveryOrder, FleetError> {
         self.get_site(&request.site_name)?;
         let directory = self.get_site_directory(&request.site_name)?.join(ORDERS_DIRECTORY);
         files::create_private_directory(&directory)?;
+        let mut signed_generations = Vec::new();
         for path in files::list_directory(&directory)? {
-            let next_generation = RecoveryOrder::read_from(&path)?.request.generation.saturating_add(1);
-            request.generation = request.generation.max(next_generation);
+            signed_generations.push(RecoveryOrder::read_from(&path)?.request.generation);
         }
+        let request = request.select_unused_generation(&signed_generations).ok_or(FleetError::GenerationsExhausted)?;
         let order = request.sign(&self.signing_key);
         order.write_new(&directory.join(order.request.generation.to_string()))?;
         Ok(order)

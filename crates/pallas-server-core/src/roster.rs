@@ -49,6 +49,8 @@ pub struct Roster {
     members: BTreeMap<ConnectionId, Member>,
     /// Whether the server is in contact with a voter quorum, as its heartbeats state (rule S2).
     pub has_quorum: bool,
+    /// Whether its heartbeats invite other candidates, whose disks may have what the devices lack (rule S2).
+    pub is_restore_blocked: bool,
     smoothed_round_trip: Duration,
     /// Members that have come online, and need their outstanding requests again.
     arrivals: Vec<Member>,
@@ -61,6 +63,7 @@ impl Roster {
             contacts: BTreeMap::new(),
             members: BTreeMap::new(),
             has_quorum: true,
+            is_restore_blocked: false,
             smoothed_round_trip: Duration::ZERO,
             arrivals: Vec::new(),
         }
@@ -200,7 +203,7 @@ impl Roster {
         contact.ping = Some(Ping { sent_at: context.now, deadline });
         contact.heartbeat_sent_at.get_or_insert(context.now);
         contact.next_heartbeat_at = context.now + HEARTBEAT_INTERVAL;
-        self.send_request(context, member, AcceptorRequest::Heartbeat { has_quorum: self.has_quorum });
+        self.send_request(context, member, AcceptorRequest::Heartbeat { has_quorum: self.has_quorum, is_restore_blocked: self.is_restore_blocked });
     }
 
     /// Drops `body` if `member` is not connected.

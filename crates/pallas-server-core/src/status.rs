@@ -46,6 +46,7 @@ pub struct ServerStatus {
     pub revoked_keys: Vec<String>,
     pub epoch_history: Vec<EpochStart>,
     pub forced_recoveries: Vec<ForcedRecoveryStatus>,
+    pub branches: Vec<BranchStatus>,
     pub archive: ArchiveStatus,
     /// Present while the server has no epoch.
     pub prefetch: Option<PrefetchStatus>,
@@ -116,6 +117,24 @@ pub struct ForcedRecoveryStatus {
     pub salvaged_write_count: usize,
     /// Sealed writes within these positions are lost, unless their stripes were completed after the request.
     pub incomplete_ranges: Vec<RangeInclusive<WritePosition>>,
+}
+
+/// Writes outside the log: of a branch that went on beside a forced recovery, or of stripes that one gave up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchStatus {
+    /// The last known epoch of the branch.
+    pub epoch: u64,
+    /// False for stripes that were given up.
+    pub is_fork: bool,
+    /// The last position that the branch shares with the log.
+    pub fork_position: WritePosition,
+    /// Whether the log has every write that the branch had sealed.
+    pub is_salvaged: bool,
+    pub salvaged_write_count: u64,
+    /// The salvaged writes that had no effect, and are listed as conflicts.
+    pub conflict_count: u64,
+    /// The absent devices that hold the remaining writes, the most useful first.
+    pub needed_devices: Vec<String>,
 }
 
 pub(crate) fn find_needed_voters(

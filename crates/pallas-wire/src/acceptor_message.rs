@@ -7,7 +7,7 @@ use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::epoch_certificate::{EpochCertificate, EpochCertificateError, Promise};
-use crate::ids::{BatchPosition, CandidateId, Epoch, StoreId};
+use crate::ids::{BatchPosition, BranchId, CandidateId, Epoch, StoreId};
 use crate::message::Priority;
 use crate::position_set::PositionSet;
 use crate::register::{ExtentId, Membership, RegisterValue, Version};
@@ -21,6 +21,8 @@ pub struct Probe {
     /// The genesis hash and version of the newest membership that the candidate knows.
     pub known_membership: Option<(Hash, Version)>,
     pub is_value_requested: bool,
+    /// Whether the candidate asks to succeed a server whose restore is blocked (rule S2).
+    pub challenges_blocked_server: bool,
 }
 
 /// The highest epochs that a device knows of.
@@ -79,7 +81,7 @@ pub struct TailFragment {
 /// The trim of a later value compares greater or equal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TailTrim {
-    /// The generation of the last forced recovery. Fragments of older ones are quarantined for salvage.
+    /// The generation of the value. Fragments of other branches are quarantined for salvage.
     pub min_generation: u16,
     pub sealed: BatchPosition,
     /// The lowest extent id that the value lists.
@@ -89,8 +91,8 @@ pub struct TailTrim {
 impl TailTrim {
     /// Returns the last position of `extent` whose fragments are to be deleted.
     pub fn get_last_deleted(&self, extent: ExtentId) -> BatchPosition {
-        // A later generation may use the positions up to `sealed` again.
-        if extent.epoch.generation != self.min_generation {
+        // Another branch uses the positions up to `sealed` for other batches.
+        if extent.epoch.branch() != self.min_generation as BranchId {
             BatchPosition::default()
         } else if extent < self.extent_floor {
             BatchPosition(u64::MAX)
@@ -111,6 +113,7 @@ pub enum AcceptorRequest {
     /// Tests that the device is online, and tells it whether to refuse other candidates' pre-votes (rule S2).
     Heartbeat {
         has_quorum: bool,
+        is_restore_blocked: bool,
     },
     /// Proposes a register value (rule R1).
     Accept(Arc<RegisterValue>),

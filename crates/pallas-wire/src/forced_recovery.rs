@@ -10,7 +10,7 @@ use pallas_codec::signing::{PublicKey, Signature, SigningKey};
 use pallas_codec::versioned::Format;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{CandidateId, Epoch, Member};
+use crate::ids::{BranchId, CandidateId, Epoch, Member};
 use crate::register::{Extent, Version};
 
 const FORMAT: Format = Format::new("the recovery request", 1);
@@ -49,6 +49,15 @@ pub struct LostStripes {
 impl RecoveryRequest {
     pub fn sign(self, fleet_key: &SigningKey) -> RecoveryOrder {
         RecoveryOrder { signature: fleet_key.sign(SIGNATURE_DOMAIN, &FORMAT.encode(&self)), request: self }
+    }
+
+    /// Raises `generation` above each of `signed_generations`, to one whose branch id is unused (rule F1).
+    pub fn select_unused_generation(mut self, signed_generations: &[u16]) -> Option<Self> {
+        self.generation = (self.generation..=u16::MAX).find(|&generation| {
+            let mut used = signed_generations.iter().chain(&[0]);
+            used.all(|&signed| signed < generation && signed as BranchId != generation as BranchId)
+        })?;
+        Some(self)
     }
 
     /// Returns whether a rollback gives up the register value with `version`.

@@ -25,11 +25,25 @@ pub struct Member {
     pub store_id: StoreId,
 }
 
-/// The term of one server. Only a forced recovery raises `generation`.
+/// Identifies one linear log of a site. The first has id 0, and each recovery order starts another (rule F1).
+pub type BranchId = u8;
+
+/// The term of one server. The low byte of `generation` is its [`BranchId`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch {
     pub generation: u16,
     pub number: u32,
+}
+
+impl Epoch {
+    pub fn branch(self) -> BranchId {
+        self.generation as BranchId
+    }
+}
+
+/// Returns the lowest generation of `branch` that is at least `min_generation`, or `None` if they are exhausted.
+pub fn find_generation(branch: BranchId, min_generation: u16) -> Option<u16> {
+    min_generation.checked_add(branch.wrapping_sub(min_generation as BranchId).into())
 }
 
 impl From<Epoch> for u64 {

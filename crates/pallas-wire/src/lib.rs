@@ -1,6 +1,7 @@
 //! The types that servers and devices share: ids, messages, the register value, stripes, writes and their semantics.
 
 pub mod acceptor_message;
+pub mod branch;
 pub mod client_message;
 pub mod epoch_certificate;
 pub mod forced_recovery;

@@ -7,6 +7,7 @@ use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
+use crate::branch::Branch;
 use crate::forced_recovery::LossReport;
 use crate::identity::RevocationList;
 use crate::ids::{BatchPosition, Epoch, LogPoint, Member};
@@ -101,6 +102,18 @@ pub struct RegisterValue {
     pub archive: ArchiveRoot,
     /// One report for each forced recovery, oldest first.
     pub loss_reports: Vec<LossReport>,
+    /// The states of other branches whose writes this log has taken over, or has yet to.
+    pub branches: Vec<Branch>,
+}
+
+/// [`RegisterValue`] in format version 1.
+#[derive(Deserialize)]
+pub struct RegisterValueV1(Membership, Vec<EpochStart>, Vec<Extent>, ArchiveRoot, Vec<LossReport>);
+
+impl From<RegisterValueV1> for RegisterValue {
+    fn from(RegisterValueV1(membership, epoch_history, extents, archive, loss_reports): RegisterValueV1) -> Self {
+        Self { epoch_history, extents, archive, loss_reports, ..Self::from_genesis(membership) }
+    }
 }
 
 impl RegisterValue {
@@ -112,6 +125,7 @@ impl RegisterValue {
             extents: Vec::new(),
             archive: ArchiveRoot::default(),
             loss_reports: Vec::new(),
+            branches: Vec::new(),
         }
     }
 

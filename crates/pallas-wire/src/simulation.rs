@@ -57,6 +57,18 @@ pub enum Mutation {
     TrimUnsealedTail,
     /// D1: the deletion floor does not protect unfinished placements.
     NoDeletionFloor,
+    /// S6: a member that answers *unknown* counts as a holder.
+    UnknownIsHolder,
+    /// F4: no batch of another branch is salvaged.
+    NoTailSalvage,
+    /// F4: a value of another branch is ignored.
+    IgnoreOtherBranch,
+    /// F5: a salvaged write replaces a newer value.
+    SalvageReplacesNewerValue,
+    /// F3: audits delete the fragments of older generations.
+    NoStripeQuarantine,
+    /// T5: the result of a merge replaces its inputs although it survives fewer losses.
+    NoMergeMargin,
 }
 
 /// A branch that only an unusual schedule reaches.
@@ -84,6 +96,10 @@ pub enum RareState {
     ForcedRecovery,
     PredecessorWaived,
     BatchSalvaged,
+    BranchSalvaged,
+    SalvageConflict,
+    NewerBaseAdopted,
+    AbandonedOrderSkipped,
     SegmentsMerged,
     MergeStaged,
     FragmentRepaired,

@@ -25,12 +25,13 @@ pub(super) struct QuorumContact {
     pub candidate: CandidateId,
     pub server_key: PublicKey,
     pub shown_at: Instant,
+    pub is_restore_blocked: bool,
 }
 
 impl QuorumContact {
-    fn allows_pre_vote(&self, now: Instant, candidate: CandidateId, server_key: PublicKey) -> bool {
+    fn allows_pre_vote(&self, now: Instant, probe: &Probe, server_key: PublicKey) -> bool {
         let timeout = if server_key == self.server_key { RESTART_CONTACT_TIMEOUT } else { QUORUM_CONTACT_TIMEOUT };
-        candidate == self.candidate || now - self.shown_at >= timeout
+        probe.candidate == self.candidate || now - self.shown_at >= timeout || (self.is_restore_blocked && probe.challenges_blocked_server)
     }
 }
 
@@ -45,7 +46,7 @@ impl Acceptor {
             round: probe.round,
             is_pre_vote_granted: self
                 .quorum_contact
-                .is_none_or(|contact| contact.allows_pre_vote(now, probe.candidate, server_key)),
+                .is_none_or(|contact| contact.allows_pre_vote(now, probe, server_key)),
             store_id: self.record.store_id,
             genesis: self.record.genesis,
             epochs: self.known_epochs(),

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_wire::stripe::{FragmentId, StripeContent};
+use pallas_wire::write::AdmittedWrite;
 
+use super::replay::{Replay, SalvagedWrite};
 use super::status::{DrillReport, ReadinessReport};
 
 /// Identifies a job within one process, across epochs. It is also the placement number of the job's fragments.
@@ -44,6 +46,8 @@ pub enum Workspace {
     Live,
     /// Exists from the [`Work::ListStripes`] of a drill until its [`Work::DiscardScratch`].
     Scratch,
+    /// Holds the segments of other branches, until [`Work::DiscardScratch`]. It may use the stripe files of `Live`.
+    Salvage,
 }
 
 /// The stripes of one segment, in order.
@@ -90,6 +94,10 @@ pub enum Work {
     /// Fails unless the sealed history of the scratch workspace equals that of the live one.
     CompareScratch,
     DiscardScratch,
+    /// Gives [`WorkOutput::Writes`]: the first writes at these positions.
+    ReadWrites(RangeInclusive<WritePosition>),
+    /// Gives [`WorkOutput::Planned`], also after a failure.
+    PlanReplay(Box<Replay>),
 }
 
 impl Work {
@@ -122,6 +130,8 @@ pub enum WorkOutput {
     Verified(Hash),
     Built { stripes: Vec<StripeContent>, raw_bytes: u64 },
     Encoded { hash: Hash, fragments: Vec<Bytes> },
+    Writes(Vec<SalvagedWrite>),
+    Planned { replay: Box<Replay>, result: Result<Vec<AdmittedWrite>, WorkError> },
     Done,
 }
 

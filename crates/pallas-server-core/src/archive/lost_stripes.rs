@@ -4,8 +4,10 @@
 //! fragments carry stamps of an older generation, which no audit deletes.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_wire::forced_recovery::LostStripes;
 
@@ -20,6 +22,11 @@ const HOLDER_GRACE_PERIOD: Duration = Duration::from_secs(5);
 impl Archive {
     pub fn is_root_read(&self) -> bool {
         matches!(&self.phase, Phase::Restoring(restore) if restore.is_root_read()) || self.is_restored()
+    }
+
+    /// Returns whether the restore can fetch nothing more until other devices connect.
+    pub fn is_restore_blocked(&self) -> bool {
+        matches!(&self.phase, Phase::Restoring(restore) if restore.is_blocked())
     }
 
     /// Returns whether the online devices cannot complete the root of the manifest.
@@ -65,6 +72,22 @@ impl Manifest {
     /// Returns whether a restored manifest differs from the committed one.
     pub(super) fn has_unpublished_losses(&self) -> bool {
         self.segments.iter().any(|segment| segment.page.is_none())
+    }
+
+    /// Drops the presence statistics, and the segments that overlap none of `ranges`.
+    pub(super) fn restrict_to_ranges(&mut self, ranges: &[RangeInclusive<WritePosition>]) {
+        self.presence_page = None;
+        self.segments.retain(|Segment { positions, .. }| {
+            ranges.iter().any(|range| range.start() <= positions.end() && positions.start() <= range.end())
+        });
+    }
+
+    /// Returns what the salvage of a lost stripe needs besides that stripe: the root that lists it, and the dictionary
+    /// of its segment.
+    pub(super) fn list_salvage_dependencies(&self) -> BTreeSet<Hash> {
+        let segments = self.segments.iter().filter(|segment| segment.has_gaps);
+        let stripes = segments.flat_map(|segment| segment.stripes.iter().copied());
+        stripes.chain(self.root.filter(|_| self.has_unpublished_losses())).collect()
     }
 
     /// A segment whose page is in `lost` keeps no stripe.

@@ -6,11 +6,13 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, StripeContent};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::effect::{LocalInventory, SegmentListing, WorkError, WorkOutput};
+use super::replay::QueryFailure;
 use super::worker::{WorkResult, WorkspaceIo};
 
 /// The part of a workspace that survives a restart.
@@ -26,13 +28,15 @@ pub struct MemoryWorkspace<Entry> {
     pub files: MemoryFiles,
     /// The installed segments' entries, followed by whatever the caller has appended.
     pub log: Vec<Entry>,
+    pub run_query: fn(&[Entry], Query) -> Result<QueryResult, QueryFailure>,
     entries_per_stripe: usize,
     ingested: BTreeMap<Hash, Vec<Entry>>,
 }
 
 impl<Entry> MemoryWorkspace<Entry> {
     pub fn new(files: MemoryFiles, entries_per_stripe: usize) -> Self {
-        Self { files, log: Vec::new(), entries_per_stripe, ingested: BTreeMap::new() }
+        let run_query = |_: &[Entry], _| Err(QueryFailure("`run_query` is not set".into()));
+        Self { files, log: Vec::new(), run_query, entries_per_stripe, ingested: BTreeMap::new() }
     }
 }
 
@@ -82,6 +86,10 @@ impl<Entry: Clone + Serialize + DeserializeOwned> WorkspaceIo for MemoryWorkspac
         }
         self.log.splice(..sealed.len().min(self.log.len()), sealed);
         Ok(())
+    }
+
+    fn run_query(&self, query: Query) -> Result<QueryResult, QueryFailure> {
+        (self.run_query)(&self.log, query)
     }
 
     fn build_segment(&mut self, positions: RangeInclusive<WritePosition>) -> WorkResult {

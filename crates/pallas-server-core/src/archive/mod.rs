@@ -17,7 +17,9 @@ mod placement;
 mod prefetch;
 mod pull;
 mod readiness;
+mod replay;
 mod restore;
+mod salvage;
 pub mod status;
 #[cfg(test)]
 mod tests;
@@ -40,10 +42,15 @@ pub use self::effect::*;
 use self::maintenance::Maintenance;
 pub use self::manifest::{Manifest, Segment};
 pub use self::prefetch::Prefetcher;
+pub use self::replay::{QueryFailure, Replay, SalvagedWrite};
+pub use self::salvage::Salvager;
 use self::restore::{Restore, RestorePurpose};
 use self::status::HolderStatus;
 pub use self::status::{ArchiveStatus, RestoreStatus};
 use crate::membership::presence::Presence;
+
+/// After this many failures of local work in one restore, the server is unfit to serve (rule S8).
+const MAX_RESTORE_FAILURES: u32 = 3;
 
 #[derive(Default)]
 enum Phase {
@@ -69,6 +76,8 @@ pub struct Archive {
     phase: Phase,
     /// The bytes of fragments that the last complete restore pulled.
     restored_bytes: Option<u64>,
+    restore_failure_count: u32,
+    salvager: Salvager,
 }
 
 impl Archive {
@@ -80,6 +89,8 @@ impl Archive {
             adopted_root: ArchiveRoot::default(),
             phase: Phase::Idle,
             restored_bytes: None,
+            restore_failure_count: 0,
+            salvager: Salvager::default(),
             permitted_losses: BTreeSet::new(),
         }
     }
@@ -99,6 +110,7 @@ impl Archive {
             maintenance.stop(&mut Context { config: &self.config, now, presence, state: &mut self.state });
         }
         self.permitted_losses.clear();
+        (self.restore_failure_count, self.salvager) = Default::default();
         self.state.messages.clear();
         self.state.deadline = None;
     }
@@ -110,6 +122,11 @@ impl Archive {
             Phase::Restoring(restore) => restore.is_complete(),
             Phase::Serving(_) => true,
         }
+    }
+
+    /// Returns the last error, once this epoch's restore has failed too often to try again.
+    pub fn get_persistent_restore_error(&self) -> Option<String> {
+        self.state.last_error.as_ref().filter(|_| self.restore_failure_count >= MAX_RESTORE_FAILURES).cloned()
     }
 
     /// Starts sealing and deletion. The epoch must have committed a value, and [`Self::is_restored`] must hold.
@@ -130,6 +147,7 @@ impl Archive {
 
     /// Adds a device that has accepted this epoch's certificate.
     pub fn on_online(&mut self, now: Instant, presence: &mut Presence, member: Member, name: Arc<str>) {
+        self.salvager.iter_pullers().for_each(|puller| puller.on_online());
         self.handle_input(now, presence, |context, phase| {
             context.presence.set_online(now, member, name);
             match phase {
@@ -143,8 +161,9 @@ impl Archive {
     /// Must be called whenever messages to or from `member` may have been lost, because none is sent twice.
     pub fn on_offline(&mut self, now: Instant, presence: &mut Presence, member: Member) {
         let holder = member.into();
+        presence.set_offline(now, holder);
+        self.salvager.iter_pullers().for_each(|puller| puller.on_offline(presence, holder));
         self.handle_input(now, presence, |context, phase| {
-            context.presence.set_offline(now, holder);
             match phase {
                 Phase::Restoring(restore) => restore.puller.on_offline(context.presence, holder),
                 Phase::Serving(maintenance) => maintenance.on_offline(context, holder),
@@ -170,6 +189,9 @@ impl Archive {
 
     pub fn on_message(&mut self, now: Instant, presence: &mut Presence, member: Member, response: HolderResponse) {
         let holder = member.into();
+        if let HolderResponse::Data { request_id, data } = &response {
+            self.salvager.iter_pullers().for_each(|puller| puller.on_data(now, holder, *request_id, data.as_ref()));
+        }
         self.handle_input(now, presence, |context, phase| {
             response
                 .free_bytes()
@@ -187,6 +209,14 @@ impl Archive {
     }
 
     pub fn on_event(&mut self, now: Instant, presence: &mut Presence, event: ArchiveEvent) {
+        let event = match event {
+            ArchiveEvent::Finished { job, result } if self.salvager.owns_job(job) => {
+                let context = &mut Context { config: &self.config, now, presence, state: &mut self.state };
+                self.salvager.on_finished(context, job, result);
+                return self.salvager.run_due_work(context);
+            }
+            event => event,
+        };
         self.handle_input(now, presence, |context, phase| match (&mut *phase, event) {
             (Phase::Restoring(restore), ArchiveEvent::Finished { job, result }) if job == restore.job => {
                 // Once the restore is complete, only the optional presence statistics can still fail.
@@ -339,6 +369,7 @@ impl Archive {
         }
         let context = &mut Context { config: &self.config, now, presence: &mut *presence, state: &mut self.state };
         apply(context, &mut self.phase);
+        self.salvager.run_due_work(context);
         match &mut self.phase {
             Phase::Idle => {}
             Phase::Restoring(restore) => {
@@ -346,8 +377,11 @@ impl Archive {
                 lost_stripes::give_up_permitted_stripes(context, restore, &self.permitted_losses);
             }
             Phase::RestoreFailed { retry_at } => {
-                if context.is_due(*retry_at) {
-                    self.start_restore(now, presence);
+                if self.restore_failure_count < MAX_RESTORE_FAILURES && context.is_due(*retry_at) {
+                    self.restore_failure_count += 1;
+                    if self.restore_failure_count < MAX_RESTORE_FAILURES {
+                        self.start_restore(now, presence);
+                    }
                 }
             }
             Phase::Serving(maintenance) => maintenance.run_due_work(context),

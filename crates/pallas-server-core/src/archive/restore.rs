@@ -4,9 +4,11 @@
 //! decoded stripe to disk, so slow ingestion neither idles the link nor fills the memory.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::DecodeError;
 use pallas_wire::stripe::Stripe;
@@ -53,6 +55,10 @@ pub(super) enum RestorePurpose {
     Prefetch {
         skipped_stripes: BTreeSet<Hash>,
     },
+    /// Installs no segment, and fetches only those that overlap `ranges`.
+    Salvage {
+        ranges: Vec<RangeInclusive<WritePosition>>,
+    },
 }
 
 pub(super) struct Restore {
@@ -72,7 +78,11 @@ pub(super) struct Restore {
 
 impl Restore {
     pub fn start(context: &mut Context, root: Option<Stripe>, purpose: RestorePurpose) -> Self {
-        let workspace = if purpose == RestorePurpose::Drill { Workspace::Scratch } else { Workspace::Live };
+        let workspace = match purpose {
+            RestorePurpose::Drill => Workspace::Scratch,
+            RestorePurpose::Salvage { .. } => Workspace::Salvage,
+            _ => Workspace::Live,
+        };
         let job = context.allocate_job();
         let urgency = if purpose == RestorePurpose::Rebuild { Urgency::Foreground } else { Urgency::Background };
         context.start_work(job, workspace, Work::ListStripes);
@@ -109,6 +119,11 @@ impl Restore {
         self.unverified.len()
     }
 
+    /// `hash` must be a stripe of a segment that this restore fetches.
+    pub fn is_verified(&self, hash: Hash) -> bool {
+        !self.unverified.contains_key(&hash)
+    }
+
     pub fn is_root_read(&self) -> bool {
         self.root.is_none() || self.manifest.root.is_some()
     }
@@ -139,7 +154,7 @@ impl Restore {
             }
             Ok(WorkOutput::Verified(hash)) => drop(self.mark_verified(hash)),
             Ok(WorkOutput::Done) => self.phase = Phase::Complete,
-            Ok(WorkOutput::Built { .. } | WorkOutput::Encoded { .. }) => {}
+            Ok(_) => {}
             Err(WorkError::Damaged(hash)) => {
                 let (stripe, _) = self.unverified.get(&hash).ok_or(WorkError::Damaged(hash))?;
                 self.puller.add_stripe(stripe.clone(), Vec::new());
@@ -164,7 +179,7 @@ impl Restore {
 
     fn install_if_verified(&mut self, context: &mut Context) {
         if self.phase == Phase::Fetching && self.unverified.values().all(|(_, kind)| *kind == StripeKind::Presence) {
-            if matches!(self.purpose, RestorePurpose::Prefetch { .. }) {
+            if matches!(self.purpose, RestorePurpose::Prefetch { .. } | RestorePurpose::Salvage { .. }) {
                 self.phase = Phase::Complete;
             } else {
                 self.phase = Phase::Installing;
@@ -209,7 +224,11 @@ impl Restore {
 
     fn verify_stripe(&mut self, context: &mut Context, hash: Hash) {
         let Some((_, kind)) = self.unverified.get(&hash) else { return };
-        let work = if *kind == StripeKind::Data { Work::IngestStripe(hash) } else { Work::ReadMetadata(hash) };
+        let work = match kind {
+            StripeKind::Data if self.workspace == Workspace::Salvage => Work::VerifyStripe(hash),
+            StripeKind::Data => Work::IngestStripe(hash),
+            _ => Work::ReadMetadata(hash),
+        };
         context.start_work(self.job, self.workspace, work);
     }
 
@@ -221,6 +240,9 @@ impl Restore {
         match self.mark_verified(hash) {
             Some((root, StripeKind::Root)) => {
                 self.manifest = Manifest::decode_root(root, payload)?;
+                if let RestorePurpose::Salvage { ranges } = &self.purpose {
+                    self.manifest.restrict_to_ranges(ranges);
+                }
                 let pages = self.manifest.segments.iter().map(|segment| (segment.page, StripeKind::Page));
                 let children = pages.chain([(self.manifest.presence_page, StripeKind::Presence)]);
                 let children =

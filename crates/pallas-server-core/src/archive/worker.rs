@@ -7,10 +7,12 @@ use bytes::Bytes;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, StripeContent};
 
 use super::coding::{StripeCoder, decrypt_metadata, encrypt_metadata};
 use super::effect::{LocalInventory, SegmentListing, Work, WorkError, WorkOutput};
+use super::replay::{QueryFailure, read_writes};
 
 pub type WorkResult<T = WorkOutput> = Result<T, WorkError>;
 
@@ -26,6 +28,7 @@ pub trait WorkspaceIo {
     fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()>;
     /// Returns [`WorkOutput::Built`].
     fn build_segment(&mut self, positions: RangeInclusive<WritePosition>) -> WorkResult;
+    fn run_query(&self, query: Query) -> Result<QueryResult, QueryFailure>;
 }
 
 /// Runs `work`. [`Work::CompareScratch`] and [`Work::DiscardScratch`] span workspaces, so they are left to the caller.
@@ -57,6 +60,13 @@ pub fn run_work(io: &mut impl WorkspaceIo, data_key: &DataKey, work: Work) -> Wo
             })
         }
         Work::RetainStripes(hashes) => io.retain_stripes(hashes).map(|()| WorkOutput::Done),
+        Work::ReadWrites(positions) => {
+            read_writes(&|query| io.run_query(query), &positions).map(WorkOutput::Writes).map_err(WorkError::from_cause)
+        }
+        Work::PlanReplay(mut replay) => {
+            let result = replay.plan_writes(&|query| io.run_query(query)).map_err(WorkError::from_cause);
+            Ok(WorkOutput::Planned { replay, result })
+        }
         Work::CompareScratch | Work::DiscardScratch => {
             Err(WorkError::Failed(format!("the driver did not handle {work:?}")))
         }

@@ -19,6 +19,9 @@ use crate::{NeededDevices, ServerState};
 /// The ensemble is pinged once a round has been unconfirmed for this long, so that absent members are replaced early.
 const ROUND_STALL_TIMEOUT: Duration = Duration::from_millis(400);
 
+/// A restore counts as blocked once it has waited for absent devices for this long.
+const BLOCKED_RESTORE_TIMEOUT: Duration = Duration::from_secs(10);
+
 const STORAGE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A busy site pings a sample of its devices, so that the ensemble can move to the nearest. An idle site does not.
@@ -90,6 +93,7 @@ impl Leadership {
     pub fn on_tick(&mut self, context: &mut Context) {
         let now = context.now;
         self.roster.expire_pings(context);
+        self.check_restore_blocked(context);
         self.send_heartbeats(context);
         self.check_ensemble(context);
         self.survey_round_trips(context);
@@ -106,6 +110,22 @@ impl Leadership {
         }
         self.nominate_members(context);
         self.update_site_state(context);
+    }
+
+    pub fn is_restore_blocked(&self) -> bool {
+        self.roster.is_restore_blocked
+    }
+
+    /// A server under a recovery order keeps its epoch, because the operator's next order must name the same server.
+    fn check_restore_blocked(&mut self, context: &Context) {
+        let is_waiting = match &self.phase {
+            Phase::RecoveringTail(recovery) => recovery.find_needed_devices(&self.roster).is_some(),
+            _ => context.archive.is_restore_blocked(),
+        };
+        if !is_waiting || self.certificate.order.is_some() {
+            self.unblocked_at = context.now;
+        }
+        self.roster.is_restore_blocked = context.now - self.unblocked_at >= BLOCKED_RESTORE_TIMEOUT;
     }
 
     fn send_heartbeats(&mut self, context: &mut Context) {

@@ -3,6 +3,7 @@
 //! This file routes events. `restore` takes the leadership from its certificate to serving, `reconfiguration` decides what
 //! to commit next, and `liveness` tracks which members are present.
 
+mod branches;
 mod liveness;
 mod notices;
 mod proposer;
@@ -67,7 +68,11 @@ pub(crate) struct Leadership {
     tail_holders: BTreeSet<Member>,
     /// When to send each member whose storage was full its requests again.
     retry_times: BTreeMap<Member, Instant>,
+    /// The connections that were asked for their value of another branch, and whether each has answered.
+    value_requests: BTreeMap<ConnectionId, bool>,
     started_at: Instant,
+    /// The last time at which the restore did not wait for absent devices.
+    unblocked_at: Instant,
     /// The last time at which w members of the ensemble were online.
     ensemble_available_at: Instant,
     /// The earliest time and round of the next survey of round trips.
@@ -96,7 +101,9 @@ impl Leadership {
             notices: Notices::new(context.now),
             tail_holders: BTreeSet::new(),
             retry_times: BTreeMap::new(),
+            value_requests: BTreeMap::new(),
             started_at: context.now,
+            unblocked_at: context.now,
             ensemble_available_at: context.now,
             next_survey: (context.now, liveness::ROUNDS_PER_SURVEY),
         };
@@ -145,6 +152,9 @@ impl Leadership {
 
     /// Shows the certificate on `connection`, once its device has reported (rule S4).
     pub fn send_certificate(&mut self, context: &mut Context, connection: ConnectionId) {
+        if self.await_branch_value(context, connection) {
+            return;
+        }
         let epoch = self.epoch();
         let Some(session) = context.sessions.get_mut(&connection) else { return };
         let Some(report) = &session.report else { return };
@@ -217,6 +227,7 @@ impl Leadership {
     pub fn on_disconnected(&mut self, context: &mut Context, connection: ConnectionId) {
         self.roster.remove_connection(context, connection);
         self.notices.remove_connection(connection);
+        self.value_requests.remove(&connection);
         if let Phase::Serving(service) = &mut self.phase {
             service.remove_connection(connection);
         }

@@ -32,6 +32,7 @@ pub enum Change {
     JointVoters,
     FinalVoters,
     Revocations,
+    Branches,
 }
 
 #[derive(Debug)]
@@ -50,6 +51,8 @@ pub struct Proposer {
     /// The newest version of this epoch that each member has accepted.
     accepted: BTreeMap<Member, Version>,
     witnesses: BTreeSet<Member>,
+    /// The values of other branches that the next proposal records.
+    pub unproposed_branches: BTreeMap<Version, Arc<RegisterValue>>,
 }
 
 impl Proposer {
@@ -60,6 +63,7 @@ impl Proposer {
             proposal_count: 0,
             accepted: BTreeMap::new(),
             witnesses: BTreeSet::new(),
+            unproposed_branches: BTreeMap::new(),
         }
     }
 
@@ -93,6 +97,7 @@ impl Proposer {
         let mut value = RegisterValue::clone(&self.value);
         edit(&mut value);
         value.membership.version = Version { epoch: roster.epoch(), counter: self.proposal_count };
+        std::mem::take(&mut self.unproposed_branches).values().for_each(|other| value.add_branch(other));
         let recipients: BTreeSet<Member> =
             value.membership.iter_voters().chain(self.witnesses.iter().copied()).collect();
         self.proposal = Some(Proposal { value: Arc::new(value), change, proposed_at: context.now });
@@ -103,7 +108,9 @@ impl Proposer {
     /// Sends this epoch's newest value to `member`, if it is a voter or witness that lacks it.
     pub fn send_value(&self, context: &mut Context, roster: &Roster, member: Member) {
         let value = self.newest_value();
-        let is_recipient = value.membership.is_voter(&member) || self.witnesses.contains(&member);
+        // A witness may hold the only copy of an unproposed branch.
+        let is_witness = self.witnesses.contains(&member) && self.unproposed_branches.is_empty();
+        let is_recipient = value.membership.is_voter(&member) || is_witness;
         if is_recipient && self.proposal_count > 0 && self.get_accepted_version(&member) < value.version() {
             roster.send_request(context, member, AcceptorRequest::Accept(value.clone()));
         }

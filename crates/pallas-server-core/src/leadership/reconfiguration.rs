@@ -140,6 +140,8 @@ impl Leadership {
             self.proposer.propose(context, &self.roster, Change::Revocations, |value| {
                 value.membership.revocations = self.reconfiguration.revocations.clone();
             });
+        } else if self.has_branch_changes(context) {
+            self.propose_branches(context);
         } else if let Some(root) = context.archive.take_proposal(context.now, &mut context.presence) {
             self.proposer.propose(context, &self.roster, Change::Archive, |value| value.set_archive(root));
         }
@@ -181,7 +183,11 @@ impl Leadership {
     pub(super) fn on_committed(&mut self, context: &mut Context, change: Change) {
         tracing::debug!(?change, counter = self.value().version().counter, "committed a register value");
         context.archive.set_register_value(self.value());
+        if let Phase::Serving(service) = &mut self.phase {
+            service.salvage.update_sources(context, &self.roster, self.proposer.value());
+        }
         match change {
+            Change::Branches => {}
             Change::RestorePoint => self.on_restore_point_committed(context),
             Change::Archive => {
                 context.archive.on_committed(context.now, &mut context.presence);
@@ -238,7 +244,7 @@ impl Leadership {
             value.archive.sealed
         };
         Some(TailTrim {
-            min_generation: value.loss_reports.last().map_or(0, |report| report.epoch.generation),
+            min_generation: self.epoch().generation,
             sealed: sealed.batch,
             extent_floor: value.extents.first()?.id,
         })
@@ -250,6 +256,13 @@ impl Leadership {
         self.reconfiguration.has_new_revocations |= self.reconfiguration.revocations.insert(revocation);
         self.authorize_devices(context);
         self.reconfiguration.revocations.contains(key)
+    }
+
+    pub(super) fn merge_revocations(&mut self, context: &mut Context, revocations: &RevocationList) {
+        if self.reconfiguration.revocations.merge(revocations) {
+            self.reconfiguration.has_new_revocations = true;
+            self.authorize_devices(context);
+        }
     }
 
     pub(super) fn authorize_devices(&mut self, context: &mut Context) {

@@ -3,6 +3,7 @@
 use std::mem::take;
 
 use pallas_codec::entry::WriteId;
+use pallas_wire::branch::Branch;
 use pallas_wire::forced_recovery::{LossReport, RecoveryRequest};
 use pallas_wire::quorum::Ensemble;
 use pallas_wire::register::{EpochStart, VoterSet};
@@ -86,6 +87,7 @@ impl Leadership {
             incomplete_ranges: request.lost_stripes.segment_ranges.clone(),
             quarantined_extents: tail.abandoned_extents.clone(),
         });
+        let base = request.map(|request| Branch::from_base(self.value(), &request.lost_stripes));
         let format_version = context.config.archive.format_version;
         self.proposer.propose(context, &self.roster, Change::RestorePoint, |value| {
             value.membership.voter_sets = voter_sets;
@@ -94,6 +96,7 @@ impl Leadership {
             value.epoch_history.push(start);
             value.epoch_history.drain(..value.epoch_history.len().saturating_sub(MAX_EPOCH_HISTORY));
             value.loss_reports.extend(loss_report);
+            value.branches.extend(base);
         });
         Some(())
     }
@@ -120,6 +123,8 @@ impl Leadership {
         self.release_sealed_batches(context);
         if self.certificate.order.is_some() {
             RareState::ForcedRecovery.record();
+        }
+        if self.certificate.membership.version.epoch.generation < self.epoch().generation {
             self.announce_membership(context);
         }
     }

@@ -1,6 +1,7 @@
 //! Routes the events of a server to its election, its standby role or its leadership.
 
 mod administration;
+mod handover;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 
 pub use self::administration::AdministrationError;
+use self::handover::Challenges;
 use crate::archive::{ArchiveEvent, Prefetcher};
 use crate::config::{GenesisState, ServerConfig};
 use crate::context::{Context, Session};
@@ -46,6 +48,7 @@ pub struct Server {
     /// An order whose forced recovery has not been committed yet.
     recovery_order: Option<RecoveryOrder>,
     fault: Option<ServerFault>,
+    challenges: Challenges,
     next_tick: Instant,
 }
 
@@ -63,6 +66,7 @@ impl Server {
             leadership: None,
             recovery_order: None,
             fault: None,
+            challenges: Challenges::default(),
             next_tick: now + TICK_INTERVAL,
         };
         if let GenesisState::Stored(genesis) = genesis {
@@ -78,11 +82,13 @@ impl Server {
         if now >= self.next_tick {
             self.next_tick = now + TICK_INTERVAL;
             self.update_leadership(Leadership::on_tick);
+            self.check_restore_progress();
         }
         if self.context.archive.next_deadline().is_some_and(|deadline| deadline <= now) {
             self.context.archive.on_timer(now, &mut self.context.presence);
         }
         self.check_succession();
+        self.check_adopted_value();
         self.advance_election();
         self.advance_standby();
         self.update_leadership(Leadership::run_due_work);
@@ -156,6 +162,7 @@ impl Server {
 
     fn handle_report(&mut self, connection: ConnectionId, report: DeviceReport) {
         let (round, is_granted) = (report.round, report.is_pre_vote_granted);
+        let value = report.value.clone();
         self.discovery.record_report(&mut self.context, connection, report);
         if let Some(bootstrap) = &mut self.bootstrap {
             bootstrap.check_devices(&mut self.context);
@@ -165,6 +172,9 @@ impl Server {
         self.standby.on_report(&self.context, connection, member);
         if round == self.discovery.round {
             self.election.record_pre_vote(&mut self.context, member, is_granted);
+        }
+        if let Some(value) = value {
+            self.update_leadership(|leadership, context| leadership.on_value_reported(context, connection, value));
         }
         self.update_leadership(|leadership, context| leadership.send_certificate(context, connection));
     }
@@ -238,7 +248,10 @@ impl Server {
         self.discovery.is_genesis_pinned = true;
         self.discovery.epochs.certified = election_result.certificate.claim.epoch;
         self.discovery.probe_unreported_devices(&mut self.context);
-        self.leadership = Some(Leadership::start(&mut self.context, election_result));
+        let leadership = self.leadership.insert(Leadership::start(&mut self.context, election_result));
+        for value in self.discovery.branch_values.values() {
+            leadership.record_branch(&mut self.context, value.clone());
+        }
     }
 
     fn advance_standby(&mut self) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use pallas_wire::branch::Branch;
 use pallas_wire::forced_recovery::LossReport;
 use pallas_wire::ids::Member;
 use pallas_wire::register::VoterSet;
@@ -12,7 +13,7 @@ use crate::archive::Archive;
 use crate::archive::status::HolderStatus;
 use crate::leadership::Leadership;
 use crate::status::{
-    ForcedRecoveryStatus, NeededDevices, ServerState, ServerStatus, find_needed_voters, list_member_statuses,
+    BranchStatus, ForcedRecoveryStatus, NeededDevices, ServerState, ServerStatus, find_needed_voters, list_member_statuses,
 };
 
 impl ForcedRecoveryStatus {
@@ -53,6 +54,21 @@ impl Server {
         }
     }
 
+    /// Returns `None` for a branch that is not known to have any write of its own.
+    fn get_branch_status(&self, now: Instant, branch: &Branch) -> Option<BranchStatus> {
+        let (archive, is_salvaged) = (&self.context.archive, branch.missing_ranges.is_empty());
+        let counts = branch.counts + archive.salvager().get_counts(branch.version);
+        (!is_salvaged || counts.write_count > 0 || branch.archive.sealed.write > branch.fork_position).then(|| BranchStatus {
+            epoch: branch.version.epoch.into(),
+            is_fork: !branch.is_base(),
+            fork_position: branch.fork_position,
+            is_salvaged,
+            salvaged_write_count: counts.write_count,
+            conflict_count: counts.conflict_count,
+            needed_devices: archive.list_salvage_devices(now, &self.context.presence, branch.version),
+        })
+    }
+
     pub fn get_status(&self, now: Instant) -> ServerStatus {
         let connected = self.list_connected_members();
         let is_online = |member: &Member| match &self.leadership {
@@ -84,6 +100,7 @@ impl Server {
             status.ensemble =
                 list_member_statuses(open_extent.flat_map(|extent| extent.iter_named_members()), is_online);
             status.epoch_history.clone_from(&value.epoch_history);
+            status.branches = value.branches.iter().filter_map(|branch| self.get_branch_status(now, branch)).collect();
             status.forced_recoveries = value
                 .loss_reports
                 .iter()

@@ -50,6 +50,8 @@ pub struct Admission {
     receipt_sources: HashMap<WriteId, Vec<Source>>,
     /// Whether a forced recovery may have left gaps in the producers' sequences.
     may_have_gaps: bool,
+    /// Whether outboxes wait for their predecessors all the same, because salvage is about to supply them.
+    defers_waivers: bool,
     is_backlogged: bool,
 }
 
@@ -63,7 +65,16 @@ impl Admission {
             large_write: None,
             receipt_sources: HashMap::new(),
             may_have_gaps,
+            defers_waivers: false,
             is_backlogged: false,
+        }
+    }
+
+    /// Records that the site has another branch, whose writes leave gaps in the producers' sequences.
+    pub fn allow_gaps(&mut self, defers_waivers: bool) {
+        if (self.may_have_gaps, self.defers_waivers) != (true, defers_waivers) {
+            (self.may_have_gaps, self.defers_waivers) = (true, defers_waivers);
+            self.queues.schedule_all();
         }
     }
 
@@ -98,7 +109,7 @@ impl Admission {
             let is_refused = !write.changes.iter().all(|change| peer.access.can_write_key(&change.key));
             OfferedWrite {
                 admitted: AdmittedWrite { write, device: peer.name.clone(), is_refused },
-                is_predecessor_waived: self.may_have_gaps && is_outbox_start && index == 0,
+                is_predecessor_waived: is_outbox_start && index == 0,
             }
         });
         self.queues.push_writes(source, offered);
@@ -155,11 +166,12 @@ impl Admission {
     }
 
     fn take_ready_write(&mut self, source: Source) -> Option<AdmittedWrite> {
+        let allows_waiver = !matches!(source, Source::Device(_)) || (self.may_have_gaps && !self.defers_waivers);
         self.queues.take_write(source, |offered| {
             let write = &offered.admitted.write;
             let is_in_order = write.predecessor().is_none_or(|predecessor| self.producers.has_reached(predecessor))
                 || self.producers.has_reached(write.id)
-                || offered.is_predecessor_waived
+                || (offered.is_predecessor_waived && allows_waiver)
                 || Mutation::NoPredecessorCheck.is_enabled();
             // The large write is not yet in `producers`, and its author may now offer a placeholder under its id.
             let waits_for = |large: &LargeWrite| write.needs_credit_request() || write.id == large.id;

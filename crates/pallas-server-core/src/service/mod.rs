@@ -138,7 +138,7 @@ impl Service {
 
     pub fn on_tick(&mut self, context: &mut Context, roster: &Roster) {
         self.admission.backlogged_devices.on_tick();
-        self.admission.push_recovered(Source::Salvage, self.salvage.take_writes(context, roster));
+        self.salvage.on_tick(context, roster, &mut self.admission);
     }
 
     /// Applies what is saved, answers what is confirmed, and starts the next round if it is due.
@@ -146,6 +146,7 @@ impl Service {
         while let Some(batch) = replicator.pop_saved_batch() {
             self.apply_batch(context, roster, batch);
         }
+        self.salvage.admit_planned_writes(context, &mut self.admission);
         self.reads.answer_confirmed(context, roster, replicator.rounds().last_confirmed());
         if self.get_next_round_time(context, replicator).is_some_and(|time| time <= context.now) {
             self.start_round(context, roster, replicator);
@@ -224,6 +225,7 @@ impl Service {
         receipts: Vec<Receipt>,
     ) -> Option<WritePosition> {
         let UnappliedBatch { end, raw_bytes, is_sealable } = self.unapplied.pop_front()?;
+        self.salvage.record_receipts(context, &receipts);
         for (connection, receipts) in self.admission.route_receipts(receipts) {
             self.send_receipts(context, roster, connection, receipts);
         }
@@ -268,6 +270,7 @@ impl Service {
                 let found: HashSet<WriteId> = receipts.iter().map(|receipt| receipt.write_id).collect();
                 writes.retain(|admitted| !found.contains(&admitted.write.id));
                 self.admission.fill_gaps(source, writes);
+                self.salvage.record_receipts(context, &receipts);
                 if let Source::Device(connection) = source {
                     self.send_receipts(context, roster, connection, receipts);
                 }

@@ -1,11 +1,12 @@
 //! What a candidate learns from the devices' reports (rule S1).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pallas_codec::hash::Hash;
 use pallas_wire::acceptor_message::{DeviceReport, KnownEpochs, Probe};
 use pallas_wire::forced_recovery::RecoveryOrder;
-use pallas_wire::ids::{ConnectionId, Member};
+use pallas_wire::ids::{BranchId, ConnectionId, Member};
 use pallas_wire::message::ServerMessage;
 use pallas_wire::register::{Membership, RegisterValue, Version};
 
@@ -21,6 +22,10 @@ pub(crate) struct Discovery {
     pub membership: Option<Arc<Membership>>,
     /// The newest value seen.
     pub value: Option<Arc<RegisterValue>>,
+    /// The newest value seen of each branch.
+    pub branch_values: BTreeMap<BranchId, Arc<RegisterValue>>,
+    /// Whether probes ask to succeed a server whose restore is blocked.
+    pub challenges_blocked_server: bool,
     /// Set once the server has created or served the history, after which it follows no other.
     pub is_genesis_pinned: bool,
     /// The device that was asked for a newer value. Asking one at a time keeps 600 devices from all sending it.
@@ -55,6 +60,7 @@ impl Discovery {
             round: self.round,
             known_membership: self.membership.as_ref().map(|membership| (membership.genesis, membership.version)),
             is_value_requested: self.value_request == Some(connection),
+            challenges_blocked_server: self.challenges_blocked_server,
         };
         context.emit_effect(Effect::Send { connection, message: ServerMessage::Probe(probe) });
     }
@@ -125,6 +131,10 @@ impl Discovery {
     }
 
     pub fn record_value(&mut self, value: Arc<RegisterValue>) {
+        let newest = self.branch_values.entry(value.version().epoch.branch()).or_insert_with(|| value.clone());
+        if newest.version() < value.version() {
+            *newest = value.clone();
+        }
         if self.value.as_ref().is_none_or(|known| known.version() < value.version()) {
             self.record_membership(Arc::new(value.membership.clone()));
             self.value = Some(value);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::epoch_certificate::{Claim, EpochCertificate, Promise};
 use pallas_wire::forced_recovery::RecoveryOrder;
-use pallas_wire::ids::{ConnectionId, Epoch, Member};
+use pallas_wire::ids::{ConnectionId, Epoch, Member, find_generation};
 use pallas_wire::message::ServerBody;
 use pallas_wire::register::RegisterValue;
 use pallas_wire::simulation::RareState;
@@ -24,6 +24,9 @@ const BACKOFF: Range<Duration> = Duration::from_millis(500)..Duration::from_mill
 /// An undecided pre-vote probes every device again, because the site may have moved on since they reported.
 const FIRST_REFRESH_DELAY: Duration = Duration::from_secs(3);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+
+/// A candidate skips the generation of an order only after the first refresh has found no value of that generation.
+const ABANDONED_ORDER_DELAY: Duration = Duration::from_secs(5);
 
 /// The result of a won election.
 pub(crate) struct ElectionResult {
@@ -42,6 +45,7 @@ pub(crate) enum Election {
     PreVote {
         grants: BTreeSet<Member>,
         is_retry: bool,
+        started_at: Instant,
         next_refresh: Instant,
     },
     Claiming {
@@ -53,7 +57,7 @@ pub(crate) enum Election {
 impl Election {
     pub fn start_pre_vote(now: Instant, discovery: &mut Discovery, is_retry: bool) -> Self {
         discovery.round += 1;
-        Self::PreVote { grants: BTreeSet::new(), is_retry, next_refresh: now + FIRST_REFRESH_DELAY }
+        Self::PreVote { grants: BTreeSet::new(), is_retry, started_at: now, next_refresh: now + FIRST_REFRESH_DELAY }
     }
 
     pub fn start_backoff(context: &mut Context, extra_delay: Duration) -> Self {
@@ -117,7 +121,7 @@ impl Election {
             Self::PreVote { .. } | Self::Claiming { .. } => {}
         }
         discovery.fetch_newest_value(context, order);
-        if let Self::PreVote { grants, next_refresh, .. } = self {
+        if let Self::PreVote { grants, started_at, next_refresh, .. } = self {
             if context.now >= *next_refresh {
                 *next_refresh = context.now + REFRESH_INTERVAL;
                 discovery.probe_all_devices(context);
@@ -126,6 +130,12 @@ impl Election {
                 discovery.send_probe(context, connection);
             }
             let claim = Claim { epoch: select_epoch(discovery, grants, order)?, candidate: context.candidate };
+            if order.is_none() && claim.epoch.generation > discovery.epochs.highest.generation {
+                if context.now - *started_at < ABANDONED_ORDER_DELAY || discovery.is_fetching_value() {
+                    return None;
+                }
+                RareState::AbandonedOrderSkipped.record();
+            }
             tracing::info!(epoch = u64::from(claim.epoch), "claiming an epoch");
             *self = Self::Claiming { claim, promises: BTreeMap::new() };
         }
@@ -137,6 +147,10 @@ impl Election {
         discovery.epochs.highest = claim.epoch;
         send_claims(context, discovery, claim.epoch);
         let adopted_value = discovery.value.clone()?;
+        if order.is_none() && adopted_value.version().epoch.branch() != claim.epoch.branch() {
+            self.abandon_claim(context);
+            return None;
+        }
         // Without a quorum, nothing but asking every connected device shows which value is the newest.
         if order.is_some() && discovery.is_fetching_value() {
             return None;
@@ -150,10 +164,9 @@ impl Election {
 fn select_epoch(discovery: &Discovery, grants: &BTreeSet<Member>, order: Option<&RecoveryOrder>) -> Option<Epoch> {
     let is_excluded = |member: &Member| order.is_some_and(|order| order.request.excluded.contains_key(member));
     let is_won = discovery.membership.as_ref()?.has_quorum(|member| grants.contains(member) || is_excluded(member));
-    let value_generation = discovery.value.as_ref()?.version().epoch.generation;
-    let generation = order.map_or(value_generation, |order| order.request.generation);
-    // Quorums of different generations need not intersect, so only an order carries a value into a later one.
-    let highest = discovery.epochs.highest;
+    let (branch, highest) = (discovery.value.as_ref()?.version().epoch.branch(), discovery.epochs.highest);
+    // Quorums of different branches need not intersect, so only an order carries a value into another one (rule F2).
+    let generation = order.map(|order| order.request.generation).or(find_generation(branch, highest.generation))?;
     (is_won && generation >= highest.generation).then_some(Epoch { generation, number: highest.number.checked_add(1)? })
 }
 

@@ -1,6 +1,7 @@
 //! Runs the effects of the archive's state machine on threads and real files.
 
 mod requests;
+mod salvage;
 mod scratch;
 mod stripe_files;
 mod workspace;
@@ -17,6 +18,7 @@ use rayon::ThreadPool;
 
 pub use self::requests::ImportSession;
 use self::requests::PendingRequests;
+use self::salvage::SalvageWorkspace;
 use self::scratch::ScratchWorkspace;
 use self::workspace::DiskWorkspace;
 use crate::store::{Priority, RecordStore};
@@ -32,12 +34,13 @@ struct SharedState {
     data_key: DataKey,
     live: DiskWorkspace,
     scratch: Mutex<ScratchWorkspace>,
+    salvage: Mutex<SalvageWorkspace>,
     /// Has one thread, for [`Work::is_ordered`].
     ordered_pool: ThreadPool,
     /// Runs the short work that transfers wait for, so that it never queues behind an ingest.
     coding_pool: ThreadPool,
     ingest_pool: ThreadPool,
-    /// Has one thread, so all work of a drill runs in order.
+    /// Has one thread, so all work of a drill or of salvage runs in order.
     drill_pool: ThreadPool,
     requests: Mutex<PendingRequests>,
     on_event: Box<dyn Fn(ArchiveEvent) + Send + Sync>,
@@ -56,6 +59,7 @@ impl ArchiveExecutor {
         Ok(Self(Arc::new(SharedState {
             data_key,
             scratch: Mutex::new(ScratchWorkspace::new(data_directory.join("drill"), store.clone())?),
+            salvage: Mutex::new(SalvageWorkspace::new(data_directory)),
             live: DiskWorkspace {
                 seed_directory: seed_directory.map(Arc::from),
                 ..DiskWorkspace::open(data_directory, store)?
@@ -79,7 +83,8 @@ impl ArchiveExecutor {
 
     fn start_work(&self, job: JobId, workspace: Workspace, work: Work) {
         let pool = match &work {
-            _ if workspace == Workspace::Scratch => Some(&self.0.drill_pool),
+            _ if workspace != Workspace::Live => Some(&self.0.drill_pool),
+            Work::PlanReplay(_) => Some(&self.0.ingest_pool),
             _ if work.is_ordered() => Some(&self.0.ordered_pool),
             // A thread of its own, so that a seal never queues behind a merge.
             Work::BuildSegment(_) => None,
@@ -90,6 +95,7 @@ impl ArchiveExecutor {
         let task = move || {
             let result = match workspace {
                 Workspace::Live => run_work(&mut state.live.clone(), &state.data_key, work),
+                Workspace::Salvage => state.salvage.lock().run_work(&state.data_key, work),
                 Workspace::Scratch => state.scratch.lock().run_work(&state.data_key, work),
             };
             (state.on_event)(ArchiveEvent::Finished { job, result });

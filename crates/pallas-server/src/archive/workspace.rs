@@ -7,7 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::worker::{WorkResult, WorkspaceIo};
-use pallas_server_core::archive::{LocalInventory, SegmentListing, WorkError, WorkOutput};
+use pallas_server_core::archive::{LocalInventory, QueryFailure, SegmentListing, WorkError, WorkOutput};
+use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, StripeContent};
 
 use super::stripe_files::{FileId, StripeFiles};
@@ -80,6 +81,11 @@ impl WorkspaceIo for DiskWorkspace {
 
     fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()> {
         Ok(self.store.install_segments(listings)?)
+    }
+
+    fn run_query(&self, query: Query) -> Result<QueryResult, QueryFailure> {
+        let answer = self.store.run_query(&query, &[]).map_err(|error| QueryFailure(error.to_string()))?;
+        answer.result.map_err(|error| QueryFailure(error.to_string()))
     }
 
     fn build_segment(&mut self, positions: PositionRange) -> WorkResult {

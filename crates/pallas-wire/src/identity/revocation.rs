@@ -53,7 +53,23 @@ impl RevocationList {
     /// Adds a verified `revocation`, unless its key or its signer is already revoked. Returns whether it was added.
     pub fn insert(&mut self, revocation: Revocation) -> bool {
         let Revocation { key, administrator, signature } = revocation;
-        if self.contains(key) || administrator.as_ref().is_some_and(|signer| self.contains(signer.subject.key)) {
+        let is_signer_revoked = administrator.as_ref().is_some_and(|signer| self.contains(signer.subject.key));
+        !is_signer_revoked && self.insert_signature(key, administrator, signature)
+    }
+
+    /// Adds the revocations of another branch, also those whose signer only this list revokes. Returns whether any is new.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let mut has_grown = false;
+        for group in &other.0 {
+            for (&key, &signature) in &group.signatures {
+                has_grown |= self.insert_signature(key, group.administrator.clone(), signature);
+            }
+        }
+        has_grown
+    }
+
+    fn insert_signature(&mut self, key: PublicKey, administrator: Option<Certificate>, signature: Signature) -> bool {
+        if self.contains(key) {
             return false;
         }
         match self.0.iter_mut().find(|group| group.administrator == administrator) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::Epoch;
-use pallas_wire::simulation::RareState;
+use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stamp};
 use pallas_wire::time::Instant;
 
@@ -110,7 +110,7 @@ impl Auditor {
         for (id, stamp) in page.fragments {
             audit.unseen.remove(&id);
             // Fragments from before a forced recovery may be all that is left of some writes.
-            let is_quarantined = stamp.epoch.generation < self.epoch.generation;
+            let is_quarantined = stamp.epoch.generation < self.epoch.generation && !Mutation::NoStripeQuarantine.is_enabled();
             if stamp < floor && !is_quarantined && !manifest.is_listed(holder, id) {
                 unlisted.push(id);
             }

@@ -68,7 +68,9 @@ impl Garbage {
         current: &Manifest,
         root_job: Option<JobId>,
     ) {
-        for stripe in previous.iter_stripes() {
+        // Audits delete these too, unless an older generation has placed them.
+        let dependencies = previous.list_salvage_dependencies();
+        for stripe in previous.iter_stripes().filter(|stripe| !dependencies.contains(&stripe.hash())) {
             if !current.get_stripe(stripe.hash()).is_some_and(|listed| Arc::ptr_eq(listed, stripe)) {
                 let is_unlisted = |location: &&FragmentLocation| {
                     !current.is_listed(location.holder, stripe.get_fragment_id(location.index))

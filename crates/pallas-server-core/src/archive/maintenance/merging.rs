@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::quorum::FAULT_BOUND;
-use pallas_wire::simulation::RareState;
+use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::stripe::Stripe;
 use pallas_wire::time::Instant;
 
@@ -160,8 +160,13 @@ fn is_as_durable_as_inputs<'a>(
     let inputs = || manifest.segments.iter().filter(|input| merged.contains(input));
     let input_margins = inputs().filter_map(|input| manifest.iter_segment_stripes(input).map(compute_margin).min());
     let required_margin = input_margins.max().unwrap_or(0);
+    let mut input_stripes = inputs().flat_map(|input| manifest.iter_segment_stripes(input));
+    let needs_mobile_holders = input_stripes.any(|stripe| planner.survives_loss_of_stable_devices(stripe));
     let mut new_stripes = merged_stripes.filter(|stripe| inputs().all(|input| !input.stripes.contains(&stripe.hash())));
-    new_stripes.all(|stripe| planner.compute_durable_margin(stripe) >= required_margin)
+    new_stripes.all(|stripe| {
+        planner.compute_durable_margin(stripe) >= required_margin
+            && (!needs_mobile_holders || planner.survives_loss_of_stable_devices(stripe))
+    }) || Mutation::NoMergeMargin.is_enabled()
 }
 
 /// Returns the k of a large stripe when every device is online.

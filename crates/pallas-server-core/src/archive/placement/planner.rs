@@ -182,6 +182,12 @@ impl Planner {
         stripe.compute_margin(|holder| self.device_indexes.contains_key(&holder))
     }
 
+    /// Returns whether `stripe` outlasts a fire in the room where the stable devices may all stand.
+    pub fn survives_loss_of_stable_devices(&self, stripe: &Stripe) -> bool {
+        self.stable_count > MAX_COLOCATED_COUNT
+            || stripe.compute_margin(|holder| self.get_device(holder).is_some_and(|device| !device.is_stable)) >= 0
+    }
+
     /// Returns how many more devices could leave before a rebuild would have to wait for `stripe`.
     pub fn compute_present_margin(&self, stripe: &Stripe) -> i32 {
         stripe.compute_margin(|holder| self.get_device(holder).is_some_and(|device| device.is_present))

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_wire::ids::Member;
+use pallas_wire::quorum::GENESIS_VOTER_COUNT;
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 use serde::{Deserialize, Serialize};
@@ -115,6 +116,8 @@ pub struct Presence {
     pub(super) observing_since: Instant,
     pub(super) devices: BTreeMap<HolderId, DeviceRecord>,
     online_count: usize,
+    /// The devices whose last report in this epoch said that they are charging.
+    charging_count: usize,
     /// The slot of the last snapshot, or `None` if a device has been added since.
     snapshot_slot: Option<u64>,
 }
@@ -129,6 +132,7 @@ impl Presence {
             observing_since: Instant::default(),
             devices: BTreeMap::new(),
             online_count: 0,
+            charging_count: 0,
             snapshot_slot: None,
         }
     }
@@ -139,7 +143,7 @@ impl Presence {
         for session in self.devices.values_mut().map(|device| &mut device.session) {
             *session = SessionState { changed_at: now, departures: session.departures, ..SessionState::default() };
         }
-        (self.online_count, self.snapshot_slot) = (0, None);
+        (self.online_count, self.charging_count, self.snapshot_slot) = (0, 0, None);
     }
 
     /// Credits the time since the last call to the devices that are online.
@@ -225,6 +229,7 @@ impl Presence {
 
     pub fn set_charging(&mut self, holder: HolderId, is_charging: bool) {
         self.devices.entry(holder).and_modify(|device| device.session.is_charging = is_charging);
+        self.charging_count = self.devices.values().filter(|device| device.session.is_charging).count();
     }
 
     pub fn record_revocation(&mut self, holder: HolderId) {
@@ -284,8 +289,10 @@ impl Presence {
             / (observed_seconds + PRIOR_ONLINE_SECONDS) as f64
     }
 
+    /// On a site's first day, attendance cannot tell a shift from the tablets. If enough devices charge, only they count.
     pub fn is_stable(&self, device: &DeviceRecord) -> bool {
-        !device.is_excluded() && self.get_availability(device) >= STABLE_AVAILABILITY
+        let needs_charger = self.current_slot() < MIN_OBSERVATION_SLOTS && self.charging_count >= GENESIS_VOTER_COUNT;
+        !device.is_excluded() && (device.session.is_charging || !needs_charger) && self.get_availability(device) >= STABLE_AVAILABILITY
     }
 
     /// Returns the age of each completed slot of the observation window, with the devices that were online for most

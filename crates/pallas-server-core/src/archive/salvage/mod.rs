@@ -1,0 +1,255 @@
+//! Salvage: brings the writes of other branches, and of stripes that were given up, into the log (rules F4 and F5).
+//!
+//! A *pass* installs the verified stripes of one source in the salvage workspace, and reads its writes page by page.
+//! A [`Replay`] turns those, and the writes of unsealed batches, into plans, which the service admits.
+
+mod sealed_source;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_wire::branch::{Branch, SalvageCounts};
+use pallas_wire::register::Version;
+use pallas_wire::simulation::RareState;
+use pallas_wire::time::Instant;
+use pallas_wire::write::{AdmittedWrite, Receipt};
+
+use self::sealed_source::{Readability, SealedSource};
+use super::Archive;
+use super::context::Context;
+use super::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
+use super::pull::Puller;
+use super::replay::{Replay, SalvagedWrite};
+use crate::membership::presence::Presence;
+
+const PASS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+struct Pass {
+    version: Version,
+    readability: Readability,
+    /// The work that installs the segments.
+    setup: VecDeque<Work>,
+    unread_ranges: VecDeque<RangeInclusive<WritePosition>>,
+    has_gaps: bool,
+}
+
+/// Runs one piece of work or one plan at a time, so that each plan sees the effects of all earlier ones.
+#[derive(Default)]
+pub struct Salvager {
+    sources: BTreeMap<Version, SealedSource>,
+    pass: Option<Pass>,
+    next_pass_check_at: Instant,
+    /// Whether the salvage workspace may hold files.
+    is_workspace_used: bool,
+    /// By source, with its fork position.
+    unsealed_writes: BTreeMap<Version, (WritePosition, Vec<SalvagedWrite>)>,
+    replays: BTreeMap<Version, Replay>,
+    /// The source of `job` and of the last plan.
+    current_version: Version,
+    job: Option<JobId>,
+    retry_at: Instant,
+    planned_writes: Vec<AdmittedWrite>,
+    unapplied_writes: BTreeSet<WriteId>,
+    /// What this epoch has salvaged from each source, beyond the counts in the register.
+    counts: BTreeMap<Version, SalvageCounts>,
+}
+
+impl Archive {
+    pub fn salvager(&self) -> &Salvager {
+        &self.salvager
+    }
+
+    /// Calls `update`, then starts whatever has become possible. The server must be serving.
+    pub fn update_salvager<T>(
+        &mut self,
+        now: Instant,
+        presence: &mut Presence,
+        update: impl FnOnce(&mut Salvager) -> T,
+    ) -> T {
+        let result = update(&mut self.salvager);
+        self.salvager.run_due_work(&mut Context { config: &self.config, now, presence, state: &mut self.state });
+        result
+    }
+
+    /// Names the absent devices that hold missing stripes of the branch with `version`.
+    pub fn list_salvage_devices(&self, now: Instant, presence: &Presence, version: Version) -> Vec<String> {
+        let restore = self.salvager.sources.get(&version).and_then(|source| source.restore.as_ref());
+        restore.map(|restore| restore.get_status(&self.config, presence, now).needed_devices).unwrap_or_default()
+    }
+}
+
+impl Salvager {
+    /// Reads the missing ranges of the committed `branches`, and of no others.
+    pub fn set_branches(&mut self, branches: &[Branch]) {
+        let mut previous_sources = std::mem::take(&mut self.sources);
+        for branch in branches.iter().filter(|branch| !branch.missing_ranges.is_empty()) {
+            let source = previous_sources.remove(&branch.version).unwrap_or_else(|| SealedSource::new(branch.clone()));
+            self.sources.insert(branch.version, source);
+        }
+        self.counts.retain(|version, _| !previous_sources.contains_key(version));
+        self.pass.take_if(|pass| !self.sources.contains_key(&pass.version));
+    }
+
+    pub fn push_unsealed_writes(&mut self, version: Version, fork_position: WritePosition, writes: Vec<SalvagedWrite>) {
+        if !writes.is_empty() {
+            self.unsealed_writes.entry(version).or_insert((fork_position, Vec::new())).1.extend(writes);
+        }
+    }
+
+    pub fn has_planned_writes(&self) -> bool {
+        !self.planned_writes.is_empty()
+    }
+
+    pub fn take_planned_writes(&mut self) -> Vec<AdmittedWrite> {
+        std::mem::take(&mut self.planned_writes)
+    }
+
+    pub fn record_receipts(&mut self, receipts: &[Receipt]) {
+        for receipt in receipts.iter().filter(|receipt| self.unapplied_writes.remove(&receipt.write_id)) {
+            let counts = self.counts.entry(self.current_version).or_default();
+            counts.write_count += 1;
+            counts.conflict_count += u64::from(!receipt.outcome.is_effective());
+        }
+    }
+
+    pub fn get_counts(&self, version: Version) -> SalvageCounts {
+        self.counts.get(&version).copied().unwrap_or_default()
+    }
+
+    /// Iterates over the branches whose sealed writes are all in the log, until the register says so.
+    pub fn iter_finished(&self) -> impl Iterator<Item = (Version, SalvageCounts)> {
+        let finished = self.sources.iter().filter(|(_, source)| source.is_finished);
+        finished.map(|(&version, source)| (version, source.branch.counts + self.get_counts(version)))
+    }
+
+    pub(super) fn iter_pullers(&mut self) -> impl Iterator<Item = &mut Puller> {
+        self.sources.values_mut().filter_map(|source| Some(&mut source.restore.as_mut()?.puller))
+    }
+
+    pub(super) fn owns_job(&self, job: JobId) -> bool {
+        let mut restores = self.sources.values().flat_map(|source| &source.restore);
+        self.job == Some(job) || restores.any(|restore| restore.job == job)
+    }
+
+    pub(super) fn on_finished(&mut self, context: &mut Context, job: JobId, result: Result<WorkOutput, WorkError>) {
+        if self.job.take_if(|own| *own == job).is_some() {
+            if let Err(error) = result.and_then(|output| self.handle_output(output)) {
+                context.record_error("salvaging", error);
+                self.retry_at = context.now + context.config.retry_delay;
+                let source = self.pass.take().and_then(|pass| self.sources.get_mut(&pass.version));
+                source.into_iter().for_each(|source| source.record_failure(context.now));
+            }
+        } else if let Some(source) =
+            self.sources.values_mut().find(|source| source.restore.as_ref().is_some_and(|restore| restore.job == job))
+            && let Some(Err(error)) = source.restore.as_mut().map(|restore| restore.on_finished(context, result))
+        {
+            context.record_error("salvaging", error);
+            source.record_failure(context.now);
+        }
+    }
+
+    fn handle_output(&mut self, output: WorkOutput) -> Result<(), WorkError> {
+        match (output, &mut self.pass) {
+            (WorkOutput::Writes(mut writes), Some(pass)) => {
+                pass.consume_page(&mut writes);
+                self.replays.entry(pass.version).and_modify(|replay| replay.queue.extend(writes));
+            }
+            (WorkOutput::Planned { replay, result }, _) => {
+                self.replays.insert(self.current_version, *replay);
+                self.planned_writes = result?;
+                self.unapplied_writes = self.planned_writes.iter().map(|admitted| admitted.write.id).collect();
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn run_due_work(&mut self, context: &mut Context) {
+        self.sources.values_mut().for_each(|source| source.pull_stripes(context));
+        self.is_workspace_used |= !self.sources.is_empty();
+        if self.job.is_none()
+            && self.unapplied_writes.is_empty()
+            && context.is_due(self.retry_at)
+            && let Some((workspace, work)) = self.select_work(context.now)
+        {
+            let job = *self.job.insert(context.allocate_job());
+            context.start_work(job, workspace, work);
+        }
+    }
+
+    fn select_work(&mut self, now: Instant) -> Option<(Workspace, Work)> {
+        loop {
+            if let Some((version, replay)) = self.replays.extract_if(.., |_, replay| !replay.queue.is_empty()).next() {
+                self.current_version = version;
+                return Some((Workspace::Live, Work::PlanReplay(Box::new(replay))));
+            } else if let Some(pass) = &mut self.pass {
+                match pass.setup.pop_front().or_else(|| pass.unread_ranges.front().cloned().map(Work::ReadWrites)) {
+                    Some(work) => return Some((Workspace::Salvage, work)),
+                    None => self.finish_pass(),
+                }
+            } else if let Some(pass) = self.start_pass(now) {
+                self.pass = Some(pass);
+            } else if let Some((version, (fork_position, writes))) = self.unsealed_writes.pop_first() {
+                self.replays.entry(version).or_insert_with(|| Replay::new(fork_position)).queue.extend(writes);
+            } else {
+                let is_obsolete = self.sources.is_empty() && std::mem::take(&mut self.is_workspace_used);
+                return is_obsolete.then_some((Workspace::Salvage, Work::DiscardScratch));
+            }
+        }
+    }
+
+    /// Prefers the newest source, which makes the older ones of its branch unnecessary.
+    fn start_pass(&mut self, now: Instant) -> Option<Pass> {
+        (now >= self.next_pass_check_at).then(|| self.next_pass_check_at = now + PASS_CHECK_INTERVAL)?;
+        let mut sources = self.sources.values().rev();
+        let (branch, (readability, listings)) =
+            sources.find_map(|source| Some((&source.branch, source.find_unread_segments(now)?)))?;
+        let stripes = listings.iter().flat_map(|listing| &listing.stripes);
+        let mut setup = VecDeque::from_iter(stripes.copied().map(Work::IngestStripe));
+        setup.push_back(Work::InstallSegments(listings));
+        self.replays.insert(branch.version, Replay::new(branch.fork_position));
+        let unread_ranges = branch.missing_ranges.clone().into();
+        Some(Pass { version: branch.version, readability, setup, unread_ranges, has_gaps: false })
+    }
+
+    fn finish_pass(&mut self) {
+        let Some(pass) = self.pass.take() else { return };
+        let Some(source) = self.sources.get_mut(&pass.version) else { return };
+        (source.last_read, source.is_finished) = (pass.readability, pass.readability.is_complete || !pass.has_gaps);
+        if source.is_finished {
+            RareState::BranchSalvaged.record();
+            let SalvageCounts { write_count, conflict_count } = self.get_counts(pass.version);
+            tracing::warn!(write_count, conflict_count, "salvaged the sealed writes of another branch");
+        }
+    }
+}
+
+impl Pass {
+    /// Advances past `writes`. Unless gaps are allowed, it drops all from the write before the first gap, which may have
+    /// lost entries to it.
+    fn consume_page(&mut self, writes: &mut Vec<SalvagedWrite>) {
+        let Some((mut next, last)) = self.unread_ranges.pop_front().map(RangeInclusive::into_inner) else { return };
+        let (mut gap_index, mut last_start) = (writes.is_empty().then_some(0), next);
+        for (index, positions) in writes.iter().flat_map(|salvaged| &salvaged.positions).enumerate() {
+            gap_index = gap_index.or((*positions.start() != next).then_some(index));
+            let is_whole = positions.end().0 - positions.start().0 < writes[index].admitted.write.position_count();
+            gap_index = gap_index.or((!is_whole).then_some(index + 1));
+            (last_start, next) = (*positions.start(), WritePosition(positions.end().0 + 1));
+        }
+        self.has_gaps |= gap_index.is_some();
+        if let Some(index) = gap_index.filter(|_| !self.readability.allows_gaps) {
+            writes.truncate(index.saturating_sub(1));
+        } else if !writes.is_empty() && next <= last {
+            // Only the next page shows whether a gap follows the last write.
+            if !self.readability.allows_gaps && writes.pop().is_some() {
+                next = last_start;
+            }
+            match writes.is_empty() {
+                true => self.has_gaps = true,
+                false => self.unread_ranges.push_front(next..=last),
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Pulls the stripes of one state of another branch into the salvage workspace, as their holders return.
+
+use std::time::Duration;
+
+use pallas_wire::branch::Branch;
+use pallas_wire::time::Instant;
+
+use crate::archive::context::Context;
+use crate::archive::effect::SegmentListing;
+use crate::archive::restore::{Restore, RestorePurpose};
+
+/// Holders return in groups, so a blocked source waits this long for more of them before it is read.
+const SETTLING_DELAY: Duration = Duration::from_secs(5);
+/// The writes after a missing stripe wait this long for it, because they may depend on its writes.
+const GAP_TIMEOUT: Duration = Duration::from_secs(60 * 60);
+
+/// How much of a source can be read. A source is read again whenever this grows.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Readability {
+    stripe_count: usize,
+    pub allows_gaps: bool,
+    pub is_complete: bool,
+}
+
+pub(super) struct SealedSource {
+    pub branch: Branch,
+    /// `None` before the start, and from a failure until `changed_at` plus the retry delay.
+    pub restore: Option<Restore>,
+    pub last_read: Readability,
+    pub is_finished: bool,
+    remaining_stripe_count: usize,
+    changed_at: Instant,
+}
+
+impl SealedSource {
+    pub fn new(branch: Branch) -> Self {
+        let (last_read, changed_at) = Default::default();
+        Self { branch, restore: None, last_read, is_finished: false, remaining_stripe_count: 0, changed_at }
+    }
+
+    pub fn record_failure(&mut self, now: Instant) {
+        (self.restore, self.last_read, self.changed_at) = (None, Readability::default(), now);
+    }
+
+    pub fn pull_stripes(&mut self, context: &mut Context) {
+        if self.restore.is_none() && context.is_due(self.changed_at + context.config.retry_delay) {
+            let purpose = RestorePurpose::Salvage { ranges: self.branch.missing_ranges.clone() };
+            self.restore = Some(Restore::start(context, self.branch.archive.manifest.clone(), purpose));
+        }
+        let Some(restore) = &mut self.restore else { return };
+        restore.puller.send_requests(context);
+        if std::mem::replace(&mut self.remaining_stripe_count, restore.remaining_stripe_count())
+            != self.remaining_stripe_count
+        {
+            self.changed_at = context.now;
+        }
+    }
+
+    /// Returns the verified stripes of each segment, if they have more to give than at the last read.
+    pub fn find_unread_segments(&self, now: Instant) -> Option<(Readability, Vec<SegmentListing>)> {
+        let restore = self.restore.as_ref().filter(|restore| {
+            !self.is_finished && (restore.is_complete() || restore.is_blocked() && now - self.changed_at >= SETTLING_DELAY)
+        })?;
+        let mut listings = restore.manifest.list_segments();
+        listings.retain_mut(|listing| {
+            listing.stripes.retain(|&hash| restore.is_verified(hash));
+            listing.has_gaps = true;
+            !listing.stripes.is_empty()
+        });
+        let stripes = listings.iter().flat_map(|listing| &listing.stripes);
+        let lost_stripes = self.branch.lost_stripes.as_ref();
+        let has_lost_page = restore.manifest.iter_pages().any(|page| lost_stripes.is_some_and(|lost| lost.contains(&page.hash())));
+        let readability = Readability {
+            stripe_count: stripes.filter(|hash| has_lost_page || lost_stripes.is_none_or(|lost| lost.contains(hash))).count(),
+            allows_gaps: restore.is_complete() || self.branch.is_base() || now - self.changed_at >= GAP_TIMEOUT,
+            is_complete: restore.is_complete(),
+        };
+        let is_unread = (readability.stripe_count > 0 || readability.is_complete) && readability > self.last_read;
+        is_unread.then_some((readability, listings))
+    }
+}

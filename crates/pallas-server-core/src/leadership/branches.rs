@@ -1,0 +1,81 @@
+//! Recording the values of other branches in the register, before any device replaces them (rule F4).
+
+use std::sync::Arc;
+
+use pallas_wire::acceptor_message::Probe;
+use pallas_wire::ids::ConnectionId;
+use pallas_wire::message::ServerMessage;
+use pallas_wire::register::{RegisterValue, Version};
+use pallas_wire::simulation::Mutation;
+
+use super::proposer::Change;
+use super::{Leadership, Phase};
+use crate::Effect;
+use crate::context::Context;
+
+impl Leadership {
+    /// Returns whether this epoch is the first of its generation, and has proposed no value.
+    pub fn is_generation_unstarted(&self) -> bool {
+        self.proposer.newest_value().version().epoch.generation < self.epoch().generation
+    }
+
+    fn is_unrecorded(&self, version: Version) -> bool {
+        version.epoch.branch() != self.epoch().branch()
+            && version.epoch < self.epoch()
+            && !self.proposer.newest_value().covers_version(version)
+            && !self.proposer.unproposed_branches.contains_key(&version)
+            && !Mutation::IgnoreOtherBranch.is_enabled()
+    }
+
+    /// Returns whether the device on `connection` has yet to send its value of another branch, and asks for it once.
+    pub(super) fn await_branch_value(&mut self, context: &mut Context, connection: ConnectionId) -> bool {
+        let membership = &self.certificate.membership;
+        let report = context.sessions.get(&connection).and_then(|session| session.report.as_ref());
+        let report = report.filter(|report| report.genesis == Some(membership.genesis));
+        if !report.is_some_and(|report| self.is_unrecorded(report.value_version)) {
+            return false;
+        }
+        let is_answered = self.value_requests.entry(connection).or_insert_with(|| {
+            let probe = Probe {
+                candidate: context.candidate,
+                round: 0,
+                known_membership: Some((membership.genesis, membership.version)),
+                is_value_requested: true,
+                challenges_blocked_server: false,
+            };
+            context.emit_effect(Effect::Send { connection, message: ServerMessage::Probe(probe) });
+            false
+        });
+        !*is_answered
+    }
+
+    pub fn on_value_reported(&mut self, context: &mut Context, connection: ConnectionId, value: Arc<RegisterValue>) {
+        self.value_requests.insert(connection, true);
+        self.record_branch(context, value);
+    }
+
+    /// Adds `value` to the next proposal, if it belongs to another branch. Its revocations block clients at once.
+    pub fn record_branch(&mut self, context: &mut Context, value: Arc<RegisterValue>) {
+        if !self.is_unrecorded(value.version()) {
+            return;
+        }
+        let (epoch, sealed_position) = (u64::from(value.version().epoch), value.archive.sealed.write.0);
+        tracing::warn!(epoch, sealed_position, "found a register value of another branch of the log");
+        self.merge_revocations(context, &value.membership.revocations);
+        self.proposer.unproposed_branches.insert(value.version(), value);
+        if let Phase::Serving(service) = &mut self.phase {
+            service.salvage.on_branch_found(context.now);
+        }
+    }
+
+    pub(super) fn has_branch_changes(&self, context: &Context) -> bool {
+        !self.proposer.unproposed_branches.is_empty() || context.archive.salvager().iter_finished().next().is_some()
+    }
+
+    pub(super) fn propose_branches(&mut self, context: &mut Context) {
+        let finished = Vec::from_iter(context.archive.salvager().iter_finished());
+        self.proposer.propose(context, &self.roster, Change::Branches, |value| {
+            finished.into_iter().for_each(|(version, counts)| value.finish_branch(version, counts));
+        });
+    }
+}

@@ -1,0 +1,65 @@
+//! When a server gives up an epoch that no higher one has ended: its restore fails or is blocked (rule S8), or a newer
+//! value turns up before its first proposal (rule F4).
+
+use std::time::Duration;
+
+use pallas_wire::simulation::RareState;
+use pallas_wire::time::Instant;
+
+use super::Server;
+use crate::status::{ServerFault, ServerState};
+use crate::succession::election::Election;
+
+/// Two servers whose restores are both blocked take turns, at intervals that double up to 16 minutes.
+const FIRST_CHALLENGE_DELAY: Duration = Duration::from_secs(120);
+const MAX_CHALLENGE_DOUBLINGS: u32 = 3;
+
+/// Limits how often a server whose own restore was blocked succeeds another blocked server.
+#[derive(Debug, Default)]
+pub(super) struct Challenges {
+    next_allowed_at: Instant,
+    /// The number of consecutive epochs that ended with a blocked restore.
+    blocked_epoch_count: u32,
+    is_blocked: bool,
+}
+
+impl Server {
+    pub(super) fn check_restore_progress(&mut self) {
+        if let Some(error) = self.context.archive.get_persistent_restore_error() {
+            self.record_fault(ServerFault::Disk(error));
+        }
+        let (now, is_serving) = (self.context.now, self.get_state() == ServerState::Serving);
+        let challenges = &mut self.challenges;
+        match &self.leadership {
+            Some(_) if is_serving => *challenges = Challenges::default(),
+            Some(leadership) if leadership.is_restore_blocked() => {
+                let factor = 1 << challenges.blocked_epoch_count.min(MAX_CHALLENGE_DOUBLINGS);
+                (challenges.next_allowed_at, challenges.is_blocked) = (now + FIRST_CHALLENGE_DELAY * factor, true);
+            }
+            Some(_) => {}
+            None => challenges.blocked_epoch_count += u32::from(std::mem::take(&mut challenges.is_blocked)),
+        }
+        self.discovery.challenges_blocked_server = now >= challenges.next_allowed_at || self.recovery_order.is_some();
+    }
+
+    /// Runs the election again if it would now adopt a newer value, and this epoch has not yet started its generation.
+    pub(super) fn check_adopted_value(&mut self) {
+        let (Some(leadership), Some(newest)) = (&self.leadership, &self.discovery.value) else { return };
+        if !leadership.is_generation_unstarted() || newest.version() <= leadership.value().version() {
+            return;
+        }
+        let request = self.recovery_order.as_ref().map(|order| &order.request);
+        let connected = self.list_connected_members();
+        let is_counted = |voter: &_| {
+            connected.contains(voter) || request.is_some_and(|request| request.excluded.contains_key(voter))
+        };
+        let mut memberships = self.discovery.membership.as_deref().into_iter().chain([&newest.membership]);
+        if request.is_none_or(|request| !request.excludes_version(newest.version()))
+            && memberships.all(|membership| membership.has_quorum(is_counted))
+        {
+            RareState::NewerBaseAdopted.record();
+            self.end_leadership();
+            self.election = Election::start_pre_vote(self.context.now, &mut self.discovery, false);
+        }
+    }
+}

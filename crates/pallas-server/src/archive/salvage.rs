@@ -1,0 +1,42 @@
+//! The workspace in which the segments of other branches are read.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use pallas_codec::cipher::DataKey;
+use pallas_net::files::ignore_not_found;
+use pallas_server_core::archive::worker::{WorkResult, run_work};
+use pallas_server_core::archive::{Work, WorkError, WorkOutput};
+
+use super::workspace::DiskWorkspace;
+use crate::store::RecordStore;
+
+/// Its stripe files outlast a restart, because the holders of one stripe may return on different days.
+pub(super) struct SalvageWorkspace {
+    data_directory: Arc<Path>,
+    workspace: Option<DiskWorkspace>,
+}
+
+impl SalvageWorkspace {
+    pub fn new(data_directory: &Path) -> Self {
+        Self { data_directory: data_directory.into(), workspace: None }
+    }
+
+    pub fn run_work(&mut self, data_key: &DataKey, work: Work) -> WorkResult {
+        let directory = self.data_directory.join("salvage");
+        let workspace = match (&work, &mut self.workspace) {
+            (Work::DiscardScratch, slot) => {
+                *slot = None;
+                ignore_not_found(std::fs::remove_dir_all(directory)).map_err(WorkError::from_cause)?;
+                return Ok(WorkOutput::Done);
+            }
+            (_, Some(workspace)) => workspace,
+            (_, slot) => {
+                let store = Arc::new(RecordStore::open(directory.join("records"), data_key)?);
+                let workspace = DiskWorkspace::open(&directory, store).map_err(WorkError::from_cause)?;
+                slot.insert(DiskWorkspace { seed_directory: Some(self.data_directory.clone()), ..workspace })
+            }
+        };
+        run_work(workspace, data_key, work)
+    }
+}

@@ -1,0 +1,148 @@
+//! What a register value records of other branches of the log, so that their writes can be salvaged (rule F4).
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use pallas_codec::entry::WritePosition;
+use pallas_codec::hash::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::forced_recovery::LostStripes;
+use crate::register::{EpochStart, Extent, RegisterValue, Version};
+use crate::stripe::ArchiveRoot;
+
+/// Bounds the size of the register value. Several states are kept because the manifest of the newest may be lost.
+const MAX_STATES_PER_BRANCH: usize = 4;
+
+/// One state of another branch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branch {
+    /// The version of the register value that described this state.
+    pub version: Version,
+    /// Up to this position, both branches have the same writes at the same positions.
+    pub fork_position: WritePosition,
+    pub archive: ArchiveRoot,
+    pub extents: Vec<Extent>,
+    /// The sealed positions of that branch whose salvage is unfinished.
+    pub missing_ranges: Vec<RangeInclusive<WritePosition>>,
+    /// For the state that a recovery order adopted, the stripes that the order gave up.
+    pub lost_stripes: Option<BTreeSet<Hash>>,
+    /// The result of salvaging the sealed positions, once that is finished.
+    pub counts: SalvageCounts,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SalvageCounts {
+    /// The writes that salvage has added to the log.
+    pub write_count: u64,
+    /// Those of them that had no effect, and are listed as conflicts.
+    pub conflict_count: u64,
+}
+
+impl std::ops::Add for SalvageCounts {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            write_count: self.write_count.saturating_add(other.write_count),
+            conflict_count: self.conflict_count.saturating_add(other.conflict_count),
+        }
+    }
+}
+
+impl Branch {
+    /// Describes the `base` that a recovery order continues without `lost_stripes`.
+    pub fn from_base(base: &RegisterValue, lost_stripes: &LostStripes) -> Self {
+        Self {
+            version: base.version(),
+            fork_position: base.archive.sealed.write,
+            archive: if lost_stripes.hashes.is_empty() { ArchiveRoot::default() } else { base.archive.clone() },
+            extents: Vec::new(),
+            missing_ranges: lost_stripes.segment_ranges.clone(),
+            lost_stripes: Some(lost_stripes.hashes.clone()),
+            counts: SalvageCounts::default(),
+        }
+    }
+
+    pub fn is_base(&self) -> bool {
+        self.lost_stripes.is_some()
+    }
+
+    fn succeeds(&self, version: Version) -> bool {
+        self.version.epoch.branch() == version.epoch.branch() && self.version > version
+    }
+}
+
+impl RegisterValue {
+    /// Returns whether this value accounts for every write of the value with `version`.
+    pub fn covers_version(&self, version: Version) -> bool {
+        let mut successors = self.branches.iter().filter(|branch| branch.succeeds(version));
+        version == Version::default()
+            || (version.epoch.branch() == self.version().epoch.branch() && version <= self.version())
+            || self.branches.iter().any(|branch| branch.version == version)
+            || successors.clone().count() >= MAX_STATES_PER_BRANCH
+            || successors.any(|branch| branch.is_base() || branch.missing_ranges.is_empty())
+    }
+
+    /// Records `other`, a value of another branch, with its revocations and whatever it had yet to salvage.
+    pub fn add_branch(&mut self, other: &Self) {
+        if self.covers_version(other.version()) {
+            return;
+        }
+        self.membership.revocations.merge(&other.membership.revocations);
+        let (fork_position, sealed) = (self.find_fork_position(other), other.archive.sealed.write);
+        for inherited in &other.branches {
+            let has_sources = !inherited.missing_ranges.is_empty() || !inherited.extents.is_empty();
+            if has_sources && !self.covers_version(inherited.version) {
+                let fork_position = fork_position.min(inherited.fork_position);
+                self.branches.push(Branch { fork_position, ..inherited.clone() });
+            }
+        }
+        let reports = other.loss_reports.iter().filter(|report| !self.loss_reports.contains(report));
+        let quarantined_extents = reports.flat_map(|report| &report.quarantined_extents);
+        self.branches.push(Branch {
+            version: other.version(),
+            fork_position,
+            archive: other.archive.clone(),
+            extents: other.extents.iter().chain(quarantined_extents).cloned().collect(),
+            missing_ranges: Vec::from_iter((fork_position < sealed).then(|| WritePosition(fork_position.0 + 1)..=sealed)),
+            lost_stripes: None,
+            counts: SalvageCounts::default(),
+        });
+        self.remove_superseded_branches();
+    }
+
+    /// Records that the log has every sealed write of the state with `version`.
+    pub fn finish_branch(&mut self, version: Version, counts: SalvageCounts) {
+        for branch in self.branches.iter_mut().filter(|branch| branch.version == version) {
+            (branch.missing_ranges, branch.archive.manifest, branch.counts) = (Vec::new(), None, counts);
+        }
+        self.remove_superseded_branches();
+    }
+
+    /// The newest state of a branch inherits the counts of those that are removed.
+    fn remove_superseded_branches(&mut self) {
+        self.branches.sort_by_key(|branch| branch.version);
+        for index in (0..self.branches.len()).rev() {
+            let branch = self.branches.remove(index);
+            let is_superseded = !branch.is_base() && self.covers_version(branch.version);
+            match self.branches.iter_mut().rfind(|newer| newer.succeeds(branch.version)) {
+                Some(newest) if is_superseded => newest.counts = newest.counts + branch.counts,
+                _ => self.branches.insert(index, branch),
+            }
+        }
+    }
+
+    /// Two logs can diverge only at the restore point of an epoch that one of them lacks.
+    fn find_fork_position(&self, other: &Self) -> WritePosition {
+        let (own, others) = (self.list_epoch_starts(), other.list_epoch_starts());
+        let unshared = own.iter().chain(&others).filter(|start| !own.contains(start) || !others.contains(start));
+        unshared.map(|start| start.restore_point).min().unwrap_or_default()
+    }
+
+    fn list_epoch_starts(&self) -> Vec<EpochStart> {
+        let reports = self.loss_reports.iter();
+        let forced_starts = reports.map(|report| EpochStart { epoch: report.epoch, restore_point: report.restore_point });
+        forced_starts.chain(self.epoch_history.iter().copied()).collect()
+    }
+}
