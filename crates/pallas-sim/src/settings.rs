@@ -91,8 +91,12 @@ pub(crate) struct Settings {
 }
 
 impl Settings {
+    pub fn has_ample_storage(&self) -> bool {
+        self.fragment_capacity_bytes.start >= 1 << 29
+    }
+
     pub fn generate(rng: &mut impl Rng) -> Self {
-        let ends_with_flood = rng.random_bool(0.05);
+        let ends_with_flood = rng.random_bool(0.08);
         // Only a stripe with about 20 holders is wide enough to be narrowed.
         let is_storage_scarce = rng.random_bool(0.02);
         let device_count = if ends_with_flood || is_storage_scarce {

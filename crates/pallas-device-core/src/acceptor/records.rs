@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use pallas_codec::hash::Hash;
-use pallas_codec::versioned::{DecodeError, Format};
+use pallas_codec::versioned::{DecodeError, Format, Migration, migrate};
 use pallas_wire::epoch_certificate::Claim;
 use pallas_wire::ids::StoreId;
-use pallas_wire::register::{Membership, RegisterValue};
+use pallas_wire::register::{Membership, RegisterValue, RegisterValueV1};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,19 +15,21 @@ use crate::storage::{Storage, StorageError, Table};
 const FORMAT: Format = Format::new("the device's register", 1);
 
 /// A record that exists from the creation of the store, so that a missing record proves damage.
-pub(super) trait Record: Serialize + DeserializeOwned {
+pub(super) trait Record: Serialize + DeserializeOwned + 'static {
     const KEY: &'static [u8];
+    const FORMAT: Format = FORMAT;
+    const MIGRATIONS: &'static [Migration<Self>] = &[];
 
     fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
         let encoded = storage.get(Table::Register, Self::KEY)?.ok_or(StorageError::Corrupt)?;
-        FORMAT.decode(&encoded).map_err(|error| match error {
+        Self::FORMAT.decode_migrating(&encoded, Self::MIGRATIONS).map_err(|error| match error {
             DecodeError::TooNew { .. } | DecodeError::TooOld { .. } => StorageError::Io(error.to_string()),
             DecodeError::Corrupt { .. } => StorageError::Corrupt,
         })
     }
 
     fn store(&self, storage: &mut dyn Storage) -> Result<(), StorageError> {
-        storage.put(Table::Register, Self::KEY, &FORMAT.encode(self))
+        storage.put(Table::Register, Self::KEY, &Self::FORMAT.encode(self))
     }
 }
 
@@ -50,6 +52,11 @@ pub(super) type ValueRecord = Option<Arc<RegisterValue>>;
 
 impl Record for ValueRecord {
     const KEY: &'static [u8] = b"value";
+    const FORMAT: Format = Format::new(FORMAT.name, 2);
+    const MIGRATIONS: &'static [Migration<Self>] = &[|body| {
+        let (value, trailing) = migrate::<Option<RegisterValueV1>, Option<RegisterValueV1>>(body)?;
+        Ok((value.map(|value| Arc::new(value.into())), trailing))
+    }];
 }
 
 /// The newest membership of any value, certificate or announcement.

@@ -104,6 +104,11 @@ impl Archive {
         self.start_restore(now, presence);
     }
 
+    /// The current epoch, or the last one.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
     /// Abandons all work.
     pub fn stop_epoch(&mut self, now: Instant, presence: &mut Presence) {
         if let Phase::Serving(maintenance) = std::mem::take(&mut self.phase) {

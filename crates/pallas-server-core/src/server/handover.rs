@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use pallas_wire::ids::Member;
 use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 
@@ -50,12 +51,12 @@ impl Server {
         }
         let request = self.recovery_order.as_ref().map(|order| &order.request);
         let connected = self.list_connected_members();
-        let is_counted = |voter: &_| {
+        let is_counted = |voter: &Member| {
             connected.contains(voter) || request.is_some_and(|request| request.excluded.contains_key(voter))
         };
-        let mut memberships = self.discovery.membership.as_deref().into_iter().chain([&newest.membership]);
-        if request.is_none_or(|request| !request.excludes_version(newest.version()))
-            && memberships.all(|membership| membership.has_quorum(is_counted))
+        let memberships = [self.discovery.membership.as_deref(), Some(&newest.membership)];
+        let has_quorum = memberships.iter().flatten().all(|membership| membership.has_quorum(is_counted));
+        if request.is_none_or(|request| !request.excludes_version(newest.version())) && has_quorum
         {
             RareState::NewerBaseAdopted.record();
             self.end_leadership();

@@ -207,7 +207,11 @@ impl TailRecovery {
     }
 
     fn count_holders(&self, position: BatchPosition) -> usize {
-        self.get_reader(position).map_or(0, |reader| reader.count_answers(position, Some(Answer::Present)))
+        self.get_reader(position).map_or(0, |reader| {
+            let unknown_count = reader.count_answers(position, Some(Answer::Unknown));
+            reader.count_answers(position, Some(Answer::Present))
+                + if Mutation::UnknownIsHolder.is_enabled() { unknown_count } else { 0 }
+        })
     }
 
     fn get_reader(&self, position: BatchPosition) -> Option<&ExtentReader> {

@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use pallas_codec::hash::Hash;
 use pallas_codec::signing::PublicKey;
-use pallas_server_core::archive::Manifest;
+use pallas_server_core::archive::{Manifest, Segment};
+use pallas_wire::ids::BranchId;
 use pallas_wire::register::RegisterValue;
-use pallas_wire::stripe::{HolderId, Stripe, StripeContent};
+use pallas_wire::stripe::{FragmentId, HolderId, Stripe, StripeContent};
 
 use super::{Check, FAULT_BOUND};
-use crate::environment::Environment;
+use crate::environment::{Counter, Environment};
+use crate::scenario::Fault;
 use crate::world::DeviceNode;
 
 #[derive(Default)]
@@ -19,19 +21,23 @@ pub(crate) struct ArchiveMonitor {
     pub damaged_keys: BTreeSet<PublicKey>,
     /// The plaintext of each manifest root and page that any server has built.
     metadata: BTreeMap<Hash, Vec<u8>>,
-    /// For each proposed manifest root, the stripes that a restore needs.
-    required_stripes: BTreeMap<Hash, Vec<Arc<Stripe>>>,
+    /// Each proposed manifest, by its root.
+    manifests: BTreeMap<Hash, Manifest>,
+    /// The branches that have built or inherited each stripe.
+    owners: BTreeMap<Hash, BTreeSet<BranchId>>,
 }
 
 impl ArchiveMonitor {
-    pub fn record_metadata(&mut self, stripes: &[StripeContent], payloads: Vec<Vec<u8>>) {
+    /// `payloads` is empty unless `stripes` belong to a manifest.
+    pub fn record_stripes(&mut self, branch: BranchId, stripes: &[StripeContent], payloads: Vec<Vec<u8>>) {
+        stripes.iter().for_each(|stripe| self.owners.entry(stripe.hash).or_default().extend([branch]));
         self.metadata.extend(stripes.iter().map(|stripe| stripe.hash).zip(payloads));
     }
 
     /// Iterates over the stripes that a restore of `value` needs, its manifest root first.
     pub fn iter_required_stripes<'a>(&'a self, value: &'a RegisterValue) -> impl Iterator<Item = &'a Stripe> {
         value.archive.manifest.iter().flat_map(|root| {
-            let others = self.required_stripes.get(&root.hash()).into_iter().flatten().map(Arc::as_ref);
+            let others = self.manifests.get(&root.hash()).into_iter().flat_map(Manifest::iter_required_stripes).map(Arc::as_ref);
             std::iter::once(root).chain(others.filter(|stripe| stripe.hash() != root.hash()))
         })
     }
@@ -42,6 +48,13 @@ impl ArchiveMonitor {
         parent: &RegisterValue,
         value: &RegisterValue,
     ) {
+        let branch = value.version().epoch.branch();
+        let parent_manifest = parent.archive.manifest.as_ref().and_then(|root| self.manifests.get(&root.hash()));
+        if branch != parent.version().epoch.branch() {
+            for stripe in parent_manifest.into_iter().flat_map(Manifest::iter_stripes) {
+                self.owners.entry(stripe.hash()).or_default().insert(branch);
+            }
+        }
         let Some(root) = value.archive.manifest.as_ref().filter(|_| parent.archive != value.archive) else { return };
         let mut manifest =
             Manifest::decode_root(Arc::new(root.clone()), &self.metadata[&root.hash()]).expect("a new root decodes");
@@ -65,7 +78,26 @@ impl ArchiveMonitor {
                 description,
             );
         }
-        self.required_stripes.insert(root.hash(), manifest.iter_required_stripes().cloned().collect());
+        if let Some(parent_manifest) = parent_manifest.filter(|_| self.has_constant_devices(environment, value)) {
+            manifest.segments.iter().for_each(|segment| check_merge(environment, parent_manifest, &manifest, segment));
+        }
+        self.manifests.insert(root.hash(), manifest);
+    }
+
+    /// Returns whether every holder still counts, and has room for its full share.
+    fn has_constant_devices(&self, environment: &Environment, value: &RegisterValue) -> bool {
+        self.damaged_keys.is_empty()
+            && value.loss_reports.is_empty()
+            && !environment.counts.contains_key(&Counter::Fault(Fault::DeviceRevocation))
+            && environment.settings.has_ample_storage()
+            && environment.settings.archive.presence_slot > environment.now
+    }
+
+    pub(super) fn check_deletion(&self, environment: &mut Environment, branch: BranchId, ids: &[FragmentId]) {
+        for id in ids {
+            let is_own = self.owners.get(&id.stripe).is_none_or(|owners| owners.contains(&branch));
+            environment.require(Check::Rule("F3"), is_own, format_args!("branch {branch} deletes {id:?} of another branch"));
+        }
     }
 
     pub(super) fn check_listed_fragments(
@@ -86,5 +118,21 @@ impl ArchiveMonitor {
                 environment.require(Check::Rule("D1"), device.storage.has_fragment(id), description);
             }
         }
+    }
+}
+
+/// Requires that `merged` survives as many losses as each segment that it replaces, as far as its k allows.
+fn check_merge(environment: &mut Environment, parent: &Manifest, manifest: &Manifest, merged: &Segment) {
+    let inputs = parent.segments.iter().filter(|input| merged.contains(input) && input.positions != merged.positions);
+    let compute_margin = |stripe: &Arc<Stripe>| {
+        let holder_count = stripe.count_fragments_by_holder(|_| true).len() as i32;
+        // A large stripe has k = n / 4.
+        stripe.compute_margin(|_| true).min(holder_count - (environment.settings.device_count as i32 / 4).max(1))
+    };
+    let input_margin = inputs.filter_map(|input| parent.iter_segment_stripes(input).map(compute_margin).min()).max();
+    for stripe in manifest.iter_segment_stripes(merged).filter(|stripe| parent.get_stripe(stripe.hash()).is_none()) {
+        let margin = stripe.compute_margin(|_| true);
+        let description = format_args!("a merge lowers the margin from {input_margin:?} to {margin}");
+        environment.require(Check::Rule("T5"), Some(margin) >= input_margin, description);
     }
 }

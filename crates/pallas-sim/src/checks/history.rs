@@ -1,14 +1,14 @@
 //! The five promises, judged from the writes that apps issue and from what they are told or could read.
 //!
-//! Each generation has one log. A forced recovery starts the next from a sealed prefix of an earlier one.
+//! Each branch has one log. A forced recovery starts the next from a sealed prefix of an earlier one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pallas_codec::entry::{LogEntry, Outcome, RecordKey, WriteId, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
 use pallas_device_core::{ClientError, Consistency, Read, ReadOutput, ReadValue, RecordView, Source};
 use pallas_wire::client_message::ReadRefusal;
-use pallas_wire::ids::Epoch;
+use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::query::Query;
 use pallas_wire::register::RegisterValue;
 use pallas_wire::write::{Change, Receipt};
@@ -34,6 +34,8 @@ struct IssuedWrite {
     predecessor: Option<WriteId>,
     changes: Vec<Change>,
     obligation: Obligation,
+    /// The newest branch at the time of the write.
+    branch: BranchId,
 }
 
 impl IssuedWrite {
@@ -50,6 +52,8 @@ struct Log {
     first_indexes: BTreeMap<WriteId, usize>,
     /// The highest position that any app has seen saved.
     observed_position: WritePosition,
+    /// Whether a server has continued this log after an order had started a later branch.
+    is_forked: bool,
 }
 
 impl Log {
@@ -64,7 +68,7 @@ impl Log {
 pub(crate) struct PendingRead {
     pub query: Query,
     consistency: Consistency,
-    observed_positions: BTreeMap<u16, WritePosition>,
+    observed_positions: BTreeMap<BranchId, WritePosition>,
     /// The accepted writes to the record of `query`.
     accepted_count: usize,
 }
@@ -74,7 +78,11 @@ pub(crate) struct History {
     writes: BTreeMap<WriteId, IssuedWrite>,
     /// The writes that were issued after the revocation of their device had committed.
     pub forbidden_writes: Vec<WriteId>,
-    logs: BTreeMap<u16, Log>,
+    logs: BTreeMap<BranchId, Log>,
+    /// The writes that salvage, and not their author, has offered to each branch.
+    pub salvaged_writes: BTreeSet<(BranchId, WriteId)>,
+    /// The writes that their author has offered to each branch.
+    pub offered_writes: BTreeSet<(BranchId, WriteId)>,
 }
 
 impl History {
@@ -85,8 +93,9 @@ impl History {
         predecessor: Option<WriteId>,
         changes: Vec<Change>,
     ) {
+        let branch = self.logs.keys().next_back().copied().unwrap_or_default();
         let previous =
-            self.writes.insert(id, IssuedWrite { device, predecessor, changes, obligation: Obligation::Unaccepted });
+            self.writes.insert(id, IssuedWrite { device, branch, predecessor, changes, obligation: Obligation::Unaccepted });
         assert!(previous.is_none(), "write id {id} is issued twice");
     }
 
@@ -107,16 +116,16 @@ impl History {
         }
     }
 
-    /// Requires of `generation` only what `base` has sealed, and the `outbox_writes` that survive.
-    pub fn start_generation(&mut self, generation: u16, base: &RegisterValue, outbox_writes: &[WriteId]) {
+    /// Requires of `branch` only what `base` has sealed, and the `outbox_writes` that survive.
+    pub fn start_branch(&mut self, branch: BranchId, base: &RegisterValue, outbox_writes: &[WriteId]) {
         let (mut log, epoch) = (Log::default(), base.version().epoch);
         for entry in
-            self.logs.entry(epoch.generation).or_default().entries.iter().take(base.archive.sealed.write.0 as usize)
+            self.logs.entry(epoch.branch()).or_default().entries.iter().take(base.archive.sealed.write.0 as usize)
         {
             log.push_entry(epoch, entry);
         }
         self.waive_writes(|id, _, _| !log.first_indexes.contains_key(&id) && !outbox_writes.contains(&id));
-        self.logs.insert(generation, log);
+        self.logs.insert(branch, log);
     }
 
     /// Checks the entries from `start_index` of the log that the server of `epoch` shows to its clients.
@@ -127,7 +136,9 @@ impl History {
         entries: &[LogEntry],
         start_index: usize,
     ) {
-        let log = self.logs.entry(epoch.generation).or_default();
+        let is_forked = self.logs.keys().any(|&branch| branch > epoch.branch());
+        let log = self.logs.entry(epoch.branch()).or_default();
+        log.is_forked |= is_forked;
         let known_length = log.entries.len();
         let description =
             format_args!("epoch {} has {} of {known_length} saved entries", Summary(&epoch), entries.len());
@@ -145,7 +156,8 @@ impl History {
     }
 
     fn append_entry(&mut self, environment: &mut Environment, epoch: Epoch, entry: &LogEntry) {
-        let (log, id) = (self.logs.entry(epoch.generation).or_default(), entry.write_id);
+        self.check_salvaged_entry(environment, epoch.branch(), entry);
+        let (log, id) = (self.logs.entry(epoch.branch()).or_default(), entry.write_id);
         let offset = log.entries.len() - log.push_entry(epoch, entry);
         let write = self.writes.get(&id);
         if entry.outcome == Outcome::Lost && offset == 0 {
@@ -163,7 +175,7 @@ impl History {
         });
         environment.require(Check::SavedExactlyOnce, is_as_issued, format_args!("{id:?} is logged twice, or altered"));
         // A forced recovery may lose a revocation, and salvages writes after their successors.
-        if epoch.generation == 0 {
+        if epoch.branch() == 0 {
             let mut earlier =
                 std::iter::successors(write.and_then(|write| write.predecessor), |id| self.writes[id].predecessor);
             let predecessor = earlier.find(|id| self.writes[id].is_required());
@@ -178,8 +190,37 @@ impl History {
         }
     }
 
+    /// Requires that a salvaged `put` or `delete` replaces only writes that some other branch has too.
+    fn check_salvaged_entry(&self, environment: &mut Environment, branch: BranchId, entry: &LogEntry) {
+        let key = (branch, entry.write_id);
+        let is_replacement = entry.outcome.is_effective() && matches!(entry.operation, Operation::Put | Operation::Delete);
+        if !is_replacement || !self.salvaged_writes.contains(&key) || self.offered_writes.contains(&key) {
+            return;
+        }
+        let mut earlier = self.logs[&branch].entries.iter().filter(|other| other.key == entry.key);
+        let newer = earlier.find(|other| {
+            other.outcome.is_effective()
+                && self.writes[&other.write_id].branch == branch
+                && self.writes[&entry.write_id].branch < branch
+                && !self.salvaged_writes.contains(&(branch, other.write_id))
+                && self.logs.iter().all(|(&id, log)| id == branch || !log.first_indexes.contains_key(&other.write_id))
+        });
+        let description = format_args!("the salvaged {:?} replaces the newer {newer:?}", entry.write_id);
+        environment.require(Check::Rule("F5"), newer.is_none(), description);
+    }
+
+    /// Lists the writes of `branch` up to `position`.
+    pub fn list_writes(&self, branch: BranchId, position: WritePosition) -> Vec<WriteId> {
+        let entries = self.logs.get(&branch).into_iter().flat_map(|log| &log.entries);
+        entries.take(position.0 as usize).map(|entry| entry.write_id).collect()
+    }
+
+    pub fn is_logged(&self, branch: BranchId, id: WriteId) -> bool {
+        self.logs.get(&branch).is_some_and(|log| log.first_indexes.contains_key(&id))
+    }
+
     pub fn check_receipt(&mut self, environment: &mut Environment, epoch: Epoch, receipt: Receipt) {
-        let log = self.logs.entry(epoch.generation).or_default();
+        let log = self.logs.entry(epoch.branch()).or_default();
         let entry = log.entries.get((receipt.position.0 as usize).wrapping_sub(1));
         let is_logged = entry.is_some_and(|entry| {
             (entry.write_id, entry.outcome.is_effective()) == (receipt.write_id, receipt.outcome.is_effective())
@@ -197,7 +238,7 @@ impl History {
             observed_positions: self
                 .logs
                 .iter()
-                .map(|(&generation, log)| (generation, log.observed_position))
+                .map(|(&branch, log)| (branch, log.observed_position))
                 .collect(),
             accepted_count: writes
                 .into_iter()
@@ -218,10 +259,10 @@ impl History {
             environment.record_situation(Situation::ReadRefusedWhileRestoring);
         }
         let Ok(ReadOutput { value, source, position }) = result else { return };
-        let log = self.logs.entry(epoch.generation).or_default();
+        let log = self.logs.entry(epoch.branch()).or_default();
         if source == Source::Confirmed {
             environment.record_situation(Situation::ConfirmedRead);
-            let observed = read.observed_positions.get(&epoch.generation).copied().unwrap_or_default();
+            let observed = read.observed_positions.get(&epoch.branch()).copied().unwrap_or_default();
             let description =
                 format_args!("a confirmed read is at position {}, after an app saw {}", position.0, observed.0);
             environment.require(Check::LinearizableReads, position >= observed, description);
@@ -232,7 +273,7 @@ impl History {
         let prefix = log.entries.get(..position.0 as usize);
         let is_complete = match (&read.query, value) {
             (Query::Get { key }, ReadValue::Record(record)) if read.consistency != Consistency::Confirmed => {
-                return self.check_counter(environment, read, key, record);
+                return self.check_counter(environment, epoch.branch(), read, key, record);
             }
             (Query::Get { key }, ReadValue::Record(record)) => prefix.is_some_and(|prefix| {
                 let expected = replay_record(prefix, key).to_record().map(|state| (state.value, Some(state.version)));
@@ -249,6 +290,7 @@ impl History {
     fn check_counter(
         &self,
         environment: &mut Environment,
+        branch: BranchId,
         read: &PendingRead,
         key: &RecordKey,
         record: Option<RecordView>,
@@ -259,15 +301,18 @@ impl History {
         let parse_count =
             |record: RecordView| serde_json::from_slice::<serde_json::Value>(&record.value).ok()?["count"].as_u64();
         let actual = record.and_then(parse_count).unwrap_or(0) as usize;
-        let expected = read.accepted_count..=self.iter_obligations(key).count();
+        // A write that a concurrent branch has sealed is out of sight from the rejoin until its salvage.
+        let mut forks = self.logs.iter().filter(|&(&id, _)| id != branch && self.logs.range(..=id).any(|(_, log)| log.is_forked));
+        let is_forked = forks.any(|(_, log)| log.entries.iter().any(|entry| entry.key == *key));
+        let expected = if is_forked { 0 } else { read.accepted_count }..=self.iter_obligations(key).count();
         let description = format_args!("counter {} reads {actual}, expected {expected:?}", key.id);
         environment.require(Check::OrderAndOwnWrites, expected.contains(&actual), description);
     }
 
-    /// Requires that the log of `generation` has every accepted write. All outboxes must have drained.
-    pub fn check_completeness(&self, environment: &mut Environment, generation: u16) {
+    /// Requires that the log of `branch` has every accepted write. All outboxes must have drained.
+    pub fn check_completeness(&self, environment: &mut Environment, branch: BranchId) {
         for (id, write) in self.writes.iter().filter(|(_, write)| write.is_required()) {
-            let is_logged = self.logs.get(&generation).is_some_and(|log| log.first_indexes.contains_key(id));
+            let is_logged = self.is_logged(branch, *id);
             environment.require(
                 Check::NoDroppedWrite,
                 is_logged,

@@ -10,6 +10,7 @@ use std::time::Duration;
 use pallas_codec::hash::Hash;
 use pallas_server_core::Effect;
 use pallas_wire::acceptor_message::AcceptorRequest;
+use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::{ConnectionId, Member};
 use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 
@@ -88,6 +89,14 @@ impl Monitor {
                 }
                 _ => {}
             }
+        }
+        match effect {
+            Effect::Send { message: ServerMessage::Probe(probe), .. } => self.register.candidates.extend([probe.candidate]),
+            Effect::Send {
+                message: ServerMessage::Fenced { epoch, body: ServerBody::Holder(HolderRequest::Delete { ids, .. }) },
+                ..
+            } => self.archive.check_deletion(environment, epoch.branch(), ids),
+            _ => {}
         }
         self.tail.observe_effect(environment, &self.register, effect);
     }

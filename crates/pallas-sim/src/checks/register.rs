@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use pallas_codec::signing::PublicKey;
 use pallas_wire::acceptor_message::AcceptorResponse;
-use pallas_wire::epoch_certificate::{EpochCertificate, Promise};
+use pallas_wire::epoch_certificate::{Claim, EpochCertificate, Promise};
 use pallas_wire::genesis::Genesis;
-use pallas_wire::ids::{Epoch, Member};
+use pallas_wire::ids::{BranchId, CandidateId, Epoch, Member};
 use pallas_wire::message::{DeviceBody, DeviceMessage};
 use pallas_wire::register::{Membership, RegisterValue, Version};
 
@@ -27,6 +27,8 @@ struct Proposal {
 struct Statements {
     epoch: Epoch,
     accepted: Version,
+    /// The newest epoch whose certificate the member has verified.
+    certified: Epoch,
     promise: Option<(Epoch, Promise)>,
 }
 
@@ -39,6 +41,7 @@ pub(crate) struct RegisterMonitor {
     committed: BTreeSet<Version>,
     certificates: BTreeMap<Epoch, Arc<EpochCertificate>>,
     statements: BTreeMap<Member, Statements>,
+    pub(super) candidates: BTreeSet<CandidateId>,
 }
 
 /// Returns whether `is_counted` holds for q members of each voter set of size V, where 2q - V > f.
@@ -50,6 +53,10 @@ pub(crate) fn has_voter_quorum(membership: &Membership, is_counted: impl Fn(&Mem
 impl RegisterMonitor {
     pub fn get_committed_value(&self) -> Option<&RegisterValue> {
         Some(&self.proposals[self.committed.last()?].value)
+    }
+
+    pub fn get_branch_value(&self, branch: BranchId) -> Option<&RegisterValue> {
+        Some(&self.proposals[self.committed.iter().rfind(|version| version.epoch.branch() == branch)?].value)
     }
 
     /// Returns whether a server has committed a value, after which the site no longer depends on its first server.
@@ -102,7 +109,10 @@ impl RegisterMonitor {
             counter => Version { counter: counter - 1, ..version },
         };
         let parent = self.proposals.get(&parent_version)?.value.clone();
-        let is_forced = parent_version.epoch.generation < version.epoch.generation;
+        let is_forced = parent_version.epoch.branch() != version.epoch.branch();
+        let has_order = self.certificates.get(&version.epoch).is_some_and(|certificate| certificate.order.is_some());
+        let description = format_args!("value {} starts a branch without an order", Summary(&version));
+        environment.require(Check::Rule("F2"), has_order || !is_forced, description);
         let has_shared_set = value.membership.voter_sets.iter().any(|set| parent.membership.voter_sets.contains(set));
         let description = format_args!("value {} shares no voter set with its predecessor", Summary(&version));
         environment.require(Check::Rule("R3"), has_shared_set || is_forced, description);
@@ -131,10 +141,24 @@ impl RegisterMonitor {
         }
         if !self.forgetful_keys.contains(&member.device_key) {
             let statements = self.statements.entry(member).or_default();
-            // A certificate overrides a promise to a loser of its epoch (rule S4).
-            statements.promise.take_if(|(epoch, _)| self.certificates.contains_key(epoch));
             statements.check_message(environment, member, message);
+            if let DeviceMessage::Fenced { epoch, body: DeviceBody::Acceptor(AcceptorResponse::Promised(promise)) } = *message {
+                self.check_promise(environment, member, epoch, promise);
+            }
         }
+    }
+
+    /// A member promises an epoch to a second candidate only after it has verified that candidate's certificate.
+    fn check_promise(&mut self, environment: &mut Environment, member: Member, epoch: Epoch, promise: Promise) {
+        let statements = self.statements.entry(member).or_default();
+        let previous = statements.promise.replace((epoch, promise));
+        let Some((_, earlier)) = previous.filter(|&(other, earlier)| other == epoch && earlier != promise) else { return };
+        let mut claims = self.candidates.iter().map(|&candidate| Claim { epoch, candidate });
+        let is_repeated = claims.any(|claim| promise.is_valid(&member, claim) && earlier.is_valid(&member, claim));
+        let certificate = self.certificates.get(&epoch).filter(|_| statements.certified == epoch);
+        let is_overridden = certificate.is_some_and(|certificate| promise.is_valid(&member, certificate.claim));
+        let description = format_args!("store {:?} promises epoch {} twice", member.store_id, Summary(&epoch));
+        environment.require(Check::Rule("S3"), is_repeated || is_overridden, description);
     }
 
     fn record_acceptance(&mut self, environment: &mut Environment, member: Member, version: Version) {
@@ -148,11 +172,11 @@ impl RegisterMonitor {
         }
     }
 
-    /// Requires that the adopted value descends from the last commit of the generation's earlier epochs.
+    /// Requires that the adopted value descends from the last commit of the branch's earlier epochs.
     fn check_adoption(&self, environment: &mut Environment, certificate: &EpochCertificate) {
         let epoch = certificate.claim.epoch;
-        let last_commit = self.committed.range(..Version { epoch, counter: 0 }).next_back();
-        let Some(last_commit) = last_commit.filter(|version| version.epoch.generation == epoch.generation) else {
+        let mut commits = self.committed.range(..Version { epoch, counter: 0 });
+        let Some(last_commit) = commits.rfind(|version| version.epoch.branch() == epoch.branch()) else {
             return;
         };
         let mut ancestors =
@@ -169,19 +193,14 @@ impl Statements {
         if let DeviceMessage::Report(report) = message {
             let is_monotonic = report.epochs.highest >= self.epoch && report.value_version >= self.accepted;
             environment.require(Check::Rule("R1"), is_monotonic, description);
+            self.certified = report.epochs.certified;
         }
         let DeviceMessage::Fenced { epoch, ref body } = *message else { return };
         environment.require(Check::OneServerPerEpoch, epoch >= self.epoch, description);
         self.epoch = epoch;
         match *body {
             DeviceBody::Acceptor(AcceptorResponse::Accepted(version)) => self.accepted = self.accepted.max(version),
-            // Signatures are deterministic, so two promises with one version differ only if their candidates do.
-            DeviceBody::Acceptor(AcceptorResponse::Promised(promise)) => {
-                let is_second = self.promise.replace((epoch, promise)).is_some_and(|(earlier_epoch, earlier)| {
-                    (earlier_epoch, earlier.value_version) == (epoch, promise.value_version) && earlier != promise
-                });
-                environment.require(Check::Rule("S3"), !is_second, description);
-            }
+            DeviceBody::Acceptor(AcceptorResponse::Certified) => self.certified = epoch,
             _ => {}
         }
     }

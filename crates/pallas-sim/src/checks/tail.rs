@@ -1,7 +1,8 @@
 //! The rules of saving, confirming and recovering batches.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use pallas_codec::entry::WriteId;
 use pallas_server_core::{Effect, EncryptedBatch, StoreEffect};
 use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse, TailInventory};
 use pallas_wire::client_message::ClientRequest;
@@ -29,11 +30,14 @@ struct EpochBatches {
     last_position: BatchPosition,
     /// The batches with writes that have not been applied.
     unapplied: VecDeque<BatchPosition>,
+    write_ids: BTreeMap<BatchPosition, Vec<WriteId>>,
 }
 
 #[derive(Default)]
 pub(crate) struct TailMonitor {
     holders: BTreeMap<(ExtentId, BatchPosition), BTreeMap<Member, FragmentState>>,
+    /// The members that have sent `Appended` for each batch.
+    acknowledgements: BTreeMap<(ExtentId, BatchPosition), BTreeSet<Member>>,
     batches: BTreeMap<Epoch, EpochBatches>,
     /// Every answer that each epoch's server was sent.
     inventories: BTreeMap<(Epoch, ExtentId, Member), Vec<TailInventory>>,
@@ -78,6 +82,16 @@ impl TailMonitor {
         })
     }
 
+    /// Lists the writes that were first sent to `extent`, and that the members which `is_present` accepts can decode.
+    pub fn list_decodable_writes(&self, extent: &Extent, is_present: impl Fn(&Member) -> bool) -> Vec<WriteId> {
+        let decodable = self.iter_batches(extent.id).filter(|&(position, holders)| {
+            let intact = holders.iter().filter(|&(member, &state)| is_present(member) && state == FragmentState::Intact);
+            extent.contains(position) && intact.count() >= extent.ensemble.data_count
+        });
+        let write_ids = decodable.filter_map(|(position, _)| self.batches.get(&extent.id.epoch)?.write_ids.get(&position));
+        write_ids.flatten().copied().collect()
+    }
+
     pub(super) fn observe_response(
         &mut self,
         environment: &mut Environment,
@@ -90,6 +104,7 @@ impl TailMonitor {
         match response {
             AcceptorResponse::Appended { extent, positions, .. } => {
                 for &position in positions {
+                    self.acknowledgements.entry((*extent, position)).or_default().insert(member);
                     self.holders.entry((*extent, position)).or_default().entry(member).or_insert(state);
                 }
             }
@@ -136,6 +151,7 @@ impl TailMonitor {
                 let has_writes = !batch.writes.is_empty() || batch.chunk.is_some_and(|chunk| chunk.is_last);
                 if batch.position > batches.last_position {
                     batches.last_position = batch.position;
+                    batches.write_ids.insert(batch.position, batch.writes.iter().map(|admitted| admitted.write.id).collect());
                     batches.unapplied.extend(has_writes.then_some(batch.position));
                 }
             }
@@ -162,11 +178,11 @@ impl TailMonitor {
                 environment.require(Check::Rule("T4"), is_confirmed, description);
             }
             Effect::Send {
-                message: ServerMessage::Fenced { body: ServerBody::Acceptor(AcceptorRequest::TrimTail(trim)), .. },
+                message: ServerMessage::Fenced { epoch, body: ServerBody::Acceptor(AcceptorRequest::TrimTail(trim)) },
                 ..
             } => {
                 let is_sealed =
-                    register.get_committed_value().is_some_and(|value| trim.sealed <= value.archive.sealed.batch);
+                    register.get_branch_value(epoch.branch()).is_some_and(|value| trim.sealed <= value.archive.sealed.batch);
                 environment.require(
                     Check::Rule("D2"),
                     is_sealed,
@@ -178,18 +194,18 @@ impl TailMonitor {
     }
 
     pub(super) fn check_proposal(&self, environment: &mut Environment, parent: &RegisterValue, value: &RegisterValue) {
+        let (epoch, parent_epoch) = (value.version().epoch, parent.version().epoch);
         for extent in &value.extents {
             let mut positions = (extent.start.0..=extent.end.map_or(0, |end| end.batch.0)).map(BatchPosition);
             let is_placed = positions
-                .all(|position| self.count_holders(extent, position) >= extent.ensemble.data_count + 2 * FAULT_BOUND);
+                .all(|position| self.count_holders(epoch, extent, position) >= extent.ensemble.data_count + 2 * FAULT_BOUND);
             let description =
                 format_args!("{} is closed with a batch that has under k + 2f holders", Summary(&extent.id));
             environment.require(Check::Rule("S6"), is_placed, description);
         }
-        let (epoch, parent_epoch) = (value.version().epoch, parent.version().epoch);
         if let (Some(old), Some(new)) = (parent.extents.last(), value.extents.last())
             && epoch > parent_epoch
-            && epoch.generation == parent_epoch.generation
+            && epoch.branch() == parent_epoch.branch()
         {
             let cut = self.find_first_unwritten(new);
             let absent_count = count_members(old, |member| {
@@ -204,7 +220,7 @@ impl TailMonitor {
     fn pop_saved_batch(&mut self, register: &RegisterMonitor, epoch: Epoch) -> Option<BatchPosition> {
         let position = self.batches.get_mut(&epoch)?.unapplied.pop_front()?;
         let extent = register.get_last_proposal(epoch)?.extents.iter().find(|extent| extent.contains(position))?;
-        (self.count_holders(extent, position) >= extent.ensemble.write_quorum).then_some(position)
+        (self.count_holders(epoch, extent, position) >= extent.ensemble.write_quorum).then_some(position)
     }
 
     fn iter_batches(
@@ -223,7 +239,14 @@ impl TailMonitor {
         self.holders.get(&(extent.id, position))?.get(&member).copied()
     }
 
-    fn count_holders(&self, extent: &Extent, position: BatchPosition) -> usize {
-        self.holders.get(&(extent.id, position)).map_or(0, BTreeMap::len)
+    /// Counts the members that have told the server of `epoch` that they hold the batch. *Unknown* does not count.
+    fn count_holders(&self, epoch: Epoch, extent: &Extent, position: BatchPosition) -> usize {
+        if extent.id.epoch == epoch {
+            return self.acknowledgements.get(&(extent.id, position)).map_or(0, BTreeSet::len);
+        }
+        count_members(extent, |member| {
+            let mut inventories = self.inventories.get(&(epoch, extent.id, member)).into_iter().flatten();
+            inventories.any(|inventory| inventory.present.contains(position))
+        })
     }
 }

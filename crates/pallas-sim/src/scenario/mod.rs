@@ -13,6 +13,7 @@ mod store_faults;
 
 use std::time::Duration;
 
+use pallas_wire::ids::BranchId;
 use pallas_wire::quorum::FAULT_BOUND;
 use rand::Rng;
 use rand::seq::{SliceRandom, index};
@@ -153,8 +154,8 @@ impl World {
     fn drain_outboxes(&mut self) -> StageResult {
         self.environment.print_trace(format_args!("stage: healing all devices"));
         self.network.cuts.clear();
-        let mut generation = None;
-        while generation.replace(self.get_generation()) != generation {
+        let mut branch = None;
+        while branch.replace(self.get_branch()) != branch {
             self.save_and_read(&self.list_surviving_devices())?;
         }
         // A revoked device keeps its writes in its outbox (rule I4).
@@ -162,8 +163,8 @@ impl World {
             self.devices.iter().filter(|node| node.is_revoked).flat_map(|node| node.storage.list_outbox()),
         );
         self.history.waive_writes(|id, _, _| blocked.contains(&id));
-        let generation = self.get_generation();
-        self.history.check_completeness(&mut self.environment, generation);
+        let branch = self.get_branch();
+        self.history.check_completeness(&mut self.environment, branch);
         Ok(self.run_for(Duration::ZERO)?)
     }
 
@@ -263,7 +264,7 @@ impl World {
 
     /// Within the bound, the site must recover without an order, whatever [`Self::can_rebuild`] says.
     fn is_within_fault_bound(&self) -> bool {
-        (self.environment.settings.destructible_devices.len() <= FAULT_BOUND && self.signed_generation == 0)
+        (self.environment.settings.destructible_devices.len() <= FAULT_BOUND && self.signed_generations.is_empty())
             || self.monitor.register.get_committed_value().is_none()
     }
 
@@ -272,7 +273,7 @@ impl World {
         devices.iter().copied().filter(|&index| !self.devices[index].is_revoked).collect()
     }
 
-    fn get_generation(&self) -> u16 {
-        self.monitor.register.get_committed_value().map_or(0, |value| value.version().epoch.generation)
+    fn get_branch(&self) -> BranchId {
+        self.monitor.register.get_committed_value().map_or(0, |value| value.version().epoch.branch())
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use pallas_codec::entry::WriteId;
 use pallas_wire::ids::Member;
 use pallas_wire::register::RegisterValue;
 use pallas_wire::stripe::HolderId;
@@ -21,11 +22,7 @@ impl World {
     pub(super) fn can_rebuild(&self, devices: &[usize]) -> bool {
         let members: BTreeSet<Member> = devices.iter().map(|&index| self.devices[index].member).collect();
         let is_present = |member: &Member| members.contains(member);
-        let Some(committed) = self.monitor.register.get_committed_value() else { return false };
-        // Once a device has promised a later generation, only an order leads on.
-        let mut epochs =
-            devices.iter().filter_map(|&index| Some(self.devices[index].machine()?.acceptor().known_epochs()));
-        epochs.all(|epochs| epochs.highest.generation <= committed.version().epoch.generation)
+        self.monitor.register.get_committed_value().is_some()
             && self.can_form_ensemble(devices)
             && self.monitor.register.iter_adoptable_values().all(|value| {
                 has_voter_quorum(&value.membership, is_present)
@@ -34,11 +31,24 @@ impl World {
             })
     }
 
+    pub(super) fn find_newest_value(&self, devices: &[usize]) -> Option<&RegisterValue> {
+        let values = devices.iter().filter_map(|&index| self.devices[index].machine()?.acceptor().accepted_value());
+        values.max_by_key(|value| value.version())
+    }
+
     /// Returns the newest value on `devices`, if a forced recovery from it must succeed.
     pub(super) fn find_forced_base(&self, devices: &[usize]) -> Option<RegisterValue> {
-        let values = devices.iter().filter_map(|&index| self.devices[index].machine()?.acceptor().accepted_value());
-        let newest = values.max_by_key(|value| value.version())?;
+        let newest = self.find_newest_value(devices)?;
         (self.can_form_ensemble(devices) && self.can_restore_archive(newest, devices)).then(|| newest.clone())
+    }
+
+    /// Lists the writes that `devices` can supply of `value`, which belongs to another branch.
+    pub(super) fn list_salvageable_writes(&self, value: &RegisterValue, devices: &[usize]) -> Vec<WriteId> {
+        let is_present = |member: &Member| devices.iter().any(|&index| self.devices[index].member == *member);
+        let mut write_ids = self.history.list_writes(value.version().epoch.branch(), value.archive.sealed.write);
+        write_ids.truncate(if self.can_restore_archive(value, devices) { usize::MAX } else { 0 });
+        write_ids.extend(value.extents.iter().flat_map(|extent| self.monitor.tail.list_decodable_writes(extent, is_present)));
+        write_ids
     }
 
     fn can_form_ensemble(&self, devices: &[usize]) -> bool {

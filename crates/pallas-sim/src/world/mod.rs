@@ -70,8 +70,8 @@ pub(crate) struct World {
     pub history: History,
     pub monitor: Monitor,
     pub fleet_key: SigningKey,
-    /// The generation of the last recovery order.
-    pub signed_generation: u16,
+    /// The generation of each recovery order.
+    pub signed_generations: Vec<u16>,
     pub site: Site,
     /// Each fault strikes within a few effects after the next server enters its phase.
     pub phase_faults: Vec<(Phase, Fault)>,
@@ -100,7 +100,7 @@ impl World {
             monitor: Monitor::default(),
             site: Site { fleet_key: fleet_key.public_key(), id: SiteId([1; 16]), name: "simulated".into() },
             fleet_key,
-            signed_generation: 0,
+            signed_generations: Vec::new(),
             phase_faults: Vec::new(),
             last_death_time: Duration::ZERO,
             has_workload: true,

@@ -116,7 +116,7 @@ impl World {
         self.environment.print_trace(format_args!("d{index} writes {producer:?}-{sequence} {}", Abbreviated(&changes)));
         self.history.submit_write(write_id, Some(index), self.devices[index].app.last_accepted_write, changes);
         let key = self.devices[index].member.device_key;
-        let committed = self.monitor.register.get_committed_value();
+        let committed = self.monitor.register.get_branch_value(0);
         let is_revoked = committed.is_some_and(|value| value.membership.revocations.contains(key));
         self.history.forbidden_writes.extend(is_revoked.then_some(write_id));
         Some(write_id)
@@ -155,9 +155,9 @@ impl World {
         let node = &mut self.devices[index];
         if let Event::Saved(receipt) = event {
             self.history.check_receipt(&mut self.environment, epoch, receipt);
-            let committed = self.monitor.register.get_committed_value();
+            let committed = self.monitor.register.get_branch_value(epoch.branch());
             let is_unsealed = committed.is_some_and(|value| {
-                value.version().epoch.generation == epoch.generation && value.archive.sealed.write < receipt.position
+                value.archive.sealed.write < receipt.position
             });
             if is_unsealed && self.history.is_required(receipt.write_id) {
                 let description = format_args!("d{index} has released the unsealed {:?}", receipt.write_id);

@@ -322,7 +322,7 @@ impl Site {
                 Ok(WorkOutput::Done)
             }
             (Workspace::Live, work) => run_work(&mut self.live, &DATA_KEY, work),
-            (Workspace::Scratch, work) => run_work(&mut self.scratch, &DATA_KEY, work),
+            (_, work) => run_work(&mut self.scratch, &DATA_KEY, work),
         }
     }
 

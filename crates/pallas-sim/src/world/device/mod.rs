@@ -9,6 +9,7 @@ use pallas_codec::entry::WriteId;
 use pallas_device_core::acceptor::AcceptorConfig;
 use pallas_device_core::storage::StorageError;
 use pallas_device_core::{Device, DeviceStatus, Event, Input, ReadId};
+use pallas_wire::client_message::ClientRequest;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::identity::Role;
 use pallas_wire::ids::{ConnectionId, Epoch, Member, StoreId};
@@ -238,6 +239,9 @@ impl World {
     }
 
     fn send_device_message(&mut self, index: usize, connection: ConnectionId, message: &DeviceMessage) {
+        if let DeviceMessage::Fenced { epoch, body: DeviceBody::Client(ClientRequest::Offer { writes, .. }) } = message {
+            self.history.offered_writes.extend(writes.iter().map(|write| (epoch.branch(), write.id)));
+        }
         let previous_root = self.monitor.get_committed_root();
         self.monitor.observe_device_message(&mut self.environment, self.devices[index].member, message);
         if self.monitor.get_committed_root() != previous_root {

@@ -1,5 +1,6 @@
 //! A server's disk, and the workers that run effects on it with random latencies.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,13 +8,13 @@ use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
 use pallas_server_core::archive::worker::{WorkResult, run_work};
-use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, Work, WorkError, WorkOutput, Workspace};
+use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, JobId, QueryFailure, Work, WorkError, WorkOutput, Workspace};
 use pallas_server_core::{Effect, Event, GenesisState, StoreEffect};
-use pallas_wire::ids::{BatchPosition, Epoch};
+use pallas_wire::ids::{BatchPosition, BranchId, Epoch};
 use rand::Rng;
 
 use super::ServerTask;
-use super::record_store::run_store_effect;
+use super::record_store::{run_query, run_store_effect};
 use crate::checks::{Check, History};
 use crate::environment::{Environment, Situation};
 use crate::world::trace::Abbreviated;
@@ -95,24 +96,30 @@ pub(super) struct Workers {
     /// Its files are on the [`ServerDisk`], except while work runs.
     pub live: MemoryWorkspace<LogEntry>,
     scratch: MemoryWorkspace<LogEntry>,
+    salvage: MemoryWorkspace<LogEntry>,
     /// The entries of a bulk load, which no read sees before their segment is installed.
     pub staged_entries: Vec<LogEntry>,
     /// When the last effect of each [`Queue`] runs.
     queue_end_times: [Duration; 3],
     failed_epoch: Option<Epoch>,
+    /// The branch of the epoch that started each job.
+    job_branches: BTreeMap<JobId, BranchId>,
     /// The length of the prefix of the log that the history has seen.
     published_length: usize,
 }
 
 impl Workers {
     pub fn new(entries_per_stripe: usize) -> Self {
-        let live = MemoryWorkspace::new(MemoryFiles::default(), entries_per_stripe);
+        let mut live = MemoryWorkspace::new(MemoryFiles::default(), entries_per_stripe);
+        live.run_query = |log, query| run_query(log, query).map_err(|error| QueryFailure(error.to_string()));
         Self {
             scratch: live.clone(),
+            salvage: live.clone(),
             live,
             staged_entries: Vec::new(),
             queue_end_times: [Duration::ZERO; 3],
             failed_epoch: None,
+            job_branches: BTreeMap::new(),
             published_length: 0,
         }
     }
@@ -121,6 +128,18 @@ impl Workers {
         match work {
             Work::CompareScratch if self.live.log.starts_with(&self.scratch.log) => Ok(WorkOutput::Done),
             Work::CompareScratch => Err(WorkError::from_cause("the drill restored another history")),
+            Work::DiscardScratch if workspace == Workspace::Salvage => {
+                self.salvage.files = MemoryFiles::default();
+                Ok(WorkOutput::Done)
+            }
+            work if workspace == Workspace::Salvage => {
+                match work {
+                    Work::ListStripes => self.salvage.files.stripes.extend(files.stripes.clone()),
+                    Work::InstallSegments(_) => self.salvage.log.clear(),
+                    _ => {}
+                }
+                run_work(&mut self.salvage, &DATA_KEY, work)
+            }
             Work::DiscardScratch => {
                 self.scratch = MemoryWorkspace::new(MemoryFiles::default(), 1);
                 Ok(WorkOutput::Done)
@@ -164,6 +183,9 @@ impl World {
     pub(super) fn queue_disk_effect(&mut self, index: usize, effect: Effect) {
         let (node, environment) = (&mut self.servers[index], &mut self.environment);
         let Some(process) = &mut node.process else { return };
+        if let Effect::Archive(ArchiveEffect::Run { job, .. }) = effect {
+            process.workers.job_branches.insert(job, process.machine.archive().epoch().branch());
+        }
         let queue = match &effect {
             Effect::Archive(ArchiveEffect::Run { work, .. }) => work.is_ordered().then_some(Queue::OrderedWork),
             Effect::Store { .. } => Some(Queue::RecordStore),
@@ -212,8 +234,13 @@ impl World {
             Effect::Archive(ArchiveEffect::Run { job, workspace, work }) => {
                 let payloads = if let Work::BuildMetadata(payloads) = &work { payloads.clone() } else { Vec::new() };
                 let result = workers.run_work(&mut disk.files, workspace, work);
-                if let Ok(WorkOutput::Built { stripes, .. }) = &result {
-                    self.monitor.archive.record_metadata(stripes, payloads);
+                let branch = workers.job_branches[&job];
+                match &result {
+                    Ok(WorkOutput::Built { stripes, .. }) => self.monitor.archive.record_stripes(branch, stripes, payloads),
+                    Ok(WorkOutput::Planned { result: Ok(writes), .. }) => {
+                        self.history.salvaged_writes.extend(writes.iter().map(|admitted| (branch, admitted.write.id)));
+                    }
+                    _ => {}
                 }
                 Event::Archive(ArchiveEvent::Finished { job, result })
             }

@@ -81,7 +81,7 @@ fn list_last_writes(log: &[LogEntry], is_included: impl Fn(&ProducerId) -> bool)
     last_writes.into_values().collect()
 }
 
-fn run_query(log: &[LogEntry], query: Query) -> Result<QueryResult, QueryError> {
+pub(super) fn run_query(log: &[LogEntry], query: Query) -> Result<QueryResult, QueryError> {
     let read_record = |key: &RecordKey| {
         replay_record(log, key).to_record().map(|state| Record {
             id: key.id.clone(),
@@ -89,16 +89,20 @@ fn run_query(log: &[LogEntry], query: Query) -> Result<QueryResult, QueryError> 
             version: state.version,
         })
     };
-    let get_entries_after = |after: WritePosition| log.get(after.0 as usize..).unwrap_or_default();
+    let get_entries_after = |after: WritePosition| &log[log.partition_point(|entry| entry.position <= after)..];
+    let list_entries = |after, is_listed: &dyn Fn(&RecordKey) -> bool| {
+        let items = get_entries_after(after).iter().filter(|entry| is_listed(&entry.key)).cloned().collect();
+        QueryResult::Entries(Page { items, next: None })
+    };
     let list_changed_keys = |collection: &str, prefix: &str, after: WritePosition| {
         let keys = get_entries_after(after).iter().map(|entry| &entry.key);
         BTreeSet::from_iter(keys.filter(|key| key.collection == collection && key.id.starts_with(prefix))).into_iter()
     };
     Ok(match query {
         Query::Get { key } => QueryResult::Record(read_record(&key)),
-        Query::Changes { after, .. } => {
-            QueryResult::Entries(Page { items: get_entries_after(after).to_vec(), next: None })
-        }
+        Query::Changes { filter, after, .. } => list_entries(after, &|key| filter.matches_key(key)),
+        Query::History { key, after, .. } => list_entries(after, &|other| *other == key),
+        Query::Receipt(write_id) => QueryResult::Receipt(find_receipt(log, write_id)),
         Query::List { collection, prefix, after: None, as_of: None, .. } => {
             let keys = list_changed_keys(&collection, &prefix, WritePosition(0));
             QueryResult::Records(Page { items: keys.filter_map(read_record).collect(), next: None })
