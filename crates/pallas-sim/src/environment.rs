@@ -83,7 +83,7 @@ impl Environment {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         Self {
             now: Duration::ZERO,
-            settings: Settings::generate(&mut rng),
+            settings: Settings::generate(&mut rng, options),
             rng,
             options,
             is_faulty: true,

@@ -34,6 +34,9 @@ struct Arguments {
     /// Check only what clients can see, and no internal invariant.
     #[arg(long, global = true)]
     promises_only: bool,
+    /// End every seed with a flood and a forced recovery.
+    #[arg(long, global = true)]
+    floods: bool,
     /// The number of threads. The default is one for each core.
     #[arg(long, global = true, default_value_t = 0, hide_default_value = true)]
     jobs: usize,
@@ -59,7 +62,7 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, seeds, trace, mutation, promises_only, jobs } = Arguments::parse();
+    let Arguments { command, seeds, trace, mutation, promises_only, floods, jobs } = Arguments::parse();
     if !SUPPORTS_MUTATIONS && (mutation.is_some() || matches!(command, Some(Command::Mutations))) {
         eprintln!("error: a release build has no mutations; use `cargo run --profile simulation -p pallas-sim`");
         return ExitCode::FAILURE;
@@ -77,7 +80,7 @@ fn main() -> ExitCode {
     if !trace {
         std::thread::spawn(exit_on_stuck_seed);
     }
-    let options = Options { bug: mutation, is_tracing: trace, is_promises_only: promises_only };
+    let options = Options { bug: mutation, is_tracing: trace, is_promises_only: promises_only, is_flood_forced: floods };
     let is_success = match command {
         None => run_campaign(seeds, |seed| run_seed(seed, options)),
         Some(Command::Fuzz) => run_campaign(seeds, |seed| run_fuzz_seed(seed, options)),

@@ -21,6 +21,8 @@ pub struct Options {
     pub is_tracing: bool,
     /// Ignores violations of internal invariants, which shows whether a bug reaches the clients.
     pub is_promises_only: bool,
+    /// Gives every seed a forced recovery, which otherwise one in twelve has.
+    pub is_flood_forced: bool,
 }
 
 /// A deliberate bug that the checks must catch.
@@ -95,8 +97,8 @@ impl Settings {
         self.fragment_capacity_bytes.start >= 1 << 29
     }
 
-    pub fn generate(rng: &mut impl Rng) -> Self {
-        let ends_with_flood = rng.random_bool(0.08);
+    pub fn generate(rng: &mut impl Rng, options: Options) -> Self {
+        let ends_with_flood = rng.random_bool(0.08) || options.is_flood_forced;
         // Only a stripe with about 20 holders is wide enough to be narrowed.
         let is_storage_scarce = rng.random_bool(0.02);
         let device_count = if ends_with_flood || is_storage_scarce {

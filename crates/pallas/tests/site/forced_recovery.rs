@@ -9,7 +9,7 @@ const TABLET_COUNT: usize = 7;
 const PHONE_COUNT: usize = 8;
 
 /// The first 7 devices stay the voters and the ensemble, and only [`seal_log`] starts a seal.
-const SERVER_ARGUMENTS: &str =
+pub const SERVER_ARGUMENTS: &str =
     "--seal-interval 1h --seal-size 100kB --max-voters 7 --max-ensemble 7 --merge-policy time-ordered";
 
 fn list_names(members: &Value) -> Vec<&str> {
@@ -19,20 +19,23 @@ fn list_names(members: &Value) -> Vec<&str> {
 }
 
 /// Saves a write that fills the tail, and returns its position once it is sealed.
-fn seal_log(server: &Node, device: &Node) -> Value {
+pub fn seal_log(server: &Node, device: &Node) -> Value {
     let mut receipt = device.save_write("PUT", "scans/large", &json!({"data": "x".repeat(100_000)}));
     server.wait_until_sealed();
     receipt["position"].take()
 }
 
-fn start_connected_spare(site: &mut Site, device_count: usize) -> Node {
+pub fn start_connected_spare(site: &mut Site, device_count: usize) -> Node {
     let spare = site.start_spare("spare");
     wait_until("every device is connected", || spare.get_status()["connected_device_count"] == device_count);
     spare
 }
 
 /// Has the spare's request signed, into the file `order`.
-fn create_order(site: &Site) {
+pub fn create_order(site: &Site) {
+    for name in ["request", "order"] {
+        let _ = std::fs::remove_file(site.get_path(name));
+    }
     wait_until("the spare has found a register value", || {
         site.create_command("restore request --data-dir spare --output request").output().unwrap().status.success()
     });

@@ -1,12 +1,14 @@
 //! Tests that run whole sites of real `pallas` processes, through the command line and the HTTP APIs.
 
 mod bad_input;
+mod branches;
 mod compatibility;
 mod device_faults;
 mod device_library;
 mod device_openapi;
 mod enrolment;
 mod forced_recovery;
+mod handover;
 mod harness;
 mod import_export;
 mod quick_start;

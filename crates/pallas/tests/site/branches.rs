@@ -1,0 +1,147 @@
+//! Devices that a recovery order gave up come back, with a history of their own or with stripes that were lost.
+
+use serde_json::{Value, json};
+
+use crate::forced_recovery::{SERVER_ARGUMENTS, create_order, seal_log, start_connected_spare};
+use crate::harness::{Node, Site, wait_for_value, wait_until};
+
+const GROUP_SIZE: usize = 7;
+
+fn start_phones(site: &mut Site, count: usize) -> Vec<Node> {
+    (0..count).map(|_| site.start_device("")).collect()
+}
+
+/// Afterwards only the stripes have the writes of `author`.
+fn seal_and_release(server: &Node, author: &Node) {
+    seal_log(server, author);
+    wait_until("the outbox is empty", || author.get_status()["outbox_writes"] == 0);
+}
+
+fn force_recovery(site: &Site) {
+    create_order(site);
+    site.run_command("restore force order --data-dir spare");
+}
+
+/// Gives the spare an order under which it cannot serve, and returns once `condition` holds for its status.
+fn force_blocked_recovery(site: &Site, spare: &Node, condition: impl Fn(&Value) -> bool) {
+    create_order(site);
+    let mut command = site.create_command("restore force order --data-dir spare").spawn().unwrap();
+    wait_until("the order has taken effect", || condition(&spare.get_status()));
+    command.kill().unwrap();
+    command.wait().unwrap();
+}
+
+fn wait_for_salvaged_branch(server: &Node) -> Value {
+    wait_for_value("the branch is salvaged", || {
+        let branches = server.get_status()["branches"].take();
+        Some(branches[0].clone()).filter(|branch| branch["is_salvaged"] == true && branches[1].is_null())
+    })
+}
+
+#[test]
+fn rejoin_keeps_the_writes_and_revocations_of_both_branches() {
+    let (mut site, mut primary, mut tablets) = Site::start_with_server_arguments(GROUP_SIZE, SERVER_ARGUMENTS);
+    let mut phones = start_phones(&mut site, GROUP_SIZE);
+    phones.iter().for_each(|phone| phone.wait_for_state("online"));
+    for key in ["stock/ors", "patients/replaced", "patients/patched", "patients/deleted"] {
+        tablets[0].save_write("PUT", key, &json!({"count": 0}));
+    }
+    seal_and_release(&primary, &tablets[0]);
+    primary.kill();
+    tablets.iter_mut().for_each(Node::kill);
+
+    let mut spare = start_connected_spare(&mut site, GROUP_SIZE);
+    force_recovery(&site);
+    phones[0].save_write("POST", "stock/ors/increment", &json!({"count": 1}));
+    phones[0].save_write("PUT", "patients/replaced", &json!({"branch": "new"}));
+    phones[0].save_write("PATCH", "patients/patched", &json!({"ward": 2}));
+    phones[0].save_write("DELETE", "patients/deleted", &Value::Null);
+    spare.kill();
+    phones.iter_mut().for_each(Node::kill);
+
+    primary.start();
+    tablets.iter_mut().for_each(Node::start);
+    let author = &tablets[0];
+    author.save_write("POST", "stock/ors/increment", &json!({"count": 10}));
+    author.save_write("PUT", "patients/replaced", &json!({"branch": "old"}));
+    author.save_write("PATCH", "patients/patched", &json!({"allergy": "none"}));
+    author.save_write("PUT", "patients/deleted", &json!({"branch": "old"}));
+    for (method, value) in [("PUT", json!({"step": 1})), ("PUT", json!({"step": 2})), ("PATCH", json!({"ward": 3}))] {
+        author.save_write(method, "patients/created", &value);
+    }
+    site.run_command(&format!("revoke {} --fleet-dir fleet --site north --data-dir primary", phones[6].name));
+    seal_and_release(&primary, author);
+    primary.kill();
+
+    spare.start();
+    phones.iter_mut().for_each(Node::start);
+    let branch = wait_for_salvaged_branch(&spare);
+    assert_eq!([&branch["is_fork"], &branch["salvaged_write_count"], &branch["conflict_count"]], [&json!(true), &json!(8), &json!(2)]);
+    assert_eq!(spare.get_status()["revoked_keys"].as_array().unwrap().len(), 1);
+
+    spare.kill();
+    let _next_spare = site.start_spare("next-spare");
+    for (key, expected) in [
+        ("stock/ors", json!({"count": 11})),
+        ("patients/replaced", json!({"branch": "new"})),
+        ("patients/patched", json!({"count": 0, "ward": 2, "allergy": "none"})),
+        ("patients/deleted", Value::Null),
+        ("patients/created", json!({"step": 2, "ward": 3})),
+    ] {
+        assert_eq!(phones[0].read_confirmed(key), expected, "{key}");
+    }
+    let conflicts = phones[0].retry_get("/v1/conflicts").1.to_string();
+    assert_eq!(conflicts.matches(r#"{"branch":"old"}"#).count(), 2, "{conflicts}");
+}
+
+#[test]
+fn stripes_that_an_order_gave_up_are_salvaged_when_their_holders_return() {
+    let (mut site, mut primary, mut tablets) = Site::start_with_server_arguments(GROUP_SIZE, SERVER_ARGUMENTS);
+    tablets[0].save_write("PUT", "patients/lost", &json!({"step": 1}));
+    tablets[0].save_write("PUT", "patients/replaced", &json!({"step": 1}));
+    seal_and_release(&primary, &tablets[0]);
+    // A server repairs nothing in its first 30 s, so the phones get only the second segment.
+    primary.kill();
+    let phones = start_phones(&mut site, GROUP_SIZE);
+    primary.start();
+    phones.iter().for_each(|phone| phone.wait_for_state("online"));
+    phones[0].save_write("PUT", "patients/replaced", &json!({"step": 2}));
+    seal_log(&primary, &phones[0]);
+    primary.kill();
+    tablets.iter_mut().for_each(Node::kill);
+
+    let spare = start_connected_spare(&mut site, GROUP_SIZE);
+    force_blocked_recovery(&site, &spare, |status| {
+        status["archive"]["restore"]["blocked_stripe_count"].as_u64() > Some(0) && !status["forced_recoveries"][0].is_null()
+    });
+    force_recovery(&site);
+    assert_eq!(phones[0].read_confirmed("patients/lost"), Value::Null);
+    seal_log(&spare, &phones[0]);
+
+    tablets.iter_mut().for_each(Node::start);
+    assert_eq!(wait_for_salvaged_branch(&spare)["is_fork"], false);
+    assert_eq!(phones[0].read_confirmed("patients/lost"), json!({"step": 1}));
+    assert_eq!(phones[0].read_confirmed("patients/replaced"), json!({"step": 2}));
+}
+
+#[test]
+fn phone_that_saw_an_abandoned_order_rejoins_the_site() {
+    let (mut site, mut primary, mut tablets) = Site::start_with_server_arguments(GROUP_SIZE, SERVER_ARGUMENTS);
+    let mut phone = site.start_device("");
+    phone.wait_for_state("online");
+    seal_and_release(&primary, &tablets[0]);
+    primary.kill();
+    tablets.iter_mut().for_each(Node::kill);
+    let spare = start_connected_spare(&mut site, 1);
+    force_blocked_recovery(&site, &spare, |_| phone.get_status()["epoch"].as_u64() > Some(1 << 32));
+    drop(spare);
+    phone.kill();
+
+    primary.start();
+    tablets.iter_mut().for_each(Node::start);
+    tablets[0].save_write("PUT", "patients/later", &json!({"step": 1}));
+    phone.start();
+    phone.save_write("PATCH", "patients/later", &json!({"ward": 2}));
+    assert_eq!(tablets[1].read_confirmed("patients/later"), json!({"step": 1, "ward": 2}));
+    assert_eq!(primary.get_status()["forced_recoveries"], json!([]));
+}
