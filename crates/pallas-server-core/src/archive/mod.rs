@@ -382,11 +382,9 @@ impl Archive {
                 lost_stripes::give_up_permitted_stripes(context, restore, &self.permitted_losses);
             }
             Phase::RestoreFailed { retry_at } => {
-                if self.restore_failure_count < MAX_RESTORE_FAILURES && context.is_due(*retry_at) {
+                if context.is_due(*retry_at) {
                     self.restore_failure_count += 1;
-                    if self.restore_failure_count < MAX_RESTORE_FAILURES {
-                        self.start_restore(now, presence);
-                    }
+                    self.start_restore(now, presence);
                 }
             }
             Phase::Serving(maintenance) => maintenance.run_due_work(context),

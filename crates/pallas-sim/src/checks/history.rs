@@ -54,6 +54,8 @@ struct Log {
     observed_position: WritePosition,
     /// Whether a server has continued this log after an order had started a later branch.
     is_forked: bool,
+    /// The length of the prefix that was sealed when an order first started or left this branch.
+    shared_length: usize,
 }
 
 impl Log {
@@ -124,6 +126,9 @@ impl History {
         {
             log.push_entry(epoch, entry);
         }
+        log.shared_length = log.entries.len();
+        let parent = self.logs.entry(epoch.branch()).or_default();
+        parent.shared_length = if parent.shared_length == 0 { log.shared_length } else { parent.shared_length.min(log.shared_length) };
         self.waive_writes(|id, _, _| !log.first_indexes.contains_key(&id) && !outbox_writes.contains(&id));
         self.logs.insert(branch, log);
     }
@@ -215,6 +220,12 @@ impl History {
         entries.take(position.0 as usize).map(|entry| entry.write_id).collect()
     }
 
+    /// Iterates over the entries of the branches that have been served concurrently with `branch`.
+    pub fn iter_forked_entries(&self, branch: BranchId) -> impl Iterator<Item = &LogEntry> {
+        let logs = self.logs.iter().skip_while(|(_, log)| !log.is_forked);
+        logs.filter(move |&(&id, _)| id != branch).flat_map(|(_, log)| &log.entries[log.shared_length.min(log.entries.len())..])
+    }
+
     pub fn is_logged(&self, branch: BranchId, id: WriteId) -> bool {
         self.logs.get(&branch).is_some_and(|log| log.first_indexes.contains_key(&id))
     }
@@ -302,8 +313,7 @@ impl History {
             |record: RecordView| serde_json::from_slice::<serde_json::Value>(&record.value).ok()?["count"].as_u64();
         let actual = record.and_then(parse_count).unwrap_or(0) as usize;
         // A write that a concurrent branch has sealed is out of sight from the rejoin until its salvage.
-        let mut forks = self.logs.iter().filter(|&(&id, _)| id != branch && self.logs.range(..=id).any(|(_, log)| log.is_forked));
-        let is_forked = forks.any(|(_, log)| log.entries.iter().any(|entry| entry.key == *key));
+        let is_forked = self.iter_forked_entries(branch).any(|entry| entry.key == *key);
         let expected = if is_forked { 0 } else { read.accepted_count }..=self.iter_obligations(key).count();
         let description = format_args!("counter {} reads {actual}, expected {expected:?}", key.id);
         environment.require(Check::OrderAndOwnWrites, expected.contains(&actual), description);

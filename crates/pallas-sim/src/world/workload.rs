@@ -159,7 +159,9 @@ impl World {
             let is_unsealed = committed.is_some_and(|value| {
                 value.archive.sealed.write < receipt.position
             });
-            if is_unsealed && self.history.is_required(receipt.write_id) {
+            // The device may have released it under a seal of a concurrent branch.
+            let is_forked = self.history.iter_forked_entries(epoch.branch()).any(|entry| entry.write_id == receipt.write_id);
+            if is_unsealed && !is_forked && self.history.is_required(receipt.write_id) {
                 let description = format_args!("d{index} has released the unsealed {:?}", receipt.write_id);
                 self.environment.require(
                     Check::Rule("W3"),

@@ -193,7 +193,7 @@ impl Maintenance {
             }
             Purpose::Merge { positions, .. } => {
                 let placed = PlacedSegment { segment: create_segment(positions), new_stripes };
-                self.merger.finish_merge(context, &self.manifest, placed)
+                self.merger.finish_merge(context, &self.manifest, &self.jobs, placed)
             }
             Purpose::Repair { originals } => repair::finish_repair(&originals, &new_stripes),
         };

@@ -10,7 +10,7 @@ use pallas_wire::client_message::ReadAnswer;
 use pallas_wire::identity::{Peer, Role};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::ServerMessage;
-use pallas_wire::query::{QueryAnswer, QueryResult};
+use pallas_wire::query::{Page, Query, QueryAnswer, QueryResult};
 use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, Receipt};
 
@@ -51,7 +51,15 @@ impl ServerNode {
             archive: ArchiveConfig { max_voter_count, max_ensemble_size: 8, ..ArchiveConfig::default() },
             random_seed: [index; 32],
         };
-        let workspace = MemoryWorkspace::new(MemoryFiles::default(), ENTRIES_PER_STRIPE);
+        let mut workspace = MemoryWorkspace::new(MemoryFiles::default(), ENTRIES_PER_STRIPE);
+        // The scenarios test the order of write ids, so no record has a value or a history.
+        workspace.run_query = |log, query| {
+            Ok(match query {
+                Query::Receipt(id) => QueryResult::Receipt(find_receipts(log, &[id]).pop()),
+                Query::Get { .. } => QueryResult::Record(None),
+                _ => QueryResult::Entries(Page { items: Vec::new(), next: None }),
+            })
+        };
         Self { machine: Server::new(now, config), peer, disk, workspace, stop_reason: None }
     }
 
@@ -110,10 +118,10 @@ impl ServerNode {
                 assert_eq!(first_position.0, log.len() as u64 + 1);
                 let ids: Vec<WriteId> = writes.iter().map(|admitted| admitted.write.id).collect();
                 log.extend(writes);
-                StoreEvent::Applied(self.find_receipts(&ids))
+                StoreEvent::Applied(find_receipts(log, &ids))
             }
             StoreEffect::FindReceipts(lookup) => {
-                StoreEvent::ReceiptsFound { receipts: self.find_receipts(&lookup.write_ids), lookup }
+                StoreEvent::ReceiptsFound { receipts: find_receipts(log, &lookup.write_ids), lookup }
             }
             StoreEffect::Answer { connection, request, is_confirmed, .. } => {
                 let position = WritePosition(log.len() as u64);
@@ -126,14 +134,14 @@ impl ServerNode {
             }
         }
     }
+}
 
-    fn find_receipts(&self, ids: &[WriteId]) -> Vec<Receipt> {
-        let matches = (1..).zip(&self.workspace.log).filter(|(_, admitted)| ids.contains(&admitted.write.id));
+fn find_receipts(log: &[AdmittedWrite], ids: &[WriteId]) -> Vec<Receipt> {
+        let matches = (1..).zip(log).filter(|(_, admitted)| ids.contains(&admitted.write.id));
         let create_receipt = |(position, admitted): (u64, &AdmittedWrite)| Receipt {
             write_id: admitted.write.id,
             position: WritePosition(position),
             outcome: if admitted.is_refused { Outcome::Refused } else { Outcome::Applied },
         };
         matches.map(create_receipt).collect()
-    }
 }
