@@ -17,6 +17,13 @@ fn seal_and_release(server: &Node, author: &Node) {
     wait_until("the outbox is empty", || author.get_status()["outbox_writes"] == 0);
 }
 
+/// An idle device that is no voter takes half a minute to notice that its server has died.
+fn start_spare_for(site: &mut Site, devices: &mut [Node]) -> Node {
+    devices.iter_mut().for_each(Node::kill);
+    devices.iter_mut().for_each(Node::start);
+    start_connected_spare(site, devices.len())
+}
+
 fn force_recovery(site: &Site) {
     create_order(site);
     site.run_command("restore force order --data-dir spare");
@@ -50,7 +57,7 @@ fn rejoin_keeps_the_writes_and_revocations_of_both_branches() {
     primary.kill();
     tablets.iter_mut().for_each(Node::kill);
 
-    let mut spare = start_connected_spare(&mut site, GROUP_SIZE);
+    let mut spare = start_spare_for(&mut site, &mut phones);
     force_recovery(&site);
     phones[0].save_write("POST", "stock/ors/increment", &json!({"count": 1}));
     phones[0].save_write("PUT", "patients/replaced", &json!({"branch": "new"}));
@@ -102,7 +109,7 @@ fn stripes_that_an_order_gave_up_are_salvaged_when_their_holders_return() {
     seal_and_release(&primary, &tablets[0]);
     // A server repairs nothing in its first 30 s, so the phones get only the second segment.
     primary.kill();
-    let phones = start_phones(&mut site, GROUP_SIZE);
+    let mut phones = start_phones(&mut site, GROUP_SIZE);
     primary.start();
     phones.iter().for_each(|phone| phone.wait_for_state("online"));
     phones[0].save_write("PUT", "patients/replaced", &json!({"step": 2}));
@@ -110,7 +117,7 @@ fn stripes_that_an_order_gave_up_are_salvaged_when_their_holders_return() {
     primary.kill();
     tablets.iter_mut().for_each(Node::kill);
 
-    let spare = start_connected_spare(&mut site, GROUP_SIZE);
+    let spare = start_spare_for(&mut site, &mut phones);
     force_blocked_recovery(&site, &spare, |status| {
         status["archive"]["restore"]["blocked_stripe_count"].as_u64() > Some(0) && !status["forced_recoveries"][0].is_null()
     });
@@ -132,7 +139,7 @@ fn phone_that_saw_an_abandoned_order_rejoins_the_site() {
     seal_and_release(&primary, &tablets[0]);
     primary.kill();
     tablets.iter_mut().for_each(Node::kill);
-    let spare = start_connected_spare(&mut site, 1);
+    let spare = start_spare_for(&mut site, std::slice::from_mut(&mut phone));
     force_blocked_recovery(&site, &spare, |_| phone.get_status()["epoch"].as_u64() > Some(1 << 32));
     drop(spare);
     phone.kill();
