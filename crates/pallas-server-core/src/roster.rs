@@ -203,7 +203,11 @@ impl Roster {
         contact.ping = Some(Ping { sent_at: context.now, deadline });
         contact.heartbeat_sent_at.get_or_insert(context.now);
         contact.next_heartbeat_at = context.now + HEARTBEAT_INTERVAL;
-        self.send_request(context, member, AcceptorRequest::Heartbeat { has_quorum: self.has_quorum, is_restore_blocked: self.is_restore_blocked });
+        self.send_request(
+            context,
+            member,
+            AcceptorRequest::Heartbeat { has_quorum: self.has_quorum, is_restore_blocked: self.is_restore_blocked },
+        );
     }
 
     /// Drops `body` if `member` is not connected.

@@ -80,7 +80,8 @@ fn main() -> ExitCode {
     if !trace {
         std::thread::spawn(exit_on_stuck_seed);
     }
-    let options = Options { bug: mutation, is_tracing: trace, is_promises_only: promises_only, is_flood_forced: floods };
+    let options =
+        Options { bug: mutation, is_tracing: trace, is_promises_only: promises_only, is_flood_forced: floods };
     let is_success = match command {
         None => run_campaign(seeds, |seed| run_seed(seed, options)),
         Some(Command::Fuzz) => run_campaign(seeds, |seed| run_fuzz_seed(seed, options)),

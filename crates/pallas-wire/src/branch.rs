@@ -105,7 +105,9 @@ impl RegisterValue {
             fork_position,
             archive: other.archive.clone(),
             extents: other.extents.iter().chain(quarantined_extents).cloned().collect(),
-            missing_ranges: Vec::from_iter((fork_position < sealed).then(|| WritePosition(fork_position.0 + 1)..=sealed)),
+            missing_ranges: Vec::from_iter(
+                (fork_position < sealed).then(|| WritePosition(fork_position.0 + 1)..=sealed),
+            ),
             lost_stripes: None,
             counts: SalvageCounts::default(),
         });
@@ -142,7 +144,8 @@ impl RegisterValue {
 
     fn list_epoch_starts(&self) -> Vec<EpochStart> {
         let reports = self.loss_reports.iter();
-        let forced_starts = reports.map(|report| EpochStart { epoch: report.epoch, restore_point: report.restore_point });
+        let forced_starts =
+            reports.map(|report| EpochStart { epoch: report.epoch, restore_point: report.restore_point });
         forced_starts.chain(self.epoch_history.iter().copied()).collect()
     }
 }

@@ -223,8 +223,12 @@ impl Acceptor {
             AcceptorRequest::Claim { .. } | AcceptorRequest::Certify(_) => None,
             AcceptorRequest::Heartbeat { has_quorum, is_restore_blocked } => {
                 let server_key = self.sessions[&connection].peer.key;
-                self.quorum_contact =
-                    has_quorum.then_some(QuorumContact { candidate: claim.candidate, server_key, shown_at: now, is_restore_blocked });
+                self.quorum_contact = has_quorum.then_some(QuorumContact {
+                    candidate: claim.candidate,
+                    server_key,
+                    shown_at: now,
+                    is_restore_blocked,
+                });
                 Some(AcceptorResponse::Heartbeat)
             }
             AcceptorRequest::Accept(value) => Some(self.accept_value(storage, value)?),

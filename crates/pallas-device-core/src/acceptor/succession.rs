@@ -31,7 +31,9 @@ pub(super) struct QuorumContact {
 impl QuorumContact {
     fn allows_pre_vote(&self, now: Instant, probe: &Probe, server_key: PublicKey) -> bool {
         let timeout = if server_key == self.server_key { RESTART_CONTACT_TIMEOUT } else { QUORUM_CONTACT_TIMEOUT };
-        probe.candidate == self.candidate || now - self.shown_at >= timeout || (self.is_restore_blocked && probe.challenges_blocked_server)
+        probe.candidate == self.candidate
+            || now - self.shown_at >= timeout
+            || (self.is_restore_blocked && probe.challenges_blocked_server)
     }
 }
 

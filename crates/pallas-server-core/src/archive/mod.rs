@@ -43,8 +43,8 @@ use self::maintenance::Maintenance;
 pub use self::manifest::{Manifest, Segment};
 pub use self::prefetch::Prefetcher;
 pub use self::replay::{QueryFailure, Replay, SalvagedWrite};
-pub use self::salvage::Salvager;
 use self::restore::{Restore, RestorePurpose};
+pub use self::salvage::Salvager;
 use self::status::HolderStatus;
 pub use self::status::{ArchiveStatus, RestoreStatus};
 use crate::membership::presence::Presence;
@@ -168,12 +168,10 @@ impl Archive {
         let holder = member.into();
         presence.set_offline(now, holder);
         self.salvager.iter_pullers().for_each(|puller| puller.on_offline(presence, holder));
-        self.handle_input(now, presence, |context, phase| {
-            match phase {
-                Phase::Restoring(restore) => restore.puller.on_offline(context.presence, holder),
-                Phase::Serving(maintenance) => maintenance.on_offline(context, holder),
-                Phase::Idle | Phase::RestoreFailed { .. } => {}
-            }
+        self.handle_input(now, presence, |context, phase| match phase {
+            Phase::Restoring(restore) => restore.puller.on_offline(context.presence, holder),
+            Phase::Serving(maintenance) => maintenance.on_offline(context, holder),
+            Phase::Idle | Phase::RestoreFailed { .. } => {}
         });
     }
 

@@ -56,8 +56,7 @@ impl Server {
         };
         let memberships = [self.discovery.membership.as_deref(), Some(&newest.membership)];
         let has_quorum = memberships.iter().flatten().all(|membership| membership.has_quorum(is_counted));
-        if request.is_none_or(|request| !request.excludes_version(newest.version())) && has_quorum
-        {
+        if request.is_none_or(|request| !request.excludes_version(newest.version())) && has_quorum {
             RareState::NewerBaseAdopted.record();
             self.end_leadership();
             self.election = Election::start_pre_vote(self.context.now, &mut self.discovery, false);

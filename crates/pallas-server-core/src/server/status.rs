@@ -13,7 +13,8 @@ use crate::archive::Archive;
 use crate::archive::status::HolderStatus;
 use crate::leadership::Leadership;
 use crate::status::{
-    BranchStatus, ForcedRecoveryStatus, NeededDevices, ServerState, ServerStatus, find_needed_voters, list_member_statuses,
+    BranchStatus, ForcedRecoveryStatus, NeededDevices, ServerState, ServerStatus, find_needed_voters,
+    list_member_statuses,
 };
 
 impl ForcedRecoveryStatus {
@@ -58,14 +59,16 @@ impl Server {
     fn get_branch_status(&self, now: Instant, branch: &Branch) -> Option<BranchStatus> {
         let (archive, is_salvaged) = (&self.context.archive, branch.missing_ranges.is_empty());
         let counts = branch.counts + archive.salvager().get_counts(branch.version);
-        (!is_salvaged || counts.write_count > 0 || branch.archive.sealed.write > branch.fork_position).then(|| BranchStatus {
-            epoch: branch.version.epoch.into(),
-            is_fork: !branch.is_base(),
-            fork_position: branch.fork_position,
-            is_salvaged,
-            salvaged_write_count: counts.write_count,
-            conflict_count: counts.conflict_count,
-            needed_devices: archive.list_salvage_devices(now, &self.context.presence, branch.version),
+        (!is_salvaged || counts.write_count > 0 || branch.archive.sealed.write > branch.fork_position).then(|| {
+            BranchStatus {
+                epoch: branch.version.epoch.into(),
+                is_fork: !branch.is_base(),
+                fork_position: branch.fork_position,
+                is_salvaged,
+                salvaged_write_count: counts.write_count,
+                conflict_count: counts.conflict_count,
+                needed_devices: archive.list_salvage_devices(now, &self.context.presence, branch.version),
+            }
         })
     }
 

@@ -57,7 +57,10 @@ impl TailSource {
     ) -> Self {
         let mut readers = Vec::from_iter(extents.iter().cloned().map(ExtentReader::new));
         for reader in &mut readers {
-            roster.list_online_members().into_iter().for_each(|member| reader.request_inventory(context, roster, member));
+            roster
+                .list_online_members()
+                .into_iter()
+                .for_each(|member| reader.request_inventory(context, roster, member));
         }
         let batch = BatchPosition(extents.first().map_or(0, |extent| extent.start.0.saturating_sub(1)));
         let log = LogBuilder::new(LogPoint { batch, write: previous_position, ..LogPoint::default() });
@@ -143,7 +146,9 @@ impl Salvage {
         for (&version, source) in &mut self.sources {
             if context.now >= source.start_time && !Mutation::NoTailSalvage.is_enabled() {
                 let writes = source.take_writes(roster, &mut self.write_counts);
-                update_salvager(context, |salvager| salvager.push_unsealed_writes(version, source.fork_position, writes));
+                update_salvager(context, |salvager| {
+                    salvager.push_unsealed_writes(version, source.fork_position, writes)
+                });
             }
         }
     }

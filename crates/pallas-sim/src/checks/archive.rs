@@ -37,7 +37,8 @@ impl ArchiveMonitor {
     /// Iterates over the stripes that a restore of `value` needs, its manifest root first.
     pub fn iter_required_stripes<'a>(&'a self, value: &'a RegisterValue) -> impl Iterator<Item = &'a Stripe> {
         value.archive.manifest.iter().flat_map(|root| {
-            let others = self.manifests.get(&root.hash()).into_iter().flat_map(Manifest::iter_required_stripes).map(Arc::as_ref);
+            let others =
+                self.manifests.get(&root.hash()).into_iter().flat_map(Manifest::iter_required_stripes).map(Arc::as_ref);
             std::iter::once(root).chain(others.filter(|stripe| stripe.hash() != root.hash()))
         })
     }
@@ -96,7 +97,11 @@ impl ArchiveMonitor {
     pub(super) fn check_deletion(&self, environment: &mut Environment, branch: BranchId, ids: &[FragmentId]) {
         for id in ids {
             let is_own = self.owners.get(&id.stripe).is_none_or(|owners| owners.contains(&branch));
-            environment.require(Check::Rule("F3"), is_own, format_args!("branch {branch} deletes {id:?} of another branch"));
+            environment.require(
+                Check::Rule("F3"),
+                is_own,
+                format_args!("branch {branch} deletes {id:?} of another branch"),
+            );
         }
     }
 

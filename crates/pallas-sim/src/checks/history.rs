@@ -96,8 +96,9 @@ impl History {
         changes: Vec<Change>,
     ) {
         let branch = self.logs.keys().next_back().copied().unwrap_or_default();
-        let previous =
-            self.writes.insert(id, IssuedWrite { device, branch, predecessor, changes, obligation: Obligation::Unaccepted });
+        let previous = self
+            .writes
+            .insert(id, IssuedWrite { device, branch, predecessor, changes, obligation: Obligation::Unaccepted });
         assert!(previous.is_none(), "write id {id} is issued twice");
     }
 
@@ -128,7 +129,8 @@ impl History {
         }
         log.shared_length = log.entries.len();
         let parent = self.logs.entry(epoch.branch()).or_default();
-        parent.shared_length = if parent.shared_length == 0 { log.shared_length } else { parent.shared_length.min(log.shared_length) };
+        parent.shared_length =
+            if parent.shared_length == 0 { log.shared_length } else { parent.shared_length.min(log.shared_length) };
         self.waive_writes(|id, _, _| !log.first_indexes.contains_key(&id) && !outbox_writes.contains(&id));
         self.logs.insert(branch, log);
     }
@@ -198,7 +200,8 @@ impl History {
     /// Requires that a salvaged `put` or `delete` replaces only writes that some other branch has too.
     fn check_salvaged_entry(&self, environment: &mut Environment, branch: BranchId, entry: &LogEntry) {
         let key = (branch, entry.write_id);
-        let is_replacement = entry.outcome.is_effective() && matches!(entry.operation, Operation::Put | Operation::Delete);
+        let is_replacement =
+            entry.outcome.is_effective() && matches!(entry.operation, Operation::Put | Operation::Delete);
         if !is_replacement || !self.salvaged_writes.contains(&key) || self.offered_writes.contains(&key) {
             return;
         }
@@ -223,7 +226,8 @@ impl History {
     /// Iterates over the entries of the branches that have been served concurrently with `branch`.
     pub fn iter_forked_entries(&self, branch: BranchId) -> impl Iterator<Item = &LogEntry> {
         let logs = self.logs.iter().skip_while(|(_, log)| !log.is_forked);
-        logs.filter(move |&(&id, _)| id != branch).flat_map(|(_, log)| &log.entries[log.shared_length.min(log.entries.len())..])
+        logs.filter(move |&(&id, _)| id != branch)
+            .flat_map(|(_, log)| &log.entries[log.shared_length.min(log.entries.len())..])
     }
 
     pub fn is_logged(&self, branch: BranchId, id: WriteId) -> bool {
@@ -246,11 +250,7 @@ impl History {
         PendingRead {
             query: read.query.clone(),
             consistency: read.consistency,
-            observed_positions: self
-                .logs
-                .iter()
-                .map(|(&branch, log)| (branch, log.observed_position))
-                .collect(),
+            observed_positions: self.logs.iter().map(|(&branch, log)| (branch, log.observed_position)).collect(),
             accepted_count: writes
                 .into_iter()
                 .flatten()

@@ -91,7 +91,9 @@ impl Monitor {
             }
         }
         match effect {
-            Effect::Send { message: ServerMessage::Probe(probe), .. } => self.register.candidates.extend([probe.candidate]),
+            Effect::Send { message: ServerMessage::Probe(probe), .. } => {
+                self.register.candidates.extend([probe.candidate])
+            }
             Effect::Send {
                 message: ServerMessage::Fenced { epoch, body: ServerBody::Holder(HolderRequest::Delete { ids, .. }) },
                 ..

@@ -142,7 +142,9 @@ impl RegisterMonitor {
         if !self.forgetful_keys.contains(&member.device_key) {
             let statements = self.statements.entry(member).or_default();
             statements.check_message(environment, member, message);
-            if let DeviceMessage::Fenced { epoch, body: DeviceBody::Acceptor(AcceptorResponse::Promised(promise)) } = *message {
+            if let DeviceMessage::Fenced { epoch, body: DeviceBody::Acceptor(AcceptorResponse::Promised(promise)) } =
+                *message
+            {
                 self.check_promise(environment, member, epoch, promise);
             }
         }
@@ -152,7 +154,9 @@ impl RegisterMonitor {
     fn check_promise(&mut self, environment: &mut Environment, member: Member, epoch: Epoch, promise: Promise) {
         let statements = self.statements.entry(member).or_default();
         let previous = statements.promise.replace((epoch, promise));
-        let Some((_, earlier)) = previous.filter(|&(other, earlier)| other == epoch && earlier != promise) else { return };
+        let Some((_, earlier)) = previous.filter(|&(other, earlier)| other == epoch && earlier != promise) else {
+            return;
+        };
         let mut claims = self.candidates.iter().map(|&candidate| Claim { epoch, candidate });
         let is_repeated = claims.any(|claim| promise.is_valid(&member, claim) && earlier.is_valid(&member, claim));
         let certificate = self.certificates.get(&epoch).filter(|_| statements.certified == epoch);

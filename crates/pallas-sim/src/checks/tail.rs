@@ -85,10 +85,12 @@ impl TailMonitor {
     /// Lists the writes that were first sent to `extent`, and that the members which `is_present` accepts can decode.
     pub fn list_decodable_writes(&self, extent: &Extent, is_present: impl Fn(&Member) -> bool) -> Vec<WriteId> {
         let decodable = self.iter_batches(extent.id).filter(|&(position, holders)| {
-            let intact = holders.iter().filter(|&(member, &state)| is_present(member) && state == FragmentState::Intact);
+            let intact =
+                holders.iter().filter(|&(member, &state)| is_present(member) && state == FragmentState::Intact);
             extent.contains(position) && intact.count() >= extent.ensemble.data_count
         });
-        let write_ids = decodable.filter_map(|(position, _)| self.batches.get(&extent.id.epoch)?.write_ids.get(&position));
+        let write_ids =
+            decodable.filter_map(|(position, _)| self.batches.get(&extent.id.epoch)?.write_ids.get(&position));
         write_ids.flatten().copied().collect()
     }
 
@@ -151,7 +153,9 @@ impl TailMonitor {
                 let has_writes = !batch.writes.is_empty() || batch.chunk.is_some_and(|chunk| chunk.is_last);
                 if batch.position > batches.last_position {
                     batches.last_position = batch.position;
-                    batches.write_ids.insert(batch.position, batch.writes.iter().map(|admitted| admitted.write.id).collect());
+                    batches
+                        .write_ids
+                        .insert(batch.position, batch.writes.iter().map(|admitted| admitted.write.id).collect());
                     batches.unapplied.extend(has_writes.then_some(batch.position));
                 }
             }
@@ -181,8 +185,9 @@ impl TailMonitor {
                 message: ServerMessage::Fenced { epoch, body: ServerBody::Acceptor(AcceptorRequest::TrimTail(trim)) },
                 ..
             } => {
-                let is_sealed =
-                    register.get_branch_value(epoch.branch()).is_some_and(|value| trim.sealed <= value.archive.sealed.batch);
+                let is_sealed = register
+                    .get_branch_value(epoch.branch())
+                    .is_some_and(|value| trim.sealed <= value.archive.sealed.batch);
                 environment.require(
                     Check::Rule("D2"),
                     is_sealed,
@@ -197,8 +202,9 @@ impl TailMonitor {
         let (epoch, parent_epoch) = (value.version().epoch, parent.version().epoch);
         for extent in &value.extents {
             let mut positions = (extent.start.0..=extent.end.map_or(0, |end| end.batch.0)).map(BatchPosition);
-            let is_placed = positions
-                .all(|position| self.count_holders(epoch, extent, position) >= extent.ensemble.data_count + 2 * FAULT_BOUND);
+            let is_placed = positions.all(|position| {
+                self.count_holders(epoch, extent, position) >= extent.ensemble.data_count + 2 * FAULT_BOUND
+            });
             let description =
                 format_args!("{} is closed with a batch that has under k + 2f holders", Summary(&extent.id));
             environment.require(Check::Rule("S6"), is_placed, description);

@@ -72,7 +72,8 @@ impl World {
         let devices = self.list_surviving_devices();
         devices.iter().for_each(|&index| self.start_device(index));
         // A server talks to either one of two clones.
-        let nodes = self.devices.iter().filter(|node| !self.monitor.register.forgetful_keys.contains(&node.member.device_key));
+        let nodes =
+            self.devices.iter().filter(|node| !self.monitor.register.forgetful_keys.contains(&node.member.device_key));
         let mut values = Vec::from_iter(nodes.filter_map(|node| node.machine()?.acceptor().accepted_value()));
         values.sort_by_key(|value| (value.version().epoch.branch(), Reverse(value.version())));
         values.dedup_by_key(|value| value.version().epoch.branch());

@@ -47,7 +47,9 @@ impl World {
         let is_present = |member: &Member| devices.iter().any(|&index| self.devices[index].member == *member);
         let mut write_ids = self.history.list_writes(value.version().epoch.branch(), value.archive.sealed.write);
         write_ids.truncate(if self.can_restore_archive(value, devices) { usize::MAX } else { 0 });
-        write_ids.extend(value.extents.iter().flat_map(|extent| self.monitor.tail.list_decodable_writes(extent, is_present)));
+        write_ids.extend(
+            value.extents.iter().flat_map(|extent| self.monitor.tail.list_decodable_writes(extent, is_present)),
+        );
         write_ids
     }
 

@@ -156,11 +156,10 @@ impl World {
         if let Event::Saved(receipt) = event {
             self.history.check_receipt(&mut self.environment, epoch, receipt);
             let committed = self.monitor.register.get_branch_value(epoch.branch());
-            let is_unsealed = committed.is_some_and(|value| {
-                value.archive.sealed.write < receipt.position
-            });
+            let is_unsealed = committed.is_some_and(|value| value.archive.sealed.write < receipt.position);
             // The device may have released it under a seal of a concurrent branch.
-            let is_forked = self.history.iter_forked_entries(epoch.branch()).any(|entry| entry.write_id == receipt.write_id);
+            let is_forked =
+                self.history.iter_forked_entries(epoch.branch()).any(|entry| entry.write_id == receipt.write_id);
             if is_unsealed && !is_forked && self.history.is_required(receipt.write_id) {
                 let description = format_args!("d{index} has released the unsealed {:?}", receipt.write_id);
                 self.environment.require(

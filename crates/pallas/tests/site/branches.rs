@@ -83,7 +83,10 @@ fn rejoin_keeps_the_writes_and_revocations_of_both_branches() {
     spare.start();
     phones.iter_mut().for_each(Node::start);
     let branch = wait_for_salvaged_branch(&spare);
-    assert_eq!([&branch["is_fork"], &branch["salvaged_write_count"], &branch["conflict_count"]], [&json!(true), &json!(8), &json!(2)]);
+    assert_eq!(
+        [&branch["is_fork"], &branch["salvaged_write_count"], &branch["conflict_count"]],
+        [&json!(true), &json!(8), &json!(2)]
+    );
     assert_eq!(spare.get_status()["revoked_keys"].as_array().unwrap().len(), 1);
 
     spare.kill();
@@ -119,7 +122,8 @@ fn stripes_that_an_order_gave_up_are_salvaged_when_their_holders_return() {
 
     let spare = start_spare_for(&mut site, &mut phones);
     force_blocked_recovery(&site, &spare, |status| {
-        status["archive"]["restore"]["blocked_stripe_count"].as_u64() > Some(0) && !status["forced_recoveries"][0].is_null()
+        status["archive"]["restore"]["blocked_stripe_count"].as_u64() > Some(0)
+            && !status["forced_recoveries"][0].is_null()
     });
     force_recovery(&site);
     assert_eq!(phones[0].read_confirmed("patients/lost"), Value::Null);

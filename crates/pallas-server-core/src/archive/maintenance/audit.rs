@@ -110,7 +110,8 @@ impl Auditor {
         for (id, stamp) in page.fragments {
             audit.unseen.remove(&id);
             // Fragments from before a forced recovery may be all that is left of some writes.
-            let is_quarantined = stamp.epoch.generation < self.epoch.generation && !Mutation::NoStripeQuarantine.is_enabled();
+            let is_quarantined =
+                stamp.epoch.generation < self.epoch.generation && !Mutation::NoStripeQuarantine.is_enabled();
             if stamp < floor && !is_quarantined && !manifest.is_listed(holder, id) {
                 unlisted.push(id);
             }

@@ -80,11 +80,19 @@ impl Merger {
         self.last_full_merge_at.map_or(first_merge_at, |time| time + interval) <= context.now
     }
 
-    pub fn finish_merge(&mut self, context: &Context, manifest: &Manifest, jobs: &Jobs, placed: PlacedSegment) -> Vec<Edit> {
+    pub fn finish_merge(
+        &mut self,
+        context: &Context,
+        manifest: &Manifest,
+        jobs: &Jobs,
+        placed: PlacedSegment,
+    ) -> Vec<Edit> {
         let planner = Planner::new(context, manifest, Redundancy::measure(context.presence, manifest));
         let positions = placed.segment.positions.clone();
         // An unfinished repair may widen the inputs before the result replaces them.
-        if !jobs.has_unfinished(JobKind::Repair) && is_as_durable_as_inputs(context, manifest, &planner, &placed.segment, placed.new_stripes.iter()) {
+        if !jobs.has_unfinished(JobKind::Repair)
+            && is_as_durable_as_inputs(context, manifest, &planner, &placed.segment, placed.new_stripes.iter())
+        {
             return vec![Edit::Stage(placed), Edit::Promote(positions)];
         }
         RareState::MergeStaged.record();

@@ -88,7 +88,11 @@ impl Replay {
         result.inspect_err(|_| dequeued.into_iter().rev().for_each(|salvaged| self.queue.push_front(salvaged)))
     }
 
-    fn dequeue_writes(&mut self, run_query: QueryRunner<'_>, dequeued: &mut Vec<SalvagedWrite>) -> Result<Vec<AdmittedWrite>, QueryFailure> {
+    fn dequeue_writes(
+        &mut self,
+        run_query: QueryRunner<'_>,
+        dequeued: &mut Vec<SalvagedWrite>,
+    ) -> Result<Vec<AdmittedWrite>, QueryFailure> {
         let (mut planned, mut planned_keys, mut byte_count) = (Vec::new(), BTreeSet::new(), 0);
         while let Some(salvaged) = self.queue.pop_front_if(|salvaged| {
             // A precondition cannot name the version that a planned write will give its record.
@@ -175,10 +179,13 @@ impl Replay {
         let record = self.records.entry(change.key.clone()).or_default();
         let mut cursor = Some(record.checked_position);
         while let Some(after) = cursor.filter(|_| !record.is_replaced) {
-            let page = query_entries(run_query, Query::History { key: change.key.clone(), after, limit: MAX_PAGE_ITEMS })?;
+            let page =
+                query_entries(run_query, Query::History { key: change.key.clone(), after, limit: MAX_PAGE_ITEMS })?;
             for entry in &page.items {
                 let WriteId { producer, sequence } = entry.write_id;
-                if entry.outcome.is_effective() && self.last_sequences.get(&producer).is_none_or(|&last| last < sequence) {
+                if entry.outcome.is_effective()
+                    && self.last_sequences.get(&producer).is_none_or(|&last| last < sequence)
+                {
                     record.record_rival(entry);
                 }
                 record.checked_position = entry.position;

@@ -28,10 +28,15 @@ impl SalvagedWrite {
     fn from_entries(entries: &[LogEntry]) -> Self {
         let first = &entries[0];
         let changed = entries.iter().filter(|entry| entry.outcome != Outcome::Lost);
-        let changes = changed.map(|entry| Change::new(entry.key.clone(), entry.operation, entry.value.clone())).collect();
+        let changes =
+            changed.map(|entry| Change::new(entry.key.clone(), entry.operation, entry.value.clone())).collect();
         let write = Write { id: first.write_id, previous_producer_write: None, time_ms: first.time_ms, changes };
         Self {
-            admitted: AdmittedWrite { write, device: first.device.clone(), is_refused: first.outcome == Outcome::Refused },
+            admitted: AdmittedWrite {
+                write,
+                device: first.device.clone(),
+                is_refused: first.outcome == Outcome::Refused,
+            },
             positions: Some(first.position..=entries[entries.len() - 1].position),
             is_conflict: first.outcome == Outcome::Conflict,
         }
@@ -43,7 +48,8 @@ pub fn read_writes(
     run_query: QueryRunner<'_>,
     positions: &RangeInclusive<WritePosition>,
 ) -> Result<Vec<SalvagedWrite>, QueryFailure> {
-    let (mut entries, mut cursor) = (Vec::<LogEntry>::new(), Some(WritePosition(positions.start().0.saturating_sub(1))));
+    let (mut entries, mut cursor) =
+        (Vec::<LogEntry>::new(), Some(WritePosition(positions.start().0.saturating_sub(1))));
     let get_write_id = |entry: Option<&LogEntry>| entry.map(|entry| entry.write_id);
     while let Some(after) = cursor.filter(|_| get_write_id(entries.first()) == get_write_id(entries.last())) {
         let page = read_entry_page(run_query, after, *positions.end())?;

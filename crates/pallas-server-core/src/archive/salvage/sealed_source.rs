@@ -59,7 +59,8 @@ impl SealedSource {
     /// Returns the verified stripes of each segment, if they have more to give than at the last read.
     pub fn find_unread_segments(&self, now: Instant) -> Option<(Readability, Vec<SegmentListing>)> {
         let restore = self.restore.as_ref().filter(|restore| {
-            !self.is_finished && (restore.is_complete() || restore.is_blocked() && now - self.changed_at >= SETTLING_DELAY)
+            !self.is_finished
+                && (restore.is_complete() || restore.is_blocked() && now - self.changed_at >= SETTLING_DELAY)
         })?;
         let mut listings = restore.manifest.list_segments();
         listings.retain_mut(|listing| {
@@ -69,9 +70,12 @@ impl SealedSource {
         });
         let stripes = listings.iter().flat_map(|listing| &listing.stripes);
         let lost_stripes = self.branch.lost_stripes.as_ref();
-        let has_lost_page = restore.manifest.iter_pages().any(|page| lost_stripes.is_some_and(|lost| lost.contains(&page.hash())));
+        let has_lost_page =
+            restore.manifest.iter_pages().any(|page| lost_stripes.is_some_and(|lost| lost.contains(&page.hash())));
         let readability = Readability {
-            stripe_count: stripes.filter(|hash| has_lost_page || lost_stripes.is_none_or(|lost| lost.contains(hash))).count(),
+            stripe_count: stripes
+                .filter(|hash| has_lost_page || lost_stripes.is_none_or(|lost| lost.contains(hash)))
+                .count(),
             allows_gaps: restore.is_complete() || self.branch.is_base() || now - self.changed_at >= GAP_TIMEOUT,
             is_complete: restore.is_complete(),
         };

@@ -292,7 +292,9 @@ impl Presence {
     /// On a site's first day, attendance cannot tell a shift from the tablets. If enough devices charge, only they count.
     pub fn is_stable(&self, device: &DeviceRecord) -> bool {
         let needs_charger = self.current_slot() < MIN_OBSERVATION_SLOTS && self.charging_count >= GENESIS_VOTER_COUNT;
-        !device.is_excluded() && (device.session.is_charging || !needs_charger) && self.get_availability(device) >= STABLE_AVAILABILITY
+        !device.is_excluded()
+            && (device.session.is_charging || !needs_charger)
+            && self.get_availability(device) >= STABLE_AVAILABILITY
     }
 
     /// Returns the age of each completed slot of the observation window, with the devices that were online for most

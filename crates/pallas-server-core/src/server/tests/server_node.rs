@@ -137,11 +137,11 @@ impl ServerNode {
 }
 
 fn find_receipts(log: &[AdmittedWrite], ids: &[WriteId]) -> Vec<Receipt> {
-        let matches = (1..).zip(log).filter(|(_, admitted)| ids.contains(&admitted.write.id));
-        let create_receipt = |(position, admitted): (u64, &AdmittedWrite)| Receipt {
-            write_id: admitted.write.id,
-            position: WritePosition(position),
-            outcome: if admitted.is_refused { Outcome::Refused } else { Outcome::Applied },
-        };
-        matches.map(create_receipt).collect()
+    let matches = (1..).zip(log).filter(|(_, admitted)| ids.contains(&admitted.write.id));
+    let create_receipt = |(position, admitted): (u64, &AdmittedWrite)| Receipt {
+        write_id: admitted.write.id,
+        position: WritePosition(position),
+        outcome: if admitted.is_refused { Outcome::Refused } else { Outcome::Applied },
+    };
+    matches.map(create_receipt).collect()
 }

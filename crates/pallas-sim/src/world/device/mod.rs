@@ -239,7 +239,8 @@ impl World {
     }
 
     fn send_device_message(&mut self, index: usize, connection: ConnectionId, message: &DeviceMessage) {
-        if let DeviceMessage::Fenced { epoch, body: DeviceBody::Client(ClientRequest::Offer { writes, .. }) } = message {
+        if let DeviceMessage::Fenced { epoch, body: DeviceBody::Client(ClientRequest::Offer { writes, .. }) } = message
+        {
             self.history.offered_writes.extend(writes.iter().map(|write| (epoch.branch(), write.id)));
         }
         let previous_root = self.monitor.get_committed_root();

@@ -8,7 +8,9 @@ use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
 use pallas_server_core::archive::worker::{WorkResult, run_work};
-use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, JobId, QueryFailure, Work, WorkError, WorkOutput, Workspace};
+use pallas_server_core::archive::{
+    ArchiveEffect, ArchiveEvent, JobId, QueryFailure, Work, WorkError, WorkOutput, Workspace,
+};
 use pallas_server_core::{Effect, Event, GenesisState, StoreEffect};
 use pallas_wire::ids::{BatchPosition, BranchId, Epoch};
 use rand::Rng;
@@ -236,7 +238,9 @@ impl World {
                 let result = workers.run_work(&mut disk.files, workspace, work);
                 let branch = workers.job_branches[&job];
                 match &result {
-                    Ok(WorkOutput::Built { stripes, .. }) => self.monitor.archive.record_stripes(branch, stripes, payloads),
+                    Ok(WorkOutput::Built { stripes, .. }) => {
+                        self.monitor.archive.record_stripes(branch, stripes, payloads)
+                    }
                     Ok(WorkOutput::Planned { result: Ok(writes), .. }) => {
                         self.history.salvaged_writes.extend(writes.iter().map(|admitted| (branch, admitted.write.id)));
                     }
