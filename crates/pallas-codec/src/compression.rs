@@ -7,9 +7,11 @@ use zstd::bulk::{Compressor, Decompressor};
 const LEVEL: i32 = 3;
 
 /// The input is not zstd data, or decompresses to more than the limit.
-#[derive(Debug, thiserror::Error)]
-#[error("decompression failed: {0}")]
-pub struct DecompressionError(std::io::Error);
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("decompression failed: the input is not zstd data of at most {max_size} bytes")]
+pub struct DecompressionError {
+    max_size: usize,
+}
 
 thread_local! {
     // Creating a context takes longer than compressing a small batch.
@@ -26,7 +28,7 @@ pub fn compress(data: &[u8]) -> Vec<u8> {
 pub fn decompress(compressed: &[u8], max_size: usize) -> Result<Vec<u8>, DecompressionError> {
     DECOMPRESSOR
         .with_borrow_mut(|decompressor| decompressor.decompress(compressed, max_size))
-        .map_err(DecompressionError)
+        .map_err(|_| DecompressionError { max_size })
 }
 
 #[cfg(test)]

@@ -6,6 +6,9 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::cipher::DecryptionError;
+use crate::compression::DecompressionError;
+
 /// Why encoded bytes could not be decoded. Only `Corrupt` data may be repaired or deleted; the rest is intact.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -14,7 +17,41 @@ pub enum DecodeError {
     #[error("{format} has format version {version}, which this build cannot migrate to version {supported}")]
     TooOld { format: &'static str, version: u8, supported: u8 },
     #[error("{format} is corrupt: {reason}")]
-    Corrupt { format: &'static str, reason: String },
+    Corrupt { format: &'static str, reason: Corruption },
+}
+
+/// What is wrong with corrupt input.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Corruption {
+    #[error("the input is empty")]
+    Empty,
+    #[error("format version 0 does not exist")]
+    VersionZero,
+    #[error("{0} trailing bytes")]
+    TrailingBytes(usize),
+    #[error(transparent)]
+    Deserialization(#[from] postcard::Error),
+    #[error(transparent)]
+    Decompression(#[from] DecompressionError),
+    #[error(transparent)]
+    Decryption(#[from] DecryptionError),
+    #[error(transparent)]
+    Base64(#[from] base64::DecodeError),
+    #[error("the text does not start with {0:?}")]
+    MissingPrefix(String),
+    #[error("the declared size {size} exceeds {max_size}")]
+    TooLarge { size: usize, max_size: usize },
+    #[error("it was encoded with a different dictionary")]
+    WrongDictionary,
+    /// The input parses, but violates the described rule of its format.
+    #[error("{0}")]
+    InvalidContent(&'static str),
+}
+
+impl From<&'static str> for Corruption {
+    fn from(description: &'static str) -> Self {
+        Self::InvalidContent(description)
+    }
 }
 
 /// Decodes the body of one older version into the current type `T`, and returns it with the bytes that follow it.
@@ -68,8 +105,8 @@ impl Format {
     /// Returns the version of `encoded`, from 1 to the current one, and the bytes after it.
     pub fn split_version(self, encoded: &[u8]) -> Result<(u8, &[u8]), DecodeError> {
         match encoded.split_first() {
-            None => Err(self.report_corruption("the input is empty")),
-            Some((0, _)) => Err(self.report_corruption("format version 0 does not exist")),
+            None => Err(self.report_corruption(Corruption::Empty)),
+            Some((0, _)) => Err(self.report_corruption(Corruption::VersionZero)),
             Some((&version, _)) if version > self.version => {
                 Err(DecodeError::TooNew { format: self.name, version, supported: self.version })
             }
@@ -88,14 +125,14 @@ impl Format {
     fn reject_trailing_bytes<T>(self, decoded: postcard::Result<(T, &[u8])>) -> Result<T, DecodeError> {
         match decoded {
             Ok((value, [])) => Ok(value),
-            Ok((_, trailing)) => Err(self.report_corruption(format_args!("{} trailing bytes", trailing.len()))),
+            Ok((_, trailing)) => Err(self.report_corruption(Corruption::TrailingBytes(trailing.len()))),
             Err(error) => Err(self.report_corruption(error)),
         }
     }
 
     /// Returns the error for corrupt input of this format.
-    pub fn report_corruption(self, reason: impl std::fmt::Display) -> DecodeError {
-        DecodeError::Corrupt { format: self.name, reason: reason.to_string() }
+    pub fn report_corruption(self, reason: impl Into<Corruption>) -> DecodeError {
+        DecodeError::Corrupt { format: self.name, reason: reason.into() }
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pallas_codec::hash::Hash;
-use pallas_codec::versioned::{DecodeError, Format};
+use pallas_codec::versioned::{Corruption, DecodeError, Format};
 use pallas_wire::forced_recovery::{RecoveryOrder, RecoveryRequest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -42,7 +42,7 @@ pub trait Document: Serialize + DeserializeOwned {
         let text: String = text.trim_start_matches(BYTE_ORDER_MARK).split_whitespace().collect();
         let encoded = text
             .strip_prefix(&prefix)
-            .ok_or_else(|| format.report_corruption(format_args!("the text does not start with {prefix:?}")))?;
+            .ok_or_else(|| format.report_corruption(Corruption::MissingPrefix(prefix.to_string())))?;
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(encoded).map_err(|error| format.report_corruption(error))?;
         match bytes.split_last_chunk() {
             Some((body, checksum)) if *checksum == compute_checksum(body) => format.decode(body),

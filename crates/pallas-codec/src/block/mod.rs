@@ -30,7 +30,7 @@ pub use self::dictionary::{Dictionary, DictionaryBuilder, MAX_DICTIONARY_SIZE, M
 use crate::compression::{compress, decompress};
 use crate::entry::LogEntry;
 use crate::hash::Hash;
-use crate::versioned::{DecodeError, Format};
+use crate::versioned::{Corruption, DecodeError, Format};
 
 const FORMAT: Format = Format::new("segment block", 1);
 
@@ -118,7 +118,7 @@ impl Dictionary {
             Layout::Columns { dictionary_hash, sections } if dictionary_hash == self.hash => {
                 self.decode_sections(&sections, visit_entry)
             }
-            Layout::Columns { .. } => Err(FORMAT.report_corruption("it was encoded with a different dictionary")),
+            Layout::Columns { .. } => Err(FORMAT.report_corruption(Corruption::WrongDictionary)),
         }
     }
 
@@ -141,6 +141,6 @@ fn decode_rows(compressed: &[u8]) -> Result<Vec<LogEntry>, DecodeError> {
 fn check_raw_size(raw_size: usize) -> Result<(), DecodeError> {
     match raw_size {
         ..=MAX_BLOCK_RAW_SIZE => Ok(()),
-        _ => Err(FORMAT.report_corruption(format_args!("raw size {raw_size} exceeds {MAX_BLOCK_RAW_SIZE}"))),
+        _ => Err(FORMAT.report_corruption(Corruption::TooLarge { size: raw_size, max_size: MAX_BLOCK_RAW_SIZE })),
     }
 }

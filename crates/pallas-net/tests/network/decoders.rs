@@ -2,12 +2,13 @@
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pallas_codec::hash::Hash;
+use pallas_codec::mutation::mutate_bytes;
 use pallas_net::Credential;
 use pallas_net::document::Document;
 use pallas_wire::identity::{Access, Revocation, Role};
 use pallas_wire::transport::Priority;
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 use tokio::net::UdpSocket;
 
 use crate::harness::{ANY_LOOPBACK_PORT, Node, TestFleet, start_relay};
@@ -15,23 +16,11 @@ use crate::harness::{ANY_LOOPBACK_PORT, Node, TestFleet, start_relay};
 const CASE_COUNT: usize = 5000;
 const CHECKSUM_BYTES: usize = 4;
 
-fn mutate_bytes(original: &[u8], rng: &mut StdRng) -> Vec<u8> {
-    let (mut bytes, index) = (original.to_vec(), rng.random_range(0..original.len()));
-    match rng.random_range(0..4) {
-        0 => bytes[index] ^= 1 << rng.random_range(0..8),
-        1 => bytes.truncate(index),
-        2 => rng.fill(&mut bytes[index..]),
-        // A varint near 2^56, which no decoder may use as the size of an allocation.
-        _ => drop(bytes.splice(index..=index, [0xff; 7].into_iter().chain([0x7f]))),
-    }
-    bytes
-}
-
 /// Gives the result a valid checksum, so that the mutation reaches the decoder.
 fn mutate_document(text: &str, rng: &mut StdRng) -> String {
     let (label, encoded) = text.split_once(':').unwrap();
     let original = BASE64_URL_SAFE_NO_PAD.decode(encoded).unwrap();
-    let mut bytes = mutate_bytes(&original[..original.len() - CHECKSUM_BYTES], rng);
+    let mut bytes = mutate_bytes(rng, &original[..original.len() - CHECKSUM_BYTES]);
     bytes.extend(&Hash::compute(&bytes).0[..CHECKSUM_BYTES]);
     format!("{label}:{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
 }
@@ -65,7 +54,7 @@ async fn mutated_copies_of_real_datagrams_do_not_disturb_a_connection() {
     let socket = UdpSocket::bind(ANY_LOOPBACK_PORT).await.unwrap();
     for original in Vec::from_iter(recorded.try_iter()).iter().cycle().take(CASE_COUNT) {
         for destination in [server.address(), device.address()] {
-            socket.send_to(&mutate_bytes(original, &mut rng), destination).await.unwrap();
+            socket.send_to(&mutate_bytes(&mut rng, original), destination).await.unwrap();
         }
     }
 

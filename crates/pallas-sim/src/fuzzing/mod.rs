@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::hash::Hash;
+use pallas_codec::mutation::mutate_bytes;
 use pallas_device_core::storage::{Storage, Table};
 use pallas_server_core::archive::{ArchiveEffect, Manifest, Work};
 use pallas_server_core::membership::presence::PresenceSnapshot;
@@ -17,7 +18,7 @@ use pallas_wire::transport::MAX_MESSAGE_BYTES;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use self::mutator::{mutate_bytes, mutate_value};
+use self::mutator::mutate_value;
 use crate::campaign::{Report, run_world};
 use crate::environment::Situation;
 use crate::settings::{Options, choose_value};

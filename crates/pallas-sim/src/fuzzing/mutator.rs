@@ -1,6 +1,7 @@
-//! Random changes to encoded bytes and to typed values.
+//! Random changes to typed values.
 
 use ciborium::Value;
+use pallas_codec::mutation::{BOUNDARY_VALUES, mutate_bytes};
 use rand::Rng;
 use rand::seq::{IndexedMutRandom, IndexedRandom};
 use serde::Serialize;
@@ -8,22 +9,7 @@ use serde::de::DeserializeOwned;
 
 use crate::settings::choose_value;
 
-const BOUNDARY_VALUES: [u64; 11] =
-    [0, 1, 2, 255, 1_025, u16::MAX as u64, 1 << 31, u32::MAX as u64, 1 << 47, u64::MAX - 1, u64::MAX];
 const MAX_ATTEMPTS: usize = 8;
-
-/// Flips a bit, truncates, repeats a part, or overwrites one byte with the varint of a boundary value.
-pub(super) fn mutate_bytes(rng: &mut impl Rng, encoded: &[u8]) -> Vec<u8> {
-    let (head, tail) = encoded.split_at(rng.random_range(0..=encoded.len()));
-    let Some((&byte, rest)) = tail.split_first() else { return [head, &[rng.random()]].concat() };
-    let replacement = match rng.random_range(0..6) {
-        0 => return head.to_vec(),
-        1 => vec![byte ^ 1 << rng.random_range(0..8)],
-        2 => encoded[rng.random_range(0..=head.len())..=head.len()].to_vec(),
-        _ => postcard::to_stdvec(&choose_value(rng, &BOUNDARY_VALUES)).expect("postcard supports integers"),
-    };
-    [head, &replacement, rest].concat()
-}
 
 /// Changes one number, flag, byte string or list somewhere in `value`, if it has any.
 pub(super) fn mutate_value<T: Serialize + DeserializeOwned + PartialEq>(rng: &mut impl Rng, value: T) -> T {

@@ -1,26 +1,15 @@
 //! Mutation fuzzing: damaged input is rejected or decodes within the size limits, and never panics.
 
 use proptest::prelude::*;
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 
 use super::history::create_history;
 use super::*;
+use crate::mutation::mutate_bytes;
 use crate::property_testing::create_config;
 
 const MUTATIONS_PER_BLOCK: usize = 40;
-
-fn corrupt_bytes(rng: &mut StdRng, original: &[u8]) -> Vec<u8> {
-    let mut bytes = original.to_vec();
-    let offset = rng.random_range(0..bytes.len());
-    match rng.random_range(0..8) {
-        0 => bytes.truncate(offset),
-        1 => bytes.insert(offset, rng.random()),
-        2 => bytes[offset..].iter_mut().take(12).for_each(|byte| *byte = u8::MAX),
-        _ => bytes[offset] ^= 1 << rng.random_range(0..8),
-    }
-    bytes
-}
 
 fn assert_bounded_decoding(dictionary: &Dictionary, block: &[u8]) {
     assert!(sum_raw_size(&dictionary.decode_block(block).unwrap_or_default()) <= MAX_BLOCK_RAW_SIZE);
@@ -33,13 +22,13 @@ proptest! {
     fn survives_corrupt_blocks(seed: u64, entry_count in 1..40u64) {
         let (entries, rng) = (create_history(seed, entry_count), &mut StdRng::seed_from_u64(seed));
         for block in [encode_rows(&entries), Dictionary::default().encode_columns(&entries), DICTIONARY.encode_columns(&entries)] {
-            (0..MUTATIONS_PER_BLOCK).for_each(|_| assert_bounded_decoding(&DICTIONARY, &corrupt_bytes(rng, &block)));
+            (0..MUTATIONS_PER_BLOCK).for_each(|_| assert_bounded_decoding(&DICTIONARY, &mutate_bytes(rng, &block)));
         }
     }
 
     #[test]
     fn survives_corrupt_dictionaries(seed: u64) {
-        let corrupt = corrupt_bytes(&mut StdRng::seed_from_u64(seed), &ENCODED_DICTIONARY);
+        let corrupt = mutate_bytes(&mut StdRng::seed_from_u64(seed), &ENCODED_DICTIONARY);
         if let Ok(dictionary) = Dictionary::decode(&corrupt) {
             let entries = create_history(seed, 30);
             assert_round_trip(&dictionary, &entries);

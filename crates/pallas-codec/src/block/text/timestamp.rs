@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use time::{Date, Month};
+use jiff::SignedDuration;
+use jiff::civil::{Date, date};
 
 use super::number::parse_digits;
 
@@ -14,7 +15,8 @@ const DAY: Range<usize> = 8..10;
 /// The hour, minute and second, each with its number of values.
 const TIME_COMPONENTS: [(Range<usize>, i64); 3] = [(11..13, 24), (14..16, 60), (17..19, 60)];
 const FRACTION_START: usize = 20;
-const UNIX_EPOCH_JULIAN_DAY: i32 = 2_440_588;
+const UNIX_EPOCH: Date = date(1970, 1, 1);
+const SECONDS_PER_DAY: i64 = 86_400;
 
 /// The value counts units of the last digit since 1970: days, minutes, seconds or fractions of a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,9 +43,12 @@ impl TimestampFormat {
 
     pub fn parse(self, text: &[u8]) -> Option<i64> {
         let text = text.get(..self.length.into()).filter(|text| Self::detect(text) == Some(self))?;
-        let month = Month::try_from(parse_digits(&text[MONTH])? as u8).ok()?;
-        let date = Date::from_calendar_date(parse_digits(&text[YEAR])? as i32, month, parse_digits(&text[DAY])? as u8);
-        let day_count = i64::from(date.ok()?.to_julian_day() - UNIX_EPOCH_JULIAN_DAY);
+        let date = Date::new(
+            parse_digits(&text[YEAR])? as i16,
+            parse_digits(&text[MONTH])? as i8,
+            parse_digits(&text[DAY])? as i8,
+        );
+        let day_count = date.ok()?.duration_since(UNIX_EPOCH).as_secs() / SECONDS_PER_DAY;
         self.iterate_time_components()?.try_fold(day_count, |value, (range, radix)| {
             let component = parse_digits(&text[range]).filter(|&component| component < radix)?;
             value.checked_mul(radix)?.checked_add(component)
@@ -56,11 +61,10 @@ impl TimestampFormat {
             fill_digits(&mut text[range], value.rem_euclid(radix) as u32);
             value = value.div_euclid(radix);
         });
-        let date = Date::from_julian_day(i32::try_from(value).ok()?.checked_add(UNIX_EPOCH_JULIAN_DAY)?).ok()?;
-        let (year, month, day) = date.to_calendar_date();
-        fill_digits(&mut text[YEAR], year.try_into().ok()?);
-        fill_digits(&mut text[MONTH], u8::from(month).into());
-        fill_digits(&mut text[DAY], day.into());
+        let date = UNIX_EPOCH.checked_add(SignedDuration::from_secs(value.checked_mul(SECONDS_PER_DAY)?)).ok()?;
+        fill_digits(&mut text[YEAR], date.year().try_into().ok()?);
+        fill_digits(&mut text[MONTH], date.month() as u32);
+        fill_digits(&mut text[DAY], date.day() as u32);
         output.extend_from_slice(&text[..self.length.into()]);
         Some(())
     }

@@ -1,6 +1,7 @@
 //! Fuzzes the stored files and the contents of stripes.
 
 use pallas_codec::entry::{Operation, Outcome, WritePosition};
+use pallas_codec::mutation::mutate_file;
 use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{ChangeFilter, Query};
 use pallas_wire::record::INDEX_COLLECTION;
@@ -32,21 +33,6 @@ fn list_queries() -> [Query; 3] {
     ]
 }
 
-/// Half of the mutations start in the header, the only bytes that are parsed before they are authenticated.
-fn mutate_content(content: &mut Vec<u8>, other_content: Vec<u8>, rng: &mut impl Rng) {
-    let start_limit = if rng.random() { 12 } else { content.len() };
-    let start = rng.random_range(0..start_limit);
-    let end = rng.random_range(start..content.len().min(start + 100)) + 1;
-    match rng.random_range(0..6) {
-        0 => content.truncate(start),
-        1 => content[start..end].fill(0),
-        2 => rng.fill(&mut content[start..end]),
-        3 => content[start] ^= 1 << rng.random_range(0..8),
-        4 => drop(content.drain(start..end)),
-        _ => *content = other_content,
-    }
-}
-
 #[test]
 fn answers_correctly_whatever_happens_to_a_file() {
     let mut fixture = create_indexed_fixture();
@@ -56,9 +42,10 @@ fn answers_correctly_whatever_happens_to_a_file() {
         fixture.connect_stripe_source();
         let paths = [fixture.list_files("blocks"), fixture.list_files("indexes")].concat();
         let [path, other_path] = [(); 2].map(|()| paths.choose(&mut fixture.rng).unwrap());
-        let mut content = std::fs::read(path).unwrap();
-        let intact = content.clone();
-        mutate_content(&mut content, std::fs::read(other_path).unwrap(), &mut fixture.rng);
+        let intact = std::fs::read(path).unwrap();
+        let is_replaced = fixture.rng.random_ratio(1, 6);
+        let content =
+            if is_replaced { std::fs::read(other_path).unwrap() } else { mutate_file(&mut fixture.rng, &intact) };
         std::fs::write(path, content).unwrap();
         fixture.store.install_segments(&fixture.listings).unwrap();
         assert_eq!(list_queries().map(|query| fixture.run_query(query)), expected);
