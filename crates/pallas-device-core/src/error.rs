@@ -18,6 +18,11 @@ pub enum ClientError {
         "the device's storage cap is reached or its disk is full; free space, or connect so that the outbox drains"
     )]
     StorageFull,
+    #[error(
+        "the site's devices have room for {free_bytes} bytes of attachments or large values, but this needs \
+         {required_bytes}; add devices, raise their storage caps, or erase deleted attachments"
+    )]
+    SiteFull { required_bytes: u64, free_bytes: u64 },
     #[error("the device has no server; retry when it is online")]
     Offline,
     #[error("the server did not answer within the timeout; retry later")]
@@ -48,7 +53,7 @@ impl ClientError {
             Self::InvalidRequest(_) | Self::Query(QueryError::Invalid(_)) => "invalid_request",
             Self::NotFound(_) | Self::Query(QueryError::UnknownIndex(_)) => "not_found",
             Self::TooLarge { .. } => "too_large",
-            Self::StorageFull | Self::Storage(StorageError::Full) => "storage_full",
+            Self::StorageFull | Self::SiteFull { .. } | Self::Storage(StorageError::Full) => "storage_full",
             Self::Storage(_) => "storage_failed",
             Self::Offline | Self::Timeout | Self::IncompleteSubscription(_) => "offline",
             Self::Refused(ReadRefusal::Restoring) => "restoring",
@@ -65,9 +70,12 @@ impl ClientError {
         match self {
             Self::Refused(refusal) => *refusal != ReadRefusal::Forbidden,
             Self::Query(error) => matches!(error, QueryError::IndexBuilding(_)),
-            Self::Offline | Self::Timeout | Self::IncompleteSubscription(_) | Self::Storage(_) | Self::StorageFull => {
-                true
-            }
+            Self::Offline
+            | Self::Timeout
+            | Self::IncompleteSubscription(_)
+            | Self::Storage(_)
+            | Self::StorageFull
+            | Self::SiteFull { .. } => true,
             Self::InvalidRequest(_) | Self::NotFound(_) | Self::TooLarge { .. } | Self::Closed => false,
         }
     }

@@ -22,6 +22,7 @@ mod outbox;
 mod request;
 mod rows;
 mod session;
+pub mod space;
 mod status;
 pub mod storage;
 #[cfg(test)]
@@ -49,6 +50,7 @@ pub use self::request::{
 };
 pub use self::status::{DeviceStatus, SubscriptionStatus};
 use crate::acceptor::{Acceptor, AcceptorConfig, Delivery};
+use crate::space::FreeSpace;
 use crate::storage::{Storage, StorageError};
 
 #[derive(Clone, Debug)]
@@ -74,13 +76,15 @@ pub struct Device {
     acceptor: Acceptor,
     client: Client,
     is_charging: bool,
+    /// `None` while a report is due whatever the free space.
+    reported_space: Option<FreeSpace>,
 }
 
 impl Device {
     /// Loads a store, or initializes an empty one. The transaction must commit before the device is used.
     pub fn load(config: AcceptorConfig, storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
         let acceptor = Acceptor::load(config, storage, StoreId(rng.random()))?;
-        Ok(Self { acceptor, client: Client::load(storage, rng)?, is_charging: false })
+        Ok(Self { acceptor, client: Client::load(storage, rng)?, is_charging: false, reported_space: None })
     }
 
     pub fn acceptor(&self) -> &Acceptor {
@@ -99,13 +103,13 @@ impl Device {
             Input::Disconnected { connection } => self.acceptor.on_disconnected(connection),
             Input::PowerChanged { is_charging } => {
                 self.is_charging = is_charging;
-                self.report_capacity(storage);
+                self.reported_space = None;
             }
         }
         let server = self.acceptor.certified_server();
         if server != previous_server {
             self.client.replace_session(storage, server.map(|server| server.epoch))?;
-            self.report_capacity(storage);
+            self.reported_space = None;
         }
         Ok(())
     }
@@ -113,6 +117,11 @@ impl Device {
     /// Appends a write to the outbox (rule W1). It is accepted once the transaction has committed.
     pub fn submit_write(&mut self, storage: &mut dyn Storage, request: WriteRequest) -> Result<WriteId, ClientError> {
         self.client.submit_write(storage, request)
+    }
+
+    /// Fails if the server has said that the site lacks room for `byte_count` more bytes of attachments (rule B3).
+    pub fn check_site_space(&self, byte_count: u64) -> Result<(), ClientError> {
+        self.client.check_site_space(byte_count)
     }
 
     /// Returns `None` for a write of another store, or one that is too old. The server knows those.
@@ -160,6 +169,7 @@ impl Device {
         for request in self.client.collect_requests(now, storage)? {
             self.acceptor.send(DeviceBody::Client(request));
         }
+        self.report_changed_space(storage);
         Ok(())
     }
 
@@ -211,6 +221,7 @@ impl Device {
                 Ok(())
             }
             Delivery::Holder(request) => {
+                self.reported_space.take_if(|_| request == HolderRequest::ReportCapacity);
                 let responses = holder::handle_request(storage, request)?;
                 responses.into_iter().for_each(|response| self.acceptor.send(DeviceBody::Holder(response)));
                 Ok(())
@@ -218,7 +229,11 @@ impl Device {
         }
     }
 
-    fn report_capacity(&mut self, storage: &dyn Storage) {
-        self.acceptor.send(DeviceBody::Holder(holder::report_capacity(storage, self.is_charging)));
+    fn report_changed_space(&mut self, storage: &dyn Storage) {
+        let space = FreeSpace::measure(storage);
+        if self.reported_space.is_none_or(|reported| space.differs_from(reported)) {
+            self.reported_space = Some(space);
+            self.acceptor.send(DeviceBody::Holder(space.to_report(self.is_charging)));
+        }
     }
 }

@@ -50,6 +50,10 @@ impl Storage for MemoryStorage {
         Ok(())
     }
 
+    fn recovery_reserve_bytes(&self) -> u64 {
+        0
+    }
+
     fn available_bytes(&self, table: Table) -> u64 {
         let Some(capacity_bytes) = self.capacity_bytes.filter(|_| table != Table::Register) else { return u64::MAX };
         capacity_bytes.saturating_sub(self.entries.values().map(|value| value.len() as u64).sum())

@@ -1,7 +1,7 @@
 //! What a device reports about itself.
 
 use pallas_codec::entry::WritePosition;
-use pallas_wire::client_message::SiteState;
+use pallas_wire::client_message::{SiteSpace, SiteState};
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::Selection;
 
@@ -11,6 +11,8 @@ use super::ClientError;
 pub struct DeviceStatus {
     /// `None` while the device has no certified server.
     pub site_state: Option<SiteState>,
+    /// `None` while the device has no restored server.
+    pub site_space: Option<SiteSpace>,
     /// The epoch of the newest certificate that the device has verified.
     pub epoch: Epoch,
     /// The highest saved position that the current server has reported. An idle device is not told of later ones.

@@ -84,4 +84,7 @@ pub trait Storage {
 
     /// The bytes that `table` may still grow by, after the reserves of the other tables.
     fn available_bytes(&self, table: Table) -> u64;
+
+    /// How much of the available bytes of [`Table::Tail`] only recovered batches may use (rule B1).
+    fn recovery_reserve_bytes(&self) -> u64;
 }

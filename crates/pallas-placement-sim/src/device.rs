@@ -67,6 +67,9 @@ impl Device {
                 }
                 HolderResponse::Deleted { free_bytes: self.free_bytes }
             }
+            HolderRequest::ReportCapacity => {
+                HolderResponse::Capacity { free_bytes: self.free_bytes, tail_free_bytes: 0, is_charging: false }
+            }
             HolderRequest::List { start } => {
                 let fragments = self.fragments.iter().map(|(&id, &(stamp, _))| (id, stamp)).collect();
                 HolderResponse::Inventory { start, fragments, next: None, free_bytes: self.free_bytes }

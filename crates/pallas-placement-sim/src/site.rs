@@ -151,7 +151,7 @@ impl Site {
             self.disconnect_device(index);
             self.devices[index].is_connected = true;
             self.archive.on_online(self.now, &mut self.presence, member, index.to_string().into());
-            let capacity = HolderResponse::Capacity { free_bytes: self.devices[index].free_bytes, is_charging: false };
+            let capacity = self.devices[index].handle_request(HolderRequest::ReportCapacity);
             self.archive.on_message(self.now, &mut self.presence, member, capacity);
             self.schedule_reconfiguration();
         } else if was_online {

@@ -36,6 +36,7 @@ pub enum Situation {
     ImportCommitted,
     DrillPassed,
     ProgressWithAbsentDevices,
+    SpaceAdded,
     RebuiltAfterTwoLosses,
     RebuiltAfterFlood,
     BlockedBeyondFaultBound,

@@ -67,6 +67,8 @@ pub(crate) struct Settings {
     pub entries_per_stripe: usize,
     /// The space for stripe fragments on each device while faults are injected.
     pub fragment_capacity_bytes: Range<u64>,
+    /// The storage cap of each device, until a fault lowers it or the operator raises it.
+    pub storage_cap_bytes: Range<u64>,
     pub has_beacons: bool,
     pub has_clock_drift: bool,
     pub max_network_latency: Duration,
@@ -106,6 +108,8 @@ impl Settings {
         } else {
             choose_value(rng, &[7, 7, 8, 8, 9, 9, 10, 11, 12, 15])
         };
+        // Only these seeds have a tail that is larger than the recovery reserve.
+        let has_photos = rng.random_bool(0.01);
         let destructible_count = if rng.random_bool(0.15) { device_count } else { FAULT_BOUND };
         let mut faults = vec![Fault::ServerCrash];
         for &fault in Fault::VARIANTS {
@@ -122,6 +126,15 @@ impl Settings {
             } else {
                 1 << 29..1 << 30
             },
+            storage_cap_bytes: if has_photos {
+                600_000..2_000_000
+            } else {
+                let (min_bytes, max_bytes) = choose_value(
+                    rng,
+                    &[(16_000, 24_000), (16_000, 200_000), (60_000, 70_000), (1 << 20, 1 << 27), (1 << 20, 1 << 27)],
+                );
+                min_bytes..max_bytes
+            },
             has_beacons: rng.random(),
             has_clock_drift: rng.random(),
             max_network_latency: choose_duration(rng, &[2, 20, 20, 150]),
@@ -131,7 +144,13 @@ impl Settings {
             connection_timeout: choose_duration(rng, &[4_500, 4_500, 30_000]),
             request_interval: choose_duration(rng, &[150, 400, 1_000]),
             padding_bytes: if is_storage_scarce { 800 } else { 0 },
-            large_write_count: if rng.random_bool(0.04) { 2 } else { 0 },
+            large_write_count: if has_photos {
+                24
+            } else if rng.random_bool(0.04) {
+                2
+            } else {
+                0
+            },
             fault_duration: choose_duration(rng, &[20_000, 40_000, 70_000]),
             fault_interval: choose_duration(rng, &[700, 2_000, 5_000]),
             faults,

@@ -124,6 +124,8 @@ pub enum AcceptorRequest {
         extent: ExtentId,
         round: u64,
         fragments: Vec<TailFragment>,
+        /// Whether these are recovered batches, which may use the space that is reserved for them (rule B1).
+        is_recovery: bool,
     },
     /// Asks which batches of an extent are present, absent or unknown (rule S5).
     ListTail(ExtentId),

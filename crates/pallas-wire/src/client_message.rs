@@ -103,6 +103,19 @@ pub struct SiteNotice {
     /// The last write under the committed sealed position. The device releases outbox entries up to it (rule W3).
     pub sealed_position: WritePosition,
     pub credit_bytes: u32,
+    /// `None` until the server serves.
+    pub space: Option<SiteSpace>,
+}
+
+/// What the site's devices have room for, in bytes after compression (rule B3).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteSpace {
+    /// Whether even small writes wait for space.
+    pub is_full: bool,
+    /// The total size of the attachments and large writes that devices may still accept.
+    pub attachment_free_bytes: u64,
+    /// The size of the largest single write that they may accept.
+    pub max_write_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

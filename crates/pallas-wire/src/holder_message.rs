@@ -16,14 +16,18 @@ pub enum HolderRequest {
     Delete { floor: Stamp, ids: Vec<FragmentId> },
     /// Verifies and lists one page of the device's fragments, from `start`.
     List { start: FragmentId },
+    /// Asks for a [`HolderResponse::Capacity`].
+    ReportCapacity,
 }
 
 /// `free_bytes` is the space that the device has left for fragments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HolderResponse {
-    /// Sent unrequested on each newly certified connection.
+    /// Sent unrequested on each newly certified connection, and when a figure has changed by a sixteenth.
     Capacity {
         free_bytes: u64,
+        /// The space for fragments of new batches.
+        tail_free_bytes: u64,
         is_charging: bool,
     },
     /// `is_stored` is false if the fragment did not fit.
@@ -53,7 +57,7 @@ pub enum HolderResponse {
 impl HolderRequest {
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Read { .. } => Priority::Write,
+            Self::Read { .. } | Self::ReportCapacity => Priority::Write,
             Self::Store { .. } | Self::Delete { .. } | Self::List { .. } => Priority::Bulk,
         }
     }

@@ -12,6 +12,9 @@ pub const MAX_WRITE_BYTES: usize = 16 << 20;
 /// The limit on the changes of one atomic batch.
 pub const MAX_BATCH_CHANGES: usize = 10_000;
 
+/// Up to this size, a write to an attachment counts as a record.
+pub const MAX_SMALL_ATTACHMENT_BYTES: usize = 4 << 10;
+
 /// The approximate encoded size of a write's id, time and lengths.
 const HEADER_BYTES: usize = 32;
 
@@ -61,6 +64,12 @@ impl Write {
 
     pub fn needs_credit_request(&self) -> bool {
         self.size_bytes() > crate::client_message::MAX_UNREQUESTED_WRITE_BYTES
+    }
+
+    /// Returns whether this is a large write or carries an attachment's data. It cannot use the records' share (rule B3).
+    pub fn is_bulk(&self) -> bool {
+        let has_chunk = || self.changes.iter().any(|change| change.key.collection == crate::record::CHUNK_COLLECTION);
+        self.needs_credit_request() || (self.size_bytes() > MAX_SMALL_ATTACHMENT_BYTES && has_chunk())
     }
 
     /// The number of write positions that this write occupies.

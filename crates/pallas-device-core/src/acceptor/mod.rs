@@ -236,11 +236,15 @@ impl Acceptor {
                 self.update_membership(storage, &membership)?;
                 None
             }
-            AcceptorRequest::Append { extent, round, fragments } => {
-                let is_stored = self.tail.append_fragments(storage, extent, &fragments)?;
-                let positions = fragments.iter().map(|fragment| fragment.position).collect();
-                let appended = AcceptorResponse::Appended { extent, round, positions };
-                Some(if is_stored { appended } else { AcceptorResponse::StorageFull })
+            AcceptorRequest::Append { extent, round, fragments, is_recovery } => {
+                let is_stored = self.tail.append_fragments(storage, extent, &fragments, is_recovery)?;
+                if !is_stored {
+                    let body = DeviceBody::Acceptor(AcceptorResponse::StorageFull);
+                    self.messages.push_back((connection, DeviceMessage::Fenced { epoch: claim.epoch, body }));
+                }
+                // A full member still confirms the round, so that a full site serves reads.
+                let positions = fragments.iter().filter(|_| is_stored).map(|fragment| fragment.position).collect();
+                Some(AcceptorResponse::Appended { extent, round, positions })
             }
             AcceptorRequest::ListTail(extent) => {
                 Some(AcceptorResponse::TailInventory { extent, inventory: self.tail.create_inventory(storage, extent) })

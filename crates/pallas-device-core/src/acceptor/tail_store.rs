@@ -7,10 +7,11 @@ use pallas_wire::acceptor_message::{AcceptorResponse, TailFragment, TailInventor
 use pallas_wire::ids::BatchPosition;
 use pallas_wire::position_set::PositionSet;
 use pallas_wire::register::ExtentId;
-use pallas_wire::simulation::Mutation;
+use pallas_wire::simulation::{Mutation, RareState};
 use serde::{Deserialize, Serialize};
 
 use super::records::Record;
+use crate::space::get_tail_free_bytes;
 use crate::storage::{Storage, StorageError, Table};
 
 const FRAGMENT_FORMAT: Format = Format::new("a tail fragment", 1);
@@ -43,9 +44,18 @@ impl TailStore {
         storage: &mut dyn Storage,
         extent: ExtentId,
         fragments: &[TailFragment],
+        is_recovery: bool,
     ) -> Result<bool, StorageError> {
         let mut stored_count = 0;
         for fragment in fragments {
+            // A repeated fragment replaces its own row.
+            let is_repeated = self.acknowledged.get(&extent).is_some_and(|known| known.contains(fragment.position));
+            if !is_repeated && fragment.data.len() as u64 > get_tail_free_bytes(storage) {
+                if !is_recovery {
+                    break;
+                }
+                RareState::RecoveryReserveUsed.record();
+            }
             match storage.put(Table::Tail, &encode_key(extent, fragment.position), &FRAGMENT_FORMAT.encode(fragment)) {
                 Err(StorageError::Full) => break,
                 result => result?,
@@ -169,7 +179,7 @@ mod tests {
             batch_hash: Default::default(),
             data: "fragment".into(),
         });
-        tail.append_fragments(&mut storage, extent, &fragments).unwrap();
+        tail.append_fragments(&mut storage, extent, &fragments, false).unwrap();
         tail.trim_fragments(&mut storage, TailTrim { sealed: BatchPosition(1), ..TailTrim::default() }).unwrap();
         tail.trim_fragments(&mut storage, TailTrim { min_generation: 1, ..TailTrim::default() }).unwrap();
 

@@ -20,6 +20,9 @@ const PAGE_ITEM_COUNT: u32 = 256;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
+/// How often a subscription whose records do not fit checks the free space.
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
 /// The number of a subscription within its store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Slot(pub u8);
@@ -126,6 +129,8 @@ pub struct Subscription {
     pub read_id: Option<ReadId>,
     pub next_poll_time: Instant,
     poll_interval: Duration,
+    /// While the records do not fit: the free space that proved too small.
+    pub(super) insufficient_bytes: Option<u64>,
     pub(super) sorted_rows: BTreeMap<Option<IndexDefinition>, Arc<[IndexCursor]>>,
 }
 
@@ -139,6 +144,7 @@ impl Subscription {
             read_id: None,
             next_poll_time: Instant::default(),
             poll_interval: Duration::ZERO,
+            insufficient_bytes: None,
             sorted_rows: BTreeMap::new(),
         }
     }
@@ -167,11 +173,19 @@ impl Subscription {
             && selector.find_term(entry).is_some()
     }
 
-    /// Returns whether a read is due at [`Self::next_poll_time`]. A subscription that did not fit is not retried.
+    /// Returns whether a read is due at [`Self::next_poll_time`].
     pub fn needs_read(&self, saved_position: WritePosition) -> bool {
         self.read_id.is_none()
-            && self.error != Some(ClientError::StorageFull)
             && self.get_complete_state().is_none_or(|(_, snapshot)| snapshot.position < saved_position)
+    }
+
+    /// Postpones the next read, and returns true, unless `available_bytes` has grown since the records did not fit.
+    pub fn postpone_while_full(&mut self, now: Instant, available_bytes: u64) -> bool {
+        self.insufficient_bytes.take_if(|bytes| available_bytes > bytes.saturating_add(*bytes / 8));
+        if self.insufficient_bytes.is_some() {
+            self.next_poll_time = now + SPACE_CHECK_INTERVAL;
+        }
+        self.insufficient_bytes.is_some()
     }
 
     pub fn create_query(&self) -> Query {

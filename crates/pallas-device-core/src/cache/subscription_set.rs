@@ -161,11 +161,13 @@ impl Cache {
         Ok(is_intact)
     }
 
-    /// Stops the subscriptions in `mask`, whose records exceed the storage cap.
+    /// Stops the subscriptions in `mask`, whose records do not fit, until there is more space.
     pub(super) fn abandon_subscriptions(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<(), StorageError> {
         for slot in Vec::from_iter(self.subscriptions.keys().copied().filter(|slot| slot.is_in_mask(mask))) {
             self.release_entries(storage, slot)?;
-            self.get_subscription_mut(slot).error = Some(ClientError::StorageFull);
+            let subscription = self.get_subscription_mut(slot);
+            subscription.error = Some(ClientError::StorageFull);
+            subscription.insufficient_bytes = Some(storage.available_bytes(Table::Subscribed));
         }
         Ok(())
     }
@@ -179,7 +181,7 @@ impl Cache {
         if let Some(slot) = self.find_slot(name) {
             let subscription = self.get_subscription_mut(slot);
             if Some(&subscription.selection) == selection.as_ref() {
-                (subscription.error, subscription.next_poll_time) = Default::default();
+                (subscription.error, subscription.next_poll_time, subscription.insufficient_bytes) = Default::default();
                 return Ok(());
             }
             self.release_entries(storage, slot)?;

@@ -3,6 +3,7 @@
 mod local_reads;
 mod overlay;
 mod reads;
+mod site_space;
 mod subscriber;
 mod writes;
 
@@ -61,6 +62,7 @@ impl Client {
         let (indexes, pending_indexes) = (self.outbox.indexes(), self.outbox.pending_indexes());
         DeviceStatus {
             site_state: self.get_site_state(),
+            site_space: self.get_site_space(),
             saved_position: self.get_saved_position(),
             pending_write_count: pending_indexes.end - pending_indexes.start,
             outbox_write_count: indexes.end - indexes.start,

@@ -6,7 +6,7 @@ use pallas_wire::time::Instant;
 use super::Client;
 use super::reads::Answer;
 use crate::cache::Slot;
-use crate::storage::{Storage, StorageError};
+use crate::storage::{Storage, StorageError, Table};
 use crate::{ClientError, ReadId};
 
 impl Client {
@@ -39,6 +39,9 @@ impl Client {
     }
 
     fn poll_subscription(&mut self, now: Instant, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
+        if self.cache.get_subscription_mut(slot).postpone_while_full(now, storage.available_bytes(Table::Subscribed)) {
+            return Ok(());
+        }
         let selection = self.cache.subscriptions[&slot].selection.clone();
         match ClientError::split_storage_error(self.resolve_selection(storage, selection, false))? {
             Ok((selector, index_version)) => {

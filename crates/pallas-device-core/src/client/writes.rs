@@ -31,6 +31,7 @@ impl Client {
             }
         }
         let write = self.outbox.create_write(time_ms, changes);
+        self.check_large_write(&write)?;
         let is_stored = self.outbox.append_write(storage, &write, |storage| {
             digests.map_or(Ok(true), |digests| self.idempotency_keys.record_write(storage, digests, write.id))
         })?;

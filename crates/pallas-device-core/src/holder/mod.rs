@@ -31,11 +31,6 @@ struct FragmentRecord {
     size: usize,
 }
 
-/// Returns the message that a device sends on each newly certified connection, and when `is_charging` changes.
-pub fn report_capacity(storage: &dyn Storage, is_charging: bool) -> HolderResponse {
-    HolderResponse::Capacity { free_bytes: get_free_bytes(storage), is_charging }
-}
-
 /// Executes a request of the certified server. The responses may be sent only after the transaction has committed.
 pub fn handle_request(storage: &mut dyn Storage, request: HolderRequest) -> Result<Vec<HolderResponse>, StorageError> {
     let response = match request {
@@ -60,6 +55,8 @@ pub fn handle_request(storage: &mut dyn Storage, request: HolderRequest) -> Resu
             HolderResponse::Deleted { free_bytes: get_free_bytes(storage) }
         }
         HolderRequest::List { start } => list_fragments(storage, start)?,
+        // The answer includes the power state, so the device sends it.
+        HolderRequest::ReportCapacity => return Ok(Vec::new()),
     };
     Ok(vec![response])
 }

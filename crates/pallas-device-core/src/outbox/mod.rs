@@ -7,7 +7,7 @@ mod key_index;
 mod producers;
 mod recovery;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
@@ -49,6 +49,8 @@ pub(super) struct Outbox {
     pub keys: KeyIndex,
     /// The results of the saved writes, which are a prefix of the outbox.
     saved_results: VecDeque<(WritePosition, Outcome)>,
+    /// The sizes of the bulk writes, by index.
+    bulk_sizes: BTreeMap<u64, u64>,
     /// The number of entries that were unreadable when the outbox was loaded.
     pub unreadable_count: u64,
     /// Whether the head was missing or corrupt, so that indexes may have restarted.
@@ -62,6 +64,10 @@ impl Outbox {
 
     pub fn pending_indexes(&self) -> Range<u64> {
         self.head.first_index + self.saved_results.len() as u64..self.head.end_index
+    }
+
+    pub fn sum_pending_bulk_bytes(&self) -> u64 {
+        self.bulk_sizes.range(self.pending_indexes().start..).map(|(_, size)| size).sum()
     }
 
     /// Returns the producers whose last writes an answer must report (rule W4).
@@ -171,12 +177,14 @@ impl Outbox {
         }
         write.changes.iter().for_each(|change| self.keys.remove(&change.key, index));
         self.saved_results.pop_front();
+        self.bulk_sizes.remove(&index);
         self.head.first_index += 1;
         self.store_head(storage)
     }
 
     fn index_write(&mut self, index: u64, write: &Write) {
         self.producers.insert(index, write.id);
+        self.bulk_sizes.extend(write.is_bulk().then(|| (index, write.size_bytes() as u64)));
         write.changes.iter().for_each(|change| self.keys.insert(&change.key, index));
     }
 

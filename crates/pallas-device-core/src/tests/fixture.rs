@@ -157,6 +157,7 @@ impl Fixture {
         let (mut storage, mut rng) = (MemoryStorage::default(), ChaCha8Rng::seed_from_u64(1));
         let (saved_position, sealed_position) = Default::default();
         let notice = SiteNotice {
+            space: None,
             number: 0,
             state: SiteState::Serving,
             saved_position,
@@ -217,13 +218,16 @@ impl Fixture {
         self.client.handle_reply(self.now, &mut self.storage, reply).unwrap();
     }
 
-    /// Runs until the client has neither a request nor a deadline.
+    /// Runs until the client has neither a request nor a deadline, or has sent nothing for an hour.
     pub fn exchange_messages(&mut self) {
-        loop {
+        let mut last_request_time = self.now;
+        while self.now - last_request_time < Duration::from_secs(3600) {
             let replies = self.take_replies();
             if replies.is_empty() {
                 let Some(deadline) = self.client.next_deadline else { return };
                 self.now = deadline;
+            } else {
+                last_request_time = self.now;
             }
             replies.into_iter().for_each(|reply| self.deliver_reply(reply));
         }

@@ -136,7 +136,7 @@ fn a_corrupt_row_never_shortens_a_list() {
 }
 
 #[test]
-fn a_subscription_that_outgrows_the_cap_is_reported_and_answers_nothing() {
+fn a_subscription_that_outgrows_the_cap_answers_nothing_until_space_returns() {
     let mut fixture = create_subscriber(&["a"], "");
     fixture.storage.capacity_bytes = Some(2000);
     (0..100).for_each(|index| {
@@ -147,4 +147,11 @@ fn a_subscription_that_outgrows_the_cap_is_reported_and_answers_nothing() {
     assert_eq!(fixture.client.cache.list_subscriptions()[0].error, Some(ClientError::StorageFull));
     fixture.restart();
     assert_eq!(list_records(&mut fixture, ""), Err(ClientError::Offline));
+
+    fixture.connect();
+    fixture.exchange_messages();
+    assert_eq!(fixture.client.cache.list_subscriptions()[0].error, Some(ClientError::StorageFull));
+    fixture.storage.capacity_bytes = None;
+    fixture.exchange_messages();
+    assert_eq!(fixture.client.cache.list_subscriptions()[0].position, Some(fixture.server.get_position()));
 }

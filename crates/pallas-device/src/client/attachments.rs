@@ -8,7 +8,7 @@ use pallas_codec::entry::{Operation, RecordKey, WriteId};
 use pallas_device_core::{ClientError, Consistency, RecordView};
 use pallas_wire::query::Page;
 use pallas_wire::record::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, validate_key};
-use pallas_wire::write::Change;
+use pallas_wire::write::{Change, MAX_SMALL_ATTACHMENT_BYTES};
 use serde::{Deserialize, Serialize};
 
 use super::writes::refuse_reserved_collection;
@@ -43,6 +43,8 @@ pub struct AttachmentUpload {
     /// Its size counts the chunks that are in the outbox.
     stored: Attachment,
     buffer: Vec<u8>,
+    /// The total size that has passed [`Self::declare_size`].
+    declared_bytes: usize,
 }
 
 impl AttachmentKey {
@@ -86,9 +88,18 @@ impl AttachmentUpload {
         self.stored.size
     }
 
+    /// Fails at once if the upload cannot grow to `size` bytes: that exceeds the limit, or the site has no room for it.
+    pub async fn declare_size(&mut self, size: usize) -> Result<(), ClientError> {
+        if size > self.declared_bytes {
+            self.device.check_attachment_size(size, self.stored.size).await?;
+            self.declared_bytes = size;
+        }
+        Ok(())
+    }
+
     /// Adds `data`, and moves each chunk that it completes to the outbox.
     pub async fn append_bytes(&mut self, mut data: &[u8]) -> Result<(), ClientError> {
-        ClientError::check_limit("bytes", self.stored.size + self.buffer.len() + data.len(), MAX_ATTACHMENT_BYTES)?;
+        self.declare_size(self.stored.size + self.buffer.len() + data.len()).await?;
         if !data.is_empty() && !self.stored.size.is_multiple_of(ATTACHMENT_CHUNK_BYTES) {
             return Err(ClientError::InvalidRequest(format!("upload {} is finished; start another", self.upload_id())));
         }
@@ -127,7 +138,7 @@ impl Device {
         content_type: &str,
         data: &[u8],
     ) -> Result<WriteId, ClientError> {
-        let mut upload = self.begin_attachment(key, content_type).await?;
+        let mut upload = self.begin_sized_attachment(key, content_type, data.len()).await?;
         upload.append_bytes(data).await?;
         upload.finish().await
     }
@@ -138,13 +149,33 @@ impl Device {
         key: AttachmentKey,
         content_type: &str,
     ) -> Result<AttachmentUpload, ClientError> {
+        self.begin_sized_attachment(key, content_type, 0).await
+    }
+
+    /// Like [`Self::begin_attachment`], but fails before it writes anything unless `min_size` bytes can be stored.
+    pub async fn begin_sized_attachment(
+        &self,
+        key: AttachmentKey,
+        content_type: &str,
+        min_size: usize,
+    ) -> Result<AttachmentUpload, ClientError> {
         key.create_descriptor_key()?;
+        self.check_attachment_size(min_size, 0).await?;
         ClientError::check_limit("bytes in its content type", content_type.len(), MAX_NAME_BYTES)?;
         let upload_id = format!("{:032x}", rand::random::<u128>());
         let stored = Attachment { key, content_type: content_type.into(), size: 0, upload_id };
-        let mut upload = AttachmentUpload { device: self.clone(), stored, buffer: Vec::new() };
+        let mut upload =
+            AttachmentUpload { device: self.clone(), stored, buffer: Vec::new(), declared_bytes: min_size };
         upload.store_buffer(None).await?;
         Ok(upload)
+    }
+
+    async fn check_attachment_size(&self, size: usize, stored_bytes: usize) -> Result<(), ClientError> {
+        ClientError::check_limit("bytes", size, MAX_ATTACHMENT_BYTES)?;
+        if size <= MAX_SMALL_ATTACHMENT_BYTES {
+            return Ok(());
+        }
+        self.call_engine(move |engine| engine.machine.check_site_space(size.saturating_sub(stored_bytes) as u64)).await
     }
 
     pub async fn resume_attachment(
@@ -157,7 +188,7 @@ impl Device {
         let stored = progress.value.map(Attachment::parse).transpose()?.filter(|stored| stored.key == key);
         let stored = stored
             .ok_or_else(|| ClientError::NotFound(format!("attachment {:?} has no upload {upload_id:?}", key.name)))?;
-        Ok(AttachmentUpload { device: self.clone(), stored, buffer: Vec::new() })
+        Ok(AttachmentUpload { device: self.clone(), stored, buffer: Vec::new(), declared_bytes: 0 })
     }
 
     pub async fn delete_attachment(&self, key: &AttachmentKey) -> Result<WriteId, ClientError> {

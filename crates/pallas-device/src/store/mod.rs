@@ -276,6 +276,12 @@ impl Storage for Store {
     }
 
     fn available_bytes(&self, table: Table) -> u64 {
-        self.quota.get_available_bytes(table)
+        let mut quota = self.quota.clone();
+        quota.free_disk_bytes = self.files.measure_free_disk().unwrap_or(quota.free_disk_bytes);
+        quota.get_available_bytes(table)
+    }
+
+    fn recovery_reserve_bytes(&self) -> u64 {
+        self.quota.get_usage().recovery_reserve_bytes()
     }
 }

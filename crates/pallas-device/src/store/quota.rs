@@ -1,5 +1,6 @@
-//! Divides the storage cap between the tables.
+//! Accounts for the space that the store uses, within its cap and the free space of the disk.
 
+use pallas_device_core::space::SpaceUsage;
 use pallas_device_core::storage::Table;
 
 /// Left free on the disk, so that the store refuses new data before a commit or a deletion can fail.
@@ -8,15 +9,7 @@ pub const MIN_FREE_DISK_BYTES: u64 = 4 << 20;
 /// Covers the small files of the data directory, and the pages that a transaction changes besides its values.
 const SLACK_BYTES: u64 = 192 << 10;
 
-/// Tables that share a reserve, and its size in percent of the cap. No other table can take that space. At the default
-/// cap, the outbox's reserve holds a write of the largest size.
-const RESERVES: [(&[Table], u64); 3] =
-    [(&[Table::Outbox], 14), (&[Table::Tail], 8), (&[Table::Cache, Table::Subscribed], CACHE_PERCENT)];
-
-/// Evictable records never exceed this share. Subscriptions may also use free space.
-const CACHE_PERCENT: u64 = 8;
-
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Quota {
     pub cap_bytes: u64,
     table_bytes: [u64; Table::ALL.len()],
@@ -62,23 +55,19 @@ impl Quota {
 
     /// Returns how much `table` may grow over several transactions.
     pub fn get_available_bytes(&self, table: Table) -> u64 {
-        let own_table = match table {
-            // These tables are small and bounded, and a device that cannot write them cannot vote or release a write.
-            Table::Register | Table::ClientState => return u64::MAX,
-            Table::IdempotencyKeys | Table::Receipts => Table::Outbox,
-            _ => table,
-        };
-        let mut available_bytes = self.cap_bytes.saturating_sub(self.get_used_bytes());
-        let mut limit = (self.free_disk_bytes + self.free_page_bytes).saturating_sub(MIN_FREE_DISK_BYTES);
-        for (tables, percent) in RESERVES {
-            let unused_bytes = (self.cap_bytes / 100 * percent).saturating_sub(self.sum_table_bytes(tables));
-            if !tables.contains(&own_table) {
-                available_bytes = available_bytes.saturating_sub(unused_bytes);
-            } else if table == Table::Cache {
-                limit = limit.min(unused_bytes);
-            }
+        self.get_usage().get_available_bytes(table)
+    }
+
+    pub fn get_usage(&self) -> SpaceUsage {
+        let disk_bytes = (self.free_disk_bytes + self.free_page_bytes).saturating_sub(MIN_FREE_DISK_BYTES);
+        let free_bytes = self.cap_bytes.saturating_sub(self.get_used_bytes()).min(disk_bytes);
+        SpaceUsage {
+            cap_bytes: self.cap_bytes.min(self.get_used_bytes() + free_bytes),
+            free_bytes,
+            outbox_bytes: self.sum_table_bytes(&[Table::Outbox]),
+            tail_bytes: self.sum_table_bytes(&[Table::Tail]),
+            cache_bytes: self.sum_table_bytes(&[Table::Cache, Table::Subscribed]),
         }
-        available_bytes.min(limit)
     }
 
     /// Returns whether a row of `new_bytes` may replace one of `old_bytes` in the open transaction.

@@ -63,7 +63,13 @@ fn measure_directory(directory: &Path) -> u64 {
 fn fill_table(store: &mut Store, table: Table, value_bytes: usize) -> u32 {
     let mut row_count = 0_u32;
     loop {
-        let result = store.put(table, &row_count.to_be_bytes(), &vec![7; value_bytes]);
+        let is_reserved =
+            table == Table::Tail && store.available_bytes(table) < store.recovery_reserve_bytes() + value_bytes as u64;
+        let result = if is_reserved {
+            Err(StorageError::Full)
+        } else {
+            store.put(table, &row_count.to_be_bytes(), &vec![7; value_bytes])
+        };
         if result.is_err() || store.is_transaction_full() {
             store.commit().unwrap();
             let directory_bytes = measure_directory(&store.files.directory);

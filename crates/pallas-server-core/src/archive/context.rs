@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use super::config::ArchiveConfig;
 use super::effect::{AdminError, AdminReply, ArchiveEffect, JobId, RequestId, Work, Workspace};
 use super::readiness::QuorumNeed;
+use super::status::SpaceStatus;
 use crate::membership::presence::Presence;
 
 /// The part of a [`Context`] that outlasts an input.
@@ -25,6 +26,7 @@ pub(super) struct SharedState {
     pub tail: UnsealedTail,
     /// Until then the link is left to the outboxes.
     pub drained_at: Instant,
+    pub space: Option<SpaceStatus>,
     pub quorum_needs: Vec<QuorumNeed>,
     next_job: JobId,
     next_request_id: u64,
@@ -40,6 +42,10 @@ pub(super) struct UnsealedTail {
 }
 
 impl UnsealedTail {
+    pub fn is_sealed(&self, sealed: LogPoint) -> bool {
+        self.saved.write <= sealed.write && self.saved.batch <= sealed.batch
+    }
+
     pub fn record_batch(&mut self, now: Instant, saved: LogPoint, raw_bytes: u64) {
         self.saved = saved;
         self.raw_bytes += raw_bytes;
@@ -65,6 +71,7 @@ impl SharedState {
             last_error: None,
             tail: UnsealedTail::default(),
             drained_at: Instant::default(),
+            space: None,
             quorum_needs: Vec::new(),
             next_job: first_job,
             next_request_id: 0,

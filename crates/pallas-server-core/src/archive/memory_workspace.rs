@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use pallas_codec::compression::{compress, decompress};
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_wire::query::{Query, QueryResult};
@@ -14,6 +15,8 @@ use serde::de::DeserializeOwned;
 use super::effect::{LocalInventory, SegmentListing, WorkError, WorkOutput};
 use super::replay::QueryFailure;
 use super::worker::{WorkResult, WorkspaceIo};
+
+const MAX_BLOCK_BYTES: usize = 1 << 30;
 
 /// The part of a workspace that survives a restart.
 #[derive(Clone, Debug, Default)]
@@ -74,7 +77,8 @@ impl<Entry: Clone + Serialize + DeserializeOwned> WorkspaceIo for MemoryWorkspac
     }
 
     fn ingest_stripe(&mut self, hash: Hash, stripe: &[u8]) -> WorkResult<()> {
-        let (_first_position, entries): (u64, _) = postcard::from_bytes(stripe).map_err(WorkError::from_cause)?;
+        let encoded = decompress(stripe, MAX_BLOCK_BYTES).map_err(WorkError::from_cause)?;
+        let (_first_position, entries): (u64, _) = postcard::from_bytes(&encoded).map_err(WorkError::from_cause)?;
         self.ingested.insert(hash, entries);
         Ok(())
     }
@@ -96,14 +100,17 @@ impl<Entry: Clone + Serialize + DeserializeOwned> WorkspaceIo for MemoryWorkspac
         let (first, last) = (positions.start().0, positions.end().0);
         let entries = self.log.get(first as usize - 1..last as usize).map(<[Entry]>::to_vec);
         let entries = entries.ok_or_else(|| WorkError::Failed(format!("the log lacks positions {first} to {last}")))?;
-        let mut stripes = Vec::new();
+        let (mut stripes, mut raw_bytes) = (Vec::new(), 0);
         for block in (first..).step_by(self.entries_per_stripe).zip(entries.chunks(self.entries_per_stripe)) {
-            let stripe = postcard::to_stdvec(&block).map_err(WorkError::from_cause)?;
+            let encoded = postcard::to_stdvec(&block).map_err(WorkError::from_cause)?;
+            raw_bytes += encoded.len() as u64;
+            // The space budget relies on a segment being compressed about as well as its batches.
+            let stripe = compress(&encoded);
             let content = StripeContent { hash: Hash::compute(&stripe), size: stripe.len() as u32 };
             self.ingest_stripe(content.hash, &stripe)?;
             self.write_stripe(content.hash, stripe.into())?;
             stripes.push(content);
         }
-        Ok(WorkOutput::Built { raw_bytes: stripes.iter().map(|stripe| u64::from(stripe.size)).sum(), stripes })
+        Ok(WorkOutput::Built { raw_bytes, stripes })
     }
 }

@@ -20,6 +20,7 @@ mod readiness;
 mod replay;
 mod restore;
 mod salvage;
+mod space;
 pub mod status;
 #[cfg(test)]
 mod tests;
@@ -45,8 +46,9 @@ pub use self::prefetch::Prefetcher;
 pub use self::replay::{QueryFailure, Replay, SalvagedWrite};
 use self::restore::{Restore, RestorePurpose};
 pub use self::salvage::Salvager;
-use self::status::HolderStatus;
+pub(crate) use self::space::{ArchiveSpace, MAX_DEVICE_BYTES};
 pub use self::status::{ArchiveStatus, RestoreStatus};
+use self::status::{HolderStatus, SpaceStatus};
 use crate::membership::presence::Presence;
 
 /// After this many failures of local work in one restore, the server is unfit to serve (rule S8).
@@ -116,6 +118,7 @@ impl Archive {
         }
         self.permitted_losses.clear();
         (self.restore_failure_count, self.salvager) = Default::default();
+        self.state.space = None;
         self.state.messages.clear();
         self.state.deadline = None;
     }
@@ -201,7 +204,10 @@ impl Archive {
                 .into_iter()
                 .for_each(|free_bytes| context.presence.set_free_bytes(holder, free_bytes));
             match (phase, response) {
-                (_, HolderResponse::Capacity { is_charging, .. }) => context.presence.set_charging(holder, is_charging),
+                (_, HolderResponse::Capacity { tail_free_bytes, is_charging, .. }) => {
+                    context.presence.set_tail_free_bytes(holder, tail_free_bytes);
+                    context.presence.set_charging(holder, is_charging);
+                }
                 (Phase::Restoring(restore), HolderResponse::Data { request_id, data }) => {
                     restore.puller.on_data(now, holder, request_id, data.as_ref());
                 }
@@ -268,6 +274,16 @@ impl Archive {
         self.state.tail.saved
     }
 
+    pub(crate) fn measure_space(&self, presence: &Presence) -> ArchiveSpace {
+        let Phase::Serving(maintenance) = &self.phase else { return ArchiveSpace::default() };
+        maintenance.measure_space(&self.config, presence)
+    }
+
+    /// Records the state of the space budget, which jobs and readiness checks take into account.
+    pub(crate) fn set_space_status(&mut self, status: SpaceStatus) {
+        self.state.space = Some(status);
+    }
+
     pub fn request_seal(&mut self, now: Instant, presence: &mut Presence) {
         self.handle_input(now, presence, |context, _| context.state.tail.is_seal_requested = true);
     }
@@ -328,7 +344,12 @@ impl Archive {
             status.stored_bytes = manifest.sum_stored_bytes(&manifest.segments);
             (status.segment_count, status.stripe_count) = (manifest.segments.len(), manifest.iter_stripes().len());
         }
-        ArchiveStatus { last_error: self.state.last_error.clone(), restored_bytes: self.restored_bytes, ..status }
+        ArchiveStatus {
+            last_error: self.state.last_error.clone(),
+            restored_bytes: self.restored_bytes,
+            space: self.state.space,
+            ..status
+        }
     }
 
     /// Returns, for each stripe in log order, how many online devices it can lose. A negative number is a lack of fragments.

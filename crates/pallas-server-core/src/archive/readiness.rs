@@ -10,13 +10,14 @@ use super::context::Context;
 use super::coverage::{Shortfall, name_needed_devices};
 use super::manifest::Manifest;
 use super::placement::Redundancy;
-use super::status::{Advice, Coverage, EmptiestHour, ReadinessReport, Verdict};
+use super::status::{Advice, Coverage, EmptiestHour, ReadinessReport, SpaceStatus, Verdict};
 use crate::membership::presence::Presence;
 
 /// With this many stable devices, they alone can rebuild the site after several of them fail.
 const RECOMMENDED_STABLE_COUNT: usize = 12;
 /// The time for discovery, election and tail recovery.
 const SUCCESSION_SECONDS: u64 = 5;
+const STORAGE_WARNING_DAYS: u64 = 42;
 /// A site is ready if it has the margin of promise 1.
 const READY_MARGIN: i32 = FAULT_BOUND as i32;
 
@@ -68,9 +69,7 @@ pub(super) fn evaluate_readiness(
         let count = RECOMMENDED_STABLE_COUNT.saturating_sub(stable_device_count);
         advice.push(if count > 0 { Advice::AddStableDevices { count } } else { Advice::AwaitRepair });
     }
-    if redundancy.get_lacking_bytes() > 0 {
-        advice.push(Advice::AddStorage { bytes: redundancy.get_lacking_bytes() });
-    }
+    advice.extend(list_storage_advice(redundancy, context.state.space));
     ReadinessReport {
         verdict: match (now.margin, advice.is_empty()) {
             (..0, _) => Verdict::Blocked,
@@ -86,6 +85,21 @@ pub(super) fn evaluate_readiness(
         expansion: redundancy.expansion(),
         advice,
     }
+}
+
+fn list_storage_advice(redundancy: Redundancy, space: Option<SpaceStatus>) -> impl Iterator<Item = Advice> {
+    // On a small or uneven site, the space runs out although the sum of the capacities looks sufficient.
+    let is_nearly_full = space.is_some_and(|space| space.free_bytes < redundancy.stored_bytes / 3);
+    let lacking_bytes = Some(redundancy.get_lacking_bytes())
+        .filter(|&bytes| bytes > 0)
+        .or(is_nearly_full.then_some(redundancy.capacity_bytes / 2));
+    let SpaceStatus { shortage, days_until_full, .. } = space.unwrap_or_default();
+    let forecast = days_until_full.filter(|&days| days < STORAGE_WARNING_DAYS).map(|days| Advice::PlanStorage { days });
+    shortage
+        .map(Advice::EndShortage)
+        .or(forecast)
+        .into_iter()
+        .chain(lacking_bytes.map(|bytes| Advice::AddStorage { bytes }))
 }
 
 fn evaluate_coverage(

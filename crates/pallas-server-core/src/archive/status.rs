@@ -16,12 +16,42 @@ pub struct ArchiveStatus {
     pub restored_bytes: Option<u64>,
     /// The result of the last periodic evaluation, while the server serves.
     pub readiness: Option<ReadinessReport>,
+    /// Present while the server serves.
+    pub space: Option<SpaceStatus>,
     /// The background jobs that are running.
     pub jobs: Vec<JobStatus>,
     /// The bytes of fragments that each kind of job has sent in this epoch.
     pub traffic: BTreeMap<JobKind, u64>,
     pub last_drill: Option<DrillReport>,
     pub last_error: Option<String>,
+}
+
+/// The site's space budget. Sizes are after compression and before erasure coding.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpaceStatus {
+    pub shortage: Option<Shortage>,
+    /// How much the history can still grow at its current redundancy.
+    pub free_bytes: u64,
+    /// How much of that new attachments and large writes may take.
+    pub attachment_free_bytes: u64,
+    /// The batches for whose seal space is reserved.
+    pub unsealed_bytes: u64,
+    /// The devices whose next write waits for space.
+    pub waiting_device_count: usize,
+    /// Over the past week of this epoch. It is too low during the first day, which is not extrapolated.
+    pub growth_bytes_per_day: u64,
+    /// `None` while the history does not grow.
+    pub days_until_full: Option<u64>,
+}
+
+/// What the devices have no room for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Shortage {
+    /// Attachments and large writes are refused or wait. Small writes are saved.
+    Attachments,
+    /// Small writes wait too.
+    Records,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,7 +159,14 @@ pub enum Advice {
     AddStorage {
         bytes: u64,
     },
+    EndShortage(Shortage),
+    /// At its current growth, the history fills the devices in this many days.
+    PlanStorage {
+        days: u64,
+    },
 }
+
+const STORAGE_ACTIONS: &str = "Add devices, free space on them or raise their storage caps, or run `pallas erase`.";
 
 impl std::fmt::Display for Advice {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -146,6 +183,15 @@ impl std::fmt::Display for Advice {
                     formatter,
                     "Leave the charging tablets on and give them free space: they lack part of the history."
                 )
+            }
+            Self::EndShortage(Shortage::Attachments) => {
+                write!(formatter, "The devices have no room for attachments and large values. {STORAGE_ACTIONS}")
+            }
+            Self::EndShortage(Shortage::Records) => {
+                write!(formatter, "The devices are full, so new work waits on them. {STORAGE_ACTIONS}")
+            }
+            Self::PlanStorage { days } => {
+                write!(formatter, "The devices will be full within {} days. {STORAGE_ACTIONS}", (days + 1).max(2))
             }
             Self::AddStorage { bytes } => {
                 write!(formatter, "Add devices or raise their storage caps by {} MB in all.", bytes.div_ceil(1_000_000))

@@ -101,12 +101,19 @@ impl Leadership {
         self.continue_announcement(context);
         self.proposer.replace_witnesses(context, &self.roster);
         for (member, _) in self.retry_times.extract_if(.., |_, retry_time| *retry_time <= now).collect::<Vec<_>>() {
+            // The member may still hold the same batches under an extent that no value lists any more.
+            if let Some(trim) = self.get_tail_trim() {
+                self.roster.send_request(context, member, AcceptorRequest::TrimTail(trim));
+            }
             self.resend_requests(context, member);
         }
         match &mut self.phase {
             Phase::RecoveringTail(recovery) => recovery.request_fragments(context, &self.roster),
             Phase::Serving(service) => service.on_tick(context, &self.roster),
             _ => {}
+        }
+        if let (Phase::Serving(service), Some(replicator)) = (&mut self.phase, &self.replicator) {
+            service.update_space(context, &self.roster, replicator);
         }
         self.nominate_members(context);
         self.update_site_state(context);
@@ -176,7 +183,8 @@ impl Leadership {
     }
 
     pub(super) fn set_site_state(&mut self, context: &mut Context, state: SiteState) {
-        self.notices.set_state(context, &self.roster, state);
+        let space = if let Phase::Serving(service) = &self.phase { service.get_site_space() } else { None };
+        self.notices.set_state(context, &self.roster, state, space);
         if let Phase::Serving(service) = &mut self.phase {
             service.reads.set_quorum(context, &self.roster, state == SiteState::Serving);
         }

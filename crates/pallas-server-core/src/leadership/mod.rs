@@ -20,7 +20,7 @@ use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadRefusal, SiteState};
 use pallas_wire::epoch_certificate::EpochCertificate;
 use pallas_wire::forced_recovery::LossReport;
-use pallas_wire::ids::{ConnectionId, Epoch, LogPoint, Member};
+use pallas_wire::ids::{ConnectionId, Epoch, Member};
 use pallas_wire::message::{DeviceBody, ServerBody};
 use pallas_wire::register::RegisterValue;
 use pallas_wire::simulation::RareState;
@@ -49,7 +49,7 @@ enum Phase {
     RestoringArchive(RecoveredTail),
     /// The record store is applying the recovered writes, of `raw_bytes` in all.
     ApplyingTail {
-        restore_point: LogPoint,
+        tail: RecoveredTail,
         raw_bytes: u64,
     },
     Serving(Box<Service>),

@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
-use pallas_wire::client_message::{ClientReply, RestoreProgress, SiteNotice, SiteState};
+use pallas_wire::client_message::{ClientReply, RestoreProgress, SiteNotice, SiteSpace, SiteState};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::time::Instant;
 
@@ -37,6 +37,7 @@ pub struct Notices {
     saved_watches: Watches,
     sealed_watches: Watches,
     last_broadcast_at: Instant,
+    last_broadcast_space: Option<SiteSpace>,
 }
 
 impl Notices {
@@ -47,8 +48,15 @@ impl Notices {
             saved_position: WritePosition::default(),
             sealed_position: WritePosition::default(),
             credit_bytes: INITIAL_CREDIT_BYTES,
+            space: None,
         };
-        Self { current, saved_watches: Watches::default(), sealed_watches: Watches::default(), last_broadcast_at: now }
+        Self {
+            current,
+            saved_watches: Watches::default(),
+            sealed_watches: Watches::default(),
+            last_broadcast_at: now,
+            last_broadcast_space: None,
+        }
     }
 
     pub fn current(&self) -> &SiteNotice {
@@ -60,13 +68,17 @@ impl Notices {
         roster.send_reply(context, connection, ClientReply::Notice(self.current));
     }
 
-    /// Tells every device of a new state at once, and of restore progress at intervals.
-    pub fn set_state(&mut self, context: &mut Context, roster: &Roster, state: SiteState) {
+    /// Tells every device of a new state or a large change of `space` at once, and of restore progress at intervals.
+    pub fn set_state(&mut self, context: &mut Context, roster: &Roster, state: SiteState, space: Option<SiteSpace>) {
+        self.current.space = space;
         let is_progress_due =
             matches!(state, SiteState::Restoring(_)) && context.now - self.last_broadcast_at >= PROGRESS_INTERVAL;
         let previous_state = std::mem::replace(&mut self.current.state, state);
-        if is_progress_due || discriminant(&state) != discriminant(&previous_state) {
-            self.last_broadcast_at = context.now;
+        if is_progress_due
+            || discriminant(&state) != discriminant(&previous_state)
+            || has_space_changed(self.last_broadcast_space, space)
+        {
+            (self.last_broadcast_at, self.last_broadcast_space) = (context.now, space);
             roster.iter_connections().for_each(|(connection, _)| self.send_notice(context, roster, connection));
         }
     }
@@ -119,4 +131,12 @@ impl Notices {
         self.saved_watches.0.remove(&connection);
         self.sealed_watches.0.remove(&connection);
     }
+}
+
+fn has_space_changed(previous: Option<SiteSpace>, current: Option<SiteSpace>) -> bool {
+    let Some((previous, current)) = previous.zip(current) else { return previous != current };
+    let has_changed = |previous: u64, current: u64| previous.abs_diff(current) > previous / 8;
+    previous.is_full != current.is_full
+        || has_changed(previous.attachment_free_bytes, current.attachment_free_bytes)
+        || has_changed(previous.max_write_bytes, current.max_write_bytes)
 }

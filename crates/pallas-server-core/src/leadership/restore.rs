@@ -42,9 +42,8 @@ impl Leadership {
         if let Phase::RestoringArchive(tail) = &mut self.phase
             && (context.archive.is_restored() || Mutation::ServeBeforeVerification.is_enabled())
         {
-            let writes: Vec<_> = take(&mut tail.batches).into_iter().flat_map(|batch| batch.writes).collect();
-            self.phase =
-                Phase::ApplyingTail { restore_point: tail.restore_point, raw_bytes: measure_raw_bytes(&writes) };
+            let writes: Vec<_> = tail.batches.iter_mut().flat_map(|batch| take(&mut batch.writes)).collect();
+            self.phase = Phase::ApplyingTail { tail: take(tail), raw_bytes: measure_raw_bytes(&writes) };
             let effect = StoreEffect::RestoreTail { sealed: self.value().archive.sealed.write, writes };
             context.emit_effect(Effect::Store { epoch: self.epoch(), effect });
         }
@@ -130,12 +129,19 @@ impl Leadership {
     }
 
     pub(super) fn start_serving(&mut self, context: &mut Context, last_writes: &[WriteId]) {
-        let Phase::ApplyingTail { restore_point, raw_bytes } = self.phase else { return };
+        let Phase::ApplyingTail { ref mut tail, raw_bytes } = self.phase else { return };
+        let tail = take(tail);
         tracing::info!(epoch = u64::from(self.epoch()), "serving");
         context.archive.on_serving(context.now, &mut context.presence);
-        let mut service = Service::new(context, &self.roster, self.value(), restore_point, last_writes);
-        if restore_point.write > self.value().archive.sealed.write {
-            service.record_sealable(context, restore_point, raw_bytes);
+        let mut service = Service::new(context, &self.roster, self.value(), &tail, last_writes);
+        if !tail.batches.is_empty() {
+            service.record_sealable(context, tail.restore_point, raw_bytes);
+        }
+        if tail.needs_seal {
+            context.archive.request_seal(context.now, &mut context.presence);
+        }
+        if let Some(replicator) = &self.replicator {
+            service.update_space(context, &self.roster, replicator);
         }
         self.phase = Phase::Serving(Box::new(service));
         self.authorize_devices(context);

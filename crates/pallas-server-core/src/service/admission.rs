@@ -12,11 +12,15 @@ use pallas_wire::write::{AdmittedWrite, Receipt, Write};
 use super::credit::{BackloggedDevices, Grants};
 use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
 use super::producer_table::ProducerTable;
+use super::space_budget::{Demand, Room};
 use crate::effect::Source;
-use crate::tail::{Chunk, encode_large_write};
+use crate::tail::Chunk;
 
 /// A batch ends with the turn that reaches this size. Its fragments then take about 12 ms of a 50 Mbit/s link.
 const MAX_BATCH_BYTES: usize = 64 << 10;
+
+/// After this many batches without another write, the chunks of a large write no longer wait for paced rounds.
+const MIN_CHUNK_ONLY_BATCHES: usize = 8;
 
 /// A device has offered more than its credit.
 #[derive(Debug)]
@@ -37,6 +41,8 @@ struct LargeWrite {
     id: WriteId,
     offset: usize,
     remaining: Bytes,
+    /// What to queue again if the space runs out. `None` once the connection has closed.
+    offer: Option<(Source, OfferedWrite)>,
 }
 
 #[derive(Debug)]
@@ -48,11 +54,15 @@ pub struct Admission {
     large_write: Option<LargeWrite>,
     /// The sources that get the receipt of each write that is admitted and not yet applied.
     receipt_sources: HashMap<WriteId, Vec<Source>>,
+    /// The sources whose next write did not fit.
+    pub waiting: BTreeMap<Source, Demand>,
     /// Whether a forced recovery may have left gaps in the producers' sequences.
     may_have_gaps: bool,
     /// Whether outboxes wait for their predecessors all the same, because salvage is about to supply them.
     defers_waivers: bool,
     is_backlogged: bool,
+    /// The number of consecutive batches, up to the last, that held only a chunk.
+    chunk_only_count: usize,
 }
 
 impl Admission {
@@ -64,9 +74,11 @@ impl Admission {
             backlogged_devices: BackloggedDevices::default(),
             large_write: None,
             receipt_sources: HashMap::new(),
+            waiting: BTreeMap::new(),
             may_have_gaps,
             defers_waivers: false,
             is_backlogged: false,
+            chunk_only_count: 0,
         }
     }
 
@@ -91,6 +103,10 @@ impl Admission {
         self.large_write.is_some()
     }
 
+    pub fn has_started_large_write(&self) -> bool {
+        self.large_write.as_ref().is_some_and(|large| large.offset > 0)
+    }
+
     /// Queues the writes of one offer. A write that the role of `peer` forbids is logged with the outcome `refused`.
     pub fn push_offer(
         &mut self,
@@ -107,10 +123,10 @@ impl Admission {
         self.backlogged_devices.record_offer(connection, writes.len());
         let offered = writes.into_iter().enumerate().map(|(index, write)| {
             let is_refused = !write.changes.iter().all(|change| peer.access.can_write_key(&change.key));
-            OfferedWrite {
-                admitted: AdmittedWrite { write, device: peer.name.clone(), is_refused },
-                is_predecessor_waived: is_outbox_start && index == 0,
-            }
+            OfferedWrite::new(
+                AdmittedWrite { write, device: peer.name.clone(), is_refused },
+                is_outbox_start && index == 0,
+            )
         });
         self.queues.push_writes(source, offered);
         Ok(())
@@ -118,7 +134,7 @@ impl Admission {
 
     /// Queues writes that a forced recovery had lost, whatever became of their predecessors.
     pub fn push_recovered(&mut self, source: Source, writes: Vec<AdmittedWrite>) {
-        let offered = writes.into_iter().map(|admitted| OfferedWrite { admitted, is_predecessor_waived: true });
+        let offered = writes.into_iter().map(|admitted| OfferedWrite::new(admitted, true));
         self.queues.push_writes(source, offered);
     }
 
@@ -135,28 +151,59 @@ impl Admission {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.queues.remove_source(Source::Device(connection));
         self.grants.remove_connection(connection);
+        self.waiting.remove(&Source::Device(connection));
+        if let Some(large) = &mut self.large_write {
+            large.offer.take_if(|(source, _)| *source == Source::Device(connection));
+        }
+    }
+
+    /// Gives a turn to each waiting source whose write now fits.
+    pub fn resume_waiting(&mut self, room: Room) {
+        for (source, _) in self.waiting.extract_if(.., |_, demand| room.fits(*demand)) {
+            self.queues.schedule_turn(source);
+        }
+    }
+
+    /// Queues the large write again if the space for its next chunk is gone, and returns whether it did.
+    pub fn abandon_unfit_write(&mut self, chunk_size: usize, room: Room) -> bool {
+        let get_demand =
+            |large: &LargeWrite| Demand { byte_count: chunk_size.min(large.remaining.len()) as u64, is_bulk: false };
+        let Some(large) = self.large_write.take_if(|large| !room.fits(get_demand(large))) else { return false };
+        self.receipt_sources.remove(&large.id);
+        if let Some((source, offered)) = large.offer {
+            self.queues.push_writes(source, [offered]);
+        }
+        self.queues.schedule_all();
+        true
     }
 
     /// Takes the large write's next chunk of up to `chunk_size` bytes and, if `admits_offers`, the due turns.
-    pub fn select_batch(&mut self, chunk_size: usize, admits_offers: bool) -> Selection {
+    pub fn select_batch(&mut self, chunk_size: usize, admits_offers: bool, mut room: Room) -> Selection {
         let mut selection = Selection { chunk: self.take_chunk(chunk_size), ..Selection::default() };
+        room.take_bytes(selection.chunk.as_ref().map_or(0, |chunk| chunk.data.len() as u64));
         let mut byte_count = 0;
         while admits_offers
             && byte_count < MAX_BATCH_BYTES
             && let Some(source) = self.queues.pop_turn()
         {
-            byte_count += self.serve_turn(source, &mut selection);
+            byte_count += self.serve_turn(source, &mut selection, &mut room);
         }
-        self.is_backlogged = byte_count >= MAX_BATCH_BYTES && self.has_offers();
+        self.chunk_only_count = if selection.writes.is_empty() {
+            self.chunk_only_count + usize::from(selection.chunk.is_some())
+        } else {
+            0
+        };
+        let is_large_write_alone = self.has_large_write() && self.chunk_only_count >= MIN_CHUNK_ONLY_BATCHES;
+        self.is_backlogged = byte_count >= MAX_BATCH_BYTES && self.has_offers() || is_large_write_alone;
         selection
     }
 
     /// Returns the bytes taken. A source that has no ready write gets no further turn until it offers again.
-    fn serve_turn(&mut self, source: Source, selection: &mut Selection) -> usize {
+    fn serve_turn(&mut self, source: Source, selection: &mut Selection, room: &mut Room) -> usize {
         let mut byte_count = 0;
-        while let Some(admitted) = self.take_ready_write(source) {
-            byte_count += admitted.write.size_bytes().min(TURN_BYTES);
-            self.admit_write(source, admitted, selection);
+        while let Some(offered) = self.take_ready_write(source, *room) {
+            byte_count += offered.admitted.write.size_bytes().min(TURN_BYTES);
+            self.admit_write(source, offered, selection, room);
             if byte_count >= TURN_BYTES {
                 self.queues.schedule_turn(source);
                 break;
@@ -165,7 +212,8 @@ impl Admission {
         byte_count
     }
 
-    fn take_ready_write(&mut self, source: Source) -> Option<AdmittedWrite> {
+    fn take_ready_write(&mut self, source: Source, room: Room) -> Option<OfferedWrite> {
+        self.waiting.remove(&source);
         let allows_waiver = !matches!(source, Source::Device(_)) || (self.may_have_gaps && !self.defers_waivers);
         self.queues.take_write(source, |offered| {
             let write = &offered.admitted.write;
@@ -175,44 +223,59 @@ impl Admission {
                 || Mutation::NoPredecessorCheck.is_enabled();
             // The large write is not yet in `producers`, and its author may now offer a placeholder under its id.
             let waits_for = |large: &LargeWrite| write.needs_credit_request() || write.id == large.id;
-            is_in_order && !self.large_write.as_ref().is_some_and(waits_for)
+            if !is_in_order || self.large_write.as_ref().is_some_and(waits_for) {
+                return false;
+            }
+            let has_room = room.fits(offered.get_demand()) || self.producers.contains(write.id);
+            if !has_room {
+                RareState::WriteAwaitedSpace.record();
+                self.waiting.insert(source, offered.get_demand());
+            }
+            has_room
         })
     }
 
-    fn admit_write(&mut self, source: Source, admitted: AdmittedWrite, selection: &mut Selection) {
-        let (id, is_large) = (admitted.write.id, admitted.write.needs_credit_request());
-        if is_large && let Source::Device(connection) = source {
-            self.grants.release_grant(connection, admitted.write.size_bytes());
-        }
+    fn admit_write(&mut self, source: Source, offered: OfferedWrite, selection: &mut Selection, room: &mut Room) {
+        let id = offered.admitted.write.id;
         let is_duplicate = self.producers.contains(id) && !Mutation::NoDeduplication.is_enabled();
         if is_duplicate {
             RareState::DuplicateWriteOffered.record();
+            self.release_grant(source, &offered);
             match self.receipt_sources.get_mut(&id) {
                 Some(sources) => sources.push(source),
-                None => selection.duplicates.entry(source).or_default().push(admitted),
+                None => selection.duplicates.entry(source).or_default().push(offered.admitted),
             }
             return;
         }
-        if admitted.write.predecessor().is_some_and(|predecessor| !self.producers.has_reached(predecessor)) {
+        if offered.admitted.write.predecessor().is_some_and(|predecessor| !self.producers.has_reached(predecessor)) {
             RareState::PredecessorWaived.record();
         }
         self.receipt_sources.insert(id, vec![source]);
-        if is_large {
-            self.large_write = Some(LargeWrite { id, offset: 0, remaining: encode_large_write(&admitted) });
+        room.take_bytes(offered.get_demand().byte_count);
+        if let Some(remaining) = offered.chunk_data.clone() {
+            self.large_write = Some(LargeWrite { id, offset: 0, remaining, offer: Some((source, offered)) });
         } else {
             self.producers.insert(id);
-            selection.writes.push(admitted);
+            selection.writes.push(offered.admitted);
+        }
+    }
+
+    fn release_grant(&mut self, source: Source, offered: &OfferedWrite) {
+        if let (Source::Device(connection), Some(_)) = (source, &offered.chunk_data) {
+            self.grants.release_grant(connection, offered.admitted.write.size_bytes());
         }
     }
 
     fn take_chunk(&mut self, chunk_size: usize) -> Option<Chunk> {
-        let LargeWrite { id, offset, remaining } = self.large_write.as_mut()?;
+        let LargeWrite { id, offset, remaining, .. } = self.large_write.as_mut()?;
         let data = remaining.split_to(chunk_size.min(remaining.len()));
         let chunk = Chunk { offset: *offset, data, is_last: remaining.is_empty() };
         *offset += chunk.data.len();
         if chunk.is_last {
             self.producers.insert(*id);
-            self.large_write = None;
+            if let Some((source, offered)) = self.large_write.take().and_then(|large| large.offer) {
+                self.release_grant(source, &offered);
+            }
             self.queues.schedule_all();
         }
         Some(chunk)

@@ -14,8 +14,10 @@ const TOTAL_CREDIT_BYTES: usize = 1 << 20;
 const MIN_CREDIT_BYTES: usize = 32 << 10;
 const MAX_CREDIT_BYTES: usize = 512 << 10;
 
-/// The limit on the large writes that are being uploaded or wait for their first chunk.
+/// The limit on the large writes that are being uploaded or wait for their last chunk.
 const MAX_GRANTED_BYTES: usize = 48 << 20;
+/// Writes up to [`MAX_CREDIT_BYTES`] may exceed it by this, so that larger ones which wait for space do not block them.
+const SMALL_GRANT_BYTES: usize = 4 << 20;
 
 /// Estimates how many devices have backlogs. The queues do not show it: they are empty while offers are on the link.
 #[derive(Debug, Default)]
@@ -55,12 +57,15 @@ impl Grants {
     }
 
     pub fn pop_grant(&mut self) -> Option<(ConnectionId, u32)> {
-        let &(connection, byte_count) = self.requests.front()?;
-        if self.granted_bytes.values().sum::<usize>() + byte_count as usize > MAX_GRANTED_BYTES {
-            return None;
-        }
+        let granted_bytes = self.granted_bytes.values().sum::<usize>();
+        let is_grantable = |(index, &(_, byte_count)): (usize, &(ConnectionId, u32))| match byte_count as usize {
+            byte_count @ ..=MAX_CREDIT_BYTES => granted_bytes + byte_count <= MAX_GRANTED_BYTES + SMALL_GRANT_BYTES,
+            byte_count => index == 0 && granted_bytes + byte_count <= MAX_GRANTED_BYTES,
+        };
+        let (connection, byte_count) =
+            self.requests.remove(self.requests.iter().enumerate().position(is_grantable)?)?;
         *self.granted_bytes.entry(connection).or_default() += byte_count as usize;
-        self.requests.pop_front()
+        Some((connection, byte_count))
     }
 
     pub fn release_grant(&mut self, connection: ConnectionId, byte_count: usize) {

@@ -6,17 +6,20 @@
 mod admission;
 mod credit;
 mod enrolment;
+mod growth;
 mod offer_queue;
 mod producer_table;
 mod reads;
 mod salvage;
+mod space_budget;
 
 use std::collections::{HashSet, VecDeque};
+use std::ops::Range;
 
 use pallas_codec::entry::{WriteId, WritePosition};
-use pallas_wire::client_message::{ClientReply, ClientRequest};
+use pallas_wire::client_message::{ClientReply, ClientRequest, SiteSpace};
 use pallas_wire::identity::{Peer, RevocationList};
-use pallas_wire::ids::{ConnectionId, LogPoint};
+use pallas_wire::ids::{BatchPosition, ConnectionId, LogPoint};
 use pallas_wire::register::RegisterValue;
 use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, Receipt};
@@ -26,12 +29,13 @@ pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
 use self::enrolment::Enrolments;
 use self::reads::Reads;
 use self::salvage::Salvage;
+use self::space_budget::{Room, SpaceBudget};
 use crate::context::Context;
 use crate::effect::LookupPurpose;
 use crate::effect::Source;
 use crate::merge_policy;
 use crate::roster::Roster;
-use crate::tail::{Batch, LogBuilder, LoggedBatch, Replicator};
+use crate::tail::{Batch, LogBuilder, LoggedBatch, RecoveredTail, Replicator};
 use crate::{Effect, ReceiptLookup, StoreEffect};
 
 /// The fragment bytes that a large write adds to each batch: 10 ms of a 50 Mbit/s link.
@@ -58,6 +62,11 @@ pub(crate) struct Service {
     pub reads: Reads,
     pub salvage: Salvage,
     log: LogBuilder,
+    budget: SpaceBudget,
+    /// The batch with the first chunk of the newest large write.
+    first_chunk_position: BatchPosition,
+    /// The batches with the chunks of the last large write that ran out of space. A seal may fall between them.
+    abandoned_chunks: Range<BatchPosition>,
     unapplied: VecDeque<UnappliedBatch>,
     /// The raw bytes applied since the last point at which the log can be sealed.
     unreported_bytes: u64,
@@ -73,15 +82,20 @@ impl Service {
         context: &mut Context,
         roster: &Roster,
         value: &RegisterValue,
-        restore_point: LogPoint,
+        tail: &RecoveredTail,
         last_writes: &[WriteId],
     ) -> Self {
+        let mut budget = SpaceBudget::default();
+        tail.batches.iter().for_each(|batch| budget.record_batch(batch));
         Self {
             admission: Admission::new(last_writes, !value.loss_reports.is_empty()),
             enrolments: Enrolments::default(),
             reads: Reads::default(),
             salvage: Salvage::start(context, roster, value),
-            log: LogBuilder::new(restore_point),
+            log: LogBuilder::new(tail.restore_point),
+            budget,
+            first_chunk_position: BatchPosition::default(),
+            abandoned_chunks: Range::default(),
             unapplied: VecDeque::new(),
             unreported_bytes: 0,
             unsealed: VecDeque::new(),
@@ -141,6 +155,28 @@ impl Service {
         self.salvage.on_tick(context, roster, &mut self.admission);
     }
 
+    pub fn update_space(&mut self, context: &mut Context, roster: &Roster, replicator: &Replicator) {
+        self.budget.update(context, roster, replicator, &Vec::from_iter(self.admission.waiting.values().copied()));
+        self.admission.resume_waiting(self.compute_room(context, replicator));
+        let saved = replicator.saved();
+        if self.abandoned_chunks.contains(&saved.batch) && self.unapplied.is_empty() {
+            self.abandoned_chunks.start = saved.batch.next();
+            self.record_sealable(context, saved, 0);
+        }
+    }
+
+    pub fn get_site_space(&self) -> Option<SiteSpace> {
+        self.budget.get_site_space()
+    }
+
+    fn compute_room(&self, context: &Context, replicator: &Replicator) -> Room {
+        let mut room = self.budget.compute_room(&context.presence, replicator);
+        if self.unsealed_bytes >= MAX_UNSEALED_BYTES / 2 {
+            room.exclude_bulk();
+        }
+        room
+    }
+
     /// Applies what is saved, answers what is confirmed, and starts the next round if it is due.
     pub fn run_due_work(&mut self, context: &mut Context, roster: &Roster, replicator: &mut Replicator) {
         while let Some(batch) = replicator.pop_saved_batch() {
@@ -155,7 +191,10 @@ impl Service {
         while let Some((connection, bytes)) = self.admission.grants.pop_grant() {
             roster.send_reply(context, connection, ClientReply::Credit { bytes });
         }
-        let is_drained = replicator.is_drained() && self.unapplied.is_empty() && !self.admission.has_large_write();
+        let is_drained = replicator.is_drained()
+            && self.unapplied.is_empty()
+            && !self.admission.has_large_write()
+            && !self.abandoned_chunks.contains(&replicator.saved().batch);
         if is_drained && context.archive.is_holding_admission() {
             context.archive.on_tail_drained(context.now, &mut context.presence);
         }
@@ -181,18 +220,27 @@ impl Service {
     /// Writes the next batch to the local disk and the ensemble at the same time (rule T1).
     fn start_round(&mut self, context: &mut Context, roster: &Roster, replicator: &mut Replicator) {
         if self.can_create_batch(context, replicator)
-            && let Some(batch) = self.create_batch(context, roster, replicator.get_data_size(CODED_CHUNK_BYTES))
+            && let Some(batch) = self.create_batch(context, roster, replicator)
         {
             let LogPoint { batch: position, batch_hash: hash, .. } = batch.end;
             context.emit_effect(Effect::AppendBatch { position, hash, ciphertext: batch.ciphertext.clone() });
+            self.budget.record_batch(&batch);
             replicator.push_batch(context, batch, false);
         }
         replicator.start_round(context, roster);
     }
 
-    fn create_batch(&mut self, context: &mut Context, roster: &Roster, chunk_size: usize) -> Option<LoggedBatch> {
+    fn create_batch(&mut self, context: &mut Context, roster: &Roster, replicator: &Replicator) -> Option<LoggedBatch> {
+        let (chunk_size, room) = (replicator.get_data_size(CODED_CHUNK_BYTES), self.compute_room(context, replicator));
+        let end = self.log.end();
+        if self.admission.abandon_unfit_write(chunk_size, room) {
+            self.abandoned_chunks = self.first_chunk_position..end.batch.next();
+        }
+        if !self.admission.has_started_large_write() {
+            self.first_chunk_position = end.batch.next();
+        }
         let Selection { chunk, writes, duplicates } =
-            self.admission.select_batch(chunk_size, self.admits_offers(context));
+            self.admission.select_batch(chunk_size, self.admits_offers(context), room);
         for (source, writes) in duplicates {
             let write_ids = writes.iter().map(|admitted| admitted.write.id).collect();
             find_receipts(context, roster, write_ids, LookupPurpose::Duplicates { source, writes });
@@ -200,9 +248,14 @@ impl Service {
         if chunk.is_none() && writes.is_empty() {
             return None;
         }
-        let end = self.log.end();
-        let batch =
-            Batch { epoch: roster.epoch(), position: end.batch.next(), previous_hash: end.batch_hash, chunk, writes };
+        let batch = Batch {
+            epoch: roster.epoch(),
+            position: end.batch.next(),
+            previous_hash: end.batch_hash,
+            chunk,
+            writes,
+            saved_position: replicator.saved().batch,
+        };
         Some(self.log.append_batch(batch.encrypt(&context.config.data_key)))
     }
 
@@ -249,9 +302,11 @@ impl Service {
         while let Some((_, raw_bytes)) = self.unsealed.pop_front_if(|(position, _)| *position <= sealed.write) {
             self.unsealed_bytes -= raw_bytes;
         }
+        self.budget.on_sealed(sealed.batch);
         // A bulk load appends writes without batches, while admission is held.
         if sealed.write > self.log.end().write {
             self.log = LogBuilder::new(LogPoint { write: sealed.write, ..self.log.end() });
+            self.budget.on_import();
         }
     }
 

@@ -2,9 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use pallas_wire::write::AdmittedWrite;
 
+use super::space_budget::Demand;
 use crate::effect::Source;
+use crate::tail::encode_large_write;
 
 /// The bytes that one source may add to a batch in one turn. Several writes a turn let the device refill its credit
 /// with one offer, which compresses better and takes fewer packets.
@@ -21,6 +24,20 @@ pub struct OfferedWrite {
     pub admitted: AdmittedWrite,
     /// Whether the write may enter the log without its predecessor, which a forced recovery has lost.
     pub is_predecessor_waived: bool,
+    /// What the chunks of a large write carry.
+    pub chunk_data: Option<Bytes>,
+}
+
+impl OfferedWrite {
+    pub fn new(admitted: AdmittedWrite, is_predecessor_waived: bool) -> Self {
+        let chunk_data = admitted.write.needs_credit_request().then(|| encode_large_write(&admitted));
+        Self { admitted, is_predecessor_waived, chunk_data }
+    }
+
+    pub fn get_demand(&self) -> Demand {
+        let byte_count = self.chunk_data.as_ref().map_or_else(|| self.admitted.write.size_bytes(), Bytes::len);
+        Demand { byte_count: byte_count as u64, is_bulk: self.admitted.write.is_bulk() }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -86,14 +103,14 @@ impl OfferQueues {
     }
 
     /// Removes the oldest write of `source` that `is_ready` accepts.
-    pub fn take_write(&mut self, source: Source, is_ready: impl Fn(&OfferedWrite) -> bool) -> Option<AdmittedWrite> {
+    pub fn take_write(&mut self, source: Source, is_ready: impl FnMut(&OfferedWrite) -> bool) -> Option<OfferedWrite> {
         let queue = self.queues.get_mut(&source)?;
-        let OfferedWrite { admitted, .. } = queue.writes.remove(queue.writes.iter().position(is_ready)?)?;
-        queue.byte_count -= admitted.write.size_bytes();
+        let offered = queue.writes.remove(queue.writes.iter().position(is_ready)?)?;
+        queue.byte_count -= offered.admitted.write.size_bytes();
         if queue.writes.is_empty() {
             self.queues.remove(&source);
         }
-        Some(admitted)
+        Some(offered)
     }
 
     pub fn remove_source(&mut self, source: Source) {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::hash::Hash;
-use pallas_codec::versioned::{DecodeError, Format};
+use pallas_codec::versioned::{DecodeError, Format, migrate};
 use pallas_wire::ids::{BatchPosition, Epoch, LogPoint};
 use pallas_wire::simulation::RareState;
 use pallas_wire::transport::MAX_MESSAGE_BYTES;
@@ -12,7 +12,9 @@ use pallas_wire::write::AdmittedWrite;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-const FORMAT: Format = Format::new("a batch", 1);
+const FORMAT: Format = Format::new("a batch", 2);
+/// A server that wrote version 1 never had more unsaved batches.
+const V1_MAX_UNSAVED_BATCHES: u64 = 64;
 const ENCRYPTION_DOMAIN: &str = "pallas batch";
 
 /// A piece of one large write.
@@ -35,6 +37,24 @@ pub struct Batch {
     /// A write that this chunk completes precedes `writes`.
     pub chunk: Option<Chunk>,
     pub writes: Vec<AdmittedWrite>,
+    /// The last batch that was saved when this one was created (rule S6).
+    pub saved_position: BatchPosition,
+}
+
+#[derive(Deserialize)]
+struct BatchV1(Epoch, BatchPosition, Hash, Option<Chunk>, Vec<AdmittedWrite>);
+
+impl From<BatchV1> for Batch {
+    fn from(BatchV1(epoch, position, previous_hash, chunk, writes): BatchV1) -> Self {
+        Self {
+            epoch,
+            position,
+            previous_hash,
+            chunk,
+            writes,
+            saved_position: BatchPosition(position.0.saturating_sub(V1_MAX_UNSAVED_BATCHES)),
+        }
+    }
 }
 
 /// A batch with its stored form.
@@ -57,7 +77,7 @@ impl EncryptedBatch {
     pub fn decrypt(data_key: &DataKey, ciphertext: Bytes) -> Result<Self, DecodeError> {
         let compressed =
             data_key.decrypt(ENCRYPTION_DOMAIN, &ciphertext).map_err(|error| FORMAT.report_corruption(error))?;
-        Ok(Self { batch: decode_compressed(&compressed)?, hash: Hash::compute(&ciphertext), ciphertext })
+        Ok(Self { batch: decode_compressed::<BatchV1, _>(&compressed)?, hash: Hash::compute(&ciphertext), ciphertext })
     }
 }
 
@@ -66,8 +86,9 @@ pub fn encode_large_write(write: &AdmittedWrite) -> Bytes {
     compress(&FORMAT.encode(write)).into()
 }
 
-fn decode_compressed<T: DeserializeOwned>(compressed: &[u8]) -> Result<T, DecodeError> {
-    FORMAT.decode(&decompress(compressed, MAX_MESSAGE_BYTES).map_err(|error| FORMAT.report_corruption(error))?)
+fn decode_compressed<V1: DeserializeOwned + Into<T>, T: DeserializeOwned>(compressed: &[u8]) -> Result<T, DecodeError> {
+    let encoded = decompress(compressed, MAX_MESSAGE_BYTES).map_err(|error| FORMAT.report_corruption(error))?;
+    FORMAT.decode_migrating(&encoded, &[migrate::<V1, T>])
 }
 
 /// A batch with its position in the log.
@@ -116,6 +137,6 @@ impl LogBuilder {
         }
         let chunk = chunk.filter(|chunk| chunk.offset == self.chunk_data.len())?;
         self.chunk_data.extend_from_slice(&chunk.data);
-        chunk.is_last.then(|| decode_compressed(&std::mem::take(&mut self.chunk_data)).ok())?
+        chunk.is_last.then(|| decode_compressed::<AdmittedWrite, _>(&std::mem::take(&mut self.chunk_data)).ok())?
     }
 }

@@ -29,8 +29,10 @@ const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct RecoveredTail {
     pub batches: Vec<LoggedBatch>,
     pub restore_point: LogPoint,
-    /// Each batch up to here has k + 2f holders, and stays in its extent. Later ones move to the new extent.
+    /// Each batch up to here was saved or has k + 2f holders, and stays in its extent. Later ones move to the new extent.
     pub placed_end: LogPoint,
+    /// Whether one of those that stay has fewer holders in reach. A seal gives it new ones.
+    pub needs_seal: bool,
     /// The parts of extents that a forced recovery gave up.
     pub abandoned_extents: Vec<Extent>,
 }
@@ -41,6 +43,8 @@ pub struct TailRecovery {
     sealed: LogPoint,
     log: LogBuilder,
     batches: Vec<LoggedBatch>,
+    /// The last of `batches` that is known to have been saved in the extent that lists it.
+    saved_position: BatchPosition,
     /// The hashes in the local batch log, once it is loaded.
     local_hashes: Option<BTreeSet<Hash>>,
     /// The members that a recovery order gives up.
@@ -56,6 +60,7 @@ impl TailRecovery {
             sealed: value.archive.sealed,
             log: LogBuilder::new(value.archive.sealed),
             batches: Vec::new(),
+            saved_position: value.archive.sealed.batch,
             local_hashes: None,
             excluded,
             start_time: context.now,
@@ -132,7 +137,14 @@ impl TailRecovery {
             RareState::PartialBatchCut.record();
         }
         let batches = std::mem::take(&mut self.batches);
-        Some(RecoveredTail { batches, restore_point: self.log.end(), placed_end, abandoned_extents })
+        let needs_seal = batches
+            .iter()
+            .map(|batch| batch.end.batch)
+            .any(|position| position <= placed_end.batch && !self.has_enough_holders(position, false));
+        if needs_seal {
+            RareState::SavedBatchLeftInExtent.record();
+        }
+        Some(RecoveredTail { batches, restore_point: self.log.end(), placed_end, needs_seal, abandoned_extents })
     }
 
     fn keep_next_batch(&mut self, context: &mut Context) -> Option<()> {
@@ -146,6 +158,10 @@ impl TailRecovery {
         if self.readers[index].extent().end.is_some_and(|end| end.batch == position) {
             RareState::ClosedExtentRecovered.record();
         }
+        // An extent is closed only at a saved batch, and lists those of older epochs only once they are saved in it.
+        let extent = self.readers[index].extent();
+        let is_saved = extent.end.is_some() || encrypted.batch.epoch != extent.id.epoch;
+        self.saved_position = self.saved_position.max(if is_saved { position } else { encrypted.batch.saved_position });
         let EncryptedBatch { hash, ref ciphertext, .. } = encrypted;
         if !self.local_hashes.as_ref()?.contains(&hash) {
             context.emit_effect(Effect::AppendBatch { position, hash, ciphertext: ciphertext.clone() });
@@ -178,14 +194,22 @@ impl TailRecovery {
     /// Returns the end of the batches that have enough holders, unless more answers are worth waiting for.
     fn find_placed_end(&self, now: Instant) -> Option<LogPoint> {
         let is_placed = |batch: &&LoggedBatch| {
-            self.get_reader(batch.end.batch).is_some_and(|reader| {
-                self.count_holders(batch.end.batch) >= reader.extent().ensemble.get_min_holder_count()
-            }) || Mutation::NoTailRewrite.is_enabled()
+            // The holders that an order excludes will not return.
+            let was_saved = batch.end.batch <= self.saved_position && self.excluded.is_none();
+            self.has_enough_holders(batch.end.batch, was_saved) || Mutation::NoTailRewrite.is_enabled()
         };
         let (placed, unplaced) = self.batches.split_at(self.batches.iter().take_while(is_placed).count());
         let rewrite_bytes: usize = unplaced.iter().map(|batch| batch.ciphertext.len()).sum();
         let is_waiting = rewrite_bytes > MAX_IMMEDIATE_REWRITE_BYTES && now - self.start_time < INVENTORY_TIMEOUT;
         (!is_waiting).then(|| placed.last().map_or(self.sealed, |batch| batch.end))
+    }
+
+    /// A batch that `was_saved` had k + 2f holders, so it suffices that those in reach can decode it.
+    fn has_enough_holders(&self, position: BatchPosition, was_saved: bool) -> bool {
+        self.get_reader(position).map(|reader| &reader.extent().ensemble).is_some_and(|ensemble| {
+            self.count_holders(position)
+                >= if was_saved { ensemble.data_count } else { ensemble.get_min_holder_count() }
+        })
     }
 
     /// Names the offline members of the extent that blocks the recovery.

@@ -48,6 +48,8 @@ pub struct Replicator {
     unsaved: VecDeque<UnsavedBatch>,
     saved: LogPoint,
     rounds: Rounds,
+    /// The last batch that an earlier epoch created.
+    recovered_end: BatchPosition,
     /// Set from the proposal of another extent until its commit (rule T3).
     is_suspended: bool,
 }
@@ -56,7 +58,15 @@ impl Replicator {
     /// Continues the log after `saved`, on the ensemble of `extent`.
     pub fn new(extent: Extent, saved: LogPoint) -> Self {
         let progress = vec![MemberProgress::default(); extent.ensemble.members.len()];
-        Self { extent, progress, unsaved: VecDeque::new(), saved, rounds: Rounds::default(), is_suspended: false }
+        Self {
+            extent,
+            progress,
+            unsaved: VecDeque::new(),
+            saved,
+            rounds: Rounds::default(),
+            recovered_end: BatchPosition::default(),
+            is_suspended: false,
+        }
     }
 
     pub fn extent(&self) -> &Extent {
@@ -84,7 +94,7 @@ impl Replicator {
         self.sum_unsaved_bytes() >= self.get_data_size(MAX_UNSAVED_BYTES / 2)
     }
 
-    fn sum_unsaved_bytes(&self) -> usize {
+    pub fn sum_unsaved_bytes(&self) -> usize {
         self.unsaved.iter().map(|unsaved| unsaved.batch.ciphertext.len()).sum()
     }
 
@@ -93,9 +103,12 @@ impl Replicator {
         coded_size * self.extent.ensemble.data_count / self.progress.len()
     }
 
-    pub fn push_batch(&mut self, context: &Context, batch: LoggedBatch, is_locally_durable: bool) {
+    pub fn push_batch(&mut self, context: &Context, batch: LoggedBatch, is_recovered: bool) {
+        if is_recovered {
+            self.recovered_end = batch.end.batch;
+        }
         let fragments = encode_fragments(context, &self.extent.ensemble, &batch);
-        self.unsaved.push_back(UnsavedBatch { batch, fragments, is_locally_durable });
+        self.unsaved.push_back(UnsavedBatch { batch, fragments, is_locally_durable: is_recovered });
     }
 
     /// Starts a round, which carries the batches that were pushed since the last one.
@@ -117,7 +130,9 @@ impl Replicator {
     fn send_append(&mut self, context: &mut Context, roster: &Roster, index: usize) {
         let (member, progress) = (self.extent.ensemble.members[index], &mut self.progress[index]);
         let free_count = MAX_UNACKNOWLEDGED_BATCHES - progress.unacknowledged.len();
-        if self.is_suspended || free_count == 0 || !roster.is_online(&member) {
+        // A full member answers rounds without acknowledging their batches.
+        let is_behind = free_count == 0 && progress.last_acknowledged_round < progress.last_sent_round;
+        if self.is_suspended || is_behind || !roster.is_online(&member) {
             return;
         }
         let get_fragment = |unsaved: &UnsavedBatch| {
@@ -135,7 +150,12 @@ impl Replicator {
             progress.last_sent_position = fragment.position;
             progress.unacknowledged.insert(fragment.position);
         }
-        roster.send_request(context, member, AcceptorRequest::Append { extent: self.extent.id, round, fragments });
+        let is_recovery = self.saved.batch < self.recovered_end;
+        roster.send_request(
+            context,
+            member,
+            AcceptorRequest::Append { extent: self.extent.id, round, fragments, is_recovery },
+        );
     }
 
     pub fn on_appended(

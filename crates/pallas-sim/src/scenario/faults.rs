@@ -39,6 +39,8 @@ pub enum Fault {
     DevicePause,
     DeviceFsyncFailure,
     DeviceDiskFull,
+    /// Other apps take free space of some devices for good.
+    SpaceShrinkage,
     BitFlip,
     OutboxBitFlip,
     StoreTruncation,
@@ -103,6 +105,7 @@ impl World {
             Fault::DeviceDiskFull => {
                 devices.into_iter().for_each(|device| self.devices[device].disk_full_end = end_time)
             }
+            Fault::SpaceShrinkage => self.shrink_space(&devices),
             Fault::BitFlip | Fault::OutboxBitFlip | Fault::StoreTruncation | Fault::StoreWipe => {
                 self.damage_store(fault)?
             }

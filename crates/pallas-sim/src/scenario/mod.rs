@@ -9,6 +9,7 @@
 mod faults;
 mod forced_recovery;
 mod recoverability;
+mod space;
 mod store_faults;
 
 use std::time::Duration;
@@ -20,6 +21,7 @@ use rand::seq::{SliceRandom, index};
 use strum::VariantArray;
 
 pub use self::faults::Fault;
+use self::space::ReportedShortage;
 use crate::checks::{Check, Violation};
 use crate::environment::Situation;
 use crate::settings::{SERVER_COUNT, choose_value};
@@ -145,7 +147,11 @@ impl World {
     fn heal_all_devices(&mut self) -> StageResult {
         self.drain_outboxes()?;
         let clients = self.list_clients(&self.list_surviving_devices());
+        let mut shortage = ReportedShortage::default();
         self.wait_until("every write is sealed and has left its outbox", |world| {
+            if world.has_lost_promised_space() {
+                world.provide_space(&mut shortage);
+            }
             clients.iter().all(|&index| world.devices[index].get_status().outbox_write_count == 0)
         })
     }
@@ -174,7 +180,9 @@ impl World {
         self.wait_until("a server is serving", |world| world.count_serving_servers() > 0)?;
         self.has_workload = false;
         clients.iter().for_each(|&index| self.increment_counter(index));
+        let mut shortage = ReportedShortage::default();
         self.wait_until("every write is saved", |world| {
+            world.provide_space(&mut shortage);
             clients.iter().all(|&index| world.devices[index].get_status().pending_write_count == 0)
         })?;
         let (reader, read_count) = (clients[0], self.devices[clients[0]].app.log_read_count);
@@ -250,10 +258,15 @@ impl World {
         }
     }
 
+    fn list_reachable_devices(&self) -> Vec<usize> {
+        let mut devices = self.list_surviving_devices();
+        devices.retain(|device| self.network.cuts.iter().all(|cut| !cut.devices.contains(device)));
+        devices
+    }
+
     /// Reconnects absent devices until a rebuild is possible, and returns whether it is.
     fn provide_devices(&mut self) -> bool {
-        let mut present = self.list_surviving_devices();
-        present.retain(|device| self.network.cuts.iter().all(|cut| !cut.devices.contains(device)));
+        let mut present = self.list_reachable_devices();
         while !self.can_rebuild(&present) {
             let Some(device) = self.network.cuts.first_mut().and_then(|cut| cut.devices.pop()) else { return false };
             self.environment.print_trace(format_args!("d{device} is needed too"));

@@ -92,7 +92,7 @@ impl Display for Summary<'_, ServerMessage> {
             ServerBody::Acceptor(AcceptorRequest::UpdateMembership(membership)) => {
                 write!(formatter, "UpdateMembership {}", Summary(&membership.version))
             }
-            ServerBody::Acceptor(AcceptorRequest::Append { extent, round, fragments }) => {
+            ServerBody::Acceptor(AcceptorRequest::Append { extent, round, fragments, .. }) => {
                 write!(formatter, "Append {} round {round} {:?}", Summary(extent), list_positions(fragments))
             }
             ServerBody::Holder(HolderRequest::Store { id, stamp, data }) => {

@@ -53,9 +53,12 @@ impl World {
         let rng = &mut environment.rng;
         match rng.random_range(0..100) {
             0..30 => self.increment_counter(index),
-            30..35 if environment.settings.large_write_count > 0 => {
+            draw @ 30..50 if environment.settings.large_write_count > if draw < 35 { 0 } else { 2 } => {
                 environment.settings.large_write_count -= 1;
-                self.phase_faults.extend(rng.random_bool(0.5).then_some((Phase::BatchAppend, Fault::ServerCrash)));
+                self.phase_faults.extend(
+                    rng.random_bool(if environment.settings.large_write_count < 2 { 0.5 } else { 0.05 })
+                        .then_some((Phase::BatchAppend, Fault::ServerCrash)),
+                );
                 let value =
                     format!(r#"{{"photo":"{}{}"}}"#, Alphanumeric.sample_string(rng, 40_000), " ".repeat(30_000));
                 let key = RecordKey { collection: "photos".into(), id: index.to_string() };
@@ -186,7 +189,9 @@ fn generate_shared_change(rng: &mut impl Rng, padding_bytes: usize) -> Change {
     let value = if operation == Operation::Delete {
         String::new()
     } else {
-        format!(r#"{{"units":{:padding_bytes$}}}"#, rng.random::<u16>())
+        // Each character of random whitespace has two bits that do not compress.
+        let padding: String = (0..4 * padding_bytes).map(|_| choose_value(rng, &[' ', '\t', '\n', '\r'])).collect();
+        format!(r#"{{"units":{padding}{}}}"#, rng.random::<u16>())
     };
     Change {
         if_version: rng.random_bool(0.1).then_some(WritePosition(0)),

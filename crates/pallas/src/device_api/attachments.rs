@@ -3,7 +3,7 @@
 use std::ops::{Bound, Range};
 
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::IntoResponse;
@@ -43,7 +43,7 @@ pub async fn put_attachment(
     headers: HeaderMap,
     body: Body,
 ) -> ApiResult {
-    let mut upload = device.begin_attachment(key, get_content_type(&headers)).await?;
+    let mut upload = device.begin_sized_attachment(key, get_content_type(&headers), get_min_size(&body)).await?;
     append_body(&mut upload, 0, body).await?;
     wait.respond(&device, upload.finish().await?).await
 }
@@ -170,12 +170,18 @@ async fn append_body(upload: &mut AttachmentUpload, offset: usize, body: Body) -
     let mut skip_count = upload.stored_bytes().checked_sub(offset).ok_or_else(|| {
         ApiError::from_invalid_request(format!("offset {offset} leaves a gap; continue at {}", upload.stored_bytes()))
     })?;
+    upload.declare_size(offset.saturating_add(get_min_size(&body))).await?;
     let mut parts = body.into_data_stream();
     while let Some(mut part) = read_chunk(&mut parts).await? {
         skip_count -= part.split_to(skip_count.min(part.len())).len();
         upload.append_bytes(&part).await?;
     }
     Ok(())
+}
+
+/// Returns the Content-Length of `body`, or 0 if it has none.
+fn get_min_size(body: &Body) -> usize {
+    body.size_hint().lower().try_into().unwrap_or(usize::MAX)
 }
 
 fn get_content_type(headers: &HeaderMap) -> &str {

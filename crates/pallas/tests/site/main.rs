@@ -16,6 +16,7 @@ mod readiness;
 mod rebuild;
 mod server_disk;
 mod server_faults;
+mod space;
 mod status;
 mod system;
 mod wrong_peers;

@@ -41,15 +41,30 @@ pub(super) struct Auditor {
     /// Audited as soon as they are online.
     suspects: BTreeSet<HolderId>,
     last_started_at: Instant,
+    has_suspected_all: bool,
 }
 
 impl Auditor {
     pub fn new(now: Instant, epoch: Epoch) -> Self {
-        Self { epoch, current: None, audited_at: BTreeMap::new(), suspects: BTreeSet::new(), last_started_at: now }
+        Self {
+            epoch,
+            current: None,
+            audited_at: BTreeMap::new(),
+            suspects: BTreeSet::new(),
+            last_started_at: now,
+            has_suspected_all: false,
+        }
     }
 
     pub fn add_suspects(&mut self, holders: &BTreeSet<HolderId>) {
         self.suspects.extend(holders);
+    }
+
+    /// Audits every device promptly, once in an epoch, to free the fragments that earlier servers left unlisted.
+    pub fn suspect_all_once(&mut self, context: &Context) {
+        if !std::mem::replace(&mut self.has_suspected_all, true) {
+            self.suspects.extend(context.presence.iter().map(|(holder, _)| holder));
+        }
     }
 
     pub fn on_offline(&mut self, holder: HolderId) {

@@ -53,7 +53,7 @@ impl Edit {
             Self::Append { placed, sealed: new_sealed } => {
                 let fits = placed.segment.positions.start().0 == sealed.write.0 + 1 && insert_stripes(manifest, placed);
                 if fits {
-                    manifest.segments.push(placed.segment.clone());
+                    manifest.segments.extend((!placed.segment.positions.is_empty()).then(|| placed.segment.clone()));
                     *sealed = *new_sealed;
                 }
                 fits

@@ -96,7 +96,7 @@ impl Importer {
 
     /// Must be called only while the record store has the committed segments.
     pub fn answer_if_sealed(&mut self, context: &mut Context, jobs: &Jobs, committed: LogPoint) {
-        let is_sealed = context.state.tail.saved.write <= committed.write && !jobs.has_unfinished(JobKind::Import);
+        let is_sealed = context.state.tail.is_sealed(committed) && !jobs.has_unfinished(JobKind::Import);
         if is_sealed && self.is_tail_drained() {
             self.answer_request(context, Ok(AdminReply::Sealed(committed.write)));
         }

@@ -15,6 +15,7 @@ use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, Workspace};
 use crate::archive::manifest::Manifest;
 use crate::archive::placement::{Placement, Placer, Planner, Redundancy};
+use crate::archive::space::SpaceSurvey;
 use crate::archive::status::{JobKind, JobStatus};
 
 pub(super) enum Purpose {
@@ -89,6 +90,10 @@ impl Jobs {
         self.unfinished.get(&id).copied()
     }
 
+    pub fn is_awaiting_commit(&self, kind: JobKind) -> bool {
+        self.unfinished.iter().any(|(id, &other)| other == kind && !self.running.contains_key(id))
+    }
+
     /// Returns whether the last job of `kind` failed.
     pub fn has_failed(&self, kind: JobKind) -> bool {
         self.backoffs.contains_key(&kind)
@@ -137,8 +142,8 @@ impl Jobs {
         let mut seen_hashes = BTreeSet::new();
         let mut new_contents = contents;
         new_contents.retain(|content| manifest.get_stripe(content.hash).is_none() && seen_hashes.insert(content.hash));
+        let incoming_bytes: u64 = new_contents.iter().map(|content| u64::from(content.size)).sum();
         let redundancy = if kind == JobKind::Import {
-            let incoming_bytes = new_contents.iter().map(|content| u64::from(content.size)).sum();
             Redundancy::measure_for_import(context.presence, manifest, incoming_bytes)
         } else {
             Redundancy::measure(context.presence, manifest)
@@ -149,10 +154,20 @@ impl Jobs {
             let mut data_count = redundancy.choose_data_count(context.config, content.size.into(), device_count);
             // The space for an import is freed only after this.
             if kind != JobKind::Import {
-                data_count = planner.fit_data_count(data_count, content.size.into(), stripe_count);
+                data_count = planner.fit_data_count(
+                    data_count,
+                    context.config.max_data_count,
+                    content.size.into(),
+                    stripe_count,
+                );
             }
             Stripe { content, data_count: data_count.max(min_data_count), locations: Vec::new() }
         };
+        // The first stripes of a seal must not take the room of the last. Repair widens them later.
+        let is_tight = kind == JobKind::Seal
+            && SpaceSurvey::new(context.config, context.presence, manifest, &Default::default()).get_max_seal_bytes()
+                < 2 * incoming_bytes;
+        let redundancy = if is_tight { Redundancy { capacity_bytes: 0, ..redundancy } } else { redundancy };
         let placement =
             Placement { job: id, kind, redundancy, stripes: new_contents.into_iter().map(create_stripe).collect() };
         if kind == JobKind::Import {

@@ -20,7 +20,8 @@ use crate::archive::context::Context;
 use crate::archive::effect::Work;
 use crate::archive::manifest::{Manifest, Segment};
 use crate::archive::placement::{Planner, Redundancy};
-use crate::archive::status::JobKind;
+use crate::archive::space::SpaceSurvey;
+use crate::archive::status::{JobKind, Shortage};
 
 /// A merge starts only if its fragments take at most this share of the free space, so that seals still fit.
 const MAX_FREE_SPACE_SHARE: f64 = 0.75;
@@ -110,7 +111,8 @@ impl Merger {
     ) -> Vec<Edit> {
         let staging_limit = context.config.presence_slot * STAGING_LIMIT_SLOTS;
         // A staged segment is a second copy, whose space the seals need more.
-        let is_space_needed = planner.redundancy.is_scarce() && jobs.has_failed(JobKind::Seal);
+        let is_space_needed = planner.redundancy.is_scarce() && jobs.has_failed(JobKind::Seal)
+            || context.state.space.is_some_and(|space| space.shortage == Some(Shortage::Records));
         let mut edits = Vec::new();
         for staged in &manifest.staged_segments {
             let positions = staged.positions.clone();
@@ -146,8 +148,11 @@ fn choose_merge_data_count(
     let data_count = input_stripes.map(|stripe| stripe.data_count).max()?.min(get_site_data_count(context, planner));
     let holder_count = planner.redundancy.get_target_count(data_count).min(planner.device_count());
     let min_online_count = (holder_count / 2).max(usize::from(data_count) + 2 * FAULT_BOUND);
-    let fragment_bytes = manifest.sum_stored_bytes(inputs) as f64 * planner.redundancy.expansion();
-    let has_space = fragment_bytes <= MAX_FREE_SPACE_SHARE * planner.sum_writable_bytes() as f64;
+    let stored_bytes = manifest.sum_stored_bytes(inputs);
+    let fragment_bytes = stored_bytes as f64 * planner.redundancy.expansion();
+    let has_space = fragment_bytes <= MAX_FREE_SPACE_SHARE * planner.sum_writable_bytes() as f64
+        && stored_bytes
+            <= SpaceSurvey::new(context.config, context.presence, manifest, &Default::default()).get_max_growth_bytes();
     (has_space && planner.count_writable_devices() >= min_online_count).then_some(data_count)
 }
 

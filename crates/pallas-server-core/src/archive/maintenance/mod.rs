@@ -21,6 +21,7 @@ use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::Epoch;
 use pallas_wire::stripe::{ArchiveRoot, HolderId, Stripe};
 use pallas_wire::time::Instant;
+use rustc_hash::FxHashMap;
 
 use self::audit::{Auditor, Inventory};
 use self::drill::DrillRunner;
@@ -33,13 +34,16 @@ use self::merging::Merger;
 use self::publisher::{Commit, Publisher};
 use self::readiness_monitor::ReadinessMonitor;
 use self::repair::Repairer;
+use super::config::ArchiveConfig;
 use super::context::Context;
 use super::effect::{AdminError, AdminRequest, JobId, RequestId, WorkError, WorkOutput};
 use super::manifest::{Manifest, Segment};
 use super::placement::{PlacementOutcome, Placer, Planner, Redundancy};
 use super::pull::Puller;
 use super::restore::Restore;
+use super::space::{ArchiveSpace, SpaceSurvey};
 use super::status::{ArchiveStatus, JobKind};
+use crate::membership::presence::Presence;
 
 /// Holds the committed state, routes events to one component for each job, and decides the order in which they run.
 pub(super) struct Maintenance {
@@ -58,6 +62,8 @@ pub(super) struct Maintenance {
     readiness: ReadinessMonitor,
     drills: DrillRunner,
     next_scan_at: Instant,
+    /// The bytes that each holder has stored for the last seal that was placed.
+    last_seal_bytes: FxHashMap<HolderId, u64>,
 }
 
 impl Maintenance {
@@ -84,6 +90,7 @@ impl Maintenance {
             readiness: ReadinessMonitor::default(),
             drills: DrillRunner::new(context.now),
             next_scan_at: context.now,
+            last_seal_bytes: FxHashMap::default(),
         }
     }
 
@@ -175,7 +182,10 @@ impl Maintenance {
     }
 
     fn on_placement_ended(&mut self, context: &mut Context, outcome: PlacementOutcome) {
-        let PlacementOutcome { job: id, stripes, is_placed } = outcome;
+        let PlacementOutcome { job: id, stripes, is_placed, stored_bytes } = outcome;
+        if self.jobs.get_kind(id) == Some(JobKind::Seal) {
+            self.last_seal_bytes = stored_bytes;
+        }
         if !is_placed && self.jobs.get_kind(id) != Some(JobKind::Repair) {
             self.garbage.add_stripes(context, &stripes);
             return self.abandon_job(context, id, "too few devices with free space are online");
@@ -211,7 +221,10 @@ impl Maintenance {
         }
         context.record_error(&format!("{kind:?} job"), &reason);
         match kind {
-            JobKind::Manifest => self.publisher.abandon_publication(context, &mut self.jobs, &mut self.garbage),
+            JobKind::Manifest => {
+                self.publisher.abandon_publication(context, &mut self.jobs, &mut self.garbage);
+                self.publisher.start_floor_publication(&self.manifest, self.root.sealed);
+            }
             JobKind::Import => self.importer.answer_request(context, Err(AdminError::Failed(reason.to_string()))),
             _ => {}
         }
@@ -255,10 +268,21 @@ impl Maintenance {
     }
 
     fn start_due_jobs(&mut self, context: &mut Context) {
-        sealing::start_seal_if_due(context, &mut self.jobs, self.root.sealed, self.importer.is_tail_drained());
+        sealing::start_seal_if_due(
+            context,
+            &mut self.jobs,
+            &self.manifest,
+            self.root.sealed,
+            self.importer.is_tail_drained(),
+        );
         self.importer.answer_if_sealed(context, &self.jobs, self.root.sealed);
         if self.publisher.is_idle() && !self.garbage.is_backlogged() {
             self.jobs.start_deferred_placement(context);
+        }
+        if context.state.space.is_some_and(|space| space.shortage.is_some() && space.waiting_device_count > 0)
+            || self.jobs.has_failed(JobKind::Seal)
+        {
+            self.reclaim_space(context);
         }
         if context.is_due(context.state.drained_at) {
             self.scan_manifest_if_due(context);
@@ -270,6 +294,24 @@ impl Maintenance {
             }
         }
         self.publisher.start_publication(context, &mut self.jobs, &self.manifest, self.root.sealed);
+    }
+
+    /// Audits delete the fragments of earlier epochs only under a deletion floor of this one.
+    fn reclaim_space(&mut self, context: &mut Context) {
+        if self.root.deletion_floor.epoch != self.epoch {
+            self.publisher.start_floor_publication(&self.manifest, self.root.sealed);
+        } else if context.state.space.is_some_and(|space| space.shortage.is_some()) {
+            self.auditor.suspect_all_once(context);
+            context.state.drained_at = context.state.drained_at.min(context.now);
+        }
+    }
+
+    pub fn measure_space(&self, config: &ArchiveConfig, presence: &Presence) -> ArchiveSpace {
+        let placed_bytes = self.jobs.is_awaiting_commit(JobKind::Seal).then_some(&self.last_seal_bytes);
+        let sealing_bytes = self.jobs.placer.get_stored_bytes(JobKind::Seal).or(placed_bytes);
+        let has_temporary_fragments = self.jobs.has_unfinished(JobKind::Merge) || self.garbage.is_backlogged();
+        SpaceSurvey::new(config, presence, &self.manifest, sealing_bytes.unwrap_or(&FxHashMap::default()))
+            .summarize(has_temporary_fragments)
     }
 
     /// Compares the manifest with the current devices. It waits until earlier decisions have been committed.

@@ -93,6 +93,18 @@ impl Publisher {
         jobs.start_build(context, Purpose::Manifest, Work::BuildMetadata(payloads));
     }
 
+    /// Publishes the committed manifest again under a new deletion floor, which needs no free space.
+    pub fn start_floor_publication(&mut self, committed: &Manifest, sealed: LogPoint) {
+        if self.current.is_none() && !committed.has_unpublished_losses() {
+            self.current = Some(Publication {
+                changes: ChangeSet::default(),
+                manifest: committed.clone(),
+                sealed,
+                step: Step::Ready,
+            });
+        }
+    }
+
     pub fn on_metadata_placed(
         &mut self,
         context: &mut Context,

@@ -2,16 +2,24 @@
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::ids::LogPoint;
+use pallas_wire::simulation::RareState;
 
 use super::jobs::{Jobs, Purpose};
 use crate::archive::context::{Context, UnsealedTail};
 use crate::archive::effect::Work;
+use crate::archive::manifest::Manifest;
 use crate::archive::status::JobKind;
 
 /// `committed` is the sealed position of the last committed value.
-pub(super) fn start_seal_if_due(context: &mut Context, jobs: &mut Jobs, committed: LogPoint, is_import_waiting: bool) {
+pub(super) fn start_seal_if_due(
+    context: &mut Context,
+    jobs: &mut Jobs,
+    manifest: &Manifest,
+    committed: LogPoint,
+    is_import_waiting: bool,
+) {
     let sealed = context.state.tail.saved;
-    if sealed.write <= committed.write {
+    if context.state.tail.is_sealed(committed) {
         context.state.tail = UnsealedTail { saved: sealed, ..UnsealedTail::default() };
         return;
     }
@@ -20,11 +28,15 @@ pub(super) fn start_seal_if_due(context: &mut Context, jobs: &mut Jobs, committe
     {
         context.state.tail = UnsealedTail { saved: sealed, ..UnsealedTail::default() };
         let positions = WritePosition(committed.write.0 + 1)..=sealed.write;
-        jobs.start_build(
-            context,
-            Purpose::Seal { positions: positions.clone(), sealed },
-            Work::BuildSegment(positions),
-        );
+        let purpose = Purpose::Seal { positions: positions.clone(), sealed };
+        if positions.is_empty() {
+            // The batches hold only chunks of an abandoned write. The seal lets their holders delete them.
+            RareState::SealWithoutWrites.record();
+            let job = jobs.create_job(context, purpose);
+            jobs.on_built(context, manifest, job, Vec::new(), 0);
+        } else {
+            jobs.start_build(context, purpose, Work::BuildSegment(positions));
+        }
     }
 }
 

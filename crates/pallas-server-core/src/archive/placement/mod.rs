@@ -5,5 +5,5 @@ mod planner;
 mod redundancy;
 
 pub(super) use self::placer::{Placement, PlacementOutcome, Placer};
-pub(super) use self::planner::Planner;
+pub(super) use self::planner::{Planner, get_safe_holder_count};
 pub(super) use self::redundancy::Redundancy;

@@ -31,6 +31,9 @@ const MIN_LINK_RATE: f64 = 500_000.0;
 /// An unacknowledged fragment leaves the window after this multiple of the smoothed latency.
 const STALL_LATENCY_MULTIPLE: u32 = 4;
 
+/// A merge leaves this much of each device, besides the manifest's reserve, so that records are admitted while it runs.
+const MERGE_HEADROOM_PERCENT: u64 = 3;
+
 /// The stripes of one job. A stripe may already have locations, to which the placer adds.
 pub struct Placement {
     pub job: JobId,
@@ -45,6 +48,7 @@ pub struct PlacementOutcome {
     pub stripes: Vec<Stripe>,
     /// Whether every stripe of the job satisfies rule T5.
     pub is_placed: bool,
+    pub stored_bytes: FxHashMap<HolderId, u64>,
 }
 
 struct SentFragment {
@@ -124,13 +128,18 @@ impl Placer {
         self.jobs.get(&(kind, job)).map(|state| state.queued.len() + state.active.len())
     }
 
+    /// Returns the bytes that each holder has acknowledged for the running job of `kind`.
+    pub fn get_stored_bytes(&self, kind: JobKind) -> Option<&FxHashMap<HolderId, u64>> {
+        self.jobs.iter().find(|((other, _), _)| *other == kind).map(|(_, state)| &state.stored_bytes)
+    }
+
     /// Ends a job, whether or not it is complete.
     pub fn remove_job(&mut self, job: JobId) -> Option<PlacementOutcome> {
         let (_, state) = self.jobs.extract_if(.., |&(_, id), _| id == job).next()?;
         let is_placed =
             state.queued.is_empty() && state.active.is_empty() && state.finished.iter().all(Stripe::is_placed);
         let stripes = state.finished.into_iter().chain(state.active.into_iter().map(|active| active.stripe)).collect();
-        Some(PlacementOutcome { job, stripes, is_placed })
+        Some(PlacementOutcome { job, stripes, is_placed, stored_bytes: state.stored_bytes })
     }
 
     pub fn on_encoded(&mut self, job: JobId, hash: Hash, fragments: Vec<Bytes>) {
@@ -297,6 +306,16 @@ impl RoundStarter<'_, '_> {
         let mut planner = Planner::new(self.context, self.manifest, redundancy);
         planner.add_unlisted_bytes(stored_bytes);
         planner.may_use_reserve = self.kind == JobKind::Manifest;
+        // Rule B2. On a large site, each device holds only a small part of a seal.
+        let seal_data_count =
+            redundancy.choose_data_count(self.context.config, u64::MAX, planner.count_writable_devices());
+        let promised_bytes =
+            self.context.state.space.map_or(0, |space| space.unsealed_bytes) / u64::from(seal_data_count);
+        match self.kind {
+            JobKind::Repair => planner.withhold_space(promised_bytes, 0),
+            JobKind::Merge => planner.withhold_space(promised_bytes, MERGE_HEADROOM_PERCENT),
+            _ => {}
+        }
         let encoding = planner.plan_additions(&active.stripe, self.unresponsive);
         if encoding.is_empty() || active.round_count >= MAX_ROUNDS {
             active.next_round_at = self.context.now + self.context.config.retry_delay;

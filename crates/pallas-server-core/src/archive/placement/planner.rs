@@ -146,6 +146,15 @@ impl Planner {
         }
     }
 
+    /// Makes `byte_count` bytes and `percent` of the capacity of each device unavailable.
+    pub fn withhold_space(&mut self, byte_count: u64, percent: u64) {
+        for device in &mut self.devices {
+            let withheld_bytes = (byte_count + device.capacity_bytes / 100 * percent).min(device.free_bytes);
+            device.free_bytes -= withheld_bytes;
+            device.capacity_bytes -= withheld_bytes;
+        }
+    }
+
     pub fn device_count(&self) -> usize {
         self.devices.len()
     }
@@ -157,7 +166,8 @@ impl Planner {
 
     /// Lowers `data_count` until enough distinct devices have room for `stripe_count` stripes of `stripe_bytes` each.
     /// Without that, a site whose small devices are full could seal nothing, however much room the large ones have.
-    pub fn fit_data_count(&self, data_count: u8, stripe_bytes: u64, stripe_count: u64) -> u8 {
+    /// If none fits, a higher k may, because its fragments are smaller.
+    pub fn fit_data_count(&self, data_count: u8, max_data_count: u8, stripe_bytes: u64, stripe_count: u64) -> u8 {
         let is_fitting = |&candidate: &u8| {
             let candidate = u64::from(candidate);
             let fragment_bytes = stripe_bytes / candidate + FRAGMENT_OVERHEAD_BYTES;
@@ -165,7 +175,7 @@ impl Planner {
                 self.iter_usable_bytes().map(|bytes| (bytes / fragment_bytes).min(stripe_count)).sum();
             slot_count >= stripe_count * get_safe_holder_count(candidate as usize) as u64
         };
-        (1..=data_count).rev().find(is_fitting).unwrap_or(data_count)
+        (1..=data_count).rev().chain(data_count..=max_data_count).find(is_fitting).unwrap_or(data_count)
     }
 
     pub fn sum_writable_bytes(&self) -> u64 {
@@ -362,7 +372,7 @@ impl Planner {
 }
 
 /// Returns the number of distinct holders for which a stripe may take the last space of a device.
-fn get_safe_holder_count(data_count: usize) -> usize {
+pub fn get_safe_holder_count(data_count: usize) -> usize {
     data_count + (data_count / 2).max(2 * FAULT_BOUND)
 }
 

@@ -179,7 +179,12 @@ impl Site {
                 self.devices[index].member,
                 format!("device-{index}").into(),
             );
-            self.transmit(index, Delivery::Response(holder::report_capacity(&self.devices[index].storage, false)));
+            self.transmit(
+                index,
+                Delivery::Response(
+                    pallas_device_core::space::FreeSpace::measure(&self.devices[index].storage).to_report(false),
+                ),
+            );
         }
     }
 

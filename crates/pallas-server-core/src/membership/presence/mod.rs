@@ -57,6 +57,8 @@ pub(super) struct SessionState {
     is_online: bool,
     pub is_charging: bool,
     is_revoked: bool,
+    /// The space for fragments of new batches that the device last reported.
+    tail_free_bytes: u64,
     /// When `is_online` last changed, or the epoch started.
     pub changed_at: Instant,
     /// The number of consecutive sessions, up to the last, that were shorter than [`MIN_SESSION`].
@@ -220,6 +222,14 @@ impl Presence {
 
     pub fn set_free_bytes(&mut self, holder: HolderId, free_bytes: u64) {
         self.devices.entry(holder).and_modify(|device| device.free_bytes = free_bytes);
+    }
+
+    pub fn set_tail_free_bytes(&mut self, holder: HolderId, free_bytes: u64) {
+        self.devices.entry(holder).and_modify(|device| device.session.tail_free_bytes = free_bytes);
+    }
+
+    pub fn get_tail_free_bytes(&self, holder: HolderId) -> u64 {
+        self.get_device(holder).map_or(0, |device| device.session.tail_free_bytes)
     }
 
     /// Anticipates the space that a requested deletion frees.

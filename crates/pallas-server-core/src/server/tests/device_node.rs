@@ -78,7 +78,9 @@ impl DeviceNode {
             Some(Delivery::Client(_) | Delivery::Prefetch(..)) | None => {}
         }
         if self.acceptor.certified_server() != previous_server {
-            self.acceptor.send(DeviceBody::Holder(holder::report_capacity(&self.storage, false)));
+            self.acceptor.send(DeviceBody::Holder(
+                pallas_device_core::space::FreeSpace::measure(&self.storage).to_report(false),
+            ));
         }
     }
 }

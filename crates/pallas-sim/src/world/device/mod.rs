@@ -73,9 +73,10 @@ pub(crate) struct DeviceProcess {
 
 impl DeviceNode {
     pub(super) fn new(environment: &mut Environment, index: usize) -> Self {
+        let cap_bytes = environment.rng.random_range(environment.settings.storage_cap_bytes.clone());
         let capacity_bytes = environment.rng.random_range(environment.settings.fragment_capacity_bytes.clone());
         let credential = Credential::generate(&mut environment.rng, format!("d{index}"), Role::Device);
-        Self::with_storage(credential, SimulatedStorage::new(capacity_bytes))
+        Self::with_storage(credential, SimulatedStorage::new(cap_bytes, capacity_bytes))
     }
 
     /// Returns a device that starts at the next tick.

@@ -5,6 +5,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use pallas_codec::entry::WriteId;
+use pallas_device_core::space::SpaceUsage;
 use pallas_device_core::storage::{Storage, StorageError, Table};
 use pallas_wire::stripe::FragmentId;
 
@@ -26,14 +27,35 @@ pub(crate) struct SimulatedStorage {
     tables: [Rows; Table::ALL.len()],
     /// The rows that the unsynced changes have replaced, oldest first.
     undo_log: Vec<(Table, Vec<u8>, Option<Row>)>,
+    /// The space for all tables that have a share, besides the recovery reserve.
+    pub cap_bytes: u64,
+    /// A further limit on stripe fragments.
     pub fragment_capacity_bytes: u64,
     /// While set, only the preallocated tables can grow.
     pub is_disk_full: bool,
 }
 
 impl SimulatedStorage {
-    pub fn new(fragment_capacity_bytes: u64) -> Self {
-        Self { fragment_capacity_bytes, ..Self::default() }
+    pub fn new(cap_bytes: u64, fragment_capacity_bytes: u64) -> Self {
+        Self { cap_bytes, fragment_capacity_bytes, ..Self::default() }
+    }
+
+    /// The bounded tables do not count: they are negligible beside a real cap, and a simulated one is far smaller.
+    pub fn get_usage(&self) -> SpaceUsage {
+        let sum_bytes =
+            |tables: &[Table]| tables.iter().map(|&table| self.tables[table as usize].used_bytes).sum::<u64>();
+        let usage = SpaceUsage {
+            cap_bytes: self.cap_bytes,
+            free_bytes: 0,
+            outbox_bytes: sum_bytes(&[Table::Outbox]),
+            tail_bytes: sum_bytes(&[Table::Tail]),
+            cache_bytes: sum_bytes(&[Table::Cache, Table::Subscribed]),
+        };
+        let used_bytes = usage.outbox_bytes
+            + usage.tail_bytes
+            + usage.cache_bytes
+            + sum_bytes(&[Table::Fragments, Table::FragmentStamps]);
+        SpaceUsage { free_bytes: (self.cap_bytes + usage.recovery_reserve_bytes()).saturating_sub(used_bytes), ..usage }
     }
 
     /// Changes of recomputable tables stay unsynced until another change needs an fsync.
@@ -125,11 +147,17 @@ impl Storage for SimulatedStorage {
     }
 
     fn available_bytes(&self, table: Table) -> u64 {
-        match table {
-            Table::Register | Table::ClientState => u64::MAX,
+        match self.get_usage().get_available_bytes(table) {
+            u64::MAX => u64::MAX,
             _ if self.is_disk_full => 0,
-            Table::Fragments => self.fragment_capacity_bytes.saturating_sub(self.tables[table as usize].used_bytes),
-            _ => u64::MAX,
+            bytes if table == Table::Fragments => {
+                bytes.min(self.fragment_capacity_bytes.saturating_sub(self.tables[table as usize].used_bytes))
+            }
+            bytes => bytes,
         }
+    }
+
+    fn recovery_reserve_bytes(&self) -> u64 {
+        self.get_usage().recovery_reserve_bytes()
     }
 }

@@ -67,11 +67,19 @@ impl Site {
     }
 
     pub fn start_with_server_arguments(device_count: usize, arguments: &str) -> (Self, Node, Vec<Node>) {
+        Self::start_with_arguments(device_count, arguments, "")
+    }
+
+    pub fn start_with_arguments(
+        device_count: usize,
+        arguments: &str,
+        device_arguments: &str,
+    ) -> (Self, Node, Vec<Node>) {
         let mut site = Self::create();
         let mut primary = site.create_server("primary", arguments);
         site.run_command("site init --credential primary.credential --data-dir primary");
         primary.start();
-        let devices: Vec<_> = (0..device_count).map(|_| site.start_device("")).collect();
+        let devices: Vec<_> = (0..device_count).map(|_| site.start_device(device_arguments)).collect();
         primary.wait_for_state("serving");
         devices.iter().for_each(|device| device.wait_for_state("online"));
         (site, primary, devices)

@@ -115,6 +115,24 @@ impl Node {
         body
     }
 
+    /// Uploads `data` to `key`, which is `collection/id/attachments/name`, and waits until it is saved.
+    #[track_caller]
+    pub fn save_attachment(&self, key: &str, data: Vec<u8>) {
+        let path = format!("/v1/records/{key}?wait=saved&timeout_ms={}", TIMEOUT.as_millis());
+        let response = self.build_request("PUT", &path).body(data).send().unwrap();
+        assert_eq!(response.status(), 200, "PUT {key} on {}: {}", self.name, response.text().unwrap());
+    }
+
+    /// Returns the attachment's data, or `None` if it does not exist. Repeats the request while the status code is 503.
+    #[track_caller]
+    pub fn read_attachment(&self, key: &str) -> Option<Vec<u8>> {
+        let send = || self.build_request("GET", &format!("/v1/records/{key}?consistency=confirmed")).send().unwrap();
+        let response = wait_for_value(&format!("GET {key} is not 503"), || {
+            Some(send()).filter(|response| response.status() != 503)
+        });
+        (response.status() != 404).then(|| response.error_for_status().unwrap().bytes().unwrap().into())
+    }
+
     pub fn wait_until_saved(&self, write_id: &str) -> Value {
         wait_for_value(&format!("write {write_id} of {} is saved", self.name), || {
             Some(self.send_get(&format!("/v1/writes/{write_id}")).1).filter(|body| body["state"] == "saved")

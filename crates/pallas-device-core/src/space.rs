@@ -1,0 +1,141 @@
+//! Divides a device's space between its tables (rule B1), and decides when to report it to the server.
+
+use pallas_wire::holder_message::HolderResponse;
+
+use crate::storage::{Storage, Table};
+
+/// The shares of the cap, in percent, that no other table can take. At the default cap, that of the outbox holds a
+/// write of the largest size. Evictable records never exceed that of the cache.
+const TAIL_PERCENT: u64 = 5;
+const OUTBOX_PERCENT: u64 = 14;
+const CACHE_PERCENT: u64 = 8;
+
+/// These stay free however much their tables already hold: for recovered batches, and for the fragments of seals.
+const RECOVERY_PERCENT: u64 = 3;
+const SEAL_PERCENT: u64 = 8;
+
+/// Holds one member's fragments of all the batches that can be unsaved at once.
+const MIN_RECOVERY_BYTES: u64 = 256 << 10;
+
+/// A figure is reported again once it has changed by this fraction.
+const REPORT_CHANGE_DIVISOR: u64 = 16;
+
+/// How the space of a store is used.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SpaceUsage {
+    /// The storage cap, or the size that the disk lets the store reach if that is less.
+    pub cap_bytes: u64,
+    pub free_bytes: u64,
+    pub outbox_bytes: u64,
+    pub tail_bytes: u64,
+    /// Evictable and subscribed records.
+    pub cache_bytes: u64,
+}
+
+impl SpaceUsage {
+    /// See [`Storage::recovery_reserve_bytes`].
+    pub fn recovery_reserve_bytes(&self) -> u64 {
+        self.get_share_bytes(RECOVERY_PERCENT).max(MIN_RECOVERY_BYTES)
+    }
+
+    /// See [`Storage::available_bytes`].
+    pub fn get_available_bytes(&self, table: Table) -> u64 {
+        // If the free space has shrunk below the sum of the reserves, the first ones are served first.
+        let mut shared_bytes = self.free_bytes;
+        let [recovery_bytes, tail_bytes, outbox_bytes, cache_bytes, seal_bytes] = [
+            self.recovery_reserve_bytes(),
+            self.get_share_bytes(TAIL_PERCENT).saturating_sub(self.tail_bytes),
+            self.get_share_bytes(OUTBOX_PERCENT).saturating_sub(self.outbox_bytes),
+            self.get_share_bytes(CACHE_PERCENT).saturating_sub(self.cache_bytes),
+            // A member that stores a fragment of a batch also keeps the room to seal it.
+            self.get_share_bytes(SEAL_PERCENT) + self.tail_bytes,
+        ]
+        .map(|reserve_bytes| {
+            let granted_bytes = reserve_bytes.min(shared_bytes);
+            shared_bytes -= granted_bytes;
+            granted_bytes
+        });
+        match table {
+            // These tables are small and bounded, and a device that cannot write them cannot vote or release a write.
+            Table::Register | Table::ClientState => u64::MAX,
+            Table::Tail => recovery_bytes + tail_bytes + shared_bytes / 2,
+            Table::Fragments | Table::FragmentStamps => seal_bytes + shared_bytes,
+            Table::Outbox | Table::IdempotencyKeys | Table::Receipts => outbox_bytes + shared_bytes,
+            Table::Subscribed => cache_bytes + shared_bytes,
+            Table::Cache => cache_bytes,
+        }
+    }
+
+    fn get_share_bytes(&self, percent: u64) -> u64 {
+        self.cap_bytes / 100 * percent
+    }
+}
+
+/// The free space that a device reports to its server.
+#[derive(Clone, Copy, Debug)]
+pub struct FreeSpace {
+    fragment_bytes: u64,
+    tail_bytes: u64,
+}
+
+impl FreeSpace {
+    pub fn measure(storage: &dyn Storage) -> Self {
+        Self { fragment_bytes: storage.available_bytes(Table::Fragments), tail_bytes: get_tail_free_bytes(storage) }
+    }
+
+    pub(crate) fn differs_from(self, reported: Self) -> bool {
+        [(self.fragment_bytes, reported.fragment_bytes), (self.tail_bytes, reported.tail_bytes)]
+            .into_iter()
+            .any(|(current, reported)| current.abs_diff(reported) > reported / REPORT_CHANGE_DIVISOR)
+    }
+
+    pub fn to_report(self, is_charging: bool) -> HolderResponse {
+        HolderResponse::Capacity { free_bytes: self.fragment_bytes, tail_free_bytes: self.tail_bytes, is_charging }
+    }
+}
+
+/// Returns the space for fragments of new batches.
+pub(crate) fn get_tail_free_bytes(storage: &dyn Storage) -> u64 {
+    storage.available_bytes(Table::Tail).saturating_sub(storage.recovery_reserve_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CAP_BYTES: u64 = 100_000_000;
+
+    /// Grows each of `tables` in turn as far as new data may.
+    fn fill_tables(tables: &[Table]) -> SpaceUsage {
+        let mut usage = SpaceUsage { cap_bytes: CAP_BYTES, free_bytes: CAP_BYTES, ..SpaceUsage::default() };
+        for &table in tables {
+            let reserve_bytes = if table == Table::Tail { usage.recovery_reserve_bytes() } else { 0 };
+            while usage.get_available_bytes(table) >= reserve_bytes + 1000 {
+                usage.free_bytes -= 1000;
+                match table {
+                    Table::Tail => usage.tail_bytes += 1000,
+                    Table::Outbox => usage.outbox_bytes += 1000,
+                    Table::Subscribed => usage.cache_bytes += 1000,
+                    _ => {}
+                }
+            }
+        }
+        usage
+    }
+
+    #[test]
+    fn a_full_outbox_tail_and_cache_leave_the_room_to_seal_the_tail() {
+        for tables in [[Table::Outbox, Table::Subscribed, Table::Tail], [Table::Tail, Table::Subscribed, Table::Outbox]]
+        {
+            let usage = fill_tables(&tables);
+            assert!(usage.tail_bytes >= 5_000_000 && usage.outbox_bytes >= 14_000_000, "{usage:?}");
+            assert!(usage.get_available_bytes(Table::Fragments) >= usage.tail_bytes, "{usage:?}");
+        }
+    }
+
+    #[test]
+    fn a_full_device_keeps_the_recovery_reserve() {
+        let usage = fill_tables(&[Table::Fragments, Table::Outbox, Table::Subscribed, Table::Tail]);
+        assert_eq!(usage.get_available_bytes(Table::Tail), 3_000_000);
+    }
+}
