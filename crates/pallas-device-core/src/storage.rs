@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use pallas_codec::versioned::DecodeError;
 
-/// A key space of the device store.
+/// A key space of the device store. Stored keys start with the discriminant, so a new table goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Table {
     /// The store id, promise, register value and epoch certificate.
@@ -27,10 +27,12 @@ pub enum Table {
     Cache,
     /// The records of subscriptions, and how far each subscription has got.
     Subscribed,
+    /// Which fragments of `Tail` the device has acknowledged (rule S5).
+    TailIndex,
 }
 
 impl Table {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Register,
         Self::Tail,
         Self::Fragments,
@@ -41,7 +43,19 @@ impl Table {
         Self::Receipts,
         Self::Cache,
         Self::Subscribed,
+        Self::TailIndex,
     ];
+
+    /// Returns whether no other node has this table's data, so that the store keeps two copies of it.
+    pub fn is_irreplaceable(self) -> bool {
+        matches!(self, Self::Register | Self::Outbox | Self::ClientState | Self::IdempotencyKeys)
+    }
+
+    /// Returns whether a missing or outdated row would cause a wrong answer. A store that may have lost rows empties
+    /// these tables.
+    pub fn must_be_complete(self) -> bool {
+        matches!(self, Self::TailIndex | Self::Cache | Self::Subscribed)
+    }
 
     /// Returns whether the server can supply this table's data again. A transaction that changes only such tables
     /// needs no fsync, as long as the next fsync covers it.
@@ -87,4 +101,12 @@ pub trait Storage {
 
     /// How much of the available bytes of [`Table::Tail`] only recovered batches may use (rule B1).
     fn recovery_reserve_bytes(&self) -> u64;
+}
+
+pub trait Transaction {
+    /// Commits the open transaction and starts the next. It takes an fsync unless all changes are recomputable.
+    ///
+    /// If it fails or is interrupted, the changes of the irreplaceable tables may take effect without the others, but
+    /// only if they delete no row, and if the others change neither [`Table::Cache`] nor [`Table::Subscribed`].
+    fn commit(&mut self) -> Result<(), StorageError>;
 }

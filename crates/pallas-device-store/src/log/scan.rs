@@ -1,0 +1,129 @@
+//! Reads the headers and keys of a segment file, of which any part may be damaged, torn or left from an earlier use.
+
+use std::io;
+
+use super::Log;
+use super::checksum::{CHECKSUM_BYTES, compute_syndrome};
+use super::index::Location;
+use super::record::{HEADER_BYTES, Header, Record, RecordKind};
+use crate::disk::{Disk, SegmentId};
+
+/// Large enough for many small records, and small enough to skip most of a fragment.
+const READ_BYTES: usize = 16 << 10;
+
+pub struct ScannedFile {
+    pub id: SegmentId,
+    pub file_bytes: u64,
+    pub records: Vec<Record>,
+    /// The end of the last record found, even if that record was discarded.
+    pub written_bytes: u64,
+}
+
+impl ScannedFile {
+    pub fn iter_commits(&self) -> impl Iterator<Item = &Record> {
+        self.records.iter().filter(|record| record.header.kind == RecordKind::Commit)
+    }
+
+    pub fn get_last_commit_number(&self) -> u64 {
+        self.iter_commits().last().map_or(0, |record| record.header.commit_number)
+    }
+
+    /// Returns the number of leading records that belong to the commits up to `commit_number`.
+    pub fn count_records_through(&self, commit_number: u64) -> usize {
+        self.records.iter().rposition(|record| record.header.commit_number <= commit_number).map_or(0, |last| last + 1)
+    }
+
+    /// Returns the end of the first `record_count` records.
+    pub fn get_end_offset(&self, record_count: usize) -> u64 {
+        self.records[..record_count].last().map_or(0, Record::end_offset)
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.records.iter().enumerate().any(|(index, record)| record.offset != self.get_end_offset(index))
+    }
+}
+
+struct BufferedReader<'a, D> {
+    disk: &'a D,
+    id: SegmentId,
+    buffer_offset: u64,
+    buffer: Vec<u8>,
+}
+
+impl<D: Disk> BufferedReader<'_, D> {
+    /// Returns at least `min_length` bytes from `offset` on.
+    fn read_from(&mut self, offset: u64, min_length: usize) -> io::Result<&[u8]> {
+        if offset < self.buffer_offset || offset + min_length as u64 > self.buffer_offset + self.buffer.len() as u64 {
+            self.buffer = self.disk.read_range(self.id.into(), offset, min_length.max(READ_BYTES))?;
+            self.buffer_offset = offset;
+        }
+        Ok(&self.buffer[(offset - self.buffer_offset) as usize..])
+    }
+
+    /// Returns the offset of the first intact header from `offset` on, or one that is not below `file_bytes`.
+    fn find_header(&mut self, mut offset: u64, file_bytes: u64) -> io::Result<u64> {
+        let seed = self.id.0.into();
+        while offset < file_bytes {
+            let mut blocks = self.read_from(offset, HEADER_BYTES)?.windows(HEADER_BYTES);
+            let block_count = blocks.len().min((file_bytes - offset) as usize);
+            let is_header =
+                |block: &[u8]| block[0] != 0 && Header::parse(block).is_some() && compute_syndrome(seed, block) == 0;
+            match blocks.by_ref().take(block_count).position(is_header) {
+                Some(index) => return Ok(offset + index as u64),
+                None => offset += block_count as u64,
+            }
+        }
+        Ok(offset)
+    }
+}
+
+impl<D: Disk> Log<D> {
+    pub(super) fn scan_file(&self, id: SegmentId, file_bytes: u64) -> io::Result<ScannedFile> {
+        let mut reader = BufferedReader { disk: &self.disk, id, buffer_offset: 0, buffer: Vec::new() };
+        let (mut records, mut offset) = (Vec::new(), 0);
+        while offset < file_bytes {
+            match self.read_record(&mut reader, offset)?.filter(|record| record.end_offset() <= file_bytes) {
+                Some(record) => {
+                    offset = record.end_offset();
+                    records.push(record);
+                }
+                None => offset = reader.find_header(offset + 1, file_bytes)?,
+            }
+        }
+        Ok(ScannedFile { id, file_bytes, written_bytes: records.last().map_or(0, Record::end_offset), records })
+    }
+
+    fn read_record(&self, reader: &mut BufferedReader<D>, offset: u64) -> io::Result<Option<Record>> {
+        let id = reader.id;
+        let mut read_block = |offset, seed, length| -> io::Result<_> {
+            Ok(self.verify_block(id.into(), offset, seed, reader.read_from(offset, length)?[..length].to_vec()))
+        };
+        let Some(header) = read_block(offset, id.0.into(), HEADER_BYTES)?.and_then(|block| Header::parse(&block))
+        else {
+            return Ok(None);
+        };
+        let key_bytes = usize::from(header.key_length) + CHECKSUM_BYTES;
+        let key = read_block(offset + HEADER_BYTES as u64, header.commit_number, key_bytes)?;
+        Ok(key.map(|key| Record { header, key: key.into(), offset }))
+    }
+
+    pub(super) fn read_record_value(&self, id: SegmentId, record: &Record) -> io::Result<Option<Vec<u8>>> {
+        let Header { commit_number, value_length, .. } = record.header;
+        self.read_copy(Location::new(id, record), &record.key, commit_number, value_length)
+    }
+
+    /// Of the commits after `synced_commit_number`, keeps only those before the first that is incomplete.
+    pub(super) fn discard_torn_commits(&self, file: &mut ScannedFile, synced_commit_number: u64) -> io::Result<()> {
+        let mut kept_count = file.count_records_through(synced_commit_number);
+        for (index, record) in file.records.iter().enumerate().skip(kept_count) {
+            match record.header.kind {
+                _ if record.offset != file.get_end_offset(index) => break,
+                RecordKind::Put if self.read_record_value(file.id, record)?.is_none() => break,
+                RecordKind::Commit => kept_count = index + 1,
+                RecordKind::Put | RecordKind::Delete => {}
+            }
+        }
+        file.records.truncate(kept_count);
+        Ok(())
+    }
+}

@@ -1,0 +1,146 @@
+//! Transactions on the log.
+
+use std::io;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use pallas_device_core::storage::{Storage, StorageError, Table, Transaction};
+
+use crate::disk::{Disk, is_disk_full};
+use crate::log::{Changes, Log, LogConfig, LogStatistics, measure_row, needs_fsync};
+use crate::row_key::encode_row_key;
+
+/// Keeps the changes of the open transaction in memory, and enforces no quota.
+///
+/// After any error but [`StorageError::Corrupt`] it must be dropped and opened again.
+pub struct LogStorage<D> {
+    log: Log<D>,
+    changes: Changes,
+    transaction_bytes: u64,
+    /// Indexed by [`Table`]. It includes the open transaction.
+    table_bytes: [u64; Table::ALL.len()],
+}
+
+pub fn convert_io_error(error: io::Error) -> StorageError {
+    if is_disk_full(&error) { StorageError::Full } else { StorageError::Io(error.to_string()) }
+}
+
+impl<D: Disk> LogStorage<D> {
+    /// Opens or creates the log, and repairs any damage.
+    pub fn open(disk: D, config: LogConfig) -> Result<Self, StorageError> {
+        let log = Log::open(disk, config).map_err(convert_io_error)?;
+        let table_bytes = Table::ALL.map(|table| {
+            let rows = log.index.iter_rows(table, &[]);
+            rows.map(|(row_key, entry)| measure_row(table, &row_key[1..], entry.value_length as usize)).sum()
+        });
+        Ok(Self { log, changes: Changes::new(), transaction_bytes: 0, table_bytes })
+    }
+
+    pub fn disk(&self) -> &D {
+        &self.log.disk
+    }
+
+    pub fn needs_fsync(&self) -> bool {
+        needs_fsync(&self.changes)
+    }
+
+    /// The bytes of the rows that the open transaction has written.
+    pub fn transaction_bytes(&self) -> u64 {
+        self.transaction_bytes
+    }
+
+    /// The sum of [`measure_row`] over each table, indexed by [`Table`].
+    pub fn table_bytes(&self) -> [u64; Table::ALL.len()] {
+        self.table_bytes
+    }
+
+    /// Returns [`measure_row`] of the row, or 0 if it does not exist.
+    pub fn measure_stored_row(&self, table: Table, key: &[u8]) -> u64 {
+        let row_key = encode_row_key(table, key);
+        let value_length = match self.changes.get(&row_key) {
+            Some(value) => value.as_ref().map(Bytes::len),
+            None => self.log.index.get_row(&row_key).map(|entry| entry.value_length as usize),
+        };
+        value_length.map_or(0, |value_length| measure_row(table, key, value_length))
+    }
+
+    /// Replaces a row in the open transaction, or deletes it if `value` is `None`.
+    pub fn set_row(&mut self, table: Table, key: &[u8], value: Option<Bytes>) {
+        let new_bytes = value.as_ref().map_or(0, |value| measure_row(table, key, value.len()));
+        self.table_bytes[table as usize] -= self.measure_stored_row(table, key);
+        self.table_bytes[table as usize] += new_bytes;
+        self.transaction_bytes += new_bytes;
+        let row_key = encode_row_key(table, key);
+        if value.is_none() && self.log.index.get_row(&row_key).is_none() {
+            self.changes.remove(&row_key);
+        } else {
+            self.changes.insert(row_key, value);
+        }
+    }
+
+    /// Replaces full segments, and compacts some if outdated records exceed `max_garbage_bytes`. The caller first sends
+    /// the results of the last commit, because this may take several fsyncs.
+    pub fn run_maintenance(&mut self, max_garbage_bytes: u64, is_disk_full: bool) -> Result<(), StorageError> {
+        self.log.run_maintenance(max_garbage_bytes, is_disk_full).map_err(convert_io_error)
+    }
+
+    pub fn get_statistics(&self) -> LogStatistics {
+        self.log.get_statistics()
+    }
+}
+
+#[cfg(any(test, feature = "simulation"))]
+impl LogStorage<crate::MemoryDisk> {
+    /// Damages every copy of a committed row's value beyond correction.
+    pub fn corrupt_row(&self, table: Table, key: &[u8]) {
+        let row_key = encode_row_key(table, key);
+        for location in self.log.index.get_row(&row_key).iter().flat_map(|entry| entry.iter_locations()) {
+            let offset = location.get_value_offset(&row_key) as usize;
+            self.disk().damage_file(location.segment.into(), crate::Damage::Overwrite { offset, length: 8 });
+        }
+    }
+}
+
+impl<D: Disk> Transaction for LogStorage<D> {
+    fn commit(&mut self) -> Result<(), StorageError> {
+        let (changes, byte_count) = (std::mem::take(&mut self.changes), std::mem::take(&mut self.transaction_bytes));
+        if changes.is_empty() {
+            return Ok(());
+        }
+        self.log.reclaim_space(byte_count).and_then(|()| self.log.commit_changes(changes)).map_err(convert_io_error)
+    }
+}
+
+impl<D: Disk> Storage for LogStorage<D> {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        let row_key = encode_row_key(table, key);
+        if let Some(value) = self.changes.get(&row_key) {
+            return Ok(value.clone());
+        }
+        let Some(entry) = self.log.index.get_row(&row_key) else { return Ok(None) };
+        self.log.read_value(&row_key, entry).map_err(convert_io_error)?.map(Some).ok_or(StorageError::Corrupt)
+    }
+
+    fn list_keys(&self, table: Table, start_key: &[u8], limit: usize) -> Result<Vec<Vec<u8>>, StorageError> {
+        let committed = self.log.index.iter_rows(table, start_key).map(|(row_key, _)| row_key);
+        let changes = self.changes.range((Bound::Included(encode_row_key(table, start_key)), Bound::Unbounded));
+        let changed = changes.map(|(row_key, _)| row_key).take_while(|row_key| row_key[0] == table as u8);
+        let existing = committed.merge(changed).dedup().filter(|row_key| self.changes.get(*row_key) != Some(&None));
+        Ok(existing.take(limit).map(|row_key| row_key[1..].to_vec()).collect())
+    }
+
+    fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
+        self.set_row(table, key, Some(Bytes::copy_from_slice(value)));
+        Ok(())
+    }
+
+    fn delete(&mut self, table: Table, key: &[u8]) -> Result<(), StorageError> {
+        self.set_row(table, key, None);
+        Ok(())
+    }
+
+    fn available_bytes(&self, _: Table) -> u64 {
+        u64::MAX
+    }
+}

@@ -1,0 +1,226 @@
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use pallas_device_core::storage::{Storage, StorageError, Table, Transaction};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::{Damage, Disk, FileName, LogConfig, LogStorage, MemoryDisk, SECTOR_BYTES};
+
+const CONFIG: LogConfig = LogConfig { segment_bytes: 8192, max_file_bytes: 200_000 };
+const MAX_GARBAGE_BYTES: u64 = 30_000;
+
+type Store = LogStorage<MemoryDisk>;
+type Rows = BTreeMap<(Table, Vec<u8>), Bytes>;
+
+fn open_store(disk: &MemoryDisk) -> Store {
+    Store::open(disk.clone(), CONFIG).unwrap()
+}
+
+/// Omits corrupt rows.
+fn read_rows(store: &Store) -> Rows {
+    let keys = Table::ALL.into_iter().flat_map(|table| {
+        store.list_keys(table, &[], usize::MAX).unwrap().into_iter().map(move |key| (table, key))
+    });
+    keys.filter_map(|key| Some((key.clone(), store.get(key.0, &key.1).ok()?.unwrap()))).collect()
+}
+
+fn filter_rows(rows: &Rows, predicate: fn(Table) -> bool) -> Rows {
+    rows.clone().into_iter().filter(|((table, _), _)| predicate(*table)).collect()
+}
+
+fn change_random_rows(store: &mut Store, rows: &mut Rows, rng: &mut StdRng) {
+    for _ in 0..rng.random_range(1..4) {
+        let (table, key) = (*Table::ALL.choose(rng).unwrap(), vec![rng.random_range(0..8)]);
+        if rng.random_bool(0.3) {
+            store.delete(table, &key).unwrap();
+            rows.remove(&(table, key));
+        } else {
+            let mut value = vec![0; *[0, 40, 40, 300, 1500].choose(rng).unwrap()];
+            rng.fill(&mut value[..]);
+            store.put(table, &key, &value).unwrap();
+            rows.insert((table, key), value.into());
+        }
+    }
+}
+
+/// Returns a disk with compacted, recycled and active segments, whose last commit is a synced outbox row.
+fn create_used_disk(rng: &mut StdRng) -> (MemoryDisk, Rows) {
+    let (disk, mut rows) = (MemoryDisk::default(), Rows::new());
+    let mut store = open_store(&disk);
+    for _ in 0..rng.random_range(0..300) {
+        change_random_rows(&mut store, &mut rows, rng);
+        store.commit().unwrap();
+        store.run_maintenance(MAX_GARBAGE_BYTES, false).unwrap();
+    }
+    store.put(Table::Outbox, b"last", b"write").unwrap();
+    store.commit().unwrap();
+    (disk, read_rows(&store))
+}
+
+fn list_single_damages(file_bytes: usize, rng: &mut StdRng) -> Vec<Damage> {
+    let damage_sector = |offset| {
+        let inner_offset = rng.random_range(offset..file_bytes.min(offset + SECTOR_BYTES));
+        [
+            Damage::Overwrite { offset, length: SECTOR_BYTES },
+            Damage::Truncate { length: offset },
+            Damage::Truncate { length: inner_offset },
+            Damage::FlipBit { bit_index: 8 * offset },
+            Damage::FlipBit { bit_index: 8 * inner_offset + rng.random_range(0..8) },
+        ]
+    };
+    (0..file_bytes).step_by(SECTOR_BYTES).flat_map(damage_sector).chain([Damage::Remove]).collect()
+}
+
+#[test]
+fn damage_to_any_one_sector_or_file_loses_no_irreplaceable_row() {
+    for seed in 0..40 {
+        let (mut rng, has_lost_power) = (StdRng::seed_from_u64(seed), seed % 2 == 1);
+        let (intact_disk, expected) = create_used_disk(&mut rng);
+        if has_lost_power {
+            intact_disk.cut_power(&mut rng);
+        }
+        for (file, file_bytes) in intact_disk.list_files().unwrap() {
+            for damage in list_single_damages(file_bytes as usize, &mut rng) {
+                let (disk, case) = (intact_disk.copy_disk(), format!("seed {seed}, {file}, {damage:?}"));
+                disk.damage_file(file, damage);
+                let store = open_store(&disk);
+                let (rows, has_lost_rows) = (read_rows(&store), store.get_statistics().has_lost_rows);
+                let [irreplaceable, expected_irreplaceable] =
+                    [&rows, &expected].map(|rows| filter_rows(rows, Table::is_irreplaceable));
+                assert!(irreplaceable == expected_irreplaceable, "{case}");
+                if let Damage::FlipBit { .. } = damage {
+                    assert!(rows == expected && !has_lost_rows, "{case}");
+                } else if has_lost_rows {
+                    assert!(filter_rows(&rows, Table::must_be_complete).is_empty(), "{case}");
+                } else if !has_lost_power {
+                    let mut readable = expected.clone();
+                    readable.retain(|(table, key), _| store.get(*table, key) != Err(StorageError::Corrupt));
+                    assert!(rows == readable, "undetected loss: {case}");
+                }
+                let store = open_store(&disk);
+                assert!(read_rows(&store) == rows && store.get_statistics().repair_count == 0, "reopened: {case}");
+            }
+        }
+    }
+}
+
+#[test]
+fn each_repair_restores_the_second_copy_even_if_it_is_interrupted() {
+    for seed in 0..200 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (disk, mut rows) = create_used_disk(&mut rng);
+        for round in 0..20 {
+            let damage = disk.damage_random_file(&mut rng);
+            disk.schedule_failure(Some(rng.random_range(0..20)));
+            let _ = Store::open(disk.clone(), CONFIG);
+            disk.cut_power(&mut rng);
+            let mut store = open_store(&disk);
+            let [actual, expected] = [&read_rows(&store), &rows].map(|rows| filter_rows(rows, Table::is_irreplaceable));
+            assert!(actual == expected, "seed {seed}, round {round}, {damage:?}");
+            change_random_rows(&mut store, &mut rows, &mut rng);
+            store.commit().unwrap();
+            store.run_maintenance(MAX_GARBAGE_BYTES, false).unwrap();
+            disk.cut_power(&mut rng);
+        }
+    }
+}
+
+#[test]
+fn damage_to_both_logs_loses_only_the_rows_in_the_damaged_sectors() {
+    let disk = MemoryDisk::default();
+    let mut store = Store::open(disk.clone(), LogConfig { segment_bytes: 1 << 18, max_file_bytes: 1 << 22 }).unwrap();
+    for index in 0..200_u8 {
+        store.put(Table::Outbox, &[index], &[index; 1000]).unwrap();
+        store.commit().unwrap();
+    }
+    for offset in (0..200_000).step_by(SECTOR_BYTES) {
+        let disk = disk.copy_disk();
+        for (file, _) in disk.list_files().unwrap() {
+            disk.damage_file(file, Damage::Overwrite { offset, length: SECTOR_BYTES });
+        }
+        let store = open_store(&disk);
+        let rows = read_rows(&store);
+        assert!(rows.len() >= 195 && store.get_statistics().has_lost_rows, "{} rows at offset {offset}", rows.len());
+        assert!(rows.iter().all(|((_, key), value)| **value == [key[0]; 1000]));
+    }
+}
+
+#[test]
+fn a_failure_at_any_operation_keeps_every_synced_commit_and_is_not_taken_for_damage() {
+    for seed in 0..300 {
+        let (disk, mut rng) = (MemoryDisk::default(), StdRng::seed_from_u64(seed));
+        // The state after the last synced commit, and after each later one.
+        let mut states = vec![Rows::new()];
+        for round in 0..40 {
+            if rng.random_bool(0.7) {
+                disk.cut_power(&mut rng);
+            }
+            let max_operation_count = *[8, 100].choose(&mut rng).unwrap();
+            disk.schedule_failure(Some(rng.random_range(0..max_operation_count)));
+            let Ok(mut store) = Store::open(disk.clone(), CONFIG) else { continue };
+            let mut rows = read_rows(&store);
+            assert_eq!(store.get_statistics().repair_count, 0, "seed {seed}, round {round}");
+            for predicate in [Table::is_irreplaceable, |table: Table| !table.is_irreplaceable()] {
+                let is_match = |state| filter_rows(state, predicate) == filter_rows(&rows, predicate);
+                assert!(states.iter().any(is_match), "seed {seed}, round {round}");
+            }
+            states = vec![rows.clone()];
+            loop {
+                change_random_rows(&mut store, &mut rows, &mut rng);
+                states.push(rows.clone());
+                let needs_fsync = store.needs_fsync();
+                let Ok(()) = store.commit() else { break };
+                states.drain(..if needs_fsync { states.len() - 1 } else { 0 });
+                let Ok(()) = store.run_maintenance(MAX_GARBAGE_BYTES, false) else { break };
+            }
+        }
+    }
+}
+
+#[test]
+fn a_write_never_leaves_the_outbox_without_its_cache_entry() {
+    for seed in 0..200 {
+        let (disk, mut rng) = (MemoryDisk::default(), StdRng::seed_from_u64(seed));
+        let mut store = open_store(&disk);
+        store.put(Table::Outbox, b"key", b"write").unwrap();
+        store.commit().unwrap();
+        store.put(Table::Cache, b"key", b"write").unwrap();
+        store.commit().unwrap();
+        store.delete(Table::Outbox, b"key").unwrap();
+        disk.schedule_failure(Some(seed % 5));
+        assert!(store.commit().is_err());
+        disk.cut_power(&mut rng);
+        assert!(!read_rows(&open_store(&disk)).is_empty(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_device_whose_files_cannot_grow_keeps_replacing_its_promise() {
+    let (disk, _) = create_used_disk(&mut StdRng::seed_from_u64(1));
+    disk.set_full(true);
+    let mut store = open_store(&disk);
+    for epoch in 0..2000_u32 {
+        store.run_maintenance(0, true).unwrap();
+        store.put(Table::Register, b"promise", &epoch.to_le_bytes().repeat(100)).unwrap();
+        store.commit().unwrap();
+    }
+    assert!(read_rows(&open_store(&disk)) == read_rows(&store));
+}
+
+#[test]
+fn deleted_rows_leave_no_files_behind() {
+    let disk = MemoryDisk::default();
+    let mut store = open_store(&disk);
+    for index in 0..20_000_u32 {
+        store.put(Table::Outbox, &index.to_be_bytes(), &[7; 100]).unwrap();
+        store.delete(Table::Outbox, &index.wrapping_sub(50).to_be_bytes()).unwrap();
+        store.commit().unwrap();
+        store.run_maintenance(MAX_GARBAGE_BYTES, false).unwrap();
+    }
+    let files = disk.list_files().unwrap();
+    let file_bytes: u64 = files.iter().filter(|(name, _)| *name != FileName::Marker).map(|(_, length)| length).sum();
+    assert_eq!(file_bytes, store.get_statistics().file_bytes);
+    assert!(file_bytes < 100_000 && files.len() < 16, "{files:?}");
+}
