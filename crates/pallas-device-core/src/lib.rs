@@ -3,9 +3,8 @@
 //! A driver repeats these steps:
 //!
 //! 1. Open a transaction, and pass it with any number of inputs, writes and reads.
-//! 2. Call [`Device::run_due_work`], also when [`Device::next_deadline`] has passed without an input.
-//! 3. Commit the transaction, with an fsync unless it changed only recomputable tables.
-//! 4. Only then hand out the results of step 1, [`Device::poll_message`] and [`Device::poll_event`].
+//! 2. Call [`Device::finish_transaction`], also when [`Device::next_deadline`] has passed without an input.
+//! 3. Call [`Ready::persist`], which commits the transaction and only then yields its messages and events.
 //!
 //! After any [`StorageError`], the driver discards the transaction and the state machine, closes all connections, and
 //! calls [`Device::load`] again.
@@ -19,6 +18,7 @@ mod idempotency;
 #[cfg(any(test, feature = "simulation"))]
 pub mod memory_storage;
 mod outbox;
+mod ready;
 mod request;
 mod rows;
 mod session;
@@ -44,6 +44,7 @@ use rand::Rng;
 use self::client::Client;
 pub use self::error::ClientError;
 pub use self::idempotency::REMEMBERED_IDEMPOTENCY_KEY_COUNT;
+pub use self::ready::{Output, Ready};
 pub use self::request::{
     Consistency, Read, ReadId, ReadOutput, ReadValue, RecordView, Source, WriteFilter, WriteRequest, WriteState,
     WriteSummary,
@@ -164,25 +165,18 @@ impl Device {
         self.client.watched_position = self.client.watched_position.max(position);
     }
 
-    /// Handles the deadlines up to `now`, releases sealed writes, and offers new ones.
-    pub fn run_due_work(&mut self, now: Instant, storage: &mut dyn Storage) -> Result<(), StorageError> {
+    /// Handles the deadlines up to `now`, releases sealed writes, offers new ones, and collects all that is to be sent.
+    pub fn finish_transaction(&mut self, now: Instant, storage: &mut dyn Storage) -> Result<Ready, StorageError> {
         for request in self.client.collect_requests(now, storage)? {
             self.acceptor.send(DeviceBody::Client(request));
         }
         self.report_changed_space(storage);
-        Ok(())
+        let messages = std::iter::from_fn(|| self.acceptor.poll_message()).collect();
+        Ok(Ready(Output { messages, events: self.client.events.drain(..).collect() }))
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
         self.client.next_deadline
-    }
-
-    pub fn poll_message(&mut self) -> Option<(ConnectionId, DeviceMessage)> {
-        self.acceptor.poll_message()
-    }
-
-    pub fn poll_event(&mut self) -> Option<Event> {
-        self.client.events.pop_front()
     }
 
     pub fn discovery_mode(&self) -> DiscoveryMode {

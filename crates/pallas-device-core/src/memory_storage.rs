@@ -12,7 +12,7 @@ pub struct MemoryStorage {
     pub entries: BTreeMap<(Table, Vec<u8>), Bytes>,
     /// The entries that fail their checksum until they are written again.
     pub corrupt_keys: BTreeSet<(Table, Vec<u8>)>,
-    /// The limit on the total size of values. [`Table::Register`] is preallocated, and so exempt.
+    /// The limit on the total size of values. [`Table::Register`] and [`Table::TailIndex`] are exempt.
     pub capacity_bytes: Option<u64>,
 }
 
@@ -55,7 +55,7 @@ impl Storage for MemoryStorage {
     }
 
     fn available_bytes(&self, table: Table) -> u64 {
-        let Some(capacity_bytes) = self.capacity_bytes.filter(|_| table != Table::Register) else { return u64::MAX };
+        let Some(capacity_bytes) = self.capacity_bytes.filter(|_| !matches!(table, Table::Register | Table::TailIndex)) else { return u64::MAX };
         capacity_bytes.saturating_sub(self.entries.values().map(|value| value.len() as u64).sum())
     }
 }

@@ -85,6 +85,11 @@ impl<D: Disk> LogStorage<D> {
         self.log.run_maintenance(max_garbage_bytes, is_disk_full).map_err(convert_io_error)
     }
 
+    /// Makes even the commits of recomputable tables durable.
+    pub fn sync_all_commits(&mut self) -> Result<(), StorageError> {
+        self.log.sync_main_log().map_err(convert_io_error)
+    }
+
     pub fn get_statistics(&self) -> LogStatistics {
         self.log.get_statistics()
     }

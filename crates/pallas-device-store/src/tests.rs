@@ -204,7 +204,7 @@ fn a_device_whose_files_cannot_grow_keeps_replacing_its_promise() {
     for epoch in 0..2000_u32 {
         store.run_maintenance(0, true).unwrap();
         store.put(Table::Register, b"promise", &epoch.to_le_bytes().repeat(100)).unwrap();
-        store.commit().unwrap();
+        assert_eq!(store.commit(), Ok(()), "epoch {epoch}, files {:?}", disk.list_files());
     }
     assert!(read_rows(&open_store(&disk)) == read_rows(&store));
 }

@@ -11,8 +11,9 @@ use pallas_wire::identity::Role;
 pub const DEFAULT_STORAGE_CAP_BYTES: u64 = 128_000_000;
 pub const MIN_STORAGE_CAP_BYTES: u64 = 1_000_000;
 
-const DIRECTORY_FORMAT_VERSION: u32 = 1;
-const CREDENTIAL_FILE: &str = "credential";
+const DIRECTORY_FORMAT_VERSION: u32 = 2;
+/// Two copies, because an invitation cannot be used again, so the outbox would be stranded without this key.
+const CREDENTIAL_FILES: [&str; 2] = ["credential", "credential-copy"];
 
 #[derive(Clone, Debug)]
 pub struct DeviceOptions {
@@ -75,13 +76,28 @@ impl DeviceOptions {
         self.credential.require_role(Role::Device)?;
         let directory = DataDirectory::open(&self.data_directory, &self.credential, DIRECTORY_FORMAT_VERSION)?;
         if is_invitation {
-            let path = directory.join(CREDENTIAL_FILE);
-            let stored = path.exists().then(|| Credential::load(&path, Role::Device)).transpose()?;
-            match stored.filter(|stored| stored.peer().invitation == self.credential.peer().invitation) {
-                Some(stored) => self.credential = stored,
-                None => self.credential.save(&path)?,
-            }
+            self.credential = load_or_save_credential(&directory, self.credential.clone())?;
         }
         Ok(directory)
     }
+}
+
+/// Returns the stored credential if it stems from the same invitation as `new_credential`, and restores both copies.
+fn load_or_save_credential(directory: &DataDirectory, new_credential: Credential) -> Result<Credential, OpenError> {
+    let paths = CREDENTIAL_FILES.map(|name| directory.join(name));
+    let copies = match paths.each_ref().map(|path| path.exists().then(|| Credential::load(path, Role::Device))) {
+        [Some(Err(error)), None | Some(Err(_))] | [None, Some(Err(error))] => return Err(error.into()),
+        copies => copies.map(|copy| copy?.ok()),
+    };
+    let stored = copies.iter().flatten().find(|copy| copy.peer().invitation == new_credential.peer().invitation);
+    let credential = stored.cloned().unwrap_or(new_credential);
+    for (path, copy) in paths.iter().zip(&copies) {
+        if copy.as_ref().is_none_or(|copy| copy.peer().key != credential.peer().key) {
+            match credential.save(path) {
+                Err(error) if stored.is_some() => tracing::warn!(%error, "the credential has only one copy"),
+                result => result?,
+            }
+        }
+    }
+    Ok(credential)
 }

@@ -53,9 +53,9 @@ pub struct StorageStatus {
     /// The fragments of the tail and of stripes.
     pub fragment_bytes: u64,
     pub fsync_count: u64,
-    /// The bytes written to files; an upper bound, because it counts a checkpoint as if it copied every logged page.
+    /// The bytes of the 4 KiB pages that were written to files.
     pub flash_bytes: u64,
-    /// How often the store was found corrupt or truncated, and was repaired.
+    /// How often the store was found damaged, and was repaired.
     pub repair_count: u64,
     /// Why the store is unusable now. The device retries by itself.
     pub error: Option<String>,

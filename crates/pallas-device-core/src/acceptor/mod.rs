@@ -294,11 +294,6 @@ impl Acceptor {
     }
 }
 
-/// Makes the next [`Acceptor::load`] take a new store id, because the store has lost acknowledged data (rule I2).
-pub fn invalidate_member(storage: &mut dyn Storage) -> Result<(), StorageError> {
-    storage.delete(Table::Register, TailStore::KEY)
-}
-
 /// Starts a new member. Fragments of the former member are deleted, because no index lists them any more.
 fn create_records(storage: &mut dyn Storage, store_id: StoreId) -> Result<(), StorageError> {
     for key in storage.list_keys(Table::Tail, &[], usize::MAX)? {

@@ -16,12 +16,13 @@ const FORMAT: Format = Format::new("the device's register", 1);
 
 /// A record that exists from the creation of the store, so that a missing record proves damage.
 pub(super) trait Record: Serialize + DeserializeOwned + 'static {
+    const TABLE: Table = Table::Register;
     const KEY: &'static [u8];
     const FORMAT: Format = FORMAT;
     const MIGRATIONS: &'static [Migration<Self>] = &[];
 
     fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
-        let encoded = storage.get(Table::Register, Self::KEY)?.ok_or(StorageError::Corrupt)?;
+        let encoded = storage.get(Self::TABLE, Self::KEY)?.ok_or(StorageError::Corrupt)?;
         Self::FORMAT.decode_migrating(&encoded, Self::MIGRATIONS).map_err(|error| match error {
             DecodeError::TooNew { .. } | DecodeError::TooOld { .. } => StorageError::Io(error.to_string()),
             DecodeError::Corrupt { .. } => StorageError::Corrupt,
@@ -29,7 +30,7 @@ pub(super) trait Record: Serialize + DeserializeOwned + 'static {
     }
 
     fn store(&self, storage: &mut dyn Storage) -> Result<(), StorageError> {
-        storage.put(Table::Register, Self::KEY, &Self::FORMAT.encode(self))
+        storage.put(Self::TABLE, Self::KEY, &Self::FORMAT.encode(self))
     }
 }
 

@@ -29,6 +29,7 @@ pub(super) struct TailStore {
 }
 
 impl Record for TailStore {
+    const TABLE: Table = Table::TailIndex;
     const KEY: &'static [u8] = b"tail index";
 }
 

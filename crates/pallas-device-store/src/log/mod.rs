@@ -126,7 +126,7 @@ impl<D: Disk> Log<D> {
         records.into_iter().for_each(|record| self.index.add_record(segment, record));
     }
 
-    fn sync_main_log(&mut self) -> io::Result<()> {
+    pub fn sync_main_log(&mut self) -> io::Result<()> {
         if std::mem::take(&mut self.has_unsynced_commits) {
             self.disk.sync_files(&[self.segments.active[Side::Main as usize].into()])?;
             self.synced_commits[Side::Main as usize] = self.commit_number;

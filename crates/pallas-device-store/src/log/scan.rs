@@ -80,10 +80,16 @@ impl<D: Disk> BufferedReader<'_, D> {
 impl<D: Disk> Log<D> {
     pub(super) fn scan_file(&self, id: SegmentId, file_bytes: u64) -> io::Result<ScannedFile> {
         let mut reader = BufferedReader { disk: &self.disk, id, buffer_offset: 0, buffer: Vec::new() };
-        let (mut records, mut offset) = (Vec::new(), 0);
+        let (mut records, mut offset, mut last_commit_number) = (Vec::new(), 0, 0);
         while offset < file_bytes {
-            match self.read_record(&mut reader, offset)?.filter(|record| record.end_offset() <= file_bytes) {
+            // A torn commit can return behind later ones if the fsync of its erasure failed.
+            let is_valid =
+                |record: &Record| record.end_offset() <= file_bytes && record.header.commit_number > last_commit_number;
+            match self.read_record(&mut reader, offset)?.filter(is_valid) {
                 Some(record) => {
+                    if record.header.kind == RecordKind::Commit {
+                        last_commit_number = record.header.commit_number;
+                    }
                     offset = record.end_offset();
                     records.push(record);
                 }

@@ -60,8 +60,8 @@ impl Engine {
     }
 
     /// Hands out the events of a committed transaction.
-    pub fn deliver_events(&mut self) {
-        while let Some(event) = self.machine.poll_event() {
+    pub fn deliver_events(&mut self, events: Vec<Event>) {
+        for event in events {
             match event {
                 Event::Saved(receipt) => {
                     let waiters = self.receipt_waiters.remove(&receipt.write_id).unwrap_or_default();

@@ -112,7 +112,7 @@ struct Driver<'a> {
     /// When to reopen the store or the endpoint.
     retry_time: Option<Instant>,
     last_failure_time: Option<Instant>,
-    /// Declared last, so that the lock outlives the open database.
+    /// Declared last, so that the lock outlives the open store.
     _directory: DataDirectory,
 }
 
@@ -188,21 +188,21 @@ impl<'a> Driver<'a> {
         }
         self.handle_queued_inputs()?;
         let now = self.get_time();
-        if let Ok(engine) = &mut self.engine {
+        let persist_output = |engine: &mut Engine| {
             engine.machine.watch_saved_position(self.watched_position);
-            engine.machine.run_due_work(now, &mut engine.store)?;
-            engine.store.commit()?;
-        }
+            engine.machine.finish_transaction(now, &mut engine.store)?.persist(&mut engine.store)
+        };
+        let output = self.engine.as_mut().ok().map(persist_output).transpose()?;
         // A caller that has its result must not see an older status.
         self.publish_status();
         self.completions.drain(..).for_each(|complete| complete(Ok(())));
-        let Ok(engine) = &mut self.engine else { return Ok(()) };
-        engine.deliver_events();
-        while let Some((connection, message)) = engine.machine.poll_message() {
+        let (Ok(engine), Some(output)) = (&mut self.engine, output) else { return Ok(()) };
+        engine.deliver_events(output.events);
+        for (connection, message) in output.messages {
             self.network.send_message(connection, &message);
         }
         self.network.set_discovery_mode(engine.machine.discovery_mode());
-        engine.store.compact_log()
+        engine.store.run_maintenance()
     }
 
     fn handle_queued_inputs(&mut self) -> Result<(), StorageError> {

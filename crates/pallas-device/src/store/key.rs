@@ -5,8 +5,8 @@ use std::path::Path;
 
 use pallas_codec::cipher::DataKey;
 use pallas_net::files::{FileError, replace_file};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::row_codec::{append_checksum, strip_checksum};
 use crate::OpenError;
 
 /// Two copies, because damage to a single one would make the whole outbox unreadable.
@@ -50,6 +50,15 @@ impl StoreKey {
         }
         Ok(())
     }
+}
+
+fn append_checksum(seed: u64, data: &[u8]) -> Vec<u8> {
+    [data, &xxh3_64_with_seed(data, seed).to_le_bytes()].concat()
+}
+
+pub fn strip_checksum(seed: u64, checked: &[u8]) -> Option<&[u8]> {
+    let (data, checksum) = checked.split_last_chunk()?;
+    (xxh3_64_with_seed(data, seed).to_le_bytes() == *checksum).then_some(data)
 }
 
 /// Returns `copy` without its checksum, after correcting at most one flipped bit.

@@ -2,23 +2,25 @@
 
 use pallas_device_core::space::SpaceUsage;
 use pallas_device_core::storage::Table;
+use pallas_device_store::{LogConfig, SECTOR_BYTES};
 
 /// Left free on the disk, so that the store refuses new data before a commit or a deletion can fail.
 pub const MIN_FREE_DISK_BYTES: u64 = 4 << 20;
 
-/// Covers the small files of the data directory, and the pages that a transaction changes besides its values.
-const SLACK_BYTES: u64 = 192 << 10;
+/// Covers the small files of the data directory, and the rows that a transaction writes without asking for room.
+const SLACK_BYTES: u64 = 64 << 10;
 
-#[derive(Clone, Debug, Default)]
+/// Two active segments, three spares, and the output of a compaction.
+const OVERHEAD_SEGMENT_COUNT: u64 = 6;
+
+#[derive(Debug, Default)]
 pub struct Quota {
     pub cap_bytes: u64,
-    table_bytes: [u64; Table::ALL.len()],
-    /// The size of the database, including its free pages.
-    pub database_bytes: u64,
-    pub free_page_bytes: u64,
-    /// The rows of the open transaction, which take space twice until the next checkpoint.
-    pub transaction_bytes: u64,
-    /// The free space of the file system when the open transaction began.
+    /// Includes the open transaction and second copies.
+    pub table_bytes: [u64; Table::ALL.len()],
+    /// The sum of `table_bytes` at the last commit, plus the rows written since. Deletions free space only at a commit.
+    pub written_bytes: u64,
+    /// The free space of the file system, less the rows of the open transaction.
     pub free_disk_bytes: u64,
 }
 
@@ -27,19 +29,33 @@ impl Quota {
         Self { cap_bytes, ..Self::default() }
     }
 
-    /// The space of the write-ahead log. A checkpoint keeps a quarter of it free for the next transaction.
-    pub fn max_log_bytes(&self) -> u64 {
-        (self.cap_bytes / 32).min(4 << 20)
+    fn segment_bytes(&self) -> u64 {
+        (self.cap_bytes / 512).clamp(16 << 10, 1 << 20).next_multiple_of(SECTOR_BYTES as u64)
     }
 
-    /// The size of the file that is deleted to make room on a full disk.
-    pub fn disk_reserve_bytes(&self) -> u64 {
-        (self.cap_bytes / 32).min(512 << 10)
+    /// The part of the cap that is left to outdated records, so that compaction stays cheap in a full store.
+    fn garbage_reserve_bytes(&self) -> u64 {
+        self.cap_bytes / 50
     }
 
-    pub fn record_resize(&mut self, table: Table, old_bytes: u64, new_bytes: u64) {
-        let table_bytes = &mut self.table_bytes[table as usize];
-        *table_bytes = (*table_bytes + new_bytes).saturating_sub(old_bytes);
+    pub fn create_log_config(&self) -> LogConfig {
+        let segment_bytes = self.segment_bytes();
+        LogConfig { segment_bytes, max_file_bytes: self.cap_bytes - SLACK_BYTES - segment_bytes }
+    }
+
+    pub fn max_transaction_bytes(&self) -> u64 {
+        (self.cap_bytes / 128).min(1 << 20)
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.free_disk_bytes < MIN_FREE_DISK_BYTES
+    }
+
+    /// Compaction waits longer while there is room, because more records become outdated in the meantime.
+    pub fn get_max_garbage_bytes(&self) -> u64 {
+        let free_bytes = self.cap_bytes.saturating_sub(self.get_used_bytes());
+        let limit = (self.garbage_reserve_bytes() + free_bytes.min(self.sum_table_bytes(&Table::ALL))) / 2;
+        limit.min(self.free_disk_bytes.saturating_sub(MIN_FREE_DISK_BYTES))
     }
 
     pub fn sum_table_bytes(&self, tables: &[Table]) -> u64 {
@@ -47,9 +63,11 @@ impl Quota {
     }
 
     pub fn get_used_bytes(&self) -> u64 {
-        self.database_bytes.saturating_sub(self.free_page_bytes)
-            + self.max_log_bytes()
-            + self.disk_reserve_bytes()
+        self.sum_table_bytes(&Table::ALL) + self.get_overhead_bytes()
+    }
+
+    fn get_overhead_bytes(&self) -> u64 {
+        OVERHEAD_SEGMENT_COUNT * self.segment_bytes() + self.garbage_reserve_bytes()
             + SLACK_BYTES
     }
 
@@ -59,7 +77,7 @@ impl Quota {
     }
 
     pub fn get_usage(&self) -> SpaceUsage {
-        let disk_bytes = (self.free_disk_bytes + self.free_page_bytes).saturating_sub(MIN_FREE_DISK_BYTES);
+        let disk_bytes = self.free_disk_bytes.saturating_sub(MIN_FREE_DISK_BYTES);
         let free_bytes = self.cap_bytes.saturating_sub(self.get_used_bytes()).min(disk_bytes);
         SpaceUsage {
             cap_bytes: self.cap_bytes.min(self.get_used_bytes() + free_bytes),
@@ -73,12 +91,9 @@ impl Quota {
     /// Returns whether a row of `new_bytes` may replace one of `old_bytes` in the open transaction.
     pub fn has_room(&self, table: Table, old_bytes: u64, new_bytes: u64) -> bool {
         let available_bytes = self.get_available_bytes(table);
-        // Page and frame headers add under 2% to a large value.
-        let growth_bytes =
-            (new_bytes.saturating_sub(self.free_page_bytes) + self.transaction_bytes + new_bytes) * 51 / 50;
-        let fits_until_checkpoint = self.get_used_bytes() + self.free_page_bytes + growth_bytes
-            <= self.cap_bytes + self.max_log_bytes() / 4
-            && growth_bytes + MIN_FREE_DISK_BYTES <= self.free_disk_bytes;
-        available_bytes == u64::MAX || (new_bytes.saturating_sub(old_bytes) <= available_bytes && fits_until_checkpoint)
+        let fits_until_commit = self.written_bytes + new_bytes + self.get_overhead_bytes()
+            <= self.cap_bytes + self.garbage_reserve_bytes() / 2
+            && new_bytes + MIN_FREE_DISK_BYTES <= self.free_disk_bytes;
+        available_bytes == u64::MAX || (new_bytes.saturating_sub(old_bytes) <= available_bytes && fits_until_commit)
     }
 }

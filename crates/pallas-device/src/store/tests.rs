@@ -1,12 +1,7 @@
 use std::fs;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use pallas_codec::cipher::DataKey;
-use pallas_codec::signing::SigningKey;
-use pallas_device_core::acceptor::{Acceptor, AcceptorConfig};
-use pallas_wire::identity::Site;
-use pallas_wire::ids::StoreId;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -29,13 +24,12 @@ fn create_value(index: u32) -> Vec<u8> {
     format!("patient {index:04} ").repeat(40).into()
 }
 
-/// Returns a directory whose database holds [`ROW_COUNT`] outbox rows, and has no log.
+/// Returns a directory whose store holds [`ROW_COUNT`] outbox rows.
 fn create_filled_directory() -> TempDir {
     let directory = TempDir::new().unwrap();
     let mut store = open_store(directory.path());
     (0..ROW_COUNT).for_each(|index| store.put(Table::Outbox, &index.to_be_bytes(), &create_value(index)).unwrap());
     store.commit().unwrap();
-    store.database.execute("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
     directory
 }
 
@@ -74,7 +68,7 @@ fn fill_table(store: &mut Store, table: Table, value_bytes: usize) -> u32 {
             store.commit().unwrap();
             let directory_bytes = measure_directory(&store.files.directory);
             assert!(directory_bytes <= CAP_BYTES, "{directory_bytes} bytes after {row_count} rows of {table:?}");
-            store.compact_log().unwrap();
+            store.run_maintenance().unwrap();
         }
         match result {
             Err(StorageError::Full) => return row_count,
@@ -100,7 +94,7 @@ fn fragments_leave_the_reserves_free_and_the_files_stay_within_the_cap() {
         store.put(Table::Register, b"promise", &[1; 5000]).unwrap();
         (0..fragment_count).for_each(|index| store.delete(Table::Fragments, &index.to_be_bytes()).unwrap());
         store.commit().unwrap();
-        store.compact_log().unwrap();
+        store.run_maintenance().unwrap();
         assert!(fill_table(&mut store, Table::Fragments, 100_000) >= fragment_count - 2);
     }
 }
@@ -130,8 +124,9 @@ fn a_host_key_is_required_once_it_has_been_supplied() {
     assert!(matches!(open_with_key(Some(2)), Err(OpenError::WrongEncryptionKey)));
     fs::write(directory.path().join("store-key"), "damaged").unwrap();
     assert_eq!(count_readable_rows(&open_with_key(Some(1)).unwrap()), ROW_COUNT);
-    let contents = fs::read(directory.path().join(DATABASE_FILE)).unwrap();
-    assert!(!contents.windows(7).any(|window| window == b"patient"));
+    for entry in fs::read_dir(directory.path()).unwrap() {
+        assert!(!fs::read(entry.unwrap().path()).unwrap().windows(7).any(|window| window == b"patient"));
+    }
 }
 
 #[test]
@@ -149,121 +144,36 @@ fn a_bit_flip_in_both_key_files_loses_no_row() {
 }
 
 #[test]
-fn a_destroyed_page_loses_only_its_own_rows() {
-    let directory = create_filled_directory();
-    let (path, files) = (directory.path().join(DATABASE_FILE), open_files(directory.path()));
-    let intact = fs::read(&path).unwrap();
-    for offset in (0..intact.len()).step_by(PAGE_BYTES as usize) {
-        let mut damaged = intact.clone();
-        damaged[offset..][..PAGE_BYTES as usize].fill(0xAA);
-        replace_database(directory.path(), &damaged);
-        let row_count = count_readable_rows(&files);
-        assert!(row_count >= ROW_COUNT - 7, "{row_count} rows are readable after damage at offset {offset}");
-    }
-}
-
-#[test]
-fn bit_flips_and_truncation_never_yield_a_wrong_value() {
-    let (directory, mut rng) = (create_filled_directory(), StdRng::seed_from_u64(1));
-    let (files, intact) = (open_files(directory.path()), fs::read(directory.path().join(DATABASE_FILE)).unwrap());
-    for _ in 0..100 {
-        let mut damaged = intact.clone();
-        for _ in 0..rng.random_range(1..20) {
-            // Page headers and cell pointers are at the start of a page.
-            let offset = rng.random_range(0..intact.len()) & if rng.random() { !0xFE0 } else { usize::MAX };
-            damaged[offset] ^= 1 << rng.random_range(0..8);
-        }
-        damaged.truncate(rng.random_range(0..4 * intact.len()));
-        replace_database(directory.path(), &damaged);
-        count_readable_rows(&files);
-    }
-    assert!(files.repair_count.get() > 50);
-}
-
-fn replace_database(directory: &Path, contents: &[u8]) {
-    fs::write(directory.join(DATABASE_FILE), contents).unwrap();
-    fs::write(directory.join(LOG_FILE), "").unwrap();
-    CommitMarker::open(directory).unwrap().record_commit(0).unwrap();
-}
-
-fn get_log_end(store: &Store) -> u64 {
-    const LOG_HEADER_BYTES: u64 = 32;
-    LOG_HEADER_BYTES + store.log_frame_count * LOG_FRAME_BYTES
-}
-
-#[test]
-fn a_row_that_is_readable_after_a_failed_fsync_survives_a_power_loss() {
-    let directory = TempDir::new().unwrap();
+fn a_full_store_stays_within_the_cap_while_random_rows_are_replaced() {
+    let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(1));
     let mut store = open_store(directory.path());
-    store.put(Table::Register, b"promise", b"epoch 1").unwrap();
-    store.commit().unwrap();
-    let (synced_log_end, log_file) = (get_log_end(&store), store.log_file.try_clone().unwrap());
-    store.put(Table::Register, b"promise", b"epoch 2").unwrap();
-    // The frames of this commit stay in the page cache, as they do after a failed fsync.
-    store.database.execute("COMMIT").unwrap();
-    drop(store);
-    let read_promise = || open_store(directory.path()).get(Table::Register, b"promise").unwrap().unwrap();
-    assert_eq!(read_promise(), "epoch 2");
-
-    log_file.set_len(synced_log_end).unwrap();
-
-    assert_eq!(read_promise(), "epoch 2");
+    let row_count = fill_table(&mut store, Table::Subscribed, 2000);
+    [Table::Outbox, Table::Tail].into_iter().for_each(|table| _ = fill_table(&mut store, table, 2000));
+    for _ in 0..500 {
+        store.put(Table::Subscribed, &rng.random_range(0..row_count).to_be_bytes(), &[8; 2000]).unwrap();
+        store.commit().unwrap();
+        assert!(measure_directory(directory.path()) <= CAP_BYTES);
+        store.run_maintenance().unwrap();
+    }
 }
 
 #[test]
-fn a_truncated_log_makes_a_new_member_but_a_torn_append_does_not() {
-    let directory = TempDir::new().unwrap();
-    let signing_key = SigningKey::from_seed(&[1; 32]);
-    let config = AcceptorConfig {
-        site: Site { fleet_key: signing_key.public_key(), id: Default::default(), name: "north".into() },
-        signing_key,
-    };
-    let open_member = || {
-        let load = |store: &mut Store| Ok(Acceptor::load(config.clone(), store, StoreId(rand::random()))?.member());
-        open_files(directory.path()).open_store(load).unwrap()
-    };
-    let commit_and_close = |mut store: Store, keys: [u8; 2]| {
-        for key in keys {
-            store.put(Table::Outbox, &[key], b"write").unwrap();
-            store.commit().unwrap();
+fn damage_to_any_one_sector_or_file_of_the_directory_loses_no_outbox_row() {
+    let directory = create_filled_directory();
+    let list_paths = || fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
+    let intact_files = Vec::from_iter(list_paths().map(|path| (fs::read(&path).unwrap(), path)));
+    for (intact, path) in &intact_files {
+        let damage_sector = |offset| {
+            let (mut overwritten, mut flipped) = (intact.clone(), intact.clone());
+            overwritten[offset..intact.len().min(offset + 4096)].fill(0);
+            flipped[offset] ^= 1;
+            [Some(overwritten), Some(flipped), Some(intact[..offset].to_vec())]
+        };
+        for (case, damaged) in (0..intact.len()).step_by(4096).flat_map(damage_sector).chain([None]).enumerate() {
+            list_paths().for_each(|path| fs::remove_file(path).unwrap());
+            intact_files.iter().for_each(|(contents, path)| fs::write(path, contents).unwrap());
+            damaged.map_or_else(|| fs::remove_file(path), |damaged| fs::write(path, damaged)).unwrap();
+            assert_eq!(count_readable_rows(&open_files(directory.path())), ROW_COUNT, "{path:?}, case {case}");
         }
-        get_log_end(&store)
-    };
-    let (store, member) = open_member();
-    let log_file = store.log_file.try_clone().unwrap();
-
-    log_file.write_all_at(&[0xAA; 5000], commit_and_close(store, [0, 1])).unwrap();
-    let (store, reopened_member) = open_member();
-    assert_eq!(reopened_member, member);
-    log_file.set_len(commit_and_close(store, [2, 3]) - 1).unwrap();
-    let (store, new_member) = open_member();
-    assert_ne!(new_member, member);
-    (0..3).for_each(|key| assert_eq!(store.get(Table::Outbox, &[key]), Ok(Some("write".into()))));
-    assert_eq!(store.get_status().repair_count, 1);
-    drop(store);
-    assert_eq!(open_member().1, new_member);
-}
-
-#[test]
-fn a_bit_flip_in_the_log_is_reported_and_spares_the_later_commits_even_without_a_marker() {
-    let marker_after_power_loss = row_codec::append_checksum(0, &0_i32.to_le_bytes());
-    for marker in [&b""[..], b"damaged marker", &marker_after_power_loss] {
-        let directory = TempDir::new().unwrap();
-        let mut store = open_store(directory.path());
-        store.put(Table::Register, b"tail index", b"its absence makes a new member").unwrap();
-        for index in 0..20_u32 {
-            store.put(Table::Outbox, &index.to_be_bytes(), &create_value(index)).unwrap();
-            store.commit().unwrap();
-        }
-        let (path, offset) = (directory.path().join(LOG_FILE), get_log_end(&store) as usize / 3);
-        drop(store);
-        let mut log = fs::read(&path).unwrap();
-        log[offset] ^= 1;
-        fs::write(path, log).unwrap();
-        fs::write(directory.path().join("commit-marker"), marker).unwrap();
-        let files = open_files(directory.path());
-        assert!(count_readable_rows(&files) >= 19);
-        assert_eq!(files.repair_count.get(), 1);
-        assert_eq!(open_store(directory.path()).get(Table::Register, b"tail index"), Ok(None));
     }
 }

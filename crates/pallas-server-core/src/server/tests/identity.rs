@@ -69,7 +69,7 @@ fn wiped_voters_do_not_vote() {
 fn a_store_that_loses_any_register_record_becomes_a_new_member() {
     let mut cluster = Cluster::start_site(7);
     let (member, intact) = (cluster.devices[0].acceptor.member(), cluster.devices[0].storage.clone());
-    for key in intact.entries.keys().filter(|(table, _)| *table == Table::Register) {
+    for key in intact.entries.keys().filter(|(table, _)| matches!(table, Table::Register | Table::TailIndex)) {
         cluster.restart_device(0, MemoryStorage { corrupt_keys: [key.clone()].into(), ..intact.clone() });
         assert_ne!(cluster.devices[0].acceptor.member(), member);
     }

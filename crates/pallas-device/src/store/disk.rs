@@ -1,0 +1,137 @@
+//! The log's files in the data directory.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use pallas_device_store::{Disk, FileName, SECTOR_BYTES};
+use pallas_net::files::remove_file_if_present;
+use rustix::io::Errno;
+
+const MAX_OPEN_FILES: usize = 8;
+
+#[derive(Default)]
+pub struct DiskCounters {
+    pub fsync_count: Cell<u64>,
+    pub flash_bytes: Cell<u64>,
+}
+
+struct OpenFile {
+    name: FileName,
+    file: File,
+    /// The page in which the last write ended, unless it has been synced. Another write to it costs no more flash.
+    dirty_page: Cell<Option<u64>>,
+}
+
+pub struct DirectoryDisk {
+    directory: PathBuf,
+    /// The most recently used first.
+    open_files: RefCell<VecDeque<Rc<OpenFile>>>,
+    counters: Rc<DiskCounters>,
+}
+
+impl DirectoryDisk {
+    pub fn new(directory: &Path, counters: Rc<DiskCounters>) -> Self {
+        Self { directory: directory.to_owned(), open_files: RefCell::default(), counters }
+    }
+
+    fn get_path(&self, name: FileName) -> PathBuf {
+        self.directory.join(name.to_string())
+    }
+
+    fn open_file(&self, name: FileName, may_create: bool) -> io::Result<Rc<OpenFile>> {
+        let file = match self.take_open_file(name) {
+            Some(file) => file,
+            None => {
+                let mut options = File::options();
+                let file = options.read(true).write(true).create(may_create).mode(0o600).open(self.get_path(name))?;
+                Rc::new(OpenFile { name, file, dirty_page: Cell::default() })
+            }
+        };
+        let mut open_files = self.open_files.borrow_mut();
+        open_files.push_front(file.clone());
+        open_files.truncate(MAX_OPEN_FILES);
+        Ok(file)
+    }
+
+    fn take_open_file(&self, name: FileName) -> Option<Rc<OpenFile>> {
+        let mut open_files = self.open_files.borrow_mut();
+        open_files.iter().position(|file| file.name == name).and_then(|index| open_files.remove(index))
+    }
+}
+
+impl Disk for DirectoryDisk {
+    fn list_files(&self) -> io::Result<Vec<(FileName, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.directory)? {
+            let entry = entry?;
+            if let Some(name) = entry.file_name().to_str().and_then(FileName::parse) {
+                files.push((name, entry.metadata()?.len()));
+            }
+        }
+        Ok(files)
+    }
+
+    fn read_range(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let (mut data, mut read_bytes) = (vec![0; length], 0);
+        let open_file = match self.open_file(name, false) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(data),
+            result => result?,
+        };
+        while read_bytes < length {
+            let position = offset + read_bytes as u64;
+            read_bytes += match open_file.file.read_at(&mut data[read_bytes..], position) {
+                Ok(0) => break,
+                Err(error) if error.kind() == ErrorKind::Interrupted => 0,
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                    SECTOR_BYTES - position as usize % SECTOR_BYTES
+                }
+                result => result?,
+            };
+        }
+        Ok(data)
+    }
+
+    fn write_range(&self, name: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
+        let (open_file, page_bytes) = (self.open_file(name, true)?, SECTOR_BYTES as u64);
+        let (first_page, end_page) = (offset / page_bytes, (offset + data.len() as u64).div_ceil(page_bytes));
+        let was_dirty = open_file.dirty_page.replace(end_page.checked_sub(1)) == Some(first_page);
+        let page_count = (end_page - first_page).saturating_sub(was_dirty.into());
+        self.counters.flash_bytes.update(|bytes| bytes + page_count * page_bytes);
+        open_file.file.write_all_at(data, offset)
+    }
+
+    /// The fsyncs run concurrently, so that a second copy adds no latency.
+    fn sync_files(&self, names: &[FileName]) -> io::Result<()> {
+        let open_files: Vec<_> = names.iter().map(|&name| self.open_file(name, false)).collect::<io::Result<_>>()?;
+        open_files.iter().for_each(|open_file| open_file.dirty_page.set(None));
+        self.counters.fsync_count.update(|count| count + names.len() as u64);
+        let Some((first, others)) = open_files.split_first() else { return Ok(()) };
+        std::thread::scope(|scope| {
+            let files = others.iter().map(|open_file| &open_file.file);
+            let threads = files.map(|file| std::thread::Builder::new().spawn_scoped(scope, || file.sync_data()));
+            let threads: Vec<_> = threads.collect::<io::Result<_>>()?;
+            first.file.sync_data()?;
+            threads.into_iter().try_for_each(|thread| thread.join().expect("an fsync does not panic"))
+        })
+    }
+
+    fn rename_file(&self, source: FileName, destination: FileName) -> io::Result<()> {
+        self.take_open_file(source);
+        fs::rename(self.get_path(source), self.get_path(destination))
+    }
+
+    fn remove_file(&self, name: FileName) -> io::Result<()> {
+        self.take_open_file(name);
+        remove_file_if_present(&self.get_path(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.counters.fsync_count.update(|count| count + 1);
+        File::open(&self.directory)?.sync_all()
+    }
+}
