@@ -34,7 +34,7 @@ use pallas_wire::client_message::SiteState;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::{ConnectionId, StoreId};
-use pallas_wire::message::{DeviceBody, DeviceMessage, ServerMessage};
+use pallas_wire::message::{DeviceBody, ServerMessage};
 use pallas_wire::query::{Page, Selection};
 use pallas_wire::time::Instant;
 use pallas_wire::transport::DiscoveryMode;

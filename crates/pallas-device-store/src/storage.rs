@@ -57,12 +57,15 @@ impl<D: Disk> LogStorage<D> {
 
     /// Returns [`measure_row`] of the row, or 0 if it does not exist.
     pub fn measure_stored_row(&self, table: Table, key: &[u8]) -> u64 {
+        self.get_value_length(table, key).map_or(0, |value_length| measure_row(table, key, value_length))
+    }
+
+    pub fn get_value_length(&self, table: Table, key: &[u8]) -> Option<usize> {
         let row_key = encode_row_key(table, key);
-        let value_length = match self.changes.get(&row_key) {
+        match self.changes.get(&row_key) {
             Some(value) => value.as_ref().map(Bytes::len),
             None => self.log.index.get_row(&row_key).map(|entry| entry.value_length as usize),
-        };
-        value_length.map_or(0, |value_length| measure_row(table, key, value_length))
+        }
     }
 
     /// Replaces a row in the open transaction, or deletes it if `value` is `None`.
@@ -99,6 +102,8 @@ impl<D: Disk> LogStorage<D> {
 impl LogStorage<crate::MemoryDisk> {
     /// Damages every copy of a committed row's value beyond correction.
     pub fn corrupt_row(&self, table: Table, key: &[u8]) {
+        // Otherwise a power loss could make the damage look like a torn append.
+        self.disk().sync_files(&[crate::FileName::Marker]).expect("no failure is scheduled");
         let row_key = encode_row_key(table, key);
         for location in self.log.index.get_row(&row_key).iter().flat_map(|entry| entry.iter_locations()) {
             let offset = location.get_value_offset(&row_key) as usize;

@@ -102,7 +102,7 @@ impl<D: Disk> Log<D> {
         let others = iter_candidates().filter(|(id, _)| *id != first && id.side() == first.side());
         for (live_bytes, id) in others.map(|(id, _)| (self.index.get_live_bytes(id), id)).sorted() {
             output_bytes += live_bytes;
-            if live_bytes > segment_bytes / 3 || output_bytes > segment_bytes {
+            if (live_bytes > segment_bytes / 3 && !must_be_reusable) || output_bytes > segment_bytes {
                 break;
             }
             inputs.push(id);

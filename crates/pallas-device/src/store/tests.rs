@@ -100,10 +100,10 @@ fn fragments_leave_the_reserves_free_and_the_files_stay_within_the_cap() {
 }
 
 #[test]
-fn only_a_commit_of_irreplaceable_data_takes_an_fsync() {
+fn a_commit_takes_one_fsync_for_each_copy_of_durable_data() {
     let directory = TempDir::new().unwrap();
     let mut store = open_store(directory.path());
-    for (table, expected_count) in [(Table::Cache, 0), (Table::Outbox, 1)] {
+    for (table, expected_count) in [(Table::Cache, 0), (Table::Tail, 1), (Table::Outbox, 2)] {
         let previous_count = store.get_status().fsync_count;
         (0..10).for_each(|key| store.put(table, &[key], b"value").unwrap());
         store.commit().unwrap();

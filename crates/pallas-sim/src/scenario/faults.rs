@@ -43,6 +43,8 @@ pub enum Fault {
     SpaceShrinkage,
     BitFlip,
     OutboxBitFlip,
+    /// One bit, sector or file of a store is damaged after a power loss. No write may be lost.
+    StoreFileDamage,
     StoreTruncation,
     StoreWipe,
     StoreRollback,
@@ -109,6 +111,7 @@ impl World {
             Fault::BitFlip | Fault::OutboxBitFlip | Fault::StoreTruncation | Fault::StoreWipe => {
                 self.damage_store(fault)?
             }
+            Fault::StoreFileDamage => self.damage_store_file(devices[0])?,
             Fault::StoreRollback => self.roll_back_store()?,
             Fault::StoreClone => self.clone_store()?,
             Fault::DeviceRevocation => self.revoke_device(server?, devices[0])?,

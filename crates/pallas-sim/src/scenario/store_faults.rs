@@ -12,7 +12,7 @@ use crate::settings::choose_value;
 use crate::world::{DeviceNode, SimulatedStorage, World};
 
 /// The tables on which other devices' data depends.
-const REPLICA_TABLES: [Table; 4] = [Table::Register, Table::Tail, Table::Fragments, Table::FragmentStamps];
+const REPLICA_TABLES: [Table; 5] = [Table::Register, Table::TailIndex, Table::Tail, Table::Fragments, Table::FragmentStamps];
 
 impl World {
     pub(super) fn damage_store(&mut self, fault: Fault) -> Option<()> {
@@ -35,8 +35,8 @@ impl World {
             let probability = choose_value(rng, &[0.0, 0.1, 0.5, 1.0]);
             match fault {
                 Fault::StoreWipe => truncate_table(&mut node.storage, table, 1.0),
-                _ if table == Table::Register && !has_register_damage => {}
-                // A store that SQLite finds truncated is salvaged without its recomputable tables.
+                _ if matches!(table, Table::Register | Table::TailIndex) && !has_register_damage => {}
+                // A store that has lost rows empties its cache.
                 Fault::StoreTruncation if table.is_recomputable() => truncate_table(&mut node.storage, table, 1.0),
                 Fault::StoreTruncation => truncate_table(&mut node.storage, table, probability),
                 _ if is_replica == (fault == Fault::BitFlip) => {
@@ -51,10 +51,28 @@ impl World {
         self.history.waive_writes(|id, _, _| former_outbox.contains(&id) && !outbox.contains(&id));
         node.app.counter_key.take_if(|_| fault == Fault::StoreWipe || outbox != former_outbox);
         if fault != Fault::OutboxBitFlip {
-            self.monitor.tail.degrade_fragments(node.member, FragmentState::MaybeDamaged);
-            self.monitor.archive.damaged_keys.insert(node.member.device_key);
+            self.mark_damaged(index);
         }
         Some(())
+    }
+
+    pub(super) fn damage_store_file(&mut self, random_index: usize) -> Option<()> {
+        let (rng, destructible) = (&mut self.environment.rng, &self.environment.settings.destructible_devices);
+        let index = if rng.random() { choose_value(rng, destructible) } else { random_index };
+        let may_lose_rows = destructible.contains(&index);
+        self.crash_device(index, Some(Duration::ZERO));
+        let (file, damage) = self.devices[index].storage.damage_file(&mut self.environment.rng, may_lose_rows)?;
+        self.environment.print_trace(format_args!("{file} of d{index} is damaged: {damage:?}"));
+        if may_lose_rows {
+            self.mark_damaged(index);
+        }
+        Some(())
+    }
+
+    fn mark_damaged(&mut self, index: usize) {
+        let member = self.devices[index].member;
+        self.monitor.tail.degrade_fragments(member, FragmentState::MaybeDamaged);
+        self.monitor.archive.damaged_keys.insert(member.device_key);
     }
 
     /// The first call on a device only takes its backup. A backup may be restored many times.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use pallas_lab::{DiskFault, Shim};
 use serde_json::{Value, json};
@@ -16,6 +16,13 @@ fn copy_directory(source: &Path, destination: &Path) {
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
     }
+}
+
+/// The segments of the main log have even numbers.
+pub fn list_main_segments(device: &Node) -> Vec<PathBuf> {
+    let parse_number = |path: &Path| path.file_name()?.to_str()?.strip_suffix(".segment")?.parse::<u32>().ok();
+    let paths = fs::read_dir(&device.data_directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| parse_number(path).is_some_and(|number| number.is_multiple_of(2))).collect()
 }
 
 pub fn restart_under_shim(site: &Site, device: &mut Node, clock_offset_s: i64) -> Shim {
@@ -94,18 +101,18 @@ fn a_device_with_a_damaged_key_waits_for_disk_space() {
 }
 
 #[test]
-fn a_damaged_database_is_repaired_and_its_outbox_is_saved() {
+fn a_damaged_store_is_repaired_and_its_outbox_is_saved() {
     let (site, _primary, mut devices) = Site::start(8);
     let mut device = devices.pop().unwrap();
     let shim = restart_under_shim(&site, &mut device, 0);
     device.send_request("POST", "/v1/host", &json!({"suspended": true}));
     let write_ids: Vec<_> = (0..200).map(|_| retry_write(&device)).collect();
     device.kill();
-    let path = device.data_directory.join("store.sqlite");
-    let mut contents = fs::read(&path).unwrap();
-    // The header, the schema, and the root pages of the tables up to the outbox.
-    contents[..12 * 4096].fill(0xAA);
-    fs::write(&path, contents).unwrap();
+    for path in list_main_segments(&device) {
+        let mut contents = fs::read(&path).unwrap();
+        contents.iter_mut().take(12 * 4096).for_each(|byte| *byte = 0xAA);
+        fs::write(&path, contents).unwrap();
+    }
     shim.set_disk_fault(DiskFault::Full, true).unwrap();
     device.start();
     assert_eq!(send_write(&device).0, 507);

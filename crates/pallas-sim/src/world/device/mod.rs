@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use pallas_codec::entry::WriteId;
 use pallas_device_core::acceptor::AcceptorConfig;
-use pallas_device_core::storage::StorageError;
-use pallas_device_core::{Device, DeviceStatus, Event, Input, ReadId};
+use pallas_device_core::storage::{StorageError, Transaction};
+use pallas_device_core::{Device, DeviceStatus, Input, ReadId, Ready};
 use pallas_wire::client_message::ClientRequest;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::identity::Role;
@@ -33,10 +33,18 @@ pub(crate) enum DeviceTask {
 }
 
 pub(super) enum Output {
-    Message(ConnectionId, DeviceMessage),
     WriteAccepted(WriteId),
-    /// An event for the app, with the device's certified epoch at the time.
-    Event(Epoch, Event),
+    /// Messages and events, with the device's certified epoch at the time.
+    Ready(Epoch, Ready),
+}
+
+/// The commit of [`Bug::ReplyBeforeFsync`].
+struct SkippedCommit;
+
+impl Transaction for SkippedCommit {
+    fn commit(&mut self) -> Result<(), StorageError> {
+        Ok(())
+    }
 }
 
 /// A copy of a device's files, for a later rollback.
@@ -141,7 +149,7 @@ impl World {
         });
     }
 
-    /// Cuts the device's power. Its open transaction is lost or durable as a whole, and nobody learns which.
+    /// Cuts the device's power. Nobody learns whether its open transaction is durable.
     pub fn crash_device(&mut self, index: usize, downtime: Option<Duration>) {
         let (node, environment) = (&mut self.devices[index], &mut self.environment);
         node.start_time = downtime.map(|downtime| environment.now + downtime);
@@ -149,12 +157,10 @@ impl World {
             return;
         }
         environment.print_trace(format_args!("d{index} crashes"));
-        if environment.rng.random_bool(0.3) {
-            node.storage.sync_changes();
-        } else if node.storage.needs_fsync() {
+        if node.storage.needs_fsync() {
             environment.record_situation(Situation::UnsyncedTransactionLost);
         }
-        node.storage.discard_unsynced_changes();
+        node.storage.cut_power(&mut environment.rng);
         self.close_all_connections(Side::Device, index);
     }
 
@@ -194,19 +200,16 @@ impl World {
         let (now, process_id) = (process.clock.get_local_time(environment.now), process.clock.process_id);
         storage.is_disk_full = environment.now < node.disk_full_end;
         let result = operation(process, now, storage)
-            .and_then(|value| process.machine.run_due_work(now, storage).map(|()| value));
+            .and_then(|value| {
+            let ready = process.machine.finish_transaction(now, storage)?;
+            process.outputs.push(Output::Ready(process.machine.acceptor().known_epochs().certified, ready));
+            Ok(value)
+        });
         if let Err(error) = &result {
             environment.print_trace(format_args!("d{index} discards a transaction: {error}"));
-            storage.discard_unsynced_changes();
+            storage.discard_transaction();
             self.crash_device(index, Some(Duration::ZERO));
             return None;
-        }
-        let epoch = process.machine.acceptor().known_epochs().certified;
-        while let Some((connection, message)) = process.machine.poll_message() {
-            process.outputs.push(Output::Message(connection, message));
-        }
-        while let Some(event) = process.machine.poll_event() {
-            process.outputs.push(Output::Event(epoch, event));
         }
         if let Some(delay) =
             process.machine.next_deadline().and_then(|time| process.clock.set_timer(environment.now, time))
@@ -227,15 +230,26 @@ impl World {
         if process.is_syncing && self.environment.options.bug != Some(Bug::ReplyBeforeFsync) {
             return;
         }
+        let is_syncing = process.is_syncing;
         for output in std::mem::take(&mut process.outputs) {
             match output {
-                Output::Message(connection, message) => self.send_device_message(index, connection, &message),
                 Output::WriteAccepted(write_id) => self.record_accepted_write(index, write_id),
-                Output::Event(epoch, event) => {
-                    self.environment.print_trace(format_args!("d{index} tells its app {}", Abbreviated(&event)));
-                    self.handle_app_event(index, epoch, event);
+                Output::Ready(epoch, ready) => {
+                    let storage = &mut self.devices[index].storage;
+                    let output = if is_syncing { ready.persist(&mut SkippedCommit) } else { ready.persist(storage) };
+                    self.deliver_output(index, epoch, output.expect("the disk fails only during a crash"));
                 }
             }
+        }
+    }
+
+    fn deliver_output(&mut self, index: usize, epoch: Epoch, output: pallas_device_core::Output) {
+        for (connection, message) in output.messages {
+            self.send_device_message(index, connection, &message);
+        }
+        for event in output.events {
+            self.environment.print_trace(format_args!("d{index} tells its app {}", Abbreviated(&event)));
+            self.handle_app_event(index, epoch, event);
         }
     }
 

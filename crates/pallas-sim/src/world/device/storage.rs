@@ -1,32 +1,24 @@
-//! A device's store: atomic transactions, checksummed rows and a limited capacity.
-
-use std::collections::BTreeMap;
-use std::ops::Bound;
+//! A device's store: the real log on a faulty disk in memory, with a limited capacity.
 
 use bytes::Bytes;
 use pallas_codec::entry::WriteId;
 use pallas_device_core::space::SpaceUsage;
-use pallas_device_core::storage::{Storage, StorageError, Table};
+use pallas_device_core::storage::{Storage, StorageError, Table, Transaction};
+use pallas_device_store::{Damage, FileName, LogConfig, LogStorage, MemoryDisk, Side};
 use pallas_wire::stripe::FragmentId;
+use rand::Rng;
 
-#[derive(Clone)]
-struct Row {
-    value: Bytes,
-    is_corrupt: bool,
-}
+/// Small, so that most runs recycle and compact segments.
+const LOG_CONFIG: LogConfig = LogConfig { segment_bytes: 8192, max_file_bytes: 1 << 40 };
+const MAX_GARBAGE_BYTES: u64 = 16_384;
 
-#[derive(Clone, Default)]
-struct Rows {
-    rows: BTreeMap<Vec<u8>, Row>,
-    used_bytes: u64,
-}
+/// A crash interrupts a commit and its maintenance within this many disk operations.
+const MAX_OPERATIONS_BEFORE_CRASH: u64 = 8;
 
-#[derive(Clone, Default)]
 pub(crate) struct SimulatedStorage {
-    /// Indexed by [`Table`].
-    tables: [Rows; Table::ALL.len()],
-    /// The rows that the unsynced changes have replaced, oldest first.
-    undo_log: Vec<(Table, Vec<u8>, Option<Row>)>,
+    log: LogStorage<MemoryDisk>,
+    /// Indexed by [`Table`]. Headers and second copies do not count, because a simulated cap is tiny.
+    value_bytes: [u64; Table::ALL.len()],
     /// The space for all tables that have a share, besides the recovery reserve.
     pub cap_bytes: u64,
     /// A further limit on stripe fragments.
@@ -35,15 +27,31 @@ pub(crate) struct SimulatedStorage {
     pub is_disk_full: bool,
 }
 
+/// Copies the store's files, without the open transaction.
+impl Clone for SimulatedStorage {
+    fn clone(&self) -> Self {
+        Self::open(self.log.disk().copy_disk(), self.cap_bytes, self.fragment_capacity_bytes)
+    }
+}
+
 impl SimulatedStorage {
     pub fn new(cap_bytes: u64, fragment_capacity_bytes: u64) -> Self {
-        Self { cap_bytes, fragment_capacity_bytes, ..Self::default() }
+        Self::open(MemoryDisk::default(), cap_bytes, fragment_capacity_bytes)
+    }
+
+    fn open(disk: MemoryDisk, cap_bytes: u64, fragment_capacity_bytes: u64) -> Self {
+        let log = LogStorage::open(disk, LOG_CONFIG).expect("a log on a working disk opens, whatever its damage");
+        let value_bytes = Table::ALL.map(|table| {
+            let keys = log.list_keys(table, &[], usize::MAX).into_iter().flatten();
+            keys.filter_map(|key| log.get_value_length(table, &key)).sum::<usize>() as u64
+        });
+        Self { log, value_bytes, cap_bytes, fragment_capacity_bytes, is_disk_full: false }
     }
 
     /// The bounded tables do not count: they are negligible beside a real cap, and a simulated one is far smaller.
     pub fn get_usage(&self) -> SpaceUsage {
         let sum_bytes =
-            |tables: &[Table]| tables.iter().map(|&table| self.tables[table as usize].used_bytes).sum::<u64>();
+            |tables: &[Table]| tables.iter().map(|&table| self.value_bytes[table as usize]).sum::<u64>();
         let usage = SpaceUsage {
             cap_bytes: self.cap_bytes,
             free_bytes: 0,
@@ -58,92 +66,101 @@ impl SimulatedStorage {
         SpaceUsage { free_bytes: (self.cap_bytes + usage.recovery_reserve_bytes()).saturating_sub(used_bytes), ..usage }
     }
 
-    /// Changes of recomputable tables stay unsynced until another change needs an fsync.
     pub fn needs_fsync(&self) -> bool {
-        self.undo_log.iter().rev().any(|(table, ..)| !table.is_recomputable())
+        self.log.needs_fsync()
     }
 
     pub fn sync_changes(&mut self) {
-        self.undo_log.clear();
+        self.commit().and_then(|()| self.log.sync_all_commits()).expect("the disk fails only during a crash");
     }
 
-    pub fn discard_unsynced_changes(&mut self) {
-        while let Some((table, key, row)) = self.undo_log.pop() {
-            self.replace_row(table, &key, row);
-        }
+    pub fn discard_transaction(&mut self) {
+        *self = Self::open(self.log.disk().clone(), self.cap_bytes, self.fragment_capacity_bytes);
+    }
+
+    /// Cuts the power at a random point of the commit. Any part of what is not synced may reach the disk.
+    pub fn cut_power(&mut self, rng: &mut impl Rng) {
+        self.log.disk().schedule_failure(Some(rng.random_range(0..MAX_OPERATIONS_BEFORE_CRASH)));
+        let _ = self.commit();
+        self.log.disk().cut_power(rng);
+        self.discard_transaction();
+    }
+
+    /// Flips one bit, overwrites one sector, or truncates or removes one file. Unless `may_lose_rows`, the damage is one
+    /// that the log must repair completely.
+    pub fn damage_file(&mut self, rng: &mut impl Rng, may_lose_rows: bool) -> Option<(FileName, Damage)> {
+        let disk = self.log.disk().copy_disk();
+        let (file, damage) = disk.damage_random_file(rng)?;
+        let is_repairable = matches!(damage, Damage::FlipBit { .. })
+            || matches!(file, FileName::Segment(id) if id.side() == Side::Mirror);
+        (may_lose_rows || is_repairable).then_some(())?;
+ *self = Self::open(disk, self.cap_bytes, self.fragment_capacity_bytes);
+ Some((file, damage))
     }
 
     /// Returns what a copy of the store's files would contain.
     pub fn copy_synced_state(&self) -> Self {
-        let mut copy = Self { is_disk_full: false, ..self.clone() };
-        copy.discard_unsynced_changes();
-        copy
+        self.clone()
     }
 
     pub fn list_rows(&self, table: Table) -> Vec<Vec<u8>> {
-        self.tables[table as usize].rows.keys().cloned().collect()
+        self.log.list_keys(table, &[], usize::MAX).expect("the keys are in memory")
     }
 
     /// Makes a row fail its checksum until it is written again.
     pub fn corrupt_row(&mut self, table: Table, key: &[u8]) {
-        self.tables[table as usize].rows.get_mut(key).into_iter().for_each(|row| row.is_corrupt = true);
+        self.sync_changes();
+        self.log.corrupt_row(table, key);
     }
 
     /// Lists the readable writes of the outbox. Each row starts with a version byte and the write id.
     pub fn list_outbox(&self) -> Vec<WriteId> {
-        let rows = self.tables[Table::Outbox as usize].rows.values().filter(|row| !row.is_corrupt);
-        rows.filter_map(|row| postcard::from_bytes(row.value.get(1..)?).ok()).collect()
+        let values = self.list_rows(Table::Outbox).into_iter().filter_map(|key| self.get(Table::Outbox, &key).ok()?);
+        values.filter_map(|value| postcard::from_bytes(value.get(1..)?).ok()).collect()
     }
 
     /// Returns whether the fragment's stamp and data are intact. No simulated fragment has a second chunk.
     pub fn has_fragment(&self, id: FragmentId) -> bool {
         let chunk_key = [&id.stripe.0[..], &[id.data_count, id.index, 0, 0, 0, 0]].concat();
-        let is_intact =
-            |table: Table, key: &[u8]| self.tables[table as usize].rows.get(key).is_some_and(|row| !row.is_corrupt);
+        let is_intact = |table: Table, key: &[u8]| matches!(self.get(table, key), Ok(Some(_)));
         is_intact(Table::Fragments, &chunk_key) && is_intact(Table::FragmentStamps, &chunk_key[..chunk_key.len() - 4])
     }
 
-    fn replace_row(&mut self, table: Table, key: &[u8], row: Option<Row>) -> Option<Row> {
-        let Rows { rows, used_bytes } = &mut self.tables[table as usize];
-        *used_bytes += row.as_ref().map_or(0, |row| row.value.len() as u64);
-        let previous = match row {
-            Some(row) => rows.insert(key.to_vec(), row),
-            None => rows.remove(key),
-        };
-        previous.inspect(|previous| *used_bytes -= previous.value.len() as u64)
+    fn get_value_length(&self, table: Table, key: &[u8]) -> u64 {
+        self.log.get_value_length(table, key).unwrap_or(0) as u64
+    }
+}
+
+impl Transaction for SimulatedStorage {
+    fn commit(&mut self) -> Result<(), StorageError> {
+        let needs_fsync = self.log.needs_fsync();
+        self.log.commit()?;
+        if needs_fsync { self.log.run_maintenance(MAX_GARBAGE_BYTES, false) } else { Ok(()) }
     }
 }
 
 impl Storage for SimulatedStorage {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
-        match self.tables[table as usize].rows.get(key) {
-            Some(row) if row.is_corrupt => Err(StorageError::Corrupt),
-            row => Ok(row.map(|row| row.value.clone())),
-        }
+        self.log.get(table, key)
     }
 
     fn list_keys(&self, table: Table, start_key: &[u8], limit: usize) -> Result<Vec<Vec<u8>>, StorageError> {
-        let rows = self.tables[table as usize].rows.range::<[u8], _>((Bound::Included(start_key), Bound::Unbounded));
-        Ok(rows.take(limit).map(|(key, _)| key.clone()).collect())
+        self.log.list_keys(table, start_key, limit)
     }
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
-        let get_replaced_size = || self.tables[table as usize].rows.get(key).map_or(0, |row| row.value.len() as u64);
         let excess_bytes = (value.len() as u64).saturating_sub(self.available_bytes(table));
-        if excess_bytes > 0 && excess_bytes > get_replaced_size() {
+        if excess_bytes > 0 && excess_bytes > self.get_value_length(table, key) {
             return Err(StorageError::Full);
         }
-        let previous =
-            self.replace_row(table, key, Some(Row { value: Bytes::copy_from_slice(value), is_corrupt: false }));
-        self.undo_log.push((table, key.to_vec(), previous));
-        Ok(())
+        self.value_bytes[table as usize] -= self.get_value_length(table, key);
+        self.value_bytes[table as usize] += value.len() as u64;
+        self.log.put(table, key, value)
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) -> Result<(), StorageError> {
-        if let Some(previous) = self.replace_row(table, key, None) {
-            self.undo_log.push((table, key.to_vec(), Some(previous)));
-        }
-        Ok(())
+        self.value_bytes[table as usize] -= self.get_value_length(table, key);
+        self.log.delete(table, key)
     }
 
     fn available_bytes(&self, table: Table) -> u64 {
@@ -151,7 +168,7 @@ impl Storage for SimulatedStorage {
             u64::MAX => u64::MAX,
             _ if self.is_disk_full => 0,
             bytes if table == Table::Fragments => {
-                bytes.min(self.fragment_capacity_bytes.saturating_sub(self.tables[table as usize].used_bytes))
+                bytes.min(self.fragment_capacity_bytes.saturating_sub(self.value_bytes[table as usize]))
             }
             bytes => bytes,
         }
