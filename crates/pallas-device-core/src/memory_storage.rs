@@ -55,7 +55,10 @@ impl Storage for MemoryStorage {
     }
 
     fn available_bytes(&self, table: Table) -> u64 {
-        let Some(capacity_bytes) = self.capacity_bytes.filter(|_| !matches!(table, Table::Register | Table::TailIndex)) else { return u64::MAX };
+        let Some(capacity_bytes) = self.capacity_bytes.filter(|_| !matches!(table, Table::Register | Table::TailIndex))
+        else {
+            return u64::MAX;
+        };
         capacity_bytes.saturating_sub(self.entries.values().map(|value| value.len() as u64).sum())
     }
 }

@@ -97,7 +97,7 @@ impl MemoryDisk {
         for file in state.files.values_mut() {
             let probability = [0.0, 0.5, 1.0][rng.random_range(0..3)];
             file.dirty_ranges.append(&mut file.failed_ranges);
- for Range { mut start, end } in std::mem::take(&mut file.dirty_ranges) {
+            for Range { mut start, end } in std::mem::take(&mut file.dirty_ranges) {
                 while start < end {
                     let unit = start..(start + 1).next_multiple_of(ATOMIC_WRITE_BYTES).min(end);
                     start = unit.end;

@@ -20,9 +20,9 @@ fn open_store(disk: &MemoryDisk) -> Store {
 
 /// Omits corrupt rows.
 fn read_rows(store: &Store) -> Rows {
-    let keys = Table::ALL.into_iter().flat_map(|table| {
-        store.list_keys(table, &[], usize::MAX).unwrap().into_iter().map(move |key| (table, key))
-    });
+    let keys = Table::ALL
+        .into_iter()
+        .flat_map(|table| store.list_keys(table, &[], usize::MAX).unwrap().into_iter().map(move |key| (table, key)));
     keys.filter_map(|key| Some((key.clone(), store.get(key.0, &key.1).ok()?.unwrap()))).collect()
 }
 

@@ -151,6 +151,11 @@ impl Roster {
         let Some(name) = context.sessions.get(&connection).map(|session| session.peer.name.clone()) else { return };
         let now = context.now;
         self.remove_contact(context, member);
+        if let Some(store_id) =
+            context.sessions[&connection].report.as_ref().and_then(|report| report.original_store_id)
+        {
+            context.archive.transfer_fragments(now, &mut context.presence, Member { store_id, ..member }, member);
+        }
         context.archive.on_online(now, &mut context.presence, member, name.clone());
         let contact = Contact {
             name,

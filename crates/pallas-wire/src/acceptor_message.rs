@@ -40,6 +40,8 @@ pub struct DeviceReport {
     pub round: u64,
     pub is_pre_vote_granted: bool,
     pub store_id: StoreId,
+    /// The store's id before its first damage. Manifests list its fragments under that one (rule I2).
+    pub original_store_id: Option<StoreId>,
     /// The genesis hash that the device has pinned (rule I3).
     pub genesis: Option<Hash>,
     pub epochs: KnownEpochs,

@@ -23,10 +23,10 @@ use pallas_wire::register::{Membership, RegisterValue, Version};
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
 
-use self::records::{MembershipRecord, PromiseRecord, Record, ValueRecord};
+use self::records::{MembershipRecord, OriginalStoreId, PromiseRecord, Record, ValueRecord};
 use self::succession::QuorumContact;
 use self::tail_store::TailStore;
-use crate::storage::{Storage, StorageError, Table};
+use crate::storage::{Storage, StorageError};
 
 #[derive(Clone, Debug)]
 pub struct AcceptorConfig {
@@ -61,6 +61,7 @@ struct Session {
 pub struct Acceptor {
     config: AcceptorConfig,
     record: PromiseRecord,
+    original_store_id: Option<StoreId>,
     value: ValueRecord,
     membership: MembershipRecord,
     tail: TailStore,
@@ -88,6 +89,7 @@ impl Acceptor {
         Ok(Self {
             config,
             record: Record::load(storage)?,
+            original_store_id: OriginalStoreId::load_if_intact(storage)?.map(|original| original.0),
             value: Record::load(storage)?,
             membership: Record::load(storage)?,
             tail: Record::load(storage)?,
@@ -294,16 +296,15 @@ impl Acceptor {
     }
 }
 
-/// Starts a new member. Fragments of the former member are deleted, because no index lists them any more.
+/// Starts a new member, which keeps every readable record and fragment of the former one.
 fn create_records(storage: &mut dyn Storage, store_id: StoreId) -> Result<(), StorageError> {
-    for key in storage.list_keys(Table::Tail, &[], usize::MAX)? {
-        storage.delete(Table::Tail, &key)?;
+    let former_record = PromiseRecord::load_if_intact(storage)?;
+    if let (Some(former_record), None) = (&former_record, OriginalStoreId::load_if_intact(storage)?) {
+        OriginalStoreId(former_record.store_id).store(storage)?;
     }
-    // Whatever is still readable keeps the device refusing older epochs and other histories.
-    let former_record = PromiseRecord::load(storage).unwrap_or_default();
     let store_id = if Mutation::ConstantStoreId.is_enabled() { StoreId::default() } else { store_id };
-    PromiseRecord { store_id, certified: Claim::default(), ..former_record }.store(storage)?;
-    ValueRecord::None.store(storage)?;
-    MembershipRecord::None.store(storage)?;
-    TailStore::default().store(storage)
+    PromiseRecord { store_id, certified: Claim::default(), ..former_record.unwrap_or_default() }.store(storage)?;
+    ValueRecord::load_if_intact(storage)?.flatten().store(storage)?;
+    MembershipRecord::load_if_intact(storage)?.flatten().store(storage)?;
+    TailStore::rebuild_index(storage)?.store(storage)
 }

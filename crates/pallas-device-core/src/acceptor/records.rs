@@ -29,6 +29,14 @@ pub(super) trait Record: Serialize + DeserializeOwned + 'static {
         })
     }
 
+    /// Returns `None` if the record is missing or corrupt.
+    fn load_if_intact(storage: &dyn Storage) -> Result<Option<Self>, StorageError> {
+        match Self::load(storage) {
+            Err(StorageError::Corrupt) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     fn store(&self, storage: &mut dyn Storage) -> Result<(), StorageError> {
         storage.put(Self::TABLE, Self::KEY, &Self::FORMAT.encode(self))
     }
@@ -65,4 +73,12 @@ pub(super) type MembershipRecord = Option<Arc<Membership>>;
 
 impl Record for MembershipRecord {
     const KEY: &'static [u8] = b"membership";
+}
+
+/// The store's first id. Unlike the other records, it exists only once damage has replaced that id.
+#[derive(Serialize, Deserialize)]
+pub(super) struct OriginalStoreId(pub StoreId);
+
+impl Record for OriginalStoreId {
+    const KEY: &'static [u8] = b"original store id";
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use pallas_codec::versioned::Format;
 use pallas_wire::acceptor_message::{AcceptorResponse, TailFragment, TailInventory, TailTrim};
-use pallas_wire::ids::BatchPosition;
+use pallas_wire::ids::{BatchPosition, Epoch};
 use pallas_wire::position_set::PositionSet;
 use pallas_wire::register::ExtentId;
 use pallas_wire::simulation::{Mutation, RareState};
@@ -34,6 +34,17 @@ impl Record for TailStore {
 }
 
 impl TailStore {
+    /// Indexes the stored fragments for a new member. No existing extent lists it, so its *absent* counts for none.
+    pub fn rebuild_index(storage: &dyn Storage) -> Result<Self, StorageError> {
+        let mut tail = Self::default();
+        for (extent, position) in
+            storage.list_keys(Table::Tail, &[], usize::MAX)?.iter().filter_map(|key| decode_key(key))
+        {
+            tail.acknowledged.entry(extent).or_default().insert(position);
+        }
+        Ok(tail)
+    }
+
     pub fn get_last_fragment(&self) -> Option<(ExtentId, BatchPosition)> {
         let (extent, positions) = self.acknowledged.last_key_value()?;
         Some((*extent, positions.last()?))
@@ -144,11 +155,16 @@ fn encode_key(extent: ExtentId, position: BatchPosition) -> Vec<u8> {
     [extent.epoch.into(), extent.counter, position.0].map(u64::to_be_bytes).concat()
 }
 
+fn decode_key(key: &[u8]) -> Option<(ExtentId, BatchPosition)> {
+    let [epoch, counter, position] = key.as_chunks().0.first_chunk()?.map(u64::from_be_bytes);
+    let epoch = Epoch { generation: (epoch >> 32) as u16, number: epoch as u32 };
+    Some((ExtentId { epoch, counter }, BatchPosition(position)))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::memory_storage::MemoryStorage;
-    use pallas_wire::ids::Epoch;
 
     #[test]
     fn an_index_of_all_positions_is_listed_and_trimmed_at_once() {

@@ -94,7 +94,8 @@ impl<D: Disk> Log<D> {
             let Some(encoded) = self.read_record_value(id, record)? else { continue };
             let list: SegmentList = SEGMENT_LIST_FORMAT.decode(&encoded).map_err(io::Error::other)?;
             self.segments.last_id = list.iter_ids().fold(self.segments.last_id, Ord::max);
-            let mut later_files = files.iter().filter(|file| file.get_last_commit_number() > record.header.commit_number);
+            let mut later_files =
+                files.iter().filter(|file| file.get_last_commit_number() > record.header.commit_number);
             return Ok(later_files.all(|file| list.active.contains(&file.id)).then_some(list));
         }
         Ok(None)

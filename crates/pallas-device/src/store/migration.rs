@@ -28,7 +28,6 @@ const ROW_DOMAIN: &str = "pallas device row";
 const TAIL_INDEX_KEY: &[u8] = b"tail index";
 const OUTBOX: (&str, Table) = ("outbox", Table::Outbox);
 
-/// The register is last, because its tail index must be moved only if all other tables were intact.
 const TABLES: [(&str, Table); 10] = [
     OUTBOX,
     ("client_state", Table::ClientState),
@@ -43,6 +42,7 @@ const TABLES: [(&str, Table); 10] = [
 ];
 
 const PAGE_BYTES: usize = 4096;
+const MIN_VACUUM_PAGE_COUNT: u32 = 17;
 const LOG_HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 /// The offset of `user_version`, the commit number, in the first page.
@@ -114,10 +114,12 @@ impl Migration<'_> {
 
     /// SQLite silently drops the end of a damaged write-ahead log. The marker or a later frame reveals that.
     fn is_intact(&self, database: &Connection) -> Result<bool, MigrationError> {
-        database.execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA cell_size_check = ON; PRAGMA fullfsync = ON")?;
+        database
+            .execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA cell_size_check = ON; PRAGMA fullfsync = ON")?;
         let commit_number: i32 = database.query_row("PRAGMA user_version", [], |row| row.get(0))?;
         let marker = self.read_file(COMMIT_MARKER_FILE)?;
-        let marked = marker.chunks(12).find_map(|copy| strip_checksum(0, copy)?.try_into().ok().map(i32::from_le_bytes));
+        let marked =
+            marker.chunks(12).find_map(|copy| strip_checksum(0, copy)?.try_into().ok().map(i32::from_le_bytes));
         let log = self.read_file(WRITE_AHEAD_LOG_FILE)?;
         // The next commit alone may be a torn append, but any later one was written after its fsync.
         let is_later_commit = |frame: &[u8]| {
@@ -138,8 +140,13 @@ impl Migration<'_> {
             while let Some(last_rowid) = self.copy_rows(database, (name, table), i64::MIN)? {
                 self.commit_step()?;
                 run_to_end(&format!("DELETE FROM {name} WHERE rowid <= {last_rowid}"))?;
-                run_to_end("PRAGMA incremental_vacuum")?;
-                run_to_end("PRAGMA wal_checkpoint(TRUNCATE)")?;
+                // Each moved page passes through the write-ahead log, so few are moved at a time.
+                let free_page_count: u32 = database.query_row("PRAGMA freelist_count", [], |row| row.get(0))?;
+                let step_page_count = (self.step_bytes as u32 / PAGE_BYTES as u32).max(MIN_VACUUM_PAGE_COUNT);
+                for _ in 0..=free_page_count / step_page_count {
+                    run_to_end(&format!("PRAGMA incremental_vacuum({step_page_count})"))?;
+                    run_to_end("PRAGMA wal_checkpoint(TRUNCATE)")?;
+                }
             }
         }
         Ok(())
@@ -197,7 +204,8 @@ impl Migration<'_> {
     }
 
     fn decode_value(&self, (name, table): (&str, Table), key: &[u8], encoded: &[u8]) -> Option<Vec<u8>> {
-        let checked = if is_encrypted(table) { self.codec.0.decrypt(ROW_DOMAIN, encoded).ok()? } else { encoded.into() };
+        let checked =
+            if is_encrypted(table) { self.codec.0.decrypt(ROW_DOMAIN, encoded).ok()? } else { encoded.into() };
         strip_checksum(xxh3_64_with_seed(key, xxh3_64(name.as_bytes())), &checked).map(<[u8]>::to_vec)
     }
 

@@ -67,8 +67,7 @@ impl Quota {
     }
 
     fn get_overhead_bytes(&self) -> u64 {
-        OVERHEAD_SEGMENT_COUNT * self.segment_bytes() + self.garbage_reserve_bytes()
-            + SLACK_BYTES
+        OVERHEAD_SEGMENT_COUNT * self.segment_bytes() + self.garbage_reserve_bytes() + SLACK_BYTES
     }
 
     /// Returns how much `table` may grow over several transactions.

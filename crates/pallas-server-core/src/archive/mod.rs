@@ -160,15 +160,25 @@ impl Archive {
             context.presence.set_online(now, member, name);
             match phase {
                 Phase::Restoring(restore) => restore.puller.on_online(),
-                Phase::Serving(maintenance) => maintenance.on_online(context, member.into()),
+                Phase::Serving(maintenance) => maintenance.on_online(context, context.presence.get_holder_id(member)),
                 Phase::Idle | Phase::RestoreFailed { .. } => {}
             }
         });
     }
 
+    /// Makes `member` the holder of the fragments of `original`, which it was before its store was damaged.
+    pub fn transfer_fragments(&mut self, now: Instant, presence: &mut Presence, original: Member, member: Member) {
+        // The former process may not have timed out yet, or may be a clone.
+        let previous = presence.get_device(original.into()).filter(|device| device.is_online());
+        let previous = previous.map(|device| (device.member, device.name.clone()));
+        previous.iter().for_each(|(previous, _)| self.on_offline(now, presence, *previous));
+        presence.transfer_holder_id(original, member);
+        previous.into_iter().for_each(|(previous, name)| self.on_online(now, presence, previous, name));
+    }
+
     /// Must be called whenever messages to or from `member` may have been lost, because none is sent twice.
     pub fn on_offline(&mut self, now: Instant, presence: &mut Presence, member: Member) {
-        let holder = member.into();
+        let holder = presence.get_holder_id(member);
         presence.set_offline(now, holder);
         self.salvager.iter_pullers().for_each(|puller| puller.on_offline(presence, holder));
         self.handle_input(now, presence, |context, phase| match phase {
@@ -181,20 +191,22 @@ impl Archive {
     /// Has `member` replaced in the voter set and the ensemble, because a write failed or its state regressed.
     pub fn on_member_failed(&mut self, now: Instant, presence: &mut Presence, member: Member) {
         self.handle_input(now, presence, |context, phase| {
-            context.presence.record_failure(now, member.into());
+            context.presence.record_failure(now, context.presence.get_holder_id(member));
             if let Phase::Serving(maintenance) = phase {
-                maintenance.request_audit(member.into());
+                maintenance.request_audit(context.presence.get_holder_id(member));
             }
         });
     }
 
     /// Has `member` replaced everywhere and never selected again. Its fragments can still be pulled (rule I4).
     pub fn on_member_revoked(&mut self, now: Instant, presence: &mut Presence, member: Member) {
-        self.handle_input(now, presence, |context, _| context.presence.record_revocation(member.into()));
+        self.handle_input(now, presence, |context, _| {
+            context.presence.record_revocation(context.presence.get_holder_id(member))
+        });
     }
 
     pub fn on_message(&mut self, now: Instant, presence: &mut Presence, member: Member, response: HolderResponse) {
-        let holder = member.into();
+        let holder = presence.get_holder_id(member);
         if let HolderResponse::Data { request_id, data } = &response {
             self.salvager.iter_pullers().for_each(|puller| puller.on_data(now, holder, *request_id, data.as_ref()));
         }

@@ -23,14 +23,14 @@ const READY_MARGIN: i32 = FAULT_BOUND as i32;
 
 /// A set of which a spare needs `required_count` members.
 pub(super) struct QuorumNeed {
-    members: Vec<HolderId>,
+    members: Vec<Member>,
     required_count: usize,
 }
 
 /// Returns the voter sets (rule S3) and ensembles (rule S5) that a spare needs under `value`.
 pub(super) fn list_quorum_needs(value: &RegisterValue) -> Vec<QuorumNeed> {
     let create_need = |members: &mut dyn Iterator<Item = &Member>, required_count| QuorumNeed {
-        members: members.map(|&member| member.into()).collect(),
+        members: members.copied().collect(),
         required_count,
     };
     let voter_sets = value.membership.voter_sets.iter();
@@ -121,6 +121,7 @@ fn evaluate_coverage(
     }
     let blocked_stripe_count = shortfalls.len();
     for QuorumNeed { members, required_count } in quorum_needs {
+        let members = Vec::from_iter(members.iter().map(|&member| presence.get_holder_id(member)));
         let present_count = members.iter().filter(|&&member| is_present(member)).count();
         margin = margin.min(present_count as i32 - *required_count as i32);
         shortfalls.extend(Shortfall::find(*required_count, members.iter().copied(), is_present));

@@ -177,7 +177,10 @@ impl Leadership {
     }
 
     pub(super) fn create_voter_set(context: &Context, members: &[Member]) -> VoterSet {
-        members.iter().map(|member| (*member, context.presence.get_name((*member).into()).into())).collect()
+        members
+            .iter()
+            .map(|member| (*member, context.presence.get_name(context.presence.get_holder_id(*member)).into()))
+            .collect()
     }
 
     pub(super) fn on_committed(&mut self, context: &mut Context, change: Change) {

@@ -176,7 +176,7 @@ impl SetSelector<'_> {
         let observed = self.now - self.presence.observing_since;
         let mut absent_count = 0;
         for &member in current {
-            let absence = match self.presence.get_device(member.into()) {
+            let absence = match self.presence.get_device(self.presence.get_holder_id(member)) {
                 Some(device) if device.is_excluded() || device.has_failed(self.now) => return true,
                 Some(device) if device.is_online() => continue,
                 Some(device) => self.now - device.session.changed_at,
@@ -199,7 +199,8 @@ impl SetSelector<'_> {
             return;
         }
         let get_availability = |member: &Member| {
-            let device = self.presence.get_device((*member).into()).filter(|device| !device.is_excluded());
+            let device =
+                self.presence.get_device(self.presence.get_holder_id(*member)).filter(|device| !device.is_excluded());
             let bonus = if current.contains(member) { MEMBER_AVAILABILITY_BONUS } else { 0.0 };
             bonus + device.map_or(0.0, |device| self.presence.get_availability(device))
         };

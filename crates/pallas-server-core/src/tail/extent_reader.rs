@@ -37,6 +37,8 @@ pub enum Answer {
 #[derive(Clone, Debug, Default)]
 struct MemberState {
     inventory: Option<TailInventory>,
+    /// The new identity under which the member's damaged store answers. It never counts as *absent* (rule I2).
+    successor: Option<Member>,
     /// Positions that the inventory lists as present, but whose fragments turned out to be damaged.
     damaged: PositionSet,
     requests: BTreeMap<u64, PositionSet>,
@@ -48,7 +50,7 @@ impl MemberState {
         let inventory = self.inventory.as_ref()?;
         Some(if inventory.present.contains(position) && !self.damaged.contains(position) {
             Answer::Present
-        } else if inventory.is_absent(position) {
+        } else if inventory.is_absent(position) && self.successor.is_none() {
             Answer::Absent
         } else {
             Answer::Unknown
@@ -91,7 +93,21 @@ impl ExtentReader {
 
     /// Iterates over the members and their answers for `position`, if they have given one.
     pub fn iter_answers(&self, position: BatchPosition) -> impl Iterator<Item = (&Member, Option<Answer>)> {
-        self.extent.ensemble.members.iter().zip(self.members.iter().map(move |state| state.get_answer(position)))
+        self.members.iter().enumerate().map(move |(index, state)| (self.get_source(index), state.get_answer(position)))
+    }
+
+    /// Counts the recorded members that have the batch. A damaged store is a source, but no redundancy.
+    pub fn count_holders(&self, position: BatchPosition) -> usize {
+        let recorded = self.members.iter().filter(|state| state.successor.is_none());
+        recorded.filter(|state| state.get_answer(position) == Some(Answer::Present)).count()
+    }
+
+    fn get_source(&self, index: usize) -> &Member {
+        self.members[index].successor.as_ref().unwrap_or(&self.extent.ensemble.members[index])
+    }
+
+    fn find_device(&self, member: Member) -> Option<usize> {
+        self.extent.ensemble.members.iter().position(|recorded| recorded.device_key == member.device_key)
     }
 
     pub fn count_answers(&self, position: BatchPosition, expected: Option<Answer>) -> usize {
@@ -104,8 +120,8 @@ impl ExtentReader {
 
     /// Returns the completed batches in order, once no online member has an outstanding request.
     pub fn take_batches_when_idle(&mut self, roster: &Roster) -> Vec<EncryptedBatch> {
-        let mut members = self.extent.ensemble.members.iter().zip(&self.members);
-        if members.any(|(member, state)| !state.requests.is_empty() && roster.is_online(member)) {
+        let mut members = self.members.iter().enumerate();
+        if members.any(|(index, state)| !state.requests.is_empty() && roster.is_online(self.get_source(index))) {
             return Vec::new();
         }
         std::mem::take(&mut self.batches).into_values().collect()
@@ -121,15 +137,23 @@ impl ExtentReader {
 
     /// Asks `member` what it holds. Requests on its former connection are void.
     pub fn request_inventory(&mut self, context: &mut Context, roster: &Roster, member: Member) {
-        if let Some(index) = self.extent.ensemble.find_member(member) {
-            self.members[index].requests.clear();
-            roster.send_request(context, member, AcceptorRequest::ListTail(self.extent.id));
+        let Some(index) = self.find_device(member) else { return };
+        let (recorded, state) = (self.extent.ensemble.members[index], &mut self.members[index]);
+        let successor = Some(member).filter(|&member| member != recorded);
+        // The recorded member's own answer is worth more, because its *absent* counts.
+        if successor.is_some() && roster.is_online(&recorded) {
+            return;
         }
+        if state.successor != successor {
+            *state = MemberState { successor, ..MemberState::default() };
+        }
+        state.requests.clear();
+        roster.send_request(context, member, AcceptorRequest::ListTail(self.extent.id));
     }
 
-    /// Ignores a response about another extent, or from a device that is not a recorded member.
+    /// Ignores a response about another extent, or from a store that was not asked.
     pub fn handle_response(&mut self, context: &Context, member: Member, response: &AcceptorResponse) {
-        let Some(index) = self.extent.ensemble.find_member(member) else { return };
+        let Some(index) = self.find_device(member).filter(|&index| *self.get_source(index) == member) else { return };
         let state = &mut self.members[index];
         match response {
             AcceptorResponse::TailInventory { extent, inventory } if *extent == self.extent.id => {
@@ -178,7 +202,7 @@ impl ExtentReader {
     pub fn request_fragments(&mut self, context: &mut Context, roster: &Roster) {
         for request_limit in 1..=MAX_REQUESTS_PER_MEMBER {
             for index in 0..self.members.len() {
-                let member = self.extent.ensemble.members[index];
+                let member = *self.get_source(index);
                 if self.members[index].requests.len() < request_limit
                     && roster.is_online(&member)
                     && let Some(request) = self.create_request(context.now, index)

@@ -12,7 +12,8 @@ use crate::settings::choose_value;
 use crate::world::{DeviceNode, SimulatedStorage, World};
 
 /// The tables on which other devices' data depends.
-const REPLICA_TABLES: [Table; 5] = [Table::Register, Table::TailIndex, Table::Tail, Table::Fragments, Table::FragmentStamps];
+const REPLICA_TABLES: [Table; 5] =
+    [Table::Register, Table::TailIndex, Table::Tail, Table::Fragments, Table::FragmentStamps];
 
 impl World {
     pub(super) fn damage_store(&mut self, fault: Fault) -> Option<()> {

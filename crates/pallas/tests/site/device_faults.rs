@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::device_library::list_members;
 use crate::harness::{Node, Site, wait_for_value, wait_until};
 
-fn copy_directory(source: &Path, destination: &Path) {
+pub fn copy_directory(source: &Path, destination: &Path) {
     let _ = fs::remove_dir_all(destination);
     fs::create_dir(destination).unwrap();
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
@@ -26,11 +26,17 @@ pub fn list_main_segments(device: &Node) -> Vec<PathBuf> {
 }
 
 pub fn restart_under_shim(site: &Site, device: &mut Node, clock_offset_s: i64) -> Shim {
+    let shim = install_shim(site, device, clock_offset_s);
+    device.start();
+    shim
+}
+
+/// Stops `device`. It runs under the shim from its next start.
+pub fn install_shim(site: &Site, device: &mut Node, clock_offset_s: i64) -> Shim {
     device.kill();
     let shim = Shim::new(site.get_path("shim-state"));
     shim.configure_command(&mut device.command, clock_offset_s).unwrap();
     device.command.current_dir(site.get_path("")).env("LD_PRELOAD", "./shim.so");
-    device.start();
     shim
 }
 
@@ -181,7 +187,7 @@ fn a_stalled_disk_fails_writes_while_the_status_answers() {
 #[test]
 fn power_loss_at_any_disk_operation_keeps_every_accepted_write() {
     let mut site = Site::create();
-    // At this cap, every few writes cause a checkpoint.
+    // At this cap, every few writes fill a segment.
     let mut device = site.start_device("--storage-cap 2MB");
     let shim = restart_under_shim(&site, &mut device, 0);
     let mut write_ids = Vec::new();

@@ -1,8 +1,9 @@
 //! `pallas restore`: recovery under a signed order, after devices that the spare needs are destroyed.
 
-use rusqlite::Connection;
+use pallas_device_core::storage::{Storage, Table};
 use serde_json::{Value, json};
 
+use crate::device_damage::edit_store;
 use crate::harness::{Node, Site, wait_for_value, wait_until};
 
 const TABLET_COUNT: usize = 7;
@@ -157,25 +158,20 @@ fn order_with_three_survivors_asks_for_two_new_devices() {
     wait_for_visit_count(&devices[0], 8);
 }
 
-/// Runs `sql` on the store of each device, while its process is stopped.
-fn edit_stores(devices: &mut [Node], sql: &str) {
-    for device in devices {
-        device.kill();
-        Connection::open(device.data_directory.join("store.sqlite")).unwrap().execute_batch(sql).unwrap();
-        device.start();
-    }
-}
-
 #[test]
 fn order_gives_up_a_segment_whose_fragments_are_gone_and_keeps_the_rest() {
     let (mut site, mut primary, mut devices) = Site::start_with_server_arguments(TABLET_COUNT, SERVER_ARGUMENTS);
     devices[0].save_write("PUT", "stock/ors", &json!({"count": 0}));
     let lost_end = seal_log(&primary, &devices[0]);
-    edit_stores(&mut devices, "CREATE TABLE first_segment AS SELECT key FROM fragments");
+    let list_fragments =
+        |device| edit_store(device, |store| store.list_keys(Table::Fragments, &[], usize::MAX).unwrap());
+    let first_segment_keys = Vec::from_iter(devices.iter_mut().map(list_fragments));
     save_visits("kept", &devices);
     seal_log(&primary, &devices[0]);
     primary.kill();
-    edit_stores(&mut devices, "DELETE FROM fragments WHERE key IN first_segment");
+    for (device, keys) in devices.iter_mut().zip(first_segment_keys) {
+        edit_store(device, |store| keys.iter().for_each(|key| store.delete(Table::Fragments, key).unwrap()));
+    }
 
     let mut spare = start_connected_spare(&mut site, TABLET_COUNT);
     wait_until("only the first segment blocks the spare", || {
@@ -195,4 +191,23 @@ fn order_gives_up_a_segment_whose_fragments_are_gone_and_keeps_the_rest() {
     let _next_spare = site.start_spare("next-spare");
     assert_visits(reader, "kept", &devices);
     assert_eq!(reader.read_confirmed("stock/ors"), json!({"count": 5}));
+}
+
+#[test]
+fn damaged_stores_serve_their_values_and_fragments_to_a_forced_recovery() {
+    let (mut site, mut primary, mut devices) = Site::start_with_server_arguments(TABLET_COUNT, SERVER_ARGUMENTS);
+    devices[0].save_write("PUT", "patients/sealed", &json!({"ward": 1}));
+    seal_log(&primary, &devices[0]);
+    // The author of the unsealed write is lost, so that only the tail's fragments have it.
+    site.start_device("").save_write("PUT", "patients/unsealed", &json!({"ward": 2}));
+    wait_until("the sealed writes leave the outbox", || devices[0].get_status()["outbox_writes"] == 0);
+    primary.kill();
+    devices.iter_mut().for_each(crate::device_damage::damage_main_log);
+
+    let spare = start_connected_spare(&mut site, TABLET_COUNT);
+    create_order(&site);
+    site.run_command("restore force order --data-dir spare");
+    spare.wait_for_state("serving");
+    assert_eq!(devices[1].read_confirmed("patients/sealed"), json!({"ward": 1}));
+    wait_until("the unsealed write is back", || devices[1].read_confirmed("patients/unsealed") == json!({"ward": 2}));
 }

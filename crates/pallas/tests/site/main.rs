@@ -3,9 +3,11 @@
 mod bad_input;
 mod branches;
 mod compatibility;
+mod device_damage;
 mod device_faults;
 mod device_library;
 mod device_openapi;
+mod device_upgrade;
 mod enrolment;
 mod forced_recovery;
 mod handover;

@@ -4,6 +4,7 @@
 //! statistics and depends on no wall clock.
 
 mod history;
+mod holder_ids;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -117,6 +118,8 @@ pub struct Presence {
     /// When this server began to observe the devices.
     pub(super) observing_since: Instant,
     pub(super) devices: BTreeMap<HolderId, DeviceRecord>,
+    /// The members whose holder id is not derived from their own store id.
+    holder_ids: BTreeMap<Member, HolderId>,
     online_count: usize,
     /// The devices whose last report in this epoch said that they are charging.
     charging_count: usize,
@@ -133,6 +136,7 @@ impl Presence {
             updated_at: Instant::default(),
             observing_since: Instant::default(),
             devices: BTreeMap::new(),
+            holder_ids: BTreeMap::new(),
             online_count: 0,
             charging_count: 0,
             snapshot_slot: None,
@@ -185,7 +189,7 @@ impl Presence {
         for device in self.devices.values_mut().filter(|device| device.member.device_key == member.device_key) {
             device.is_replaced = device.member != member;
         }
-        let device = self.devices.entry(member.into()).or_insert_with(|| {
+        let device = self.devices.entry(self.get_holder_id(member)).or_insert_with(|| {
             self.snapshot_slot = None;
             DeviceRecord {
                 member,
@@ -351,7 +355,8 @@ impl Presence {
                 .devices
                 .values()
                 .any(|device| device.member.device_key == stored.member.device_key && device.is_online());
-            match self.devices.get_mut(&stored.member.into()) {
+            let holder = self.get_holder_id(stored.member);
+            match self.devices.get_mut(&holder) {
                 Some(device) if is_newer => {
                     (device.first_seen_second, device.history) = (stored.first_seen_second, stored.history);
                 }
@@ -359,7 +364,7 @@ impl Presence {
                 None => {
                     stored.is_replaced |= has_online_sibling;
                     stored.session.changed_at = self.observing_since;
-                    self.devices.insert(stored.member.into(), stored);
+                    self.devices.insert(holder, stored);
                 }
             }
         }

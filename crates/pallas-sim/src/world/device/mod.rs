@@ -199,8 +199,7 @@ impl World {
         let (process, storage) = (node.process.as_mut()?, &mut node.storage);
         let (now, process_id) = (process.clock.get_local_time(environment.now), process.clock.process_id);
         storage.is_disk_full = environment.now < node.disk_full_end;
-        let result = operation(process, now, storage)
-            .and_then(|value| {
+        let result = operation(process, now, storage).and_then(|value| {
             let ready = process.machine.finish_transaction(now, storage)?;
             process.outputs.push(Output::Ready(process.machine.acceptor().known_epochs().certified, ready));
             Ok(value)

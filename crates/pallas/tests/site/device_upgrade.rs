@@ -1,0 +1,91 @@
+//! The migration of a device store of release 0.1.0.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use pallas_device_core::storage::{Storage, Table};
+use rusqlite::Connection;
+use serde_json::json;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::device_damage::edit_store;
+use crate::device_faults::{copy_directory, install_shim, restart_under_shim};
+use crate::harness::{Node, Site, wait_for_value};
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases/0.1.0.tar.gz");
+const CAP_BYTES: u64 = 2_000_000;
+const CHUNK_BYTES: usize = 128 << 10;
+/// Fills the cap as far as release 0.1.0 did with all its tables together.
+const CHUNK_COUNT: u8 = 12;
+
+/// Returns a stopped voter that has one pending write.
+fn extract_device(site: &mut Site) -> Node {
+    assert!(Command::new("tar").args(["-xzf", ARCHIVE]).current_dir(site.get_path(".")).status().unwrap().success());
+    site.create_device("device-2", &format!("--storage-cap {CAP_BYTES}"))
+}
+
+fn fill_version_1_store(directory: &Path) {
+    fs::write(directory.join("disk-reserve"), vec![0; CAP_BYTES as usize / 32]).unwrap();
+    let database = Connection::open(directory.join("store.sqlite")).unwrap();
+    for index in 0..CHUNK_COUNT {
+        let mut value = vec![index; CHUNK_BYTES];
+        value.extend(xxh3_64_with_seed(&value, xxh3_64_with_seed(&[index], xxh3_64(b"fragments"))).to_le_bytes());
+        database.execute("INSERT INTO fragments VALUES (?, ?)", ([index], value)).unwrap();
+    }
+}
+
+#[test]
+fn a_full_store_stays_within_its_cap_and_survives_a_power_loss_at_each_step() {
+    let mut site = Site::create();
+    let (mut device, snapshot) = (extract_device(&mut site), site.get_path("snapshot"));
+    fill_version_1_store(&device.data_directory);
+    copy_directory(&device.data_directory, &snapshot);
+    for operation_count in 0.. {
+        install_shim(&site, &mut device, 0).clear_state().unwrap();
+        copy_directory(&snapshot, &device.data_directory);
+        let shim = install_shim(&site, &mut device, 0);
+        shim.schedule_kill(operation_count).unwrap();
+        device.process = Some(device.command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        let has_finished = wait_for_value("the device starts or is killed", || {
+            let is_killed = device.process.as_mut().unwrap().try_wait().unwrap().is_some();
+            if is_killed { Some(false) } else { device.build_request("GET", "/v1/status").send().ok().map(|_| true) }
+        });
+        device.kill();
+        let entries = fs::read_dir(&device.data_directory).unwrap();
+        let directory_bytes: u64 = entries.map(|entry| entry.unwrap().metadata().unwrap().len()).sum();
+        assert!(directory_bytes <= CAP_BYTES, "{directory_bytes} bytes after {operation_count} operations");
+        shim.discard_unsynced_writes(&device.data_directory).unwrap();
+
+        restart_under_shim(&site, &mut device, 0);
+        let status = device.get_status();
+        let actual = ["pending_writes", "unreadable_writes", "is_voter"].map(|name| &status[name]);
+        assert_eq!(json!(actual), json!([1, 0, true]), "after {operation_count} operations");
+        assert_eq!(status["storage"]["repair_count"], 0, "after {operation_count} operations");
+        assert!(status["storage"]["fragment_bytes"].as_u64() > Some(u64::from(CHUNK_COUNT) * CHUNK_BYTES as u64));
+        if has_finished {
+            assert!(operation_count > 100 && !device.data_directory.join("store.sqlite").exists());
+            break;
+        }
+    }
+    edit_store(&mut device, |store| {
+        for index in 0..CHUNK_COUNT {
+            assert!(store.get(Table::Fragments, &[index]) == Ok(Some(vec![index; CHUNK_BYTES].into())));
+        }
+    });
+}
+
+#[test]
+fn a_damaged_version_1_store_keeps_its_pending_write_and_loses_its_vote() {
+    let mut site = Site::create();
+    let mut device = extract_device(&mut site);
+    let path = device.data_directory.join("store.sqlite-wal");
+    let mut contents = fs::read(&path).unwrap();
+    contents[100] ^= 1;
+    fs::write(path, contents).unwrap();
+    device.start();
+    let status = device.get_status();
+    assert_eq!(json!([status["is_voter"], status["storage"]["repair_count"]]), json!([false, 1]));
+    let writes = device.send_get("/v1/writes").1;
+    assert_eq!(writes["items"][0]["writes"][0]["value"], json!({"count": 100}), "{writes}");
+}
