@@ -73,12 +73,17 @@ impl DataDirectory {
         })?;
         let directory = Self { path: path.to_owned(), _lock: lock };
         let expected = Binding { format_version, site: credential.site().clone(), role: credential.role() };
-        if directory.join(BINDING_FILE).exists() {
+        if directory.join(BINDING_FILE).exists() || directory.has_layout_of(expected.role) {
             directory.check_binding(&expected)?;
         } else {
             directory.create_binding(&expected)?;
         }
         Ok(directory)
+    }
+
+    /// Returns whether a server or device has used `path` as its data directory.
+    pub fn is_bound(path: &Path) -> bool {
+        path.join(BINDING_FILE).exists()
     }
 
     pub fn path(&self) -> &Path {
@@ -109,6 +114,21 @@ impl DataDirectory {
         fs::read_to_string(&path).map_err(FileError::wrap("read", &path))
     }
 
+    /// Recognizes a data directory that has lost its binding.
+    fn has_layout_of(&self, role: Role) -> bool {
+        let has_any = |names: &[&str]| names.iter().any(|name| self.join(name).exists());
+        match role {
+            Role::Server => has_any(&["stripes"]) && has_any(&["values", "batches", "records"]),
+            _ => has_any(&["store-key", "store-key-copy"]),
+        }
+    }
+
+    fn rewrite_binding(&self, binding: &Binding) {
+        if let Err(error) = binding.write_to(&self.join(BINDING_FILE)) {
+            tracing::warn!(%error, "the site binding stays unchanged until the next start");
+        }
+    }
+
     fn create_binding(&self, binding: &Binding) -> Result<(), DataDirectoryError> {
         if files::list_directory(&self.path)?.iter().any(|entry| !entry.ends_with("lost+found")) {
             return Err(DataDirectoryError::NotEmpty(self.path.clone()));
@@ -120,15 +140,17 @@ impl DataDirectory {
 
     fn check_binding(&self, expected: &Binding) -> Result<(), DataDirectoryError> {
         let actual = match Binding::read_from(&self.join(BINDING_FILE)) {
-            // Corruption of this one file must not make an intact outbox unreachable.
-            Err(error @ DocumentError::Decode { cause: DecodeError::Corrupt { .. }, .. }) => {
+            Ok(actual) => actual,
+            Err(error @ DocumentError::Decode { cause: DecodeError::TooNew { .. }, .. }) => return Err(error.into()),
+            Err(DocumentError::File(error)) if error.cause.kind() == std::io::ErrorKind::PermissionDenied => {
+                return Err(error.into());
+            }
+            // The loss of this one file must not make the intact files unreachable.
+            Err(error) => {
                 tracing::warn!(%error, "rewriting the site binding from the credential");
-                if let Err(error) = expected.write_to(&self.join(BINDING_FILE)) {
-                    tracing::warn!(%error, "the site binding stays corrupt until the next start");
-                }
+                self.rewrite_binding(expected);
                 return Ok(());
             }
-            result => result?,
         };
         let path = self.path.clone();
         let describe_site = |binding: &Binding| format!("{:?} (id {:?})", binding.site.name, binding.site.id);
@@ -143,6 +165,10 @@ impl DataDirectory {
         } else if actual.format_version > expected.format_version {
             Err(DataDirectoryError::TooNew { path, actual: actual.format_version, supported: expected.format_version })
         } else {
+            if actual.format_version < expected.format_version {
+                // An older build must refuse the directory from now on.
+                self.rewrite_binding(expected);
+            }
             Ok(())
         }
     }
