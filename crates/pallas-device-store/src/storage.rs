@@ -153,4 +153,8 @@ impl<D: Disk> Storage for LogStorage<D> {
     fn available_bytes(&self, _: Table) -> u64 {
         u64::MAX
     }
+
+    fn recovery_reserve_bytes(&self) -> u64 {
+        0
+    }
 }

@@ -244,7 +244,8 @@ impl SpaceBudget {
         {
             return;
         }
-        for holder in replicator.extent().ensemble.members.iter().map(|&member| member.into()) {
+        for &member in &replicator.extent().ensemble.members {
+            let holder = presence.get_holder_id(member);
             if !has_room(presence, holder) {
                 presence.record_failure(context.now, holder);
             }
@@ -256,7 +257,7 @@ impl SpaceBudget {
 fn measure_tail_room(presence: &Presence, replicator: &Replicator) -> u64 {
     let ensemble = &replicator.extent().ensemble;
     let mut free_sizes: Vec<u64> =
-        ensemble.members.iter().map(|&member| presence.get_tail_free_bytes(member.into())).collect();
+        ensemble.members.iter().map(|&member| presence.get_tail_free_bytes(presence.get_holder_id(member))).collect();
     free_sizes.sort_unstable();
     get_member_room(free_sizes[free_sizes.len() - ensemble.write_quorum]) * ensemble.data_count as u64
 }

@@ -233,8 +233,7 @@ impl TailRecovery {
     fn count_holders(&self, position: BatchPosition) -> usize {
         self.get_reader(position).map_or(0, |reader| {
             let unknown_count = reader.count_answers(position, Some(Answer::Unknown));
-            reader.count_holders(position)
-                + if Mutation::UnknownIsHolder.is_enabled() { unknown_count } else { 0 }
+            reader.count_holders(position) + if Mutation::UnknownIsHolder.is_enabled() { unknown_count } else { 0 }
         })
     }
 

@@ -50,8 +50,7 @@ impl SimulatedStorage {
 
     /// The bounded tables do not count: they are negligible beside a real cap, and a simulated one is far smaller.
     pub fn get_usage(&self) -> SpaceUsage {
-        let sum_bytes =
-            |tables: &[Table]| tables.iter().map(|&table| self.value_bytes[table as usize]).sum::<u64>();
+        let sum_bytes = |tables: &[Table]| tables.iter().map(|&table| self.value_bytes[table as usize]).sum::<u64>();
         let usage = SpaceUsage {
             cap_bytes: self.cap_bytes,
             free_bytes: 0,
@@ -94,8 +93,8 @@ impl SimulatedStorage {
         let is_repairable = matches!(damage, Damage::FlipBit { .. })
             || matches!(file, FileName::Segment(id) if id.side() == Side::Mirror);
         (may_lose_rows || is_repairable).then_some(())?;
- *self = Self::open(disk, self.cap_bytes, self.fragment_capacity_bytes);
- Some((file, damage))
+        *self = Self::open(disk, self.cap_bytes, self.fragment_capacity_bytes);
+        Some((file, damage))
     }
 
     /// Returns what a copy of the store's files would contain.
