@@ -57,10 +57,24 @@ pub fn create_new_file(path: &Path, contents: &[u8]) -> Result<(), FileError> {
 pub fn list_directory(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
     let entries: Vec<_> =
         fs::read_dir(directory).and_then(Iterator::collect).map_err(FileError::wrap("list", directory))?;
-    let is_permanent = |entry: &&fs::DirEntry| !entry.file_name().to_string_lossy().starts_with(TEMPORARY_PREFIX);
-    let mut paths: Vec<_> = entries.iter().filter(is_permanent).map(fs::DirEntry::path).collect();
+    let mut paths: Vec<_> = entries.iter().filter(|entry| !is_temporary(entry)).map(fs::DirEntry::path).collect();
     paths.sort();
     Ok(paths)
+}
+
+/// Deletes the files that interrupted writes have left in `directory`.
+pub fn remove_temporary_files(directory: &Path) -> Result<(), FileError> {
+    let remove_files = || {
+        fs::read_dir(directory)?.try_for_each(|entry| match entry? {
+            entry if is_temporary(&entry) => remove_file_if_present(&entry.path()),
+            _ => Ok(()),
+        })
+    };
+    remove_files().map_err(FileError::wrap("delete the temporary files in", directory))
+}
+
+fn is_temporary(entry: &fs::DirEntry) -> bool {
+    entry.file_name().to_string_lossy().starts_with(TEMPORARY_PREFIX)
 }
 
 /// Treats the `removal_result` of a file or directory that does not exist as a success.

@@ -1,17 +1,20 @@
 //! The state that every step of the server shares.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use pallas_wire::acceptor_message::DeviceReport;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::{CandidateId, ConnectionId, Epoch, Member};
 use pallas_wire::message::{ServerBody, ServerMessage};
 use pallas_wire::quorum::Ensemble;
+use pallas_wire::register::{RegisterValue, Version};
 use pallas_wire::time::Instant;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::archive::Archive;
+use crate::local_copy::{LocalValue, StripeList};
 use crate::membership::presence::Presence;
 use crate::membership::selection::SetSelector;
 use crate::{Effect, ServerConfig};
@@ -49,6 +52,8 @@ pub(crate) struct Context {
     pub presence: Presence,
     pub archive: Archive,
     pub effects: VecDeque<Effect>,
+    /// The version of the last [`Effect::StoreValue`], and whether the disk had its stripes.
+    last_stored_value: Option<(Version, bool)>,
 }
 
 impl Context {
@@ -63,6 +68,7 @@ impl Context {
             rng,
             sessions: BTreeMap::new(),
             effects: VecDeque::new(),
+            last_stored_value: None,
         }
     }
 
@@ -88,6 +94,20 @@ impl Context {
 
     pub fn emit_effect(&mut self, effect: Effect) {
         self.effects.push_back(effect);
+    }
+
+    /// Has the driver store `value`, unless the last call was the same (rule C1).
+    pub fn store_value(
+        &mut self,
+        value: &Arc<RegisterValue>,
+        is_complete: bool,
+        list_stripes: impl FnOnce(&Archive) -> Option<StripeList>,
+    ) {
+        let state = (value.version(), is_complete);
+        if self.last_stored_value.replace(state) != Some(state) {
+            let local = LocalValue::new(value.clone(), list_stripes(&self.archive));
+            self.emit_effect(Effect::StoreValue(Box::new(local)));
+        }
     }
 
     pub fn send_fenced(&mut self, connection: ConnectionId, epoch: Epoch, body: ServerBody) {

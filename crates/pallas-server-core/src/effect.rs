@@ -11,6 +11,7 @@ use pallas_wire::message::{DeviceMessage, ServerMessage};
 use pallas_wire::write::{AdmittedWrite, Receipt};
 
 use crate::archive::{ArchiveEffect, ArchiveEvent};
+use crate::local_copy::LocalValue;
 
 #[derive(Clone, Debug)]
 pub enum Event {
@@ -61,8 +62,9 @@ pub enum Effect {
         hash: Hash,
         ciphertext: Bytes,
     },
-    /// The local batch log no longer needs the batches up to this position.
-    TrimBatches(BatchPosition),
+    /// Durably store the value, in order with the batches, and delete the stored values that it supersedes. If it is
+    /// complete, delete the batches that it has sealed. No later archive work may delete the stripes of a stored value.
+    StoreValue(Box<LocalValue>),
     /// Read every batch of the local batch log.
     LoadBatches,
     /// Run `effect` on the record store. It must observe all earlier store effects.

@@ -12,6 +12,7 @@ mod config;
 mod context;
 mod effect;
 mod leadership;
+pub mod local_copy;
 pub mod membership;
 pub mod merge_policy;
 mod roster;
@@ -25,5 +26,4 @@ pub use self::config::{GenesisState, ServerConfig};
 pub use self::effect::{Effect, Event, ReceiptLookup, StopReason, StoreEffect, StoreEvent};
 pub use self::server::{AdministrationError, Server};
 pub use self::status::{ForcedRecoveryStatus, MemberStatus, NeededDevices, ServerFault, ServerState, ServerStatus};
-#[cfg(feature = "simulation")]
 pub use self::tail::EncryptedBatch;

@@ -3,5 +3,8 @@ pub mod store;
 
 pub mod admin;
 pub mod archive;
+pub mod copy;
+mod handle;
 mod http;
 pub mod runtime;
+mod timing;

@@ -1,5 +1,6 @@
 //! Status in plain words, status pages, metrics and signed site reports. The crate opens no socket.
 
+pub mod backup;
 pub mod finding;
 pub mod fleet;
 pub mod metrics;

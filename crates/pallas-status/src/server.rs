@@ -17,6 +17,8 @@ pub struct ServerOverview {
     pub name: String,
     /// The first says whether work is being saved.
     pub findings: Vec<Finding>,
+    #[serde(default)]
+    pub backup: crate::backup::BackupStatus,
     #[serde(flatten)]
     pub status: ServerStatus,
 }
@@ -65,7 +67,7 @@ impl ServerOverview {
                 .push(Finding::new(Level::Critical, "Devices cannot connect to this server.").with_details([refusal]));
         }
         findings.extend(describe_faults(&status));
-        Self { site: site.to_owned(), name: name.to_owned(), findings, status }
+        Self { site: site.to_owned(), name: name.to_owned(), findings, backup: Default::default(), status }
     }
 
     pub(crate) fn list_duties(&self, device: &HolderStatus) -> Vec<&'static str> {
@@ -90,6 +92,7 @@ impl ServerOverview {
             ("Devices connected", status.connected_device_count.to_string()),
             ("Voters online", format_members(&status.voters)),
             ("Ensemble online", format_members(&status.ensemble)),
+            ("Last backup", self.backup.format_age()),
             ("Revoked keys", status.revoked_keys.len().to_string()),
         ]
     }

@@ -43,6 +43,11 @@ pub struct StripeContent {
     pub size: u32,
 }
 
+/// Returns `stripe` only if it has `hash`. Stripes from any disk or device count only after this check (rule S7).
+pub fn verify_stripe<Content: AsRef<[u8]>>(hash: Hash, stripe: Content) -> Option<Content> {
+    (Hash::compute(stripe.as_ref()) == hash).then_some(stripe)
+}
+
 /// Records that `holder` has fsynced the fragment at `index`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FragmentLocation {

@@ -5,6 +5,7 @@ use pallas_codec::cipher::DataKey;
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::erasure::{FRAGMENT_TAG_SIZE, FragmentAuthenticator, decode_fragments};
 use pallas_codec::hash::Hash;
+use pallas_wire::stripe::verify_stripe;
 
 use super::effect::WorkError;
 
@@ -70,7 +71,7 @@ impl StripeCoder {
         let untagged = fragments.iter().map(|(index, fragment)| {
             (usize::from(*index), &fragment[..fragment.len().saturating_sub(FRAGMENT_TAG_SIZE)])
         });
-        decode_fragments(self.data_count, untagged).ok().filter(|stripe| Hash::compute(stripe) == self.hash).ok_or_else(
+        decode_fragments(self.data_count, untagged).ok().and_then(|stripe| verify_stripe(self.hash, stripe)).ok_or_else(
             || WorkError::Failed(format!("the fragments of stripe {} do not decode to its hash", self.hash)),
         )
     }

@@ -173,7 +173,7 @@ pub enum AdminReply {
     Drill(DrillReport),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, thiserror::Error)]
 pub enum AdminError {
     #[error("the server is not serving, or its epoch ended; retry when `pallas status` shows `serving`")]
     NotServing,

@@ -50,6 +50,14 @@ impl Archive {
         self.permitted_losses = hashes;
     }
 
+    /// After a recovery order, counts the absent devices as lost if the server's disk has the only copy of a stripe in
+    /// reach. Repair then places the history on the remaining devices at once, and outside its budget (rule C3).
+    pub fn give_up_absent_holders(&self, presence: &mut Presence) {
+        if self.list_stripe_margins(presence).into_iter().any(|margin| margin < 0) {
+            presence.give_up_offline_devices();
+        }
+    }
+
     fn list_blocked_hashes(&self, presence: &Presence) -> BTreeSet<Hash> {
         let Phase::Restoring(restore) = &self.phase else { return BTreeSet::new() };
         restore.puller.list_shortfalls(presence).into_keys().collect()

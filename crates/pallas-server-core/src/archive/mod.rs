@@ -8,6 +8,7 @@ mod config;
 mod context;
 mod coverage;
 mod effect;
+pub(crate) mod local_manifest;
 mod lost_stripes;
 mod maintenance;
 mod manifest;

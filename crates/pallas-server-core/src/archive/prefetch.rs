@@ -1,6 +1,5 @@
 //! Rule S9: a standby pulls the sealed stripes ahead of its epoch, so that its restore finds them on its disk.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,6 +13,7 @@ use pallas_wire::time::Instant;
 use super::config::ArchiveConfig;
 use super::context::{Context, SharedState};
 use super::effect::{ArchiveEffect, JobId, Work, WorkError, WorkOutput, Workspace};
+use super::local_manifest::StripeList;
 use super::restore::{Restore, RestorePurpose};
 use super::status::PrefetchStatus;
 use crate::membership::presence::Presence;
@@ -36,7 +36,7 @@ pub struct Prefetcher {
     next_pass_at: Instant,
     /// The root of the last complete pass, and its stripes.
     prefetched_root: ArchiveRoot,
-    prefetched_stripes: BTreeSet<Hash>,
+    prefetched_stripes: StripeList,
 }
 
 impl Prefetcher {
@@ -48,7 +48,7 @@ impl Prefetcher {
             pass: None,
             next_pass_at: Instant::default(),
             prefetched_root: ArchiveRoot::default(),
-            prefetched_stripes: BTreeSet::new(),
+            prefetched_stripes: StripeList::default(),
         }
     }
 
@@ -58,6 +58,16 @@ impl Prefetcher {
 
     pub fn is_active(&self) -> bool {
         self.pass.is_some()
+    }
+
+    /// Returns whether the current pass is for the manifest of `root`.
+    pub fn is_fetching(&self, root: &ArchiveRoot) -> bool {
+        self.pass.as_ref().is_some_and(|pass| get_manifest_hash(&pass.root) == get_manifest_hash(root))
+    }
+
+    /// Returns the stripes of `root`, if the last complete pass was for its manifest.
+    pub fn get_prefetched_stripes(&self, root: &ArchiveRoot) -> Option<&StripeList> {
+        (get_manifest_hash(&self.prefetched_root) == get_manifest_hash(root)).then_some(&self.prefetched_stripes)
     }
 
     pub fn on_online(&mut self, now: Instant, member: Member, name: Arc<str>) {
@@ -107,11 +117,12 @@ impl Prefetcher {
         if let Some(Pass { restore, root }) = self.pass.take_if(|pass| pass.restore.is_complete()) {
             RareState::StripesPrefetched.record();
             self.prefetched_root = root;
-            self.prefetched_stripes = restore.manifest.iter_stripes().map(|stripe| stripe.hash()).collect();
-            context.start_work(restore.job, Workspace::Live, Work::RetainStripes(self.prefetched_stripes.clone()));
+            self.prefetched_stripes = restore.manifest.list_stripes();
+            let listed = restore.manifest.iter_stripes().map(|stripe| stripe.hash()).collect();
+            context.start_work(restore.job, Workspace::Live, Work::RetainStripes(listed));
         }
         if self.pass.is_none() && is_outdated(&self.prefetched_root) && context.is_due(self.next_pass_at) {
-            let purpose = RestorePurpose::Prefetch { skipped_stripes: self.prefetched_stripes.clone() };
+            let purpose = RestorePurpose::Prefetch { skipped_stripes: self.prefetched_stripes.required.clone() };
             let restore = Restore::start(context, newest_root.manifest.clone(), purpose);
             self.pass = Some(Pass { restore, root: newest_root.clone() });
             self.next_pass_at = now + context.config.retry_delay;

@@ -8,7 +8,7 @@ use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_wire::query::{Query, QueryResult};
-use pallas_wire::stripe::{FragmentId, StripeContent};
+use pallas_wire::stripe::{FragmentId, StripeContent, verify_stripe};
 
 use super::coding::{StripeCoder, decrypt_metadata, encrypt_metadata};
 use super::effect::{LocalInventory, SegmentListing, Work, WorkError, WorkOutput};
@@ -20,6 +20,10 @@ pub type WorkResult<T = WorkOutput> = Result<T, WorkError>;
 pub trait WorkspaceIo {
     fn list_inventory(&self) -> WorkResult<LocalInventory>;
     fn read_stripe(&self, hash: Hash) -> Option<Bytes>;
+    /// Returns a verified stripe from a backup or another server's disk.
+    fn read_seed_stripe(&self, _hash: Hash) -> Option<Bytes> {
+        None
+    }
     fn write_stripe(&mut self, hash: Hash, stripe: Bytes) -> WorkResult<()>;
     fn read_fragment(&self, id: FragmentId) -> Option<Bytes>;
     fn write_fragment(&mut self, id: FragmentId, fragment: Bytes) -> WorkResult<()>;
@@ -43,7 +47,8 @@ pub fn run_work(io: &mut impl WorkspaceIo, data_key: &DataKey, work: Work) -> Wo
             Ok(WorkOutput::Metadata { hash, payload: decrypt_metadata(data_key, &read_verified_stripe(io, hash)?)? })
         }
         Work::IngestStripe(hash) => {
-            io.ingest_stripe(hash, &read_verified_stripe(io, hash)?).map(|()| WorkOutput::Verified(hash))
+            let stripe = read_verified_stripe(io, hash)?;
+            io.ingest_stripe(hash, &stripe).map(|()| WorkOutput::Verified(hash))
         }
         Work::VerifyStripe(hash) => read_verified_stripe(io, hash).map(|_| WorkOutput::Verified(hash)),
         Work::InstallSegments(listings) => io.install_segments(&listings).map(|()| WorkOutput::Done),
@@ -73,9 +78,14 @@ pub fn run_work(io: &mut impl WorkspaceIo, data_key: &DataKey, work: Work) -> Wo
     }
 }
 
-/// Local data counts only if its hash matches (rule S7).
-fn read_verified_stripe(io: &impl WorkspaceIo, hash: Hash) -> WorkResult<Bytes> {
-    io.read_stripe(hash).filter(|stripe| Hash::compute(stripe) == hash).ok_or(WorkError::Damaged(hash))
+/// Replaces a missing or damaged local stripe from the seed directory, if that has it.
+fn read_verified_stripe(io: &mut impl WorkspaceIo, hash: Hash) -> WorkResult<Bytes> {
+    if let Some(stripe) = io.read_stripe(hash).and_then(|stripe| verify_stripe(hash, stripe)) {
+        return Ok(stripe);
+    }
+    let stripe = io.read_seed_stripe(hash).ok_or(WorkError::Damaged(hash))?;
+    io.write_stripe(hash, stripe.clone())?;
+    Ok(stripe)
 }
 
 fn collect_fragments(

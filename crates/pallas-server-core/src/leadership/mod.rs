@@ -129,6 +129,10 @@ impl Leadership {
         self.proposer.value()
     }
 
+    pub fn is_restored(&self) -> bool {
+        matches!(self.phase, Phase::Serving(_))
+    }
+
     pub fn is_online(&self, member: &Member) -> bool {
         self.roster.is_online(member)
     }
@@ -240,8 +244,10 @@ impl Leadership {
     }
 
     pub fn on_batches_loaded(&mut self, context: &mut Context, batches: Vec<Bytes>) {
-        if let Phase::RecoveringTail(recovery) = &mut self.phase {
-            recovery.use_local_batches(context, &self.roster, batches);
+        match &mut self.phase {
+            Phase::RecoveringTail(recovery) => recovery.use_local_batches(context, &self.roster, batches),
+            Phase::Serving(service) => service.salvage.use_local_batches(context, batches),
+            _ => {}
         }
     }
 
@@ -271,6 +277,7 @@ impl Leadership {
         if let Some(change) = self.proposer.poll_commit(context.now) {
             self.on_committed(context, change);
         }
+        self.store_committed_value(context);
         self.advance_restore(context);
         if let (Phase::Serving(service), Some(replicator)) = (&mut self.phase, &mut self.replicator) {
             service.run_due_work(context, &self.roster, replicator);

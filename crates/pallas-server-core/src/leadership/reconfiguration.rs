@@ -14,7 +14,7 @@ use pallas_wire::time::Instant;
 
 use super::proposer::Change;
 use super::{BROADCAST_DEVICES_PER_TICK, Leadership, Phase};
-use crate::Effect;
+use crate::archive::Archive;
 use crate::context::Context;
 use crate::membership::selection::create_ensemble;
 use crate::roster::Roster;
@@ -223,7 +223,14 @@ impl Leadership {
         }
     }
 
-    /// Lets outboxes, ensembles and the local batch log drop what the committed value has sealed (rules W3 and D2).
+    /// Stores each committed value, and again once the disk has all its stripes (rule C1).
+    pub(super) fn store_committed_value(&self, context: &mut Context) {
+        if self.is_restore_point_committed() {
+            context.store_value(self.value(), context.archive.has_all_stripes(), Archive::list_local_stripes);
+        }
+    }
+
+    /// Lets outboxes and ensembles drop what the committed value has sealed (rules W3 and D2).
     pub(super) fn release_sealed_batches(&mut self, context: &mut Context) {
         let Some(trim) = self.get_tail_trim() else { return };
         let value = self.proposer.value();
@@ -231,7 +238,6 @@ impl Leadership {
             self.roster.send_request(context, holder, AcceptorRequest::TrimTail(trim));
         }
         self.tail_holders = value.extents.iter().flat_map(|extent| &extent.ensemble.members).copied().collect();
-        context.emit_effect(Effect::TrimBatches(value.archive.sealed.batch));
         self.notices.raise_sealed_position(context, &self.roster, value.archive.sealed.write);
         if let Phase::Serving(service) = &mut self.phase {
             service.on_sealed(value.archive.sealed);

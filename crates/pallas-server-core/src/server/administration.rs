@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pallas_wire::forced_recovery::{RecoveryOrder, RecoveryRequest};
+use pallas_wire::forced_recovery::{LostStripes, RecoveryOrder, RecoveryRequest};
 use pallas_wire::identity::{CertificateError, Revocation};
 use pallas_wire::ids::Member;
 use pallas_wire::register::{RegisterValue, Version};
@@ -10,7 +10,7 @@ use pallas_wire::register::{RegisterValue, Version};
 use super::Server;
 use crate::succession::election::Election;
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, serde::Serialize, serde::Deserialize, thiserror::Error)]
 pub enum AdministrationError {
     #[error("this server does not hold the site's epoch; send the command to the server that is serving")]
     NoEpoch,
@@ -20,7 +20,10 @@ pub enum AdministrationError {
     RevokedSigner,
     #[error("a server cannot revoke itself; switch it off, and send the command to the spare that takes over")]
     OwnKey,
-    #[error("no connected device holds a register value; bring more of the site's devices online first")]
+    #[error(
+        "neither this server nor a connected device holds a register value; bring more of the site's devices online, \
+         or start the server with --seed-dir and a backup"
+    )]
     NoValue,
     #[error("the connected devices hold no readable manifest; bring more of the site's devices online first")]
     NoManifest,
@@ -49,11 +52,18 @@ impl Server {
         self.check_blocked()?;
         let value = self.get_newest_value().ok_or(AdministrationError::NoValue)?;
         let connected = self.list_connected_members();
-        let memberships = self.discovery.membership.as_deref().into_iter().chain([&value.membership]);
+        let lost_stripes = self.context.archive.list_blocked_stripes(&self.context.presence);
+        let rollback_version = if self.context.archive.is_root_blocked(&self.context.presence) {
+            Some(self.find_older_version(value)?)
+        } else {
+            self.find_rollback_value(value, &lost_stripes).map(|local| local.version())
+        };
+        let (is_rollback, base) = (rollback_version.is_some(), rollback_version.unwrap_or(value.version()));
+        let values = self.discovery.local_values.get(&base).map(AsRef::as_ref).into_iter().chain([value]);
+        let memberships =
+            self.discovery.membership.as_deref().into_iter().chain(values.clone().map(|value| &value.membership));
         let voters = memberships.flat_map(|membership| membership.voter_sets.iter().flatten());
-        let tail_holders = value.extents.iter().flat_map(|extent| extent.iter_named_members());
-        let is_rollback = self.context.archive.is_root_blocked(&self.context.presence);
-        let base = if is_rollback { self.find_older_version(value.version())? } else { value.version() };
+        let tail_holders = values.flat_map(|value| &value.extents).flat_map(|extent| extent.iter_named_members());
         // A voter with a newer value cannot promise for an older one.
         let newer_members: BTreeSet<Member> = self
             .iter_value_versions()
@@ -72,7 +82,7 @@ impl Server {
                 .filter(|(member, _)| !connected.contains(member) || newer_members.contains(member))
                 .map(|(member, name)| (*member, name.clone()))
                 .collect(),
-            lost_stripes: self.context.archive.list_blocked_stripes(&self.context.presence),
+            lost_stripes: if is_rollback { LostStripes::default() } else { lost_stripes },
             sealed_position: value.archive.sealed.write,
             connected_device_count: connected.len(),
         })
@@ -84,11 +94,12 @@ impl Server {
             .filter_map(|session| Some((self.discovery.get_member(session)?, session.report.as_ref()?.value_version)))
     }
 
-    /// Returns the newest version below `version` that a connected device has reported.
-    fn find_older_version(&self, version: Version) -> Result<Version, AdministrationError> {
+    /// Returns the newest version below that of `value` that a connected device or a local copy has.
+    fn find_older_version(&self, value: &RegisterValue) -> Result<Version, AdministrationError> {
         let versions = self.iter_value_versions().map(|(_, reported)| reported);
         versions
-            .filter(|&reported| Version::default() < reported && reported < version)
+            .filter(|&reported| Version::default() < reported && reported < value.version())
+            .chain(self.find_older_local_value(value).map(|local| local.version()))
             .max()
             .ok_or(AdministrationError::NoManifest)
     }

@@ -2,6 +2,7 @@
 
 mod administration;
 mod handover;
+mod local_values;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -260,7 +261,7 @@ impl Server {
             || (self.standby.prefetcher.is_active() && self.election.claimed_epoch().is_none());
         let may_prefetch = is_standby && self.leadership.is_none() && self.fault.is_none();
         let value = self.discovery.value.as_ref().filter(|_| may_prefetch);
-        self.standby.update_prefetch(&mut self.context, value.map(|value| &value.archive));
+        self.standby.update_prefetch(&mut self.context, value);
     }
 
     fn check_format_version(&self) -> Option<ServerFault> {

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_wire::acceptor_message::AcceptorResponse;
 use pallas_wire::ids::{BatchPosition, LogPoint, Member};
@@ -16,9 +17,9 @@ use pallas_wire::write::Receipt;
 use super::admission::Admission;
 use crate::archive::{SalvagedWrite, Salvager};
 use crate::context::Context;
-use crate::effect::Source;
+use crate::effect::{Effect, Source};
 use crate::roster::Roster;
-use crate::tail::{ExtentReader, LogBuilder};
+use crate::tail::{ExtentReader, LogBuilder, decrypt_batches, insert_local_batches};
 
 /// Sealed writes go first for at most this long: they precede what the outboxes of their authors still hold.
 const SEALED_PRIORITY_PERIOD: Duration = Duration::from_secs(20);
@@ -61,6 +62,9 @@ impl TailSource {
                 .list_online_members()
                 .into_iter()
                 .for_each(|member| reader.request_inventory(context, roster, member));
+        }
+        if !extents.is_empty() {
+            context.emit_effect(Effect::LoadBatches);
         }
         let batch = BatchPosition(extents.first().map_or(0, |extent| extent.start.0.saturating_sub(1)));
         let log = LogBuilder::new(LogPoint { batch, write: previous_position, ..LogPoint::default() });
@@ -118,6 +122,12 @@ impl Salvage {
             self.sealed_priority_end = context.now;
         }
         update_salvager(context, |salvager| salvager.set_branches(&value.branches));
+    }
+
+    /// The server's disk or seed directory may have batches whose holders never return.
+    pub fn use_local_batches(&mut self, context: &Context, ciphertexts: Vec<Bytes>) {
+        let (batches, _) = decrypt_batches(&context.config.data_key, ciphertexts);
+        self.sources.values_mut().for_each(|source| insert_local_batches(&mut source.readers, &batches));
     }
 
     pub fn request_inventory(&mut self, context: &mut Context, roster: &Roster, member: Member) {

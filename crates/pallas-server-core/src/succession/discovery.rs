@@ -26,6 +26,8 @@ pub(crate) struct Discovery {
     pub branch_values: BTreeMap<BranchId, Arc<RegisterValue>>,
     /// Whether probes ask to succeed a server whose restore is blocked.
     pub challenges_blocked_server: bool,
+    /// The stored values whose stripes are all on the server's disk or in its seed directory.
+    pub local_values: BTreeMap<Version, Arc<RegisterValue>>,
     /// Set once the server has created or served the history, after which it follows no other.
     pub is_genesis_pinned: bool,
     /// The device that was asked for a newer value. Asking one at a time keeps 600 devices from all sending it.
@@ -148,6 +150,10 @@ impl Discovery {
         }
         // The device that was asked last may have replaced the value that it had reported.
         self.value.take_if(|value| order.is_some_and(|order| order.request.excludes_version(value.version())));
+        if let Some(order) = order.filter(|_| self.value.is_none()) {
+            let mut local_values = self.local_values.values();
+            self.value = local_values.rfind(|local| !order.request.excludes_version(local.version())).cloned();
+        }
         let known_version = self.value.as_deref().map(RegisterValue::version).unwrap_or_default();
         self.value_request = context
             .sessions

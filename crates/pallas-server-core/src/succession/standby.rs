@@ -1,11 +1,12 @@
 //! Connects the archive's prefetcher to the devices while the server has no epoch (rule S9).
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::{ConnectionId, Member};
 use pallas_wire::message::ServerMessage;
-use pallas_wire::stripe::ArchiveRoot;
+use pallas_wire::register::RegisterValue;
 use pallas_wire::time::Instant;
 use rand::Rng;
 
@@ -19,12 +20,14 @@ pub(crate) struct Standby {
     connections: BTreeMap<Member, ConnectionId>,
     /// The connections whose device declined, each with the time at which to ask it again.
     declined: VecDeque<(Instant, ConnectionId)>,
+    /// The newest value with the manifest of the prefetcher's current pass.
+    pass_value: Option<Arc<RegisterValue>>,
 }
 
 impl Standby {
     pub fn new(context: &mut Context) -> Self {
         let prefetcher = Prefetcher::new(context.config.archive.clone(), context.rng.random());
-        Self { prefetcher, connections: BTreeMap::new(), declined: VecDeque::new() }
+        Self { prefetcher, connections: BTreeMap::new(), declined: VecDeque::new(), pass_value: None }
     }
 
     pub fn on_report(&mut self, context: &Context, connection: ConnectionId, member: Member) {
@@ -57,17 +60,25 @@ impl Standby {
         }
     }
 
-    /// Prefetches `root`. `None` stops the prefetch.
-    pub fn update_prefetch(&mut self, context: &mut Context, root: Option<&ArchiveRoot>) {
+    /// Prefetches the stripes of `value`, and stores it (rule C1). `None` stops the prefetch.
+    pub fn update_prefetch(&mut self, context: &mut Context, value: Option<&Arc<RegisterValue>>) {
         while let Some((_, connection)) = self.declined.pop_front_if(|(retry_at, _)| *retry_at <= context.now) {
             if let Some(member) = self.find_member(context, connection) {
                 self.connections.remove(&member);
                 self.on_report(context, connection, member);
             }
         }
-        match root {
-            Some(root) => self.prefetcher.continue_pass(context.now, root),
+        match value {
+            Some(value) => self.prefetcher.continue_pass(context.now, &value.archive),
             None => self.prefetcher.abandon_pass(),
+        }
+        let finished_value = self.pass_value.take_if(|value| !self.prefetcher.is_fetching(&value.archive));
+        for value in finished_value.iter().chain(value) {
+            let stripes = self.prefetcher.get_prefetched_stripes(&value.archive);
+            context.store_value(value, stripes.is_some(), |_| stripes.cloned());
+        }
+        if let Some(value) = value.filter(|value| self.prefetcher.is_fetching(&value.archive)) {
+            self.pass_value = Some(value.clone());
         }
         while let Some((member, request)) = self.prefetcher.poll_message() {
             if let Some(&connection) = self.connections.get(&member) {

@@ -130,6 +130,9 @@ impl ExtentReader {
     /// Adds a batch that is known to belong to this extent.
     pub fn insert_batch(&mut self, batch: EncryptedBatch) {
         let position = batch.batch.position;
+        if self.completed.contains(position) {
+            return;
+        }
         self.fragments.remove(&position);
         self.completed.insert(position);
         self.batches.insert(position, batch);

@@ -2,13 +2,15 @@
 
 mod batch;
 mod extent_reader;
+mod local_chain;
 mod recovery;
 mod replicator;
 mod rounds;
 
-#[cfg(feature = "simulation")]
 pub use self::batch::EncryptedBatch;
 pub(crate) use self::batch::{Batch, Chunk, LogBuilder, LoggedBatch, encode_large_write};
 pub(crate) use self::extent_reader::ExtentReader;
+pub use self::local_chain::LocalTail;
+pub(crate) use self::local_chain::{decrypt_batches, insert_local_batches};
 pub(crate) use self::recovery::{RecoveredTail, TailRecovery};
 pub(crate) use self::replicator::Replicator;

@@ -1,6 +1,6 @@
 //! Finding the end of the log after a succession (rule S5), and which batches need new holders (rule S6).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use pallas_wire::time::Instant;
 
 use super::batch::{EncryptedBatch, LogBuilder, LoggedBatch};
 use super::extent_reader::{Answer, ExtentReader};
+use super::local_chain::{decrypt_batches, insert_local_batches, select_chain};
 use crate::context::Context;
 use crate::roster::Roster;
 use crate::status::list_member_statuses;
@@ -47,6 +48,9 @@ pub struct TailRecovery {
     saved_position: BatchPosition,
     /// The hashes in the local batch log, once it is loaded.
     local_hashes: Option<BTreeSet<Hash>>,
+    /// Under a recovery order, every local batch.
+    fallback_batches: Vec<EncryptedBatch>,
+    abandoned_extents: Vec<Extent>,
     /// The members that a recovery order gives up.
     excluded: Option<BTreeSet<Member>>,
     start_time: Instant,
@@ -62,34 +66,20 @@ impl TailRecovery {
             batches: Vec::new(),
             saved_position: value.archive.sealed.batch,
             local_hashes: None,
+            fallback_batches: Vec::new(),
+            abandoned_extents: Vec::new(),
             excluded,
             start_time: context.now,
         }
     }
 
     /// Uses the local batches that a hash chain connects to the adopted value.
-    ///
-    /// A chain starts at the recorded end of a closed extent, or at any batch of the open extent's epoch. The server
-    /// of that epoch created one batch for each position, so keeping it is as safe as decoding it from k fragments.
     pub fn use_local_batches(&mut self, context: &mut Context, roster: &Roster, ciphertexts: Vec<Bytes>) {
-        let mut local: BTreeMap<Hash, EncryptedBatch> = ciphertexts
-            .into_iter()
-            .filter_map(|ciphertext| EncryptedBatch::decrypt(&context.config.data_key, ciphertext).ok())
-            .map(|batch| (batch.hash, batch))
-            .collect();
-        self.local_hashes = Some(local.keys().copied().collect());
-        let open_epoch = self.readers.last().map(|reader| reader.extent().id.epoch);
-        let open_hashes = local.values().filter(|local| Some(local.batch.epoch) == open_epoch).map(|local| local.hash);
-        let end_hashes = self.readers.iter().filter_map(|reader| Some(reader.extent().end?.batch_hash));
-        let mut trusted_hashes: Vec<Hash> = open_hashes.chain(end_hashes).collect();
-        while let Some(hash) = trusted_hashes.pop() {
-            if let Some(batch) = local.remove(&hash)
-                && let Some(index) = self.find_reader(batch.batch.position)
-            {
-                RareState::LocalBatchReused.record();
-                trusted_hashes.push(batch.batch.previous_hash);
-                self.readers[index].insert_batch(batch);
-            }
+        let (batches, _) = decrypt_batches(&context.config.data_key, ciphertexts);
+        self.local_hashes = Some(batches.iter().map(|local| local.hash).collect());
+        insert_local_batches(&mut self.readers, &batches);
+        if self.excluded.is_some() {
+            self.fallback_batches = batches;
         }
         self.request_fragments(context, roster);
     }
@@ -118,25 +108,28 @@ impl TailRecovery {
     /// Returns the tail once its end is decided.
     pub fn poll_tail(&mut self, context: &mut Context, roster: &Roster) -> Option<RecoveredTail> {
         self.local_hashes.as_ref()?;
-        while self.keep_next_batch(context).is_some() {}
+        while self.abandoned_extents.is_empty() && self.keep_next_batch(context).is_some() {}
         let next_position = self.log.end().batch.next();
-        let mut abandoned_extents = Vec::new();
         // Only the genesis value has no extent for the next position.
-        if let Some(index) = self.find_reader(next_position)
+        if self.abandoned_extents.is_empty()
+            && let Some(index) = self.find_reader(next_position)
             && !self.is_proven_unsaved(context.now, &self.readers[index], next_position)
         {
             if !self.is_given_up(roster, &self.readers[index], next_position) {
                 return None;
             }
             let remaining = self.readers[index..].iter().map(ExtentReader::extent);
-            abandoned_extents
+            self.abandoned_extents
                 .extend(remaining.map(|extent| Extent { start: extent.start.max(next_position), ..extent.clone() }));
+            for local in select_chain(&self.fallback_batches, self.log.end()) {
+                self.batches.push(self.log.append_batch(local));
+            }
         }
         let placed_end = self.find_placed_end(context.now)?;
         if self.count_holders(next_position) > 0 {
             RareState::PartialBatchCut.record();
         }
-        let batches = std::mem::take(&mut self.batches);
+        let (batches, abandoned_extents) = (std::mem::take(&mut self.batches), self.abandoned_extents.clone());
         let needs_seal = batches
             .iter()
             .map(|batch| batch.end.batch)

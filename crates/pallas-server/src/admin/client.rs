@@ -3,7 +3,6 @@
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
-use anyhow::{Context, Result};
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::status::{DrillReport, HolderStatus, ReadinessReport};
@@ -12,21 +11,20 @@ use pallas_wire::query::{Query, QueryAnswer};
 use pallas_wire::write::AdmittedWrite;
 use serde::de::DeserializeOwned;
 
-use super::SegmentLayout;
+use super::error::{AdminError, Result};
 use super::message::{AdminRequest, read_message, write_message};
 use super::socket::connect_socket;
+use super::{ExportSource, SegmentLayout};
+use crate::copy::CopySnapshot;
 
 /// A connection to a running server. Every method blocks until the server has answered.
 pub struct AdminClient(UnixStream);
 
 impl AdminClient {
     pub fn connect(data_directory: &Path) -> Result<Self> {
-        connect_socket(data_directory).map(Self).with_context(|| {
-            format!(
-                "cannot reach a server through data directory {}; start `pallas serve` on it, and run this command as \
-                 the same user",
-                data_directory.display()
-            )
+        connect_socket(data_directory).map(Self).map_err(|error| AdminError::Unreachable {
+            data_directory: data_directory.to_owned(),
+            cause: error.to_string(),
         })
     }
 
@@ -53,7 +51,17 @@ impl AdminClient {
         self.send_request(&AdminRequest::CommitStagedWrites(layout))
     }
 
-    /// Answers `query` from the saved state. It fails unless the server is serving.
+    /// Lets the later queries of this connection run without a quorum, and returns what they read.
+    pub fn begin_export(&mut self) -> Result<ExportSource> {
+        self.send_request(&AdminRequest::BeginExport)
+    }
+
+    /// Returns a snapshot of the server's disk with every write that was saved before the call.
+    pub fn take_copy_snapshot(&mut self) -> Result<CopySnapshot> {
+        self.send_request(&AdminRequest::TakeCopySnapshot)
+    }
+
+    /// Answers `query` from the saved state. Before [`Self::begin_export`], it fails unless the server is serving.
     pub fn run_query(&mut self, query: Query) -> Result<QueryAnswer> {
         self.send_request(&AdminRequest::RunQuery(query))
     }
@@ -74,9 +82,7 @@ impl AdminClient {
     }
 
     pub(super) fn send_request<T: DeserializeOwned>(&mut self, request: &AdminRequest) -> Result<T> {
-        let response: Result<T, String> = write_message(&self.0, request)
-            .and_then(|()| read_message(&self.0))
-            .context("the server did not answer; check that it is still running, then repeat the command")?;
-        response.map_err(anyhow::Error::msg)
+        let response = write_message(&self.0, request).and_then(|()| read_message(&self.0));
+        response.map_err(|error| AdminError::Disconnected { cause: error.to_string() })?
     }
 }

@@ -1,12 +1,13 @@
 //! The admin requests of a forced recovery.
 
-use anyhow::Result;
 use pallas_server_core::ServerStatus;
+use pallas_server_core::local_copy::LocalValue;
 use pallas_wire::forced_recovery::{RecoveryOrder, RecoveryRequest};
 
 use super::AdminClient;
+use super::error::Result;
 use super::message::AdminRequest;
-use crate::runtime::ServerHandle;
+use crate::handle::ServerHandle;
 
 impl AdminClient {
     pub fn get_status(&mut self) -> Result<ServerStatus> {
@@ -24,8 +25,13 @@ impl AdminClient {
     }
 }
 
-pub(super) async fn create_request(handle: &ServerHandle) -> Result<RecoveryRequest> {
-    Ok(handle.call(|server, _| server.create_recovery_request()).await??)
+/// `local_values` may come from a seed directory that was plugged in after the server's start.
+pub(super) async fn create_request(handle: &ServerHandle, local_values: Vec<LocalValue>) -> Result<RecoveryRequest> {
+    let request = handle.call(|server, _| {
+        local_values.into_iter().for_each(|local| server.add_local_value(local));
+        server.create_recovery_request()
+    });
+    Ok(request.await??)
 }
 
 pub(super) async fn apply_order(handle: &ServerHandle, order: RecoveryOrder) -> Result<()> {

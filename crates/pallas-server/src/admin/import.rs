@@ -3,13 +3,13 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
 use pallas_codec::entry::WritePosition;
 use pallas_server_core::merge_policy::MergePolicy;
 use pallas_wire::record::is_portable_collection;
 use pallas_wire::write::AdmittedWrite;
 use parking_lot::Mutex;
 
+use super::error::{AdminError, Result};
 use crate::archive::{ArchiveExecutor, ImportSession};
 use crate::store::{RecordStore, SegmentLayout};
 
@@ -55,7 +55,9 @@ impl Importer {
         let load = self.open_load(current_load.take())?;
         for change in writes.iter().flat_map(|admitted| &admitted.write.changes) {
             let collection = &change.key.collection;
-            ensure!(is_portable_collection(collection), "collection name {collection:?} is reserved");
+            if !is_portable_collection(collection) {
+                return Err(AdminError::ReservedCollection(collection.clone()));
+            }
         }
         self.store.stage_writes(writes)?;
         *current_load = Some(load);

@@ -1,6 +1,7 @@
 //! The admin socket: a Unix socket in the owner-only data directory, through which commands reach a running server.
 
 mod client;
+mod error;
 mod forced_recovery;
 mod import;
 mod message;
@@ -11,4 +12,6 @@ mod socket;
 
 pub use crate::store::SegmentLayout;
 pub use client::AdminClient;
+pub use error::AdminError;
+pub use reads::ExportSource;
 pub(crate) use service::AdminService;

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use pallas_server_core::archive::status::HolderStatus;
 use pallas_wire::identity::Revocation;
 
-use crate::runtime::ServerHandle;
+use super::error::{AdminError, Result};
+use crate::handle::ServerHandle;
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -34,8 +34,5 @@ pub(super) async fn revoke_key(handle: &ServerHandle, revocation: Revocation) ->
         tracing::info!(key, "revoked a key");
         Ok(())
     };
-    tokio::time::timeout(COMMIT_TIMEOUT, wait_for_commit).await.ok().context(
-        "the server blocks the key, but too few devices are online to make that survive a restart; repeat the command \
-         when the server is serving",
-    )?
+    tokio::time::timeout(COMMIT_TIMEOUT, wait_for_commit).await.map_err(|_| AdminError::RevocationTimeout)?
 }

@@ -5,10 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{io, thread};
 
-use anyhow::Result;
 use pallas_server_core::merge_policy::MergePolicy;
 use serde::Serialize;
 
+use super::error::Result;
 use super::forced_recovery::{apply_order, create_request};
 use super::import::{IDLE_TIMEOUT, Importer};
 use super::message::{AdminRequest, read_message, write_message};
@@ -16,13 +16,15 @@ use super::reads::StoreReader;
 use super::revocation;
 use super::socket::bind_socket;
 use crate::archive::ArchiveExecutor;
-use crate::runtime::ServerHandle;
+use crate::copy::CopyWriter;
+use crate::handle::ServerHandle;
 use crate::store::RecordStore;
 
 #[derive(Clone)]
 pub(crate) struct AdminService {
     importer: Importer,
     archive: ArchiveExecutor,
+    copy: CopyWriter,
     server: ServerHandle,
     runtime: tokio::runtime::Handle,
     reader: StoreReader,
@@ -32,13 +34,15 @@ impl AdminService {
     pub fn new(
         store: Arc<RecordStore>,
         archive: ArchiveExecutor,
+        copy: CopyWriter,
         merge_policy: MergePolicy,
         server: ServerHandle,
     ) -> Self {
         Self {
-            reader: StoreReader::new(store.clone(), server.clone()),
+            reader: StoreReader::new(store.clone(), copy.clone(), server.clone()),
             importer: Importer::new(store, archive.clone(), merge_policy),
             archive,
+            copy,
             server,
             runtime: tokio::runtime::Handle::current(),
         }
@@ -48,7 +52,7 @@ impl AdminService {
         let listener = bind_socket(data_directory)?;
         thread::Builder::new().name("admin".into()).spawn(move || {
             for stream in listener.incoming().flatten() {
-                let service = self.clone();
+                let mut service = self.clone();
                 thread::spawn(move || {
                     let Err(error) = service.serve_client(&stream);
                     tracing::debug!(%error, "an admin connection ended");
@@ -58,7 +62,7 @@ impl AdminService {
         Ok(())
     }
 
-    fn serve_client(&self, stream: &UnixStream) -> Result<std::convert::Infallible> {
+    fn serve_client(&mut self, stream: &UnixStream) -> io::Result<std::convert::Infallible> {
         let mut bulk_load = None;
         loop {
             // An open bulk load blocks live writes, so a stalled client must not keep it.
@@ -74,14 +78,19 @@ impl AdminService {
                     send_response(stream, self.importer.stage_writes(&mut bulk_load, writes))
                 }
                 AdminRequest::CommitStagedWrites(layout) => {
-                    send_response(stream, self.importer.commit_staged_writes(bulk_load.take(), layout))
+                    let result = self.importer.commit_staged_writes(bulk_load.take(), layout);
+                    // No batch holds these writes, so the server's disk has them only with the new register value.
+                    self.copy.flush();
+                    send_response(stream, result)
                 }
                 AdminRequest::RunQuery(query) => {
-                    send_response(stream, self.reader.read_while_serving(|store| store.run_query(&query, &[])))
+                    send_response(stream, self.reader.read_store(|store| store.run_query(&query, &[])))
                 }
                 AdminRequest::HashRecords(keys) => {
-                    send_response(stream, self.reader.read_while_serving(|store| store.hash_records(&keys)))
+                    send_response(stream, self.reader.read_store(|store| store.hash_records(&keys)))
                 }
+                AdminRequest::BeginExport => send_response(stream, self.reader.begin_export()),
+                AdminRequest::TakeCopySnapshot => send_response(stream, self.copy.take_snapshot().map_err(Into::into)),
                 AdminRequest::CheckReadiness => {
                     send_response(stream, self.archive.check_readiness().map_err(Into::into))
                 }
@@ -89,9 +98,10 @@ impl AdminService {
                 AdminRequest::GetStatus => {
                     send_response(stream, self.runtime.block_on(self.server.get_status()).map_err(Into::into))
                 }
-                AdminRequest::CreateRecoveryRequest => {
-                    send_response(stream, self.runtime.block_on(create_request(&self.server)))
-                }
+                AdminRequest::CreateRecoveryRequest => send_response(
+                    stream,
+                    self.runtime.block_on(create_request(&self.server, self.copy.list_local_values())),
+                ),
                 AdminRequest::ForceRecovery(order) => {
                     send_response(stream, self.runtime.block_on(apply_order(&self.server, *order)))
                 }
@@ -100,6 +110,6 @@ impl AdminService {
     }
 }
 
-fn send_response(stream: &UnixStream, result: Result<impl Serialize>) -> Result<()> {
-    write_message(stream, &result.map_err(|error| format!("{error:#}")))
+fn send_response(stream: &UnixStream, result: Result<impl Serialize>) -> io::Result<()> {
+    write_message(stream, &result)
 }

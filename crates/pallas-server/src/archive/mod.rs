@@ -6,11 +6,13 @@ mod scratch;
 mod stripe_files;
 mod workspace;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use pallas_codec::cipher::DataKey;
+use pallas_codec::hash::Hash;
 use pallas_server_core::archive::worker::run_work;
 use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, JobId, Work, Workspace};
 use parking_lot::Mutex;
@@ -20,6 +22,7 @@ pub use self::requests::ImportSession;
 use self::requests::PendingRequests;
 use self::salvage::SalvageWorkspace;
 use self::scratch::ScratchWorkspace;
+pub(crate) use self::stripe_files::{FileId, StripeFiles};
 use self::workspace::DiskWorkspace;
 use crate::store::{Priority, RecordStore};
 
@@ -43,6 +46,8 @@ struct SharedState {
     /// Has one thread, so all work of a drill or of salvage runs in order.
     drill_pool: ThreadPool,
     requests: Mutex<PendingRequests>,
+    /// Returns the stripes of the stored register values, which are never deleted (rule C2).
+    list_retained_stripes: Box<dyn Fn() -> BTreeSet<Hash> + Send + Sync>,
     on_event: Box<dyn Fn(ArchiveEvent) + Send + Sync>,
 }
 
@@ -52,6 +57,7 @@ impl ArchiveExecutor {
         seed_directory: Option<&Path>,
         data_key: DataKey,
         store: Arc<RecordStore>,
+        list_retained_stripes: impl Fn() -> BTreeSet<Hash> + Send + Sync + 'static,
         on_event: impl Fn(ArchiveEvent) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         // One thread more than there are cores keeps them busy during an fsync.
@@ -59,9 +65,9 @@ impl ArchiveExecutor {
         Ok(Self(Arc::new(SharedState {
             data_key,
             scratch: Mutex::new(ScratchWorkspace::new(data_directory.join("drill"), store.clone())?),
-            salvage: Mutex::new(SalvageWorkspace::new(data_directory)),
+            salvage: Mutex::new(SalvageWorkspace::new(data_directory, seed_directory)),
             live: DiskWorkspace {
-                seed_directory: seed_directory.map(Arc::from),
+                seed_directories: seed_directory.into_iter().map(Arc::from).collect(),
                 ..DiskWorkspace::open(data_directory, store)?
             },
             ordered_pool: Priority::Normal.create_pool("install", 1)?,
@@ -69,6 +75,7 @@ impl ArchiveExecutor {
             ingest_pool: Priority::Normal.create_pool("ingest", ingest_thread_count)?,
             drill_pool: Priority::Background.create_pool("drill", 1)?,
             requests: Mutex::default(),
+            list_retained_stripes: Box::new(list_retained_stripes),
             on_event: Box::new(on_event),
         })))
     }
@@ -81,7 +88,7 @@ impl ArchiveExecutor {
         }
     }
 
-    fn start_work(&self, job: JobId, workspace: Workspace, work: Work) {
+    fn start_work(&self, job: JobId, workspace: Workspace, mut work: Work) {
         let pool = match &work {
             _ if workspace != Workspace::Live => Some(&self.0.drill_pool),
             Work::PlanReplay(_) => Some(&self.0.ingest_pool),
@@ -93,6 +100,9 @@ impl ArchiveExecutor {
         };
         let state = self.0.clone();
         let task = move || {
+            if let Work::RetainStripes(hashes) = &mut work {
+                hashes.extend((state.list_retained_stripes)());
+            }
             let result = match workspace {
                 Workspace::Live => run_work(&mut state.live.clone(), &state.data_key, work),
                 Workspace::Salvage => state.salvage.lock().run_work(&state.data_key, work),

@@ -14,12 +14,14 @@ use crate::store::RecordStore;
 /// Its stripe files outlast a restart, because the holders of one stripe may return on different days.
 pub(super) struct SalvageWorkspace {
     data_directory: Arc<Path>,
+    seed_directories: Vec<Arc<Path>>,
     workspace: Option<DiskWorkspace>,
 }
 
 impl SalvageWorkspace {
-    pub fn new(data_directory: &Path) -> Self {
-        Self { data_directory: data_directory.into(), workspace: None }
+    pub fn new(data_directory: &Path, seed_directory: Option<&Path>) -> Self {
+        let seed_directories = [data_directory].into_iter().chain(seed_directory).map(Arc::from).collect();
+        Self { data_directory: data_directory.into(), seed_directories, workspace: None }
     }
 
     pub fn run_work(&mut self, data_key: &DataKey, work: Work) -> WorkResult {
@@ -34,7 +36,7 @@ impl SalvageWorkspace {
             (_, slot) => {
                 let store = Arc::new(RecordStore::open(directory.join("records"), data_key)?);
                 let workspace = DiskWorkspace::open(&directory, store).map_err(WorkError::from_cause)?;
-                slot.insert(DiskWorkspace { seed_directory: Some(self.data_directory.clone()), ..workspace })
+                slot.insert(DiskWorkspace { seed_directories: self.seed_directories.clone(), ..workspace })
             }
         };
         run_work(workspace, data_key, work)

@@ -1,6 +1,6 @@
 //! The server's local copies of stripes, and the fragments of stripes that it is still pulling.
 //!
-//! Safety does not depend on these files: each is verified when it is read, and the devices can supply it again.
+//! Each file is verified when it is read. A backup has a directory of the same form.
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
@@ -9,14 +9,15 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use hex::FromHex;
 use pallas_codec::hash::Hash;
+use pallas_net::files::remove_temporary_files;
 use pallas_server_core::archive::LocalInventory;
-use pallas_wire::stripe::FragmentId;
+use pallas_wire::stripe::{FragmentId, verify_stripe};
 use tempfile::NamedTempFile;
 
 const DIRECTORY_NAME: &str = "stripes";
 
 #[derive(Clone, Copy)]
-pub(super) enum FileId {
+pub(crate) enum FileId {
     Stripe(Hash),
     Fragment(FragmentId),
 }
@@ -45,7 +46,7 @@ impl FileId {
 }
 
 #[derive(Clone)]
-pub(super) struct StripeFiles {
+pub(crate) struct StripeFiles {
     directory: PathBuf,
 }
 
@@ -54,9 +55,8 @@ impl StripeFiles {
     pub fn open(parent: &Path) -> io::Result<Self> {
         let directory = parent.join(DIRECTORY_NAME);
         std::fs::create_dir_all(&directory)?;
-        let files = Self { directory };
-        files.remove_files(|id| id.is_none())?;
-        Ok(files)
+        remove_temporary_files(&directory).map_err(|error| error.cause)?;
+        Ok(Self { directory })
     }
 
     /// Opens a copy of another server's data directory, or of only its stripe directory, without changing it.
@@ -67,7 +67,7 @@ impl StripeFiles {
 
     /// Returns the stripe only if it has this hash.
     pub fn read_verified_stripe(&self, hash: Hash) -> Option<Bytes> {
-        self.read_file(FileId::Stripe(hash)).filter(|stripe| Hash::compute(stripe) == hash)
+        verify_stripe(hash, self.read_file(FileId::Stripe(hash))?)
     }
 
     pub fn list_inventory(&self) -> io::Result<LocalInventory> {
@@ -95,6 +95,11 @@ impl StripeFiles {
         }
         file.persist(self.directory.join(id.format_name()))?;
         Ok(())
+    }
+
+    /// Makes the names of all written files durable.
+    pub fn sync_directory(&self) -> io::Result<()> {
+        std::fs::File::open(&self.directory)?.sync_all()
     }
 
     /// Deletes all other stripes and all fragments.

@@ -17,8 +17,8 @@ use crate::store::{BuiltStripe, PositionRange, RecordStore, StoreError};
 #[derive(Clone)]
 pub(super) struct DiskWorkspace {
     pub files: StripeFiles,
-    /// Resolved at each use, because its disk may be plugged in later.
-    pub seed_directory: Option<Arc<Path>>,
+    /// Resolved at each use, because a disk may be plugged in later.
+    pub seed_directories: Vec<Arc<Path>>,
     pub store: Arc<RecordStore>,
 }
 
@@ -27,14 +27,14 @@ impl DiskWorkspace {
         let files = StripeFiles::open(directory)?;
         let source = files.clone();
         store.set_stripe_source(move |hash| source.read_verified_stripe(hash));
-        Ok(Self { files, seed_directory: None, store })
+        Ok(Self { files, seed_directories: Vec::new(), store })
     }
 }
 
 impl WorkspaceIo for DiskWorkspace {
     fn list_inventory(&self) -> WorkResult<LocalInventory> {
         let mut inventory = self.files.list_inventory().map_err(WorkError::from_cause)?;
-        if let Some(directory) = &self.seed_directory {
+        for directory in &self.seed_directories {
             match StripeFiles::open_seed(directory).list_inventory() {
                 Ok(seed) => {
                     let stripe_count = seed.stripes.len();
@@ -48,11 +48,11 @@ impl WorkspaceIo for DiskWorkspace {
     }
 
     fn read_stripe(&self, hash: Hash) -> Option<Bytes> {
-        self.files.read_file(FileId::Stripe(hash)).or_else(|| {
-            let stripe = StripeFiles::open_seed(self.seed_directory.as_ref()?).read_verified_stripe(hash)?;
-            self.files.write_file(FileId::Stripe(hash), &stripe).ok()?;
-            Some(stripe)
-        })
+        self.files.read_file(FileId::Stripe(hash))
+    }
+
+    fn read_seed_stripe(&self, hash: Hash) -> Option<Bytes> {
+        self.seed_directories.iter().find_map(|directory| StripeFiles::open_seed(directory).read_verified_stripe(hash))
     }
 
     fn write_stripe(&mut self, hash: Hash, stripe: Bytes) -> WorkResult<()> {

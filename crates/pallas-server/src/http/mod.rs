@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
 pub(crate) use self::source::StatusSource;
-use crate::runtime::ServerStopped;
+use crate::handle::ServerStopped;
 
 /// Each request runs on the event loop, so one client address must not send an unlimited number per second.
 const MAX_REQUEST_RATE: u32 = 200;

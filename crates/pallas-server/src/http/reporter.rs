@@ -7,7 +7,7 @@ use pallas_net::document::Document;
 use reqwest::{Client, Url};
 
 use super::StatusSource;
-use crate::runtime::ServerStopped;
+use crate::handle::ServerStopped;
 
 /// A change of state or level is reported within this time.
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);

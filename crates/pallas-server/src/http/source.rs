@@ -8,7 +8,8 @@ use pallas_net::{Credential, Endpoint};
 use pallas_status::report::{SignedReport, SiteReport};
 use pallas_status::server::{DEFAULT_DEVICE_ROWS, ServerOverview, ServerSnapshot};
 
-use crate::runtime::{ServerHandle, ServerStopped};
+use crate::copy::backup_schedule::BackupSchedule;
+use crate::handle::{ServerHandle, ServerStopped};
 
 /// However many devices ask, the event loop builds one snapshot for them in this time.
 const SNAPSHOT_CACHE_DURATION: Duration = Duration::from_millis(500);
@@ -18,12 +19,14 @@ pub(crate) struct StatusSource {
     pub handle: ServerHandle,
     pub endpoint: Endpoint,
     pub credential: Arc<Credential>,
+    pub backup: BackupSchedule,
 }
 
 impl StatusSource {
     pub async fn get_overview(&self) -> Result<ServerOverview, ServerStopped> {
         let (status, refusal) = (self.handle.get_status().await?, self.endpoint.get_statistics().last_refusal);
-        Ok(ServerOverview::new(&self.credential.site().name, self.credential.name(), status, refusal))
+        Ok(ServerOverview::new(&self.credential.site().name, self.credential.name(), status, refusal)
+            .with_backup(self.backup.get_status()))
     }
 
     pub async fn get_snapshot(&self, max_device_rows: usize) -> Result<ServerSnapshot, ServerStopped> {

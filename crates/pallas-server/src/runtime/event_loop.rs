@@ -9,12 +9,12 @@ use pallas_wire::message::{DeviceMessage, ServerBody, ServerMessage};
 use pallas_wire::time::Instant;
 use tokio::sync::mpsc;
 
-use super::batch_log::{BatchLog, BatchLogCommand};
 use super::genesis_file::GenesisFile;
-use super::handle::Call;
-use super::run_timed_step;
 use super::store_worker::StoreWorker;
 use crate::archive::ArchiveExecutor;
+use crate::copy::{CopyCommand, CopyWriter};
+use crate::handle::Call;
+use crate::timing::run_timed_step;
 
 const LARGE_ANSWER_BYTES: usize = 16 << 10;
 
@@ -30,7 +30,7 @@ pub(super) struct EventLoop {
     pub start_time: tokio::time::Instant,
     pub endpoint: Endpoint,
     pub genesis_file: GenesisFile,
-    pub batch_log: BatchLog,
+    pub copy: CopyWriter,
     pub store_worker: StoreWorker,
     pub archive: ArchiveExecutor,
 }
@@ -101,10 +101,10 @@ impl EventLoop {
                 self.server.handle(self.get_time(), Event::GenesisStored);
             }
             Effect::AppendBatch { position, hash, ciphertext } => {
-                self.batch_log.submit(BatchLogCommand::Append { position, hash, ciphertext });
+                self.copy.submit(CopyCommand::AppendBatch { position, hash, ciphertext });
             }
-            Effect::TrimBatches(position) => self.batch_log.submit(BatchLogCommand::Trim(position)),
-            Effect::LoadBatches => self.batch_log.submit(BatchLogCommand::Load),
+            Effect::StoreValue(local) => self.copy.submit(CopyCommand::StoreValue(local)),
+            Effect::LoadBatches => self.copy.submit(CopyCommand::LoadBatches),
             Effect::Store { epoch, effect } => self.store_worker.submit(epoch, effect),
             Effect::Archive(effect) => self.archive.execute(effect),
             Effect::Stop(reason) => return Err(reason.into()),

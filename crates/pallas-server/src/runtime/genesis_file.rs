@@ -23,11 +23,11 @@ impl GenesisFile {
         Self { path: directory.join("genesis"), data_key }
     }
 
-    /// A damaged file reads as absent, so the server learns the genesis value from the devices, as a spare does.
+    /// A damaged or unreadable file reads as absent, so the server learns the genesis value from the devices, as a spare does.
     pub fn load(&self) -> Result<GenesisState> {
         let ciphertext = match std::fs::read(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(GenesisState::Absent),
-            result => result.map_err(FileError::wrap("read", &self.path))?,
+            result => result.unwrap_or_default(),
         };
         let Ok(encoded) = self.data_key.decrypt(ENCRYPTION_DOMAIN, &ciphertext) else {
             tracing::warn!(path = %self.path.display(), "ignoring a damaged genesis file");

@@ -1,9 +1,7 @@
 //! Drives the protocol's [`Server`] state machine with real sockets, disks and time.
 
-mod batch_log;
 mod event_loop;
 mod genesis_file;
-mod handle;
 mod store_worker;
 
 use std::net::SocketAddr;
@@ -18,26 +16,27 @@ use pallas_wire::identity::Role;
 use pallas_wire::time::Instant;
 use tokio::sync::mpsc;
 
-use self::batch_log::BatchLog;
 use self::event_loop::{EventLoop, Inputs};
 use self::genesis_file::GenesisFile;
-pub use self::handle::{ServerHandle, ServerStopped};
 use self::store_worker::StoreWorker;
 use crate::admin::AdminService;
 use crate::archive::ArchiveExecutor;
+use crate::copy::CopyWriter;
+use crate::copy::backup_schedule::BackupSchedule;
+use crate::handle::ServerHandle;
 use crate::http::StatusSource;
 use crate::store::RecordStore;
 
 /// The version of the layout of a server's data directory.
 const DIRECTORY_FORMAT_VERSION: u32 = 1;
 
-const SLOW_STEP_DURATION: std::time::Duration = std::time::Duration::from_millis(30);
-
 pub struct ServerOptions {
     pub credential: Credential,
     pub data_directory: PathBuf,
-    /// Holds stripes of another server, which a restore takes instead of pulling them.
+    /// A backup or another server's data directory, which a restore uses like the server's own.
     pub seed_directory: Option<PathBuf>,
+    /// Where to keep a current backup.
+    pub backup_directory: Option<PathBuf>,
     pub network: ServerNetworkOptions,
     pub http_address: SocketAddr,
     /// Where to send signed site reports.
@@ -55,16 +54,6 @@ impl CompletionSender {
         // The receiver is gone only while the process shuts down.
         let _ = self.0.send(event);
     }
-}
-
-/// Runs a step that every write waits for, and logs it if it is slow.
-fn run_timed_step<T>(step: &str, run: impl FnOnce() -> T) -> T {
-    let start_time = std::time::Instant::now();
-    let (result, duration) = (run(), start_time.elapsed());
-    if duration >= SLOW_STEP_DURATION {
-        tracing::debug!(step, ?duration, "a step of the write path was slow");
-    }
-    result
 }
 
 /// Marks `data_directory` as that of the site's first server, and the credential as used (rule I3).
@@ -89,6 +78,7 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
         credential,
         data_directory,
         seed_directory,
+        backup_directory,
         network,
         http_address,
         report_url,
@@ -111,33 +101,44 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
     let sender = CompletionSender(sender);
     let store = Arc::new(RecordStore::open(directory.join("records"), data_key)?);
     let store_worker = StoreWorker::start(store.clone(), sender.clone())?;
-    let batch_log = BatchLog::start(directory.join("batches"), sender.clone())?;
+    let copy_sender = sender.clone();
+    let copy =
+        CopyWriter::start(directory.path(), seed_directory.clone(), data_key, move |event| copy_sender.send(event))?;
+    let mut server = Server::new(Instant::default(), config);
+    copy.list_local_values().into_iter().for_each(|local| server.add_local_value(local));
+    let retaining_copy = copy.clone();
     let on_archive_event = move |event| sender.send(Event::Archive(event));
     let archive = ArchiveExecutor::new(
         directory.path(),
         seed_directory.as_deref(),
         data_key.clone(),
         store.clone(),
+        move || retaining_copy.list_retained_stripes(),
         on_archive_event,
     )?;
 
     let (endpoint, network_events) = pallas_net::start_server(&credential, network)?;
     let (handle, calls) = ServerHandle::create();
-    let source =
-        StatusSource { handle: handle.clone(), endpoint: endpoint.clone(), credential: credential.clone().into() };
+    let backup = BackupSchedule::start(copy.clone(), backup_directory)?;
+    let source = StatusSource {
+        handle: handle.clone(),
+        endpoint: endpoint.clone(),
+        credential: credential.clone().into(),
+        backup,
+    };
     let http_address = crate::http::start_services(source, http_address, report_url).await?;
     DataDirectory::record_http_address(directory.path(), http_address);
-    AdminService::new(store, archive.clone(), merge_policy, handle)
+    AdminService::new(store, archive.clone(), copy.clone(), merge_policy, handle)
         .start_listener(directory.path())
         .with_context(|| format!("cannot create the admin socket in {}", data_directory.display()))?;
     tracing::info!(site = %credential.site().name, name = credential.name(), %http_address, "server started");
 
     let event_loop = EventLoop {
-        server: Server::new(Instant::default(), config),
+        server,
         start_time: tokio::time::Instant::now(),
         endpoint: endpoint.clone(),
         genesis_file,
-        batch_log,
+        copy,
         store_worker,
         archive,
     };

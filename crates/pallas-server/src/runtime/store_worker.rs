@@ -13,8 +13,9 @@ use pallas_wire::ids::Epoch;
 use pallas_wire::query::Query;
 use rayon::ThreadPool;
 
-use super::{CompletionSender, run_timed_step};
+use super::CompletionSender;
 use crate::store::{Priority, RecordStore, StoreError};
+use crate::timing::run_timed_step;
 
 /// Point reads mostly wait for the disk, so they have more threads than a small server has cores.
 const POINT_READ_THREAD_COUNT: usize = 4;

@@ -25,7 +25,7 @@ pub struct Certificate {
     signature: Signature,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CertificateError {
     #[error("the certificate chain is empty")]
     EmptyChain,

@@ -44,7 +44,7 @@ impl CheckArguments {
 
     fn run_request<Report: Serialize>(
         self,
-        send_request: fn(&mut AdminClient) -> anyhow::Result<Report>,
+        send_request: fn(&mut AdminClient) -> Result<Report, pallas_server::admin::AdminError>,
         print_report: fn(&Report),
         get_exit_code: fn(&Report) -> i32,
     ) -> ! {

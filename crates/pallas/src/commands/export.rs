@@ -1,4 +1,4 @@
-//! `pallas export`: writing the records or the history of a running server to a file.
+//! `pallas export`: writing the records or the history of a server or a backup to a file.
 
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -7,22 +7,31 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pallas_codec::entry::{LogEntry, WritePosition};
-use pallas_server::admin::AdminClient;
 use pallas_wire::query::ChangeFilter;
 use pallas_wire::record::{CHUNK_COLLECTION, is_reserved_collection};
 
 use crate::export::Format;
 use crate::export::line::ExportLine;
 use crate::export::snapshot::{Scope, Snapshot};
+use crate::export::source::Source;
 use crate::export::table::{Columns, HISTORY_COLUMNS, MAX_COLUMN_COUNT, format_history_row};
 
 const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Args, Debug)]
 pub struct ExportCommand {
-    /// Data directory of the running server
+    /// Data directory of the running server. With --offline, that of a stopped server, or a backup
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
+    /// Read the directory itself, with no server and no device, and change nothing in it. It needs space in TMPDIR
+    #[arg(long, requires = "credential")]
+    offline: bool,
+    /// Any server credential of the site, whose key decrypts the directory
+    #[arg(long, value_name = "FILE", requires = "offline")]
+    credential: Option<PathBuf>,
+    /// Export what is readable although the directory is damaged or lacks sealed writes
+    #[arg(long)]
+    allow_incomplete: bool,
     /// File to write. It appears only when it is complete [default: standard output]
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -45,7 +54,7 @@ pub struct ExportCommand {
 
 impl ExportCommand {
     pub fn run(self) -> Result<()> {
-        let mut snapshot = Snapshot::open(AdminClient::connect(&self.data_dir)?, self.as_of)?;
+        let mut snapshot = Snapshot::open(self.open_source()?, self.as_of)?;
         let mut write_content = |output: &mut dyn Write| self.write_export(&mut snapshot, output);
         let result = match self.output.as_deref().filter(|path| *path != "-") {
             Some(path) => {
@@ -62,6 +71,26 @@ impl ExportCommand {
             }
         }
         Ok(())
+    }
+
+    fn open_source(&self) -> Result<Source> {
+        let source = match &self.credential {
+            Some(credential_path) => Source::open_directory(&self.data_dir, credential_path)?,
+            None => Source::connect(&self.data_dir)?,
+        };
+        if let gaps @ [_, ..] = source.list_gaps() {
+            let causes = Vec::from_iter(gaps.iter().map(ToString::to_string)).join(", and ");
+            let message = format!("the copy in {} is incomplete: {causes}", self.data_dir.display());
+            ensure!(self.allow_incomplete, "{message}; use another copy, or pass --allow-incomplete");
+            eprintln!("warning: {message}; records may be missing or outdated");
+        }
+        if source.lacks_quorum() {
+            eprintln!(
+                "warning: this server has no quorum; the export is from its own disk, and lacks any later write that \
+                 another server has saved"
+            );
+        }
+        Ok(source)
     }
 
     /// Returns the number of rows.

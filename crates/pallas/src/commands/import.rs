@@ -169,7 +169,7 @@ impl ImportCommand {
             let (sender, chunks) = mpsc::sync_channel(PARSED_CHUNK_COUNT);
             let mut results = std::iter::from_fn(|| source.read_writes().transpose());
             scope.spawn(move || results.try_for_each(|result| sender.send(result)));
-            chunks.into_iter().try_for_each(|writes| client.stage_writes(writes?))
+            chunks.into_iter().try_for_each(|writes| anyhow::Ok(client.stage_writes(writes?)?))
         })?;
         let remaining_raw_bytes = self.expected_bytes.as_u64().saturating_sub(source.consumed_bytes);
         let sealed_position = client.commit_staged_writes(SegmentLayout::Merged { remaining_raw_bytes })?;

@@ -1,6 +1,7 @@
 //! The subcommands, one module each.
 
 mod authority;
+mod backup;
 mod check;
 mod credential;
 mod device;
@@ -34,8 +35,10 @@ pub enum Command {
     Check(check::CheckArguments),
     /// Restore the site from its devices into scratch space, and compare the result with the server's data
     Drill(check::CheckArguments),
-    /// Write the records or the history of a running server as NDJSON or CSV
+    /// Write the records or the history of a server or a backup as NDJSON or CSV
     Export(export::ExportCommand),
+    /// Write or verify an encrypted, incremental backup, from which a site that is lost whole can continue
+    Backup(backup::BackupCommand),
     /// Force a recovery when devices that a spare needs are gone for good. An ordinary rebuild needs only `serve`
     #[command(subcommand)]
     Restore(restore::RestoreCommand),
@@ -80,6 +83,7 @@ impl Command {
             Self::Check(arguments) => arguments.run_check(),
             Self::Drill(arguments) => arguments.run_drill(),
             Self::Export(command) => command.run(),
+            Self::Backup(command) => command.run(),
             Self::Restore(command) => command.run(),
             Self::Fleet(command) => command.run(),
             Self::Site(command) => command.run(),

@@ -25,9 +25,12 @@ pub struct ServeCommand {
     /// Directory for the server's data. The server fetches whatever it lacks from the devices
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
-    /// Copy of a server's data directory, such as a USB disk. Stripes with the right hash are taken from it
+    /// Backup or copy of a server's data directory. A rebuild or a forced recovery takes what it can from it
     #[arg(long, value_name = "DIR")]
     seed_dir: Option<PathBuf>,
+    /// Keep a current backup in this directory, such as one on a USB disk. Its parent must exist
+    #[arg(long, value_name = "DIR")]
+    backup_dir: Option<PathBuf>,
     /// TCP address of the status interface
     #[arg(long, value_name = "ADDR", default_value = DEFAULT_HTTP_ADDRESS)]
     http: SocketAddr,
@@ -76,6 +79,7 @@ impl ServeCommand {
             credential: Credential::load(&self.credential, Role::Server)?,
             data_directory: self.data_dir,
             seed_directory: self.seed_dir,
+            backup_directory: self.backup_dir,
             network: self.network.into(),
             http_address: self.http,
             report_url: self.report_url,

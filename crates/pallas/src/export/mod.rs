@@ -2,6 +2,7 @@
 
 pub mod line;
 pub mod snapshot;
+pub mod source;
 pub mod table;
 
 use std::path::Path;

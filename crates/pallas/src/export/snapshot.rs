@@ -1,27 +1,28 @@
-//! Reads the records or the history of a running server, as they were at one position.
+//! Reads the records or the history of a site, as they were at one position.
 
 use anyhow::{Result, bail, ensure};
 use pallas_codec::entry::{LogEntry, WritePosition};
-use pallas_server::admin::AdminClient;
 use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Page, Query, QueryResult, Record};
 use pallas_wire::record::{
     ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, is_portable_collection, is_reserved_collection,
 };
 
+use super::source::Source;
+
 /// A collection and an id prefix.
 pub type Scope = (String, String);
 
 pub struct Snapshot {
-    client: AdminClient,
+    source: Source,
     pub position: WritePosition,
 }
 
 /// Passes each item of all pages of `$query`, an expression of the cursor `$after`, to `$visit_item`.
 macro_rules! visit_pages {
-    ($client:expr, $variant:ident, |$after:ident| $query:expr, |$item:ident| $visit_item:expr) => {{
+    ($source:expr, $variant:ident, |$after:ident| $query:expr, |$item:ident| $visit_item:expr) => {{
         let mut $after = None;
         loop {
-            let QueryResult::$variant(Page { items, next }) = $client.run_query($query)?.result? else {
+            let QueryResult::$variant(Page { items, next }) = $source.run_query($query)?.result? else {
                 bail!("the server's answer does not match the query");
             };
             for $item in items {
@@ -37,17 +38,17 @@ macro_rules! visit_pages {
 
 impl Snapshot {
     /// Fixes the position at `as_of`, or else at the last saved write.
-    pub fn open(mut client: AdminClient, as_of: Option<u64>) -> Result<Self> {
-        let WritePosition(saved) = client.run_query(Query::Position)?.position;
+    pub fn open(mut source: Source, as_of: Option<u64>) -> Result<Self> {
+        let WritePosition(saved) = source.run_query(Query::Position)?.position;
         let position = as_of.unwrap_or(saved);
         ensure!(position <= saved, "--as-of {position} is beyond the last saved position, {saved}");
-        Ok(Self { client, position: WritePosition(position) })
+        Ok(Self { source, position: WritePosition(position) })
     }
 
     /// Returns the scopes of `collections` and their attachments, or of the whole site if `collections` is empty.
     pub fn list_scopes(&mut self, collections: &[String]) -> Result<Vec<Scope>> {
         let mut existing = Vec::new();
-        visit_pages!(self.client, Collections, |after| Query::Collections { after, limit: MAX_PAGE_ITEMS }, |name| {
+        visit_pages!(self.source, Collections, |after| Query::Collections { after, limit: MAX_PAGE_ITEMS }, |name| {
             existing.push(name)
         });
         existing.retain(|name| is_portable_collection(name));
@@ -77,7 +78,7 @@ impl Snapshot {
         let (limit, as_of) = (MAX_PAGE_ITEMS, Some(self.position));
         for (collection, prefix) in scopes {
             visit_pages!(
-                self.client,
+                self.source,
                 Records,
                 |after| Query::List { collection: collection.clone(), prefix: prefix.clone(), after, limit, as_of },
                 |record| visit(collection, &record)?
@@ -94,7 +95,7 @@ impl Snapshot {
         mut visit: impl FnMut(&LogEntry) -> Result<()>,
     ) -> Result<()> {
         visit_pages!(
-            self.client,
+            self.source,
             Entries,
             |after| Query::Changes { filter: filter.clone(), after: after.unwrap_or(start), limit: MAX_PAGE_ITEMS },
             |entry| if entry.position > self.position {

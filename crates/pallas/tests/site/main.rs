@@ -3,6 +3,7 @@
 mod bad_input;
 mod branches;
 mod compatibility;
+mod copies;
 mod device_damage;
 mod device_faults;
 mod device_library;

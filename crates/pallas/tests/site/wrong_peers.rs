@@ -110,6 +110,7 @@ fn spare_that_is_too_old_for_the_history_says_so_and_claims_no_epoch() {
             http_address: server.http_address,
             report_url: None,
             seed_directory: None,
+            backup_directory: None,
             archive: ArchiveConfig { format_version: 99, ..ArchiveConfig::default() },
         };
         let runtime = tokio::runtime::Runtime::new().unwrap();

@@ -60,6 +60,8 @@ pub(super) struct SessionState {
     is_revoked: bool,
     /// The space for fragments of new batches that the device last reported.
     tail_free_bytes: u64,
+    /// Whether the device counts as lost until it connects.
+    is_given_up: bool,
     /// When `is_online` last changed, or the epoch started.
     pub changed_at: Instant,
     /// The number of consecutive sessions, up to the last, that were shorter than [`MIN_SESSION`].
@@ -204,6 +206,7 @@ impl Presence {
         });
         self.online_count += usize::from(!device.is_online());
         device.name = name;
+        device.session.is_given_up = false;
         device.last_seen_second = self.site_second;
         (device.session.is_online, device.session.changed_at) = (true, now);
     }
@@ -250,6 +253,10 @@ impl Presence {
         self.devices.entry(holder).and_modify(|device| device.session.is_revoked = true);
     }
 
+    pub fn give_up_offline_devices(&mut self) {
+        self.devices.values_mut().for_each(|device| device.session.is_given_up = !device.is_online());
+    }
+
     pub fn record_failure(&mut self, now: Instant, holder: HolderId) {
         self.devices.entry(holder).and_modify(|device| device.session.failed_until = now + FAILURE_BACKOFF);
     }
@@ -285,7 +292,9 @@ impl Presence {
     }
 
     pub fn is_lost(&self, device: &DeviceRecord) -> bool {
-        device.is_excluded() || self.get_absence(device).as_secs() >= LOSS_SLOTS * u64::from(self.slot_seconds)
+        device.is_excluded()
+            || device.session.is_given_up
+            || self.get_absence(device).as_secs() >= LOSS_SLOTS * u64::from(self.slot_seconds)
     }
 
     pub fn get_absence(&self, device: &DeviceRecord) -> Duration {

@@ -89,7 +89,7 @@ impl ServerNode {
                 self.disk.batches.push(ciphertext);
                 Some(Event::BatchDurable(hash))
             }
-            Effect::TrimBatches(_) => None,
+            Effect::StoreValue(_) => None,
             Effect::LoadBatches => Some(Event::BatchesLoaded(self.disk.batches.clone())),
             Effect::Store { epoch, effect } => Some(Event::Store { epoch, event: self.run_store_effect(effect) }),
             Effect::Archive(ArchiveEffect::Run { job, work, .. }) => Some(Event::Archive(ArchiveEvent::Finished {

@@ -11,6 +11,7 @@ use pallas_server_core::archive::worker::{WorkResult, run_work};
 use pallas_server_core::archive::{
     ArchiveEffect, ArchiveEvent, JobId, QueryFailure, Work, WorkError, WorkOutput, Workspace,
 };
+use pallas_server_core::local_copy::{LocalValue, list_retained_stripes};
 use pallas_server_core::{Effect, Event, GenesisState, StoreEffect};
 use pallas_wire::ids::{BatchPosition, BranchId, Epoch};
 use rand::Rng;
@@ -37,6 +38,7 @@ pub(crate) struct ServerDisk {
     pub(super) genesis: GenesisState,
     batches: Vec<StoredBatch>,
     files: MemoryFiles,
+    pub(super) values: Vec<LocalValue>,
 }
 
 impl ServerDisk {
@@ -197,6 +199,10 @@ impl World {
             node.disk.batches.push(StoredBatch { position, hash, ciphertext: ciphertext.clone(), is_synced: false });
         }
         let mut end_time = environment.now + environment.draw_latency(environment.settings.max_disk_latency);
+        if matches!(effect, Effect::Archive(ArchiveEffect::Run { work: Work::RetainStripes(_), .. })) {
+            // It asks the batch log's thread for the stripes of the stored values.
+            end_time = end_time.max(process.workers.queue_end_times[Queue::BatchLog as usize]);
+        }
         if let Some(queue) = queue {
             end_time = end_time.max(process.workers.queue_end_times[queue as usize]);
             process.workers.queue_end_times[queue as usize] = end_time;
@@ -233,7 +239,10 @@ impl World {
             Effect::Archive(ArchiveEffect::Run { job, .. }) if has_failed => {
                 Event::Archive(ArchiveEvent::Finished { job, result: Err(WorkError::from_cause(FAILURE_MESSAGE)) })
             }
-            Effect::Archive(ArchiveEffect::Run { job, workspace, work }) => {
+            Effect::Archive(ArchiveEffect::Run { job, workspace, mut work }) => {
+                if let Work::RetainStripes(hashes) = &mut work {
+                    hashes.extend(list_retained_stripes(disk.values.iter().map(|local| &local.summary)));
+                }
                 let payloads = if let Work::BuildMetadata(payloads) = &work { payloads.clone() } else { Vec::new() };
                 let result = workers.run_work(&mut disk.files, workspace, work);
                 let branch = workers.job_branches[&job];
@@ -267,8 +276,16 @@ impl World {
                 disk.batches.iter_mut().filter(|batch| batch.hash == hash).for_each(|batch| batch.is_synced = true);
                 Event::BatchDurable(hash)
             }
-            Effect::TrimBatches(last) => {
-                disk.batches.retain(|batch| batch.position > last || !batch.is_synced);
+            Effect::StoreValue(local) => {
+                if local.summary.is_complete {
+                    let has_stripes =
+                        local.summary.stripes.required.iter().all(|hash| disk.files.stripes.contains_key(hash));
+                    let description = format_args!("s{index} stores a value as complete, but lacks one of its stripes");
+                    environment.require(Check::NoPartialData, has_stripes, description);
+                    disk.batches.retain(|batch| batch.position > local.summary.last_batch || !batch.is_synced);
+                }
+                disk.values.retain(|older| !local.summary.supersedes(&older.summary));
+                disk.values.push(*local);
                 return None;
             }
             Effect::LoadBatches => {

@@ -93,7 +93,8 @@ impl World {
             random_seed: environment.rng.random(),
         };
         let clock = ProcessClock::start(environment);
-        let machine = Server::new(clock.get_local_time(environment.now), config);
+        let mut machine = Server::new(clock.get_local_time(environment.now), config);
+        node.disk.values.iter().for_each(|local| machine.add_local_value(local.clone()));
         let workers = Workers::new(environment.settings.entries_per_stripe);
         node.process = Some(ServerProcess { machine, clock, workers, pending_fault: None });
         self.pass_server_event(index, Event::Timer);

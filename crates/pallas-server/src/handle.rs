@@ -6,9 +6,9 @@ use tokio::sync::{mpsc, oneshot};
 
 const MAX_QUEUED_CALLS: usize = 64;
 
-pub(super) type Call = Box<dyn FnOnce(&mut Server, Instant) + Send>;
+pub(crate) type Call = Box<dyn FnOnce(&mut Server, Instant) + Send>;
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, serde::Serialize, serde::Deserialize, thiserror::Error)]
 #[error("the server is shutting down")]
 pub struct ServerStopped;
 
@@ -16,7 +16,7 @@ pub struct ServerStopped;
 pub struct ServerHandle(mpsc::Sender<Call>);
 
 impl ServerHandle {
-    pub(super) fn create() -> (Self, mpsc::Receiver<Call>) {
+    pub(crate) fn create() -> (Self, mpsc::Receiver<Call>) {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_CALLS);
         (Self(sender), receiver)
     }

@@ -1,0 +1,67 @@
+//! Reads a manifest from local stripes alone, and lists the stripes that a copy of it consists of.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pallas_codec::cipher::DataKey;
+use pallas_codec::hash::Hash;
+use pallas_wire::stripe::{Stripe, StripeContent};
+use serde::{Deserialize, Serialize};
+
+use super::coding::decrypt_metadata;
+use super::{Archive, Manifest, SegmentListing};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StripeList {
+    /// The stripes that a restore waits for.
+    pub required: BTreeSet<Hash>,
+    /// Stripes that are kept and copied if the disk has them.
+    pub optional: BTreeSet<Hash>,
+}
+
+impl Manifest {
+    pub(super) fn list_stripes(&self) -> StripeList {
+        let required = self.iter_required_stripes().map(|stripe| stripe.hash()).collect();
+        StripeList { required, optional: self.presence_page.into_iter().collect() }
+    }
+}
+
+impl Archive {
+    /// Returns whether the disk has every required stripe of the committed manifest.
+    pub fn has_all_stripes(&self) -> bool {
+        self.is_restored() && self.manifest().is_some_and(|manifest| !manifest.has_unpublished_losses())
+    }
+
+    /// Returns the stripes of the committed manifest, if [`Self::has_all_stripes`].
+    pub fn list_local_stripes(&self) -> Option<StripeList> {
+        self.manifest().filter(|_| self.has_all_stripes()).map(Manifest::list_stripes)
+    }
+}
+
+/// The part of a sealed history that one disk can supply.
+#[derive(Debug, Default)]
+pub struct LocalManifest {
+    pub segments: Vec<SegmentListing>,
+    /// The data stripes and pages that are missing or damaged. `segments` omits them.
+    pub unreadable_stripes: BTreeSet<Hash>,
+}
+
+impl LocalManifest {
+    /// Returns `None` unless `root` is a readable root. `read_stripe` must return only verified stripes.
+    pub fn read(data_key: &DataKey, root: Hash, read_stripe: impl Fn(Hash) -> Option<Bytes>) -> Option<Self> {
+        let read_payload = |hash| decrypt_metadata(data_key, &read_stripe(hash)?).ok();
+        let stripe = Stripe { content: StripeContent { hash: root, size: 0 }, data_count: 1, locations: Vec::new() };
+        let mut manifest = Manifest::decode_root(Arc::new(stripe), &read_payload(root)?).ok()?;
+        let mut unreadable_stripes = BTreeSet::new();
+        for page in Vec::from_iter(manifest.segments.iter().filter_map(|segment| segment.page)) {
+            if read_payload(page).and_then(|payload| manifest.load_page(page, &payload).ok()).is_none() {
+                unreadable_stripes.insert(page);
+            }
+        }
+        let required = manifest.list_stripes().required;
+        unreadable_stripes.extend(required.into_iter().filter(|&hash| read_stripe(hash).is_none()));
+        manifest.remove_lost_stripes(&unreadable_stripes);
+        Some(Self { segments: manifest.list_segments(), unreadable_stripes })
+    }
+}

@@ -1,0 +1,62 @@
+//! The failures of an admin request. The server sends them to the client as they are.
+
+use std::path::PathBuf;
+
+use pallas_server_core::{AdministrationError, ServerState, archive};
+use serde::{Deserialize, Serialize};
+
+use crate::copy::CopyError;
+use crate::handle::ServerStopped;
+use crate::store::StoreError;
+
+pub(super) type Result<T> = std::result::Result<T, AdminError>;
+
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum AdminError {
+    #[error(
+        "cannot reach a server through data directory {}; start `pallas serve` on it, and run this command as the same \
+         user: {cause}", data_directory.display()
+    )]
+    Unreachable { data_directory: PathBuf, cause: String },
+    #[error("the server did not answer; check that it is still running, then repeat the command: {cause}")]
+    Disconnected { cause: String },
+    #[error(transparent)]
+    Stopped(#[from] ServerStopped),
+    #[error(
+        "the server's state is {}; repeat the command once `pallas status` shows that it is serving",
+        format_state(*.0)
+    )]
+    NotServing(ServerState),
+    #[error("the server began a new epoch; repeat the command")]
+    EpochChanged,
+    #[error("collection name {0:?} is reserved")]
+    ReservedCollection(String),
+    #[error(
+        "the server blocks the key, but too few devices are online to make that survive a restart; repeat the command \
+         when the server is serving"
+    )]
+    RevocationTimeout,
+    #[error(transparent)]
+    Refused(#[from] AdministrationError),
+    #[error(transparent)]
+    Archive(#[from] archive::AdminError),
+    /// The server's disk or record store failed.
+    #[error("{0}")]
+    Storage(String),
+}
+
+fn format_state(state: ServerState) -> String {
+    serde_json::json!(state).to_string()
+}
+
+impl From<StoreError> for AdminError {
+    fn from(error: StoreError) -> Self {
+        Self::Storage(error.to_string())
+    }
+}
+
+impl From<CopyError> for AdminError {
+    fn from(error: CopyError) -> Self {
+        Self::Storage(error.to_string())
+    }
+}

@@ -1,0 +1,223 @@
+//! The thread that writes a running server's batches and register values, in the order of their effects.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+
+use bytes::Bytes;
+use pallas_codec::cipher::DataKey;
+use pallas_codec::hash::Hash;
+use pallas_net::files::FileError;
+use pallas_server_core::local_copy::{LocalValue, ValueSummary};
+use pallas_server_core::{EncryptedBatch, Event};
+use pallas_wire::ids::BatchPosition;
+
+use super::batch_log::{BatchLog, StoredBatch, read_without_changes};
+use super::value_file::{ValueDirectory, ValueFile};
+use super::{CopyError, CopySnapshot};
+use crate::archive::StripeFiles;
+use crate::timing::run_timed_step;
+
+pub(crate) enum CopyCommand {
+    AppendBatch { position: BatchPosition, hash: Hash, ciphertext: Bytes },
+    StoreValue(Box<LocalValue>),
+    LoadBatches,
+}
+
+enum Task {
+    Command(CopyCommand),
+    Call(Box<dyn FnOnce(&mut LocalCopy) + Send>),
+}
+
+/// Consecutive batches share one fsync. The state machine bounds the batches in flight.
+#[derive(Clone)]
+pub(crate) struct CopyWriter {
+    tasks: mpsc::Sender<Task>,
+    pub data_directory: PathBuf,
+    pub data_key: DataKey,
+}
+
+impl CopyWriter {
+    pub fn start(
+        data_directory: &Path,
+        seed_directory: Option<PathBuf>,
+        data_key: &DataKey,
+        on_event: impl Fn(Event) + Send + 'static,
+    ) -> std::io::Result<Self> {
+        let (tasks, receiver) = mpsc::channel();
+        let mut copy = LocalCopy::open(data_directory, seed_directory, data_key.clone());
+        std::thread::Builder::new().name("batch-log".into()).spawn(move || {
+            while let Ok(first_task) = receiver.recv() {
+                let tasks = std::iter::once(first_task).chain(receiver.try_iter()).collect();
+                run_timed_step("batch log", || copy.run_tasks(tasks, &on_event));
+            }
+        })?;
+        Ok(Self { tasks, data_directory: data_directory.to_owned(), data_key: data_key.clone() })
+    }
+
+    pub fn submit(&self, command: CopyCommand) {
+        self.send_task(Task::Command(command));
+    }
+
+    /// Returns a snapshot with every write that was saved before the call.
+    pub fn take_snapshot(&self) -> Result<CopySnapshot, CopyError> {
+        let (values, batches) = self.call(|copy| {
+            copy.flush_value().and_then(|()| Ok((copy.values.values.clone(), copy.batch_log.load_batches()?)))
+        })?;
+        let mut snapshot = CopySnapshot { values, batches, is_batch_log_damaged: false, damaged_values: Vec::new() };
+        snapshot.attach_batches(Some(&self.data_key));
+        Ok(snapshot)
+    }
+
+    /// Returns the values of the data directory and then of the seed directory, the newest of each first.
+    pub fn list_local_values(&self) -> Vec<LocalValue> {
+        let files = self.call(|copy| copy.list_value_files());
+        files.iter().filter_map(|file| file.decrypt(&self.data_key)).collect()
+    }
+
+    pub fn list_retained_stripes(&self) -> BTreeSet<Hash> {
+        self.call(|copy| &copy.values.list_retained_stripes() | &copy.unlisted_stripes)
+    }
+
+    /// Blocks until all earlier commands have run.
+    pub fn flush(&self) {
+        self.call(|_| ());
+    }
+
+    fn call<T: Send + 'static>(&self, function: impl FnOnce(&mut LocalCopy) -> T + Send + 'static) -> T {
+        let (sender, receiver) = mpsc::channel();
+        self.send_task(Task::Call(Box::new(move |copy| drop(sender.send(function(copy))))));
+        receiver.recv().expect("the thread runs every task")
+    }
+
+    fn send_task(&self, task: Task) {
+        self.tasks.send(task).expect("the thread runs until its senders are dropped");
+    }
+}
+
+struct LocalCopy {
+    directory: PathBuf,
+    /// Read at each use, because its disk may be plugged in later.
+    seed_directory: Option<PathBuf>,
+    data_key: DataKey,
+    batch_log: BatchLog,
+    values: ValueDirectory,
+    /// The newest value, while its write keeps failing.
+    unwritten_value: Option<Box<LocalValue>>,
+    /// The stripes of a directory that had no value at the start, until it has one.
+    unlisted_stripes: BTreeSet<Hash>,
+}
+
+impl LocalCopy {
+    fn open(directory: &Path, seed_directory: Option<PathBuf>, data_key: DataKey) -> Self {
+        let values = ValueDirectory::read(directory);
+        for path in &values.damaged_paths {
+            tracing::warn!(path = %path.display(), "ignoring a damaged value file");
+        }
+        Self {
+            directory: directory.to_owned(),
+            seed_directory,
+            data_key,
+            batch_log: BatchLog::new(directory),
+            unwritten_value: None,
+            unlisted_stripes: if values.values.is_empty() { list_stripes(directory) } else { BTreeSet::new() },
+            values,
+        }
+    }
+
+    fn run_tasks(&mut self, tasks: Vec<Task>, on_event: &impl Fn(Event)) {
+        let report = |result: Result<_, CopyError>| {
+            on_event(result.unwrap_or_else(|error| Event::DiskFailed(error.to_string())))
+        };
+        let (mut tasks, mut batches) = (tasks.into_iter().peekable(), Vec::new());
+        while let Some(task) = tasks.next() {
+            match task {
+                Task::Command(CopyCommand::AppendBatch { position, hash, ciphertext }) => {
+                    batches.push(StoredBatch { position, ciphertext });
+                    if !matches!(tasks.peek(), Some(Task::Command(CopyCommand::AppendBatch { .. }))) {
+                        let result = self.batch_log.append_batches(&std::mem::take(&mut batches));
+                        report(result.map(|()| Event::BatchDurable(hash)));
+                    }
+                }
+                Task::Command(CopyCommand::LoadBatches) => report(self.collect_batches().map(Event::BatchesLoaded)),
+                Task::Command(CopyCommand::StoreValue(local)) => {
+                    self.unwritten_value = Some(local);
+                    // The devices hold the value, and the older one keeps its stripes and batches, so the server goes on.
+                    if let Err(error) = self.flush_value() {
+                        tracing::warn!(%error, "cannot store the register value");
+                    }
+                }
+                Task::Call(function) => function(self),
+            }
+        }
+    }
+
+    fn list_value_files(&self) -> Vec<ValueFile> {
+        let seed_files = self.seed_directory.iter().flat_map(|directory| ValueDirectory::read(directory).values);
+        seed_files.chain(self.values.values.clone()).rev().collect()
+    }
+
+    /// Adds the batches of all value files and of the seed directory to the batch log, and returns its contents.
+    fn collect_batches(&mut self) -> Result<Vec<Bytes>, CopyError> {
+        let logged = self.batch_log.load_batches()?;
+        let files = self.list_value_files().into_iter().filter(|file| !file.is_quarantine());
+        let mut attached = BTreeSet::from_iter(files.flat_map(|file| file.batches));
+        match self.seed_directory.as_deref().map(read_without_changes) {
+            Some(Ok((batches, _))) => attached.extend(batches),
+            Some(Err(error)) => tracing::warn!(%error, "cannot read the batches of the seed directory"),
+            None => {}
+        }
+        let mut missing = Vec::from_iter(&attached - &logged);
+        missing.retain(|batch| EncryptedBatch::decrypt(&self.data_key, batch.ciphertext.clone()).is_ok());
+        self.batch_log.append_batches(&missing)?;
+        Ok(logged.into_iter().chain(missing).map(|batch| batch.ciphertext).collect())
+    }
+
+    fn flush_value(&mut self) -> Result<(), CopyError> {
+        let Some(local) = self.unwritten_value.clone() else { return Ok(()) };
+        let file = ValueFile::encrypt(&self.data_key, &local);
+        self.quarantine_unlisted_stripes(&local)?;
+        if local.summary.is_complete {
+            let stripes = StripeFiles::open_seed(&self.directory);
+            stripes.sync_directory().map_err(FileError::wrap("fsync the stripes of", &self.directory))?;
+            self.detach_other_branches(&local.summary)?;
+        }
+        self.values.write_value(file, true)?;
+        self.values.remove_superseded_values()?;
+        if local.summary.is_complete {
+            self.batch_log.trim_batches(local.summary.last_batch)?;
+        }
+        self.unwritten_value = None;
+        Ok(())
+    }
+
+    /// Makes the values from before a forced recovery independent of the batch log and of later manifests.
+    fn detach_other_branches(&mut self, current: &ValueSummary) -> Result<(), CopyError> {
+        let mut files = self.values.values.clone();
+        files.retain(|file| {
+            !current.has_same_branch(&file.summary) && file.summary.last_write.is_none() && !file.is_quarantine()
+        });
+        for mut file in files {
+            file.attach_batches(&self.batch_log.load_batches()?, Some(&self.data_key));
+            if !file.summary.is_complete {
+                file.summary.stripes.optional = list_stripes(&self.directory);
+            }
+            self.values.write_value(file, true)?;
+        }
+        Ok(())
+    }
+
+    /// Without a value, nothing shows that a forced recovery has kept the writes of the stripes that were here before.
+    fn quarantine_unlisted_stripes(&mut self, local: &LocalValue) -> Result<(), CopyError> {
+        if !self.unlisted_stripes.is_empty() && local.summary.version.epoch.branch() != 0 {
+            let file = ValueFile::create_quarantine(self.unlisted_stripes.clone(), self.batch_log.load_batches()?);
+            self.values.write_value(file, true)?;
+        }
+        self.unlisted_stripes.clear();
+        Ok(())
+    }
+}
+
+fn list_stripes(directory: &Path) -> BTreeSet<Hash> {
+    StripeFiles::open_seed(directory).list_inventory().unwrap_or_default().stripes
+}

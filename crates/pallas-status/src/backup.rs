@@ -1,0 +1,32 @@
+//! The state of a server's backup.
+
+use serde::{Deserialize, Serialize};
+
+use crate::finding::{Finding, Level, format_duration};
+use crate::server::ServerOverview;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupStatus {
+    /// The time since the start of this server's last complete backup.
+    pub age_seconds: Option<u64>,
+    /// Why the last update of `backup_dir` failed.
+    pub error: Option<String>,
+}
+
+impl BackupStatus {
+    pub(crate) fn format_age(&self) -> String {
+        self.age_seconds.map_or("none".to_owned(), |seconds| format!("{} ago", format_duration(seconds)))
+    }
+}
+
+impl ServerOverview {
+    pub fn with_backup(mut self, backup: BackupStatus) -> Self {
+        self.findings.extend(backup.error.as_ref().map(|error| {
+            Finding::new(Level::Warning, "The backup is failing.").with_details([
+                "Check that the backup disk is plugged in and has space.".to_owned(),
+                format!("Cause: {error}."),
+            ])
+        }));
+        Self { backup, ..self }
+    }
+}

@@ -1,0 +1,83 @@
+//! `pallas backup`: writing and verifying a backup of a server's data directory.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use pallas_server::admin::AdminClient;
+use pallas_server::copy::backup::{BackupSummary, BackupWriter, lock_for_reading, verify_backup};
+use pallas_server::copy::{CopyError, CopySnapshot};
+use pallas_server_core::ServerState;
+use pallas_status::finding::{format_bytes, format_count};
+
+#[derive(Args, Debug)]
+pub struct BackupCommand {
+    /// Data directory of a running or stopped server
+    #[arg(long, value_name = "DIR", required_unless_present = "verify")]
+    data_dir: Option<PathBuf>,
+    /// Directory of the backup. Only what it lacks is written
+    #[arg(long, short, value_name = "DIR")]
+    output: PathBuf,
+    /// Check every file of the backup, and fail if one is damaged. With --data-dir, check before and after the update
+    #[arg(long)]
+    verify: bool,
+    /// Print the summary as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl BackupCommand {
+    pub fn run(self) -> Result<()> {
+        const DAMAGE_ADVICE: &str = "the backup failed verification; `pallas backup` without --verify repairs it";
+        let mut summary = BackupSummary::default();
+        if self.verify && (self.data_dir.is_none() || self.output.exists()) {
+            match verify_backup(&self.output) {
+                Err(CopyError::NoHistory(_)) if self.data_dir.is_some() => {}
+                result => summary = result.context(DAMAGE_ADVICE)?,
+            }
+        }
+        if let Some(data_directory) = &self.data_dir {
+            summary = write_backup(data_directory, &self.output)?;
+            if self.verify {
+                verify_backup(&self.output).context(DAMAGE_ADVICE)?;
+            }
+        }
+        self.print_summary(&summary)
+    }
+
+    fn print_summary(&self, summary: &BackupSummary) -> Result<()> {
+        if self.json {
+            println!("{}", serde_json::to_string(summary)?);
+            return Ok(());
+        }
+        let end = match summary.last_position {
+            Some(position) => position.0.to_string(),
+            None => format!("{}, and the unsealed writes after it", summary.sealed_position.0),
+        };
+        if self.data_dir.is_some() {
+            println!("Wrote {} to {}.", format_bytes(summary.written_bytes), self.output.display());
+        }
+        println!("The backup holds the writes up to position {end}.");
+        if self.verify {
+            println!("Verified {} and every value file.", format_count(summary.stripe_count as u64, "stripe"));
+        }
+        Ok(())
+    }
+}
+
+fn write_backup(data_directory: &Path, output_directory: &Path) -> Result<BackupSummary> {
+    let resolve_path = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.to_owned());
+    anyhow::ensure!(resolve_path(data_directory) != resolve_path(output_directory), "--output equals --data-dir");
+    let mut writer = BackupWriter::new(data_directory, output_directory);
+    match lock_for_reading(data_directory) {
+        Ok(_lock) => Ok(writer.update_backup(|| CopySnapshot::read_directory(data_directory))?),
+        Err(CopyError::InUse(_)) => {
+            let mut client = AdminClient::connect(data_directory)?;
+            if client.get_status()?.state != ServerState::Serving {
+                eprintln!("warning: this server is not serving; the backup lacks what only another server has saved");
+            }
+            writer.update_backup(|| Ok(client.take_copy_snapshot()?))
+        }
+        Err(error) => Err(error.into()),
+    }
+}

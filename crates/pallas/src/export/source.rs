@@ -1,0 +1,52 @@
+//! Where an export reads: a running server, or a directory that no server is using.
+
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::Result;
+use pallas_net::Credential;
+use pallas_server::admin::{AdminClient, AdminError, ExportSource};
+use pallas_server::copy::backup::lock_for_reading;
+use pallas_server::copy::{CopyGap, CopyReader, CopySnapshot};
+use pallas_wire::identity::Role;
+use pallas_wire::query::{Query, QueryAnswer};
+
+pub enum Source {
+    Server { client: AdminClient, source: ExportSource },
+    Directory { reader: Box<CopyReader>, _lock: File },
+}
+
+impl Source {
+    pub fn connect(data_directory: &Path) -> Result<Self> {
+        let mut client = AdminClient::connect(data_directory).map_err(|error: AdminError| {
+            anyhow::anyhow!("{error}; for a stopped server or a backup, pass --offline and --credential FILE")
+        })?;
+        Ok(Self::Server { source: client.begin_export()?, client })
+    }
+
+    pub fn open_directory(directory: &Path, credential_path: &Path) -> Result<Self> {
+        let (credential, _lock) = (Credential::load(credential_path, Role::Server)?, lock_for_reading(directory)?);
+        let snapshot = CopySnapshot::read_directory(directory)?;
+        let reader = CopyReader::open(&snapshot, directory, credential.data_key()?, &std::env::temp_dir())?;
+        Ok(Self::Directory { reader: Box::new(reader), _lock })
+    }
+
+    pub fn lacks_quorum(&self) -> bool {
+        matches!(self, Self::Server { source: ExportSource::LocalCopy { .. }, .. })
+    }
+
+    pub fn list_gaps(&self) -> &[CopyGap] {
+        match self {
+            Self::Server { source: ExportSource::ServingServer, .. } => &[],
+            Self::Server { source: ExportSource::LocalCopy { gaps }, .. } => gaps,
+            Self::Directory { reader, .. } => &reader.gaps,
+        }
+    }
+
+    pub fn run_query(&mut self, query: Query) -> Result<QueryAnswer> {
+        match self {
+            Self::Server { client, .. } => Ok(client.run_query(query)?),
+            Self::Directory { reader, .. } => Ok(reader.store.run_query(&query, &[])?),
+        }
+    }
+}
