@@ -203,7 +203,10 @@ impl TailMonitor {
         for extent in &value.extents {
             let mut positions = (extent.start.0..=extent.end.map_or(0, |end| end.batch.0)).map(BatchPosition);
             let is_placed = positions.all(|position| {
-                self.count_holders(epoch, extent, position) >= extent.ensemble.data_count + 2 * FAULT_BOUND
+                // A batch that w members have really acknowledged had its margin before any of them was lost.
+                let was_saved = self.count_holders(extent.id.epoch, extent, position) >= extent.ensemble.write_quorum;
+                self.count_holders(epoch, extent, position)
+                    >= extent.ensemble.data_count + if was_saved { 0 } else { 2 * FAULT_BOUND }
             });
             let description =
                 format_args!("{} is closed with a batch that has under k + 2f holders", Summary(&extent.id));
