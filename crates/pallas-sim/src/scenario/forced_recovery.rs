@@ -78,7 +78,9 @@ impl World {
         values.sort_by_key(|value| (value.version().epoch.branch(), Reverse(value.version())));
         values.dedup_by_key(|value| value.version().epoch.branch());
         let write_ids = Vec::from_iter(values.iter().flat_map(|value| self.list_salvageable_writes(value, &devices)));
+        let mut shortage = super::space::ReportedShortage::default();
         self.wait_until("one branch has the writes of all", |world| {
+            world.provide_space(&mut shortage);
             let branch = world.get_branch();
             devices.iter().all(|&index| world.devices[index].get_status().epoch.branch() == branch)
                 && write_ids.iter().all(|&write_id| world.history.is_logged(branch, write_id))

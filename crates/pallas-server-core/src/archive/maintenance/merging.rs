@@ -33,15 +33,22 @@ pub(super) struct Merger {
     staged_at: BTreeMap<WritePosition, Instant>,
     pub is_check_due: bool,
     last_full_merge_at: Option<Instant>,
+    /// A merge whose result was dropped for its space would otherwise be repeated at once.
+    paused_until: Instant,
 }
 
 impl Merger {
     pub fn new() -> Self {
-        Self { staged_at: BTreeMap::new(), is_check_due: true, last_full_merge_at: None }
+        Self {
+            staged_at: BTreeMap::new(),
+            is_check_due: true,
+            last_full_merge_at: None,
+            paused_until: Instant::default(),
+        }
     }
 
     pub fn start_merge_if_due(&mut self, context: &mut Context, jobs: &mut Jobs, manifest: &Manifest) {
-        if !self.is_check_due || !jobs.may_start(context, JobKind::Merge) {
+        if !self.is_check_due || context.now < self.paused_until || !jobs.may_start(context, JobKind::Merge) {
             return;
         }
         self.is_check_due = false;
@@ -122,6 +129,9 @@ impl Merger {
                 || self.staged_at.get(positions.start()).is_none_or(|&time| context.now - time >= staging_limit)
             {
                 edits.push(Edit::Unstage(positions));
+                if is_space_needed {
+                    self.paused_until = context.now + context.config.presence_slot;
+                }
             } else {
                 continue;
             }
