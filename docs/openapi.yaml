@@ -747,6 +747,8 @@ components:
         is_charging: {type: boolean}
         is_suspended: {type: boolean}
         is_revoked: {type: boolean}
+        is_outbox_full: {type: boolean, description: The last write was refused for lack of space.}
+        is_upload_stalled: {type: boolean, description: A serving server has saved no pending write for 20 s.}
         storage: {$ref: "#/components/schemas/StorageStatus"}
         network: {$ref: "#/components/schemas/NetworkStatus"}
     RestoreProgress:

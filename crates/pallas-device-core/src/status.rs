@@ -24,6 +24,10 @@ pub struct DeviceStatus {
     pub unreadable_write_count: u64,
     /// Whether the current server refuses this device's reads and writes (rule I4).
     pub is_revoked: bool,
+    /// Whether the last write was refused for lack of space, and no write has left the outbox since.
+    pub is_outbox_full: bool,
+    /// Whether a server is serving, but has saved none of this device's pending writes for 20 s.
+    pub is_upload_stalled: bool,
     pub is_voter: bool,
     pub is_charging: bool,
 }

@@ -35,6 +35,10 @@ pub struct Status {
     pub unreadable_writes: u64,
     /// Whether the server refuses this device because it is revoked or its invitation is void. It keeps its outbox.
     pub is_revoked: bool,
+    /// Whether the last write was refused for lack of space, and no write has left the outbox since.
+    pub is_outbox_full: bool,
+    /// Whether a server is serving, but has saved none of this device's pending writes for 20 s.
+    pub is_upload_stalled: bool,
     pub is_voter: bool,
     pub is_charging: bool,
     pub is_suspended: bool,
@@ -87,13 +91,15 @@ impl Status {
         self.outbox_writes = machine.outbox_write_count;
         self.unreadable_writes = machine.unreadable_write_count;
         self.is_revoked = machine.is_revoked;
+        self.is_outbox_full = machine.is_outbox_full;
+        self.is_upload_stalled = machine.is_upload_stalled;
         self.is_voter = machine.is_voter;
     }
 
     /// Returns whether `other` differs in more than counters, so that an app would show it differently.
     pub fn differs_visibly(&self, other: &Self) -> bool {
         let summarize = |status: &Self| {
-            let errors = (status.storage.error.clone(), status.unreadable_writes);
+            let errors = (status.storage.error.clone(), status.unreadable_writes, status.is_outbox_full, status.is_upload_stalled);
             (
                 status.state,
                 status.epoch,

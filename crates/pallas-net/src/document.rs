@@ -26,9 +26,10 @@ pub enum DocumentError {
 }
 
 /// A value with a checksummed, versioned text form.
-pub trait Document: Serialize + DeserializeOwned {
+pub trait Document: Serialize + DeserializeOwned + 'static {
     /// The name of the format, with hyphens for spaces, is the label of the text form.
     const FORMAT: Format;
+    const MIGRATIONS: &'static [Migration<Self>] = &[];
 
     fn to_text(&self) -> String {
         let mut bytes = Self::FORMAT.encode(self);
@@ -45,7 +46,7 @@ pub trait Document: Serialize + DeserializeOwned {
             .ok_or_else(|| format.report_corruption(Corruption::MissingPrefix(prefix.to_string())))?;
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(encoded).map_err(|error| format.report_corruption(error))?;
         match bytes.split_last_chunk() {
-            Some((body, checksum)) if *checksum == compute_checksum(body) => format.decode(body),
+            Some((body, checksum)) if *checksum == compute_checksum(body) => format.decode_migrating(body, Self::MIGRATIONS),
             _ => Err(format.report_corruption("the checksum does not match; copy the whole file again")),
         }
     }

@@ -31,11 +31,13 @@ pub(crate) struct Session {
     pub claimed_epoch: Epoch,
     /// The last epoch whose certificate the device was sent.
     pub certified_epoch: Epoch,
+    /// The names of the standbys that the device is in contact with.
+    pub standbys: Vec<Arc<str>>,
 }
 
 impl Session {
     pub fn new(peer: Peer) -> Self {
-        Self { peer, report: None, probed_round: 0, claimed_epoch: Epoch::default(), certified_epoch: Epoch::default() }
+        Self { peer, report: None, probed_round: 0, claimed_epoch: Epoch::default(), certified_epoch: Epoch::default(), standbys: Vec::new() }
     }
 
     pub fn member(&self) -> Option<Member> {

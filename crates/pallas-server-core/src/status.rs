@@ -37,7 +37,11 @@ pub struct ServerStatus {
     pub connected_device_count: usize,
     pub voters: Vec<MemberStatus>,
     pub ensemble: Vec<MemberStatus>,
-    /// The devices that the register or the tail is waiting for.
+    /// The names of the servers that are ready to take over.
+    pub standbys: Vec<Arc<str>>,
+    /// Present if offered writes have waited for 10 s or more, in which none was saved.
+    pub write_stall_seconds: Option<u64>,
+    /// The devices that the server is waiting for, and those that it will need after them.
     pub needed_devices: Option<NeededDevices>,
     pub fault: Option<ServerFault>,
     /// Connected devices that have pinned another genesis hash (rule I3).
@@ -83,24 +87,26 @@ pub enum ServerFault {
 }
 
 /// The server needs at least `count` of the devices in `names`. If `names` is empty, any devices will do, also new ones.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NeededDevices {
     pub count: usize,
     pub names: Vec<Arc<str>>,
+    /// False while the server cannot read all of the manifest, which may show that it needs others too.
+    pub is_sufficient: bool,
 }
 
 impl NeededDevices {
     /// Returns the shortfall if `device_count` devices are too few to form a new ensemble.
     pub fn find_site_shortfall(device_count: usize) -> Option<Self> {
         let count = MIN_ENSEMBLE_SIZE.saturating_sub(device_count);
-        (count > 0).then(|| Self { count, names: Vec::new() })
+        (count > 0).then(|| Self { count, names: Vec::new(), is_sufficient: true })
     }
 
     /// Returns the shortfall if fewer than `quorum` of `members` are online.
     pub(crate) fn find_shortfall(members: Vec<MemberStatus>, quorum: usize) -> Option<Self> {
         let (online, offline): (Vec<_>, Vec<_>) = members.into_iter().partition(|member| member.is_online);
         let count = quorum.saturating_sub(online.len());
-        (count > 0).then(|| Self { count, names: offline.into_iter().map(|member| member.name).collect() })
+        (count > 0).then(|| Self { count, names: offline.into_iter().map(|member| member.name).collect(), is_sufficient: true })
     }
 }
 
@@ -130,6 +136,8 @@ pub struct BranchStatus {
     pub fork_position: WritePosition,
     /// Whether the log has every write that the branch had sealed.
     pub is_salvaged: bool,
+    /// Whether this epoch has salvaged from any branch in the past week.
+    pub is_recent: bool,
     pub salvaged_write_count: u64,
     /// The salvaged writes that had no effect, and are listed as conflicts.
     pub conflict_count: u64,

@@ -35,6 +35,8 @@ pub enum Situation {
     OutboxPlaceholderLogged,
     ImportCommitted,
     DrillPassed,
+    WritesStalled,
+    ReadinessVerified,
     ProgressWithAbsentDevices,
     SpaceAdded,
     RebuiltAfterTwoLosses,

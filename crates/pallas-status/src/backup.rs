@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::finding::{Finding, Level, format_duration};
+use crate::finding::{Finding, Headline, format_duration};
 use crate::server::ServerOverview;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ impl BackupStatus {
 impl ServerOverview {
     pub fn with_backup(mut self, backup: BackupStatus) -> Self {
         self.findings.extend(backup.error.as_ref().map(|error| {
-            Finding::new(Level::Warning, "The backup is failing.").with_details([
+            Finding::new(Headline::BackupFailing).with_details([
                 "Check that the backup disk is plugged in and has space.".to_owned(),
                 format!("Cause: {error}."),
             ])

@@ -2,27 +2,11 @@
 
 use std::fmt;
 
-use pallas_server_core::archive::status::Verdict;
 use serde::{Deserialize, Serialize};
 
-/// Levels sort from best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Level {
-    Ok,
-    Warning,
-    Critical,
-}
-
-impl fmt::Display for Level {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(match self {
-            Self::Ok => "ok",
-            Self::Warning => "warning",
-            Self::Critical => "critical",
-        })
-    }
-}
+use crate::headline::{Definition, PLACEHOLDER};
+pub use crate::headline::{Headline, Level};
+use crate::privacy::REDACTED_NAME;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Finding {
@@ -37,8 +21,22 @@ pub struct Finding {
 }
 
 impl Finding {
-    pub fn new(level: Level, headline: impl Into<String>) -> Self {
-        Self { level, headline: headline.into(), details: vec![], device_names: vec![], progress_percent: None }
+    pub fn new(headline: Headline) -> Self {
+        let Definition { level, text, .. } = headline.get_definition();
+        Self { level, headline: text.into(), details: vec![], device_names: vec![], progress_percent: None }
+    }
+
+    /// Completes a headline that contains a figure.
+    pub fn with_figure(self, figure: &str) -> Self {
+        Self { headline: self.headline.replace(PLACEHOLDER, figure), ..self }
+    }
+
+    pub fn with_devices(self, names: &[impl ToString]) -> Self {
+        let device_names = Vec::from_iter(names.iter().map(ToString::to_string));
+        if !device_names.is_empty() && device_names.iter().all(|name| name == REDACTED_NAME) {
+            return self.with_details(["The status page on each phone shows their names."]);
+        }
+        Self { device_names, ..self }
     }
 
     pub fn with_details(mut self, details: impl IntoIterator<Item: ToString>) -> Self {
@@ -46,18 +44,16 @@ impl Finding {
         self
     }
 
-    pub fn describe_saving() -> Self {
-        Self::new(Level::Ok, "Work is being saved.")
-    }
-
     pub fn describe_outage(cause: &str) -> Self {
-        Self::new(Level::Critical, "Work is not being saved.").with_details([cause, OUTBOX_ADVICE])
+        Self::new(Headline::NotSaving).with_details([cause, OUTBOX_ADVICE])
     }
 
-    pub fn describe_rebuild(verified_bytes: u64, total_bytes: u64, remaining_seconds: Option<u64>) -> Self {
-        let percent = (verified_bytes.saturating_mul(100) / total_bytes.max(1)).min(100) as u8;
-        let estimate = remaining_seconds.map(|seconds| format!("About {} left.", format_duration(seconds)));
-        let finding = Self::new(Level::Warning, format!("The server is rebuilding: {percent}% done."));
+    /// A rebuild is 100% done only when the server serves.
+    pub fn describe_rebuild(completed_bytes: u64, total_bytes: u64, remaining_seconds: Option<u64>) -> Self {
+        let percent = (completed_bytes.saturating_mul(100) / total_bytes.max(1)).min(99) as u8;
+        let estimate = remaining_seconds.filter(|&seconds| seconds > 0);
+        let estimate = estimate.map(|seconds| format!("About {} left.", format_duration(seconds)));
+        let finding = Self::new(Headline::Rebuilding).with_figure(&format!("{percent}%"));
         Self { progress_percent: Some(percent), ..finding }.with_details(estimate).with_details([OUTBOX_ADVICE])
     }
 
@@ -69,21 +65,8 @@ impl Finding {
         } else {
             format!("Bring {selection} within reach of the Wi-Fi, switched on and with the app open:")
         };
-        let finding =
-            Self::new(Level::Critical, format!("The server needs {}.", format_count(count as u64, "more device")))
-                .with_details([advice]);
-        (count > 0).then(|| Self { device_names: names.iter().map(ToString::to_string).collect(), ..finding })
-    }
-
-    pub(crate) fn describe_readiness(verdict: Option<Verdict>) -> Self {
-        match verdict {
-            Some(Verdict::Ready) => Self::new(Level::Ok, "If the server died tonight, the site could rebuild."),
-            Some(Verdict::AtRisk) => Self::new(Level::Warning, "The site could rebuild now, but perhaps not tonight."),
-            Some(Verdict::Blocked) => {
-                Self::new(Level::Critical, "If the server died now, a rebuild would have to wait.")
-            }
-            None => Self::new(Level::Warning, "It is not known yet whether the site could rebuild."),
-        }
+        let finding = Self::new(Headline::DevicesNeeded).with_figure(&format_count(count as u64, "more device"));
+        (count > 0).then(|| finding.with_details([advice]).with_devices(names))
     }
 }
 

@@ -3,7 +3,9 @@
 pub mod backup;
 pub mod finding;
 pub mod fleet;
+mod headline;
 pub mod metrics;
 pub mod page;
+pub mod privacy;
 pub mod report;
 pub mod server;

@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use pallas_codec::signing::{PublicKey, Signature};
-use pallas_codec::versioned::Format;
+use pallas_codec::versioned::{Format, Migration, migrate};
 use pallas_net::Credential;
 use pallas_net::document::Document;
 use pallas_server_core::ServerState;
@@ -13,13 +13,14 @@ use serde::{Deserialize, Serialize};
 use crate::finding::Level;
 use crate::server::ServerOverview;
 
+const MAX_HEADLINE_COUNT: usize = 3;
 const SIGNATURE_DOMAIN: &str = "pallas site report 1";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SiteReport {
     /// Seconds since 1970, by the server's clock.
     pub unix_time: u64,
-    /// The level and headline of the server's worst finding.
+    /// The level and the headlines of the server's worst findings.
     pub level: Level,
     pub headline: String,
     pub state: ServerState,
@@ -34,11 +35,12 @@ pub struct SiteReport {
 
 impl SiteReport {
     pub fn new(ServerOverview { findings, status, .. }: &ServerOverview, time: SystemTime) -> Self {
-        let worst = findings.iter().rev().max_by_key(|finding| finding.level).expect("the state is always a finding");
+        let level = findings.iter().map(|finding| finding.level).max().expect("the state is always a finding");
+        let worst = findings.iter().filter(|finding| finding.level == level).map(|finding| &*finding.headline);
         Self {
             unix_time: convert_to_unix_time(time),
-            level: worst.level,
-            headline: worst.headline.clone(),
+            level,
+            headline: Vec::from_iter(worst.take(if level == Level::Ok { 1 } else { MAX_HEADLINE_COUNT })).join(" "),
             state: status.state,
             epoch: status.epoch,
             saved_position: status.saved_position.0,
@@ -49,9 +51,14 @@ impl SiteReport {
         }
     }
 
-    /// Orders the reports of one site from oldest to newest. Clocks decide only within an epoch.
-    pub fn get_recency(&self) -> (u64, u64) {
-        (self.epoch, self.unix_time)
+    /// Returns whether this report replaces `other` of the same server, which may have restarted and forgotten its epoch.
+    pub fn replaces(&self, other: &Self) -> bool {
+        self.unix_time >= other.unix_time || (self.epoch > other.epoch && other.epoch > 0)
+    }
+
+    /// Returns whether the server has found no device, and so cannot know the site's epoch.
+    pub(crate) fn is_isolated(&self) -> bool {
+        self.state == ServerState::Electing && (self.connected_device_count == 0 || self.epoch == 0)
     }
 }
 
@@ -65,10 +72,29 @@ pub struct SignedReport {
     chain: Vec<Certificate>,
     report: SiteReport,
     signature: Signature,
+    /// The age of the server's last backup at the time of the report.
+    backup_age_seconds: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct SignedReportV1(Site, Vec<Certificate>, SiteReport, Signature);
+
+impl From<SignedReportV1> for SignedReport {
+    fn from(SignedReportV1(site, chain, report, signature): SignedReportV1) -> Self {
+        Self { site, chain, report, signature, backup_age_seconds: None }
+    }
+}
+
+/// Without a backup, these are the bytes that version 1 signs.
+fn encode_for_signature(report: &SiteReport, backup_age_seconds: Option<u64>) -> Vec<u8> {
+    let mut bytes = Format::new(SignedReport::FORMAT.name, 1).encode(report);
+    bytes.extend(backup_age_seconds.into_iter().flat_map(u64::to_le_bytes));
+    bytes
 }
 
 impl Document for SignedReport {
-    const FORMAT: Format = Format::new("site report", 1);
+    const FORMAT: Format = Format::new("site report", 2);
+    const MIGRATIONS: &'static [Migration<Self>] = &[migrate::<SignedReportV1, _>];
 }
 
 #[derive(Clone, Debug)]
@@ -76,12 +102,13 @@ pub struct VerifiedReport {
     pub site: Site,
     pub server: Peer,
     pub report: SiteReport,
+    pub backup_age_seconds: Option<u64>,
 }
 
 impl SignedReport {
-    pub fn sign(report: SiteReport, credential: &Credential) -> Self {
-        let signature = credential.signing_key().sign(SIGNATURE_DOMAIN, &Self::FORMAT.encode(&report));
-        Self { site: credential.site().clone(), chain: credential.chain().to_vec(), report, signature }
+    pub fn sign(report: SiteReport, backup_age_seconds: Option<u64>, credential: &Credential) -> Self {
+        let signature = credential.signing_key().sign(SIGNATURE_DOMAIN, &encode_for_signature(&report, backup_age_seconds));
+        Self { site: credential.site().clone(), chain: credential.chain().to_vec(), report, signature, backup_age_seconds }
     }
 
     /// The contents, which only [`Self::verify`] authenticates.
@@ -93,10 +120,10 @@ impl SignedReport {
     pub fn verify(self, fleet_key: PublicKey) -> Result<VerifiedReport, CertificateError> {
         let site = Site { fleet_key, ..self.site };
         let server = site.verify_role(&self.chain, Role::Server)?;
-        if !server.key.verify(SIGNATURE_DOMAIN, &Self::FORMAT.encode(&self.report), &self.signature) {
+        if !server.key.verify(SIGNATURE_DOMAIN, &encode_for_signature(&self.report, self.backup_age_seconds), &self.signature) {
             return Err(CertificateError::InvalidSignature);
         }
-        Ok(VerifiedReport { site, server, report: self.report })
+        Ok(VerifiedReport { site, server, report: self.report, backup_age_seconds: self.backup_age_seconds })
     }
 }
 
@@ -116,6 +143,7 @@ mod tests {
         let sign_as = |role| {
             SignedReport::sign(
                 report.clone(),
+                Some(60),
                 &fleet.issue_credential("north", role, "node", Access::default()).unwrap(),
             )
         };
@@ -130,6 +158,7 @@ mod tests {
                 SignedReport::FORMAT.decode(&mutated).map(|signed: SignedReport| signed.verify(fleet_key))
             {
                 assert_eq!((&actual.site, &actual.server, &actual.report), (&expected.site, &expected.server, &report));
+                assert_eq!(actual.backup_age_seconds, Some(60));
             }
         }
     }

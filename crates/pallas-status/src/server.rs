@@ -1,10 +1,10 @@
 //! A server's status, and what it means.
 
-use pallas_server_core::archive::status::{DrillOutcome, HolderStatus, PrefetchStatus, ReadinessReport};
-use pallas_server_core::{MemberStatus, ServerState, ServerStatus};
+use pallas_server_core::archive::status::{Advice, Shortage, DrillOutcome, HolderStatus, PrefetchStatus, ReadinessReport, Verdict};
+use pallas_server_core::{BranchStatus, MemberStatus, ServerState, ServerStatus};
 use serde::{Deserialize, Serialize};
 
-use crate::finding::{Finding, Level, format_bytes, format_count, format_duration};
+use crate::finding::{Finding, Headline, format_bytes, format_count, format_duration};
 
 /// A page reloads over the link that a rebuild needs, so it lists every device only on request.
 pub const DEFAULT_DEVICE_ROWS: usize = 30;
@@ -27,7 +27,7 @@ pub struct ServerOverview {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ServerSnapshot {
     pub overview: ServerOverview,
-    /// Voters and ensemble members first, then absent devices. It may be shorter than `device_count`.
+    /// Absent devices first, then voters and ensemble members. It may be shorter than `device_count`.
     pub devices: Vec<HolderStatus>,
     pub device_count: usize,
     /// The lowest margin of each run of `stripes_per_cell` stripes, in log order.
@@ -44,7 +44,7 @@ impl ServerSnapshot {
     ) -> Self {
         let device_count = devices.len();
         devices.sort_by_cached_key(|device| {
-            (overview.list_duties(device).is_empty(), device.is_online, device.name.clone())
+            (device.is_online, overview.list_duties(device).is_empty(), !device.is_stable, device.absent_seconds, device.name.clone())
         });
         devices.truncate(max_device_rows);
         let stripes_per_cell = stripe_margins.len().div_ceil(MAX_COVERAGE_CELLS).max(1);
@@ -59,14 +59,16 @@ impl ServerOverview {
     pub fn new(site: &str, name: &str, status: ServerStatus, refusal: Option<pallas_net::Refusal>) -> Self {
         let mut findings = vec![describe_state(&status)];
         findings.extend(request_devices(&status));
-        if status.state == ServerState::Serving {
-            findings.push(describe_readiness(status.archive.readiness.as_ref()));
-        } else if let Some(refusal) = refusal {
+        if status.state == ServerState::Serving || status.archive.readiness.is_some() {
+            findings.extend(describe_readiness(status.archive.readiness.as_ref()));
+        }
+        if let Some(refusal) = refusal.filter(|_| status.state != ServerState::Serving) {
             // Any host can cause a refusal, so it matters only while the server lacks devices.
             findings
-                .push(Finding::new(Level::Critical, "Devices cannot connect to this server.").with_details([refusal]));
+                .push(Finding::new(Headline::ConnectionsRefused).with_details([refusal]));
         }
         findings.extend(describe_faults(&status));
+        findings.extend(status.branches.iter().filter_map(describe_branch));
         Self { site: site.to_owned(), name: name.to_owned(), findings, backup: Default::default(), status }
     }
 
@@ -93,6 +95,8 @@ impl ServerOverview {
             ("Voters online", format_members(&status.voters)),
             ("Ensemble online", format_members(&status.ensemble)),
             ("Last backup", self.backup.format_age()),
+            ("Rebuild margin", status.archive.readiness.as_ref().map_or("unknown".into(), |report| report.now.margin.to_string())),
+            ("Standbys", if status.standbys.is_empty() { "none".into() } else { status.standbys.join(", ") }),
             ("Revoked keys", status.revoked_keys.len().to_string()),
         ]
     }
@@ -101,17 +105,23 @@ impl ServerOverview {
 fn describe_state(status: &ServerStatus) -> Finding {
     let connected_devices = format_count(status.connected_device_count as u64, "device");
     match (&status.fault, status.state) {
-        (Some(fault), _) => Finding::new(Level::Critical, "This server cannot work.")
+        (Some(fault), _) => Finding::new(Headline::ServerFault)
             .with_details([format!("Cause: {fault}."), "Switch on a spare, and tell headquarters.".to_owned()]),
-        (None, ServerState::Serving) => Finding::describe_saving(),
+        (None, ServerState::Serving) if status.archive.space.and_then(|space| space.shortage) == Some(Shortage::Records) => {
+            Finding::describe_outage("The devices of the site are full.")
+        }
+        (None, ServerState::Serving) => match status.write_stall_seconds {
+            None => Finding::new(Headline::Saving),
+            Some(seconds) => Finding::describe_outage(&format!("The server has received work, but has saved none for {}.", format_duration(seconds))),
+        },
         (None, ServerState::Electing) => {
             Finding::describe_outage(&format!("The server is looking for devices, and has found {connected_devices}."))
         }
         (None, ServerState::Bootstrapping) => {
-            Finding::new(Level::Warning, "This new site is waiting for its first devices.")
+            Finding::new(Headline::Bootstrapping)
                 .with_details([format!("It needs 7, and has found {connected_devices}.")])
         }
-        (None, ServerState::Standby) => Finding::new(Level::Ok, "This server is a spare.")
+        (None, ServerState::Standby) => Finding::new(Headline::Standby)
             .with_details(["Another server is in charge. This one takes over if the other one stops."])
             .with_details(status.prefetch.as_ref().and_then(describe_prefetch)),
         (None, ServerState::Restoring) => {
@@ -124,7 +134,7 @@ fn describe_state(status: &ServerStatus) -> Finding {
                 return Finding::describe_outage("The rebuild is waiting for more devices.");
             }
             let remaining_seconds = restore.remaining_seconds.filter(|_| !is_blocked);
-            Finding::describe_rebuild(restore.verified_bytes, restore.total_bytes, remaining_seconds)
+            Finding::describe_rebuild(restore.fetched_bytes, restore.total_bytes, remaining_seconds)
         }
     }
 }
@@ -136,36 +146,58 @@ fn describe_prefetch(prefetch: &PrefetchStatus) -> Option<&'static str> {
     }
 }
 
-fn request_devices(status: &ServerStatus) -> impl Iterator<Item = Finding> {
-    let for_quorum = status.needed_devices.as_ref().filter(|_| status.state != ServerState::Standby);
-    let for_quorum = for_quorum.and_then(|needed| Finding::request_devices(needed.count, &needed.names));
-    let for_stripes = status.archive.restore.as_ref().map(|restore| &restore.needed_devices);
-    for_quorum.into_iter().chain(for_stripes.and_then(|names| Finding::request_devices(names.len(), names)))
+fn request_devices(status: &ServerStatus) -> Option<Finding> {
+    let needed = status.needed_devices.as_ref().filter(|_| status.state != ServerState::Standby)?;
+    let mut finding = Finding::request_devices(needed.count, &needed.names)?;
+    if !needed.is_sufficient {
+        finding.details.insert(0, "It cannot tell yet whether these are enough, so bring any others that you find too.".into());
+    } else if needed.count == needed.names.len() {
+        finding.details.insert(0, "If you cannot find one of these, bring as many others as you can.".into());
+    }
+    Some(finding)
 }
 
-fn describe_readiness(report: Option<&ReadinessReport>) -> Finding {
-    let finding = Finding::describe_readiness(report.map(|report| report.verdict));
-    let Some(report) = report else { return finding };
-    let duration = format_duration(report.expected_rebuild_seconds);
-    finding.with_details(&report.advice).with_details([format!("A rebuild takes about {duration}.")])
+/// Returns whether the site could rebuild, and then any warning about its storage.
+fn describe_readiness(report: Option<&ReadinessReport>) -> Vec<Finding> {
+    let Some(report) = report else { return vec![Finding::new(Headline::ReadinessUnknown)] };
+    let (storage_advice, advice): (Vec<_>, Vec<_>) = report.advice.iter().partition(|advice| {
+        matches!(advice, Advice::AddStorage { .. } | Advice::PlanStorage { .. } | Advice::EndShortage(_))
+    });
+    let headline = match report.verdict {
+        Verdict::Blocked => Headline::RebuildWouldWait,
+        _ if advice.is_empty() => Headline::Ready,
+        _ => Headline::AtRisk,
+    };
+    let duration = format!("A rebuild takes about {}.", format_duration(report.expected_rebuild_seconds));
+    let mut findings = vec![Finding::new(headline).with_details(advice).with_details([duration])];
+    findings.extend((!storage_advice.is_empty()).then(|| Finding::new(Headline::StorageLow).with_details(storage_advice)));
+    findings
+}
+
+fn describe_branch(branch: &BranchStatus) -> Option<Finding> {
+    (!branch.is_salvaged || branch.is_fork && branch.is_recent).then_some(())?;
+    let [writes, conflicts] = [(branch.salvaged_write_count, "change"), (branch.conflict_count, "conflict")].map(|(count, noun)| format_count(count, noun));
+    let finding = Finding::new(if branch.is_fork { Headline::Forked } else { Headline::HistoryMissing })
+        .with_details([format!("Recovered: {writes}, with {conflicts} to review.")])
+        .with_details((!branch.needed_devices.is_empty()).then_some("These devices hold the rest:"));
+    Some(finding.with_devices(&branch.needed_devices))
 }
 
 fn describe_faults(status: &ServerStatus) -> Vec<Finding> {
     let mut findings = Vec::new();
     match status.archive.last_drill.as_ref().map(|drill| &drill.outcome) {
         Some(DrillOutcome::Failed { reason }) => {
-            findings.push(Finding::new(Level::Critical, "The last rebuild drill failed.").with_details([reason]));
+            findings.push(Finding::new(Headline::DrillFailed).with_details([reason]));
         }
         Some(DrillOutcome::Blocked { .. }) => {
-            findings.push(Finding::new(Level::Warning, "Too few devices were present for the last rebuild drill."));
+            findings.push(Finding::new(Headline::DrillBlocked));
         }
         Some(DrillOutcome::Passed) | None => {}
     }
     if !status.foreign_devices.is_empty() {
-        let finding = Finding::new(Level::Warning, "Some devices belong to another history of this site.")
+        let finding = Finding::new(Headline::ForeignDevices)
             .with_details(["Do not reset these devices. Tell headquarters about them:"]);
-        let device_names = status.foreign_devices.iter().map(ToString::to_string).collect();
-        findings.push(Finding { device_names, ..finding });
+        findings.push(finding.with_devices(&status.foreign_devices));
     }
     findings
 }
@@ -173,6 +205,7 @@ fn describe_faults(status: &ServerStatus) -> Vec<Finding> {
 #[cfg(test)]
 mod tests {
     use pallas_net::Refusal;
+    use pallas_server_core::NeededDevices;
     use pallas_server_core::archive::RestoreStatus;
 
     use super::*;
@@ -186,14 +219,26 @@ mod tests {
         let mut status = ServerStatus { state: ServerState::Restoring, ..ServerStatus::default() };
         status.archive.restore = Some(RestoreStatus {
             total_bytes: 800,
-            verified_bytes: 200,
+            fetched_bytes: 200,
             remaining_seconds: Some(170),
-            needed_devices: vec!["Ward 3".into()],
             ..RestoreStatus::default()
         });
-        let text = format_findings(status, None);
+        let mut text = format_findings(status.clone(), None);
+        status.needed_devices = Some(NeededDevices { count: 1, names: vec!["Ward 3".into()], ..NeededDevices::default() });
+        text += &format_findings(status, None);
         for expected in ["25% done", "About 3 minutes left", "needs 1 more device.", "- Ward 3"] {
             assert!(text.contains(expected), "expected {expected:?} in {text}");
+        }
+    }
+
+    #[test]
+    fn stalled_or_full_server_does_not_say_that_work_is_saved() {
+        let mut full = ServerStatus { state: ServerState::Serving, ..ServerStatus::default() };
+        let stalled = ServerStatus { write_stall_seconds: Some(12), ..full.clone() };
+        full.archive.space.get_or_insert_default().shortage = Some(Shortage::Records);
+        for (status, cause) in [(stalled, "saved none for 12 seconds"), (full, "are full")] {
+            let text = format_findings(status, None);
+            assert!(text.starts_with("critical  Work is not being saved.") && text.contains(cause), "{text}");
         }
     }
 

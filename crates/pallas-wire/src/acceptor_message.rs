@@ -183,6 +183,8 @@ pub enum AcceptorResponse {
     },
     /// An `Accept` or `Append` exceeded the device's storage.
     StorageFull,
+    /// The names of the other servers that ask this device for pre-votes. It precedes a `Heartbeat` when they change.
+    Standbys(Vec<Arc<str>>),
 }
 
 impl AcceptorRequest {

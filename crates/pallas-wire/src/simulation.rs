@@ -69,6 +69,10 @@ pub enum Mutation {
     NoStripeQuarantine,
     /// T5: the result of a merge replaces its inputs although it survives fewer losses.
     NoMergeMargin,
+    /// The status says that work is being saved although no offered write is.
+    IgnoreWriteStall,
+    /// The readiness check ignores the voters and the ensembles.
+    ReadinessIgnoresQuorums,
 }
 
 /// A branch that only an unusual schedule reaches.

@@ -60,7 +60,7 @@ fn store_report(fleet_key: PublicKey, directory: &Path, text: &str) -> Result<St
     let verified = signed.clone().verify(fleet_key).map_err(|error| (StatusCode::FORBIDDEN, error.to_string()))?;
     let path = directory.join(format!("{}.report", verified.server.key));
     // A replayed report must not replace a newer one.
-    if !read_report(&path, fleet_key).is_ok_and(|stored| stored.report.get_recency() > verified.report.get_recency()) {
+    if !read_report(&path, fleet_key).is_ok_and(|stored| !verified.report.replaces(&stored.report)) {
         signed.write_to(&path).map_err(|error| {
             tracing::error!(%error, "cannot store a report");
             (StatusCode::INTERNAL_SERVER_ERROR, "the collector cannot write to its disk".to_owned())

@@ -55,6 +55,9 @@ struct Session {
     peer: Peer,
     /// The candidate id from the probe, and the highest epoch that it has used on this connection.
     claim: Claim,
+    probed_at: Option<Instant>,
+    /// What this server was last told in [`AcceptorResponse::Standbys`].
+    reported_standbys: Vec<Arc<str>>,
 }
 
 #[derive(Debug)]
@@ -122,7 +125,7 @@ impl Acceptor {
     }
 
     pub fn on_connected(&mut self, connection: ConnectionId, server: Peer) {
-        self.sessions.insert(connection, Session { peer: server, claim: Claim::default() });
+        self.sessions.insert(connection, Session { peer: server, claim: Claim::default(), probed_at: None, reported_standbys: Vec::new() });
     }
 
     pub fn on_disconnected(&mut self, connection: ConnectionId) {
@@ -161,6 +164,7 @@ impl Acceptor {
         match message {
             ServerMessage::Probe(probe) => {
                 session.claim.candidate = probe.candidate;
+                session.probed_at = Some(now);
                 let server_key = session.peer.key;
                 let report = self.create_report(now, server_key, &probe);
                 self.messages.push_back((connection, DeviceMessage::Report(report)));
@@ -231,6 +235,7 @@ impl Acceptor {
                     shown_at: now,
                     is_restore_blocked,
                 });
+                self.report_standbys(now, connection, claim.epoch);
                 Some(AcceptorResponse::Heartbeat)
             }
             AcceptorRequest::Accept(value) => Some(self.accept_value(storage, value)?),

@@ -7,7 +7,7 @@ use pallas_codec::signing::PublicKey;
 use pallas_wire::acceptor_message::{AcceptorResponse, DeviceReport, Probe, Refusal};
 use pallas_wire::epoch_certificate::{Claim, EpochCertificate, EpochCertificateError, Promise};
 use pallas_wire::ids::{CandidateId, ConnectionId, Epoch};
-use pallas_wire::message::DeviceMessage;
+use pallas_wire::message::{DeviceBody, DeviceMessage};
 use pallas_wire::quorum::QUORUM_CONTACT_TIMEOUT;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
@@ -58,6 +58,20 @@ impl Acceptor {
             membership,
             value: self.value.clone().filter(|_| probe.is_value_requested),
             last_tail_fragment: self.tail.get_last_fragment(),
+        }
+    }
+
+    /// A standby that is fit to take over probes each voter at least every 2 s.
+    pub(super) fn report_standbys(&mut self, now: Instant, connection: ConnectionId, epoch: Epoch) {
+        let server_key = self.sessions[&connection].peer.key;
+        let standbys = self.sessions.values().filter(|session| {
+            session.peer.key != server_key && session.probed_at.is_some_and(|time| now - time < QUORUM_CONTACT_TIMEOUT)
+        });
+        let names = Vec::from_iter(standbys.map(|session| session.peer.name.clone()));
+        if let Some(session) = self.sessions.get_mut(&connection).filter(|session| session.reported_standbys != names) {
+            session.reported_standbys.clone_from(&names);
+            let body = DeviceBody::Acceptor(AcceptorResponse::Standbys(names));
+            self.messages.push_back((connection, DeviceMessage::Fenced { epoch, body }));
         }
     }
 

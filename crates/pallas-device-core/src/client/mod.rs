@@ -2,6 +2,7 @@
 
 mod local_reads;
 mod overlay;
+mod progress;
 mod reads;
 mod site_space;
 mod subscriber;
@@ -16,6 +17,7 @@ use pallas_wire::time::Instant;
 use rand::Rng;
 
 use self::overlay::Overlay;
+use self::progress::UploadProgress;
 use self::reads::SentRead;
 use super::cache::Cache;
 use super::idempotency::IdempotencyKeys;
@@ -36,6 +38,9 @@ pub(super) struct Client {
     offered_end_index: u64,
     sent_reads: BTreeMap<ReadId, SentRead>,
     last_read_id: ReadId,
+    progress: UploadProgress,
+    /// The first index of the outbox when the last write was refused for lack of space.
+    full_outbox_start: Option<u64>,
     pub watched_position: WritePosition,
     pub events: VecDeque<Event>,
     /// Computed by [`Self::collect_requests`].
@@ -68,6 +73,8 @@ impl Client {
             outbox_write_count: indexes.end - indexes.start,
             unreadable_write_count: self.outbox.unreadable_count,
             is_revoked: self.session.as_ref().is_some_and(|session| session.is_revoked),
+            is_outbox_full: self.full_outbox_start == Some(indexes.start),
+            is_upload_stalled: self.progress.is_stalled,
             ..DeviceStatus::default()
         }
     }
@@ -134,7 +141,9 @@ impl Client {
         let read_deadline = self.expire_reads(now, storage)?;
         let release_deadline = self.release_sealed_writes(storage)?.then_some(now);
         let poll_deadline = self.poll_subscriptions(now, storage)?;
-        self.next_deadline = [read_deadline, release_deadline, poll_deadline].into_iter().flatten().min();
+        let is_serving = self.session.as_ref().is_some_and(Session::is_serving);
+        let stall_deadline = self.progress.record_oldest_write(now, self.outbox.pending_indexes().next().filter(|_| is_serving));
+        self.next_deadline = [read_deadline, stall_deadline, release_deadline, poll_deadline].into_iter().flatten().min();
 
         let is_watching = self.watched_position > self.get_saved_position() || self.has_current_subscription();
         let Some(session) = &mut self.session else { return Ok(Vec::new()) };

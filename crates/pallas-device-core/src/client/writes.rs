@@ -35,6 +35,7 @@ impl Client {
         let is_stored = self.outbox.append_write(storage, &write, |storage| {
             digests.map_or(Ok(true), |digests| self.idempotency_keys.record_write(storage, digests, write.id))
         })?;
+        self.full_outbox_start = (!is_stored).then(|| self.outbox.indexes().start);
         if is_stored { Ok(write.id) } else { Err(ClientError::StorageFull) }
     }
 

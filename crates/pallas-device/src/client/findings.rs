@@ -1,7 +1,7 @@
 //! The status in plain words, and the page that shows it to staff.
 
 use pallas_server_core::ServerState;
-use pallas_status::finding::{Finding, Level, format_bytes, format_count};
+use pallas_status::finding::{Finding, Headline, format_bytes, format_count};
 use pallas_status::page::render_device_page;
 use pallas_status::server::ServerSnapshot;
 
@@ -36,6 +36,9 @@ async fn query_findings(device: &Device) -> (Status, Vec<Finding>, Option<Server
         None if status.has_quorum && answers.is_empty() => {
             vec![Finding::describe_outage("The server does not answer.")]
         }
+        None if !answers.is_empty() => {
+            vec![Finding::describe_outage("The server does not answer. A spare is on, and takes over if it has stopped.")]
+        }
         _ => vec![describe_site(&status)],
     };
     let findings = add_device_findings(&status, site_findings);
@@ -48,11 +51,14 @@ fn select_snapshot(answers: &[Vec<u8>], min_epoch: u64) -> Option<ServerSnapshot
     answers
         .iter()
         .filter_map(|answer| serde_json::from_slice::<ServerSnapshot>(answer).ok())
-        .filter(|snapshot| snapshot.overview.status.epoch >= min_epoch)
-        .filter(|snapshot| is_active(snapshot) || snapshot.overview.status.fault.is_some())
+        // Devices tell a revoked server no epoch.
+        .filter(|snapshot| {
+            let status = &snapshot.overview.status;
+            status.fault.is_some() || is_active(snapshot) && status.epoch >= min_epoch
+        })
         .max_by_key(|snapshot| {
             let status = &snapshot.overview.status;
-            (status.epoch, matches!(status.state, ServerState::Serving | ServerState::Restoring), is_active(snapshot))
+            (status.fault.is_none(), status.epoch, matches!(status.state, ServerState::Serving | ServerState::Restoring))
         })
 }
 
@@ -63,7 +69,7 @@ fn describe_site(status: &Status) -> Finding {
             let remaining_seconds = restore.remaining_seconds.map(u64::from);
             Finding::describe_rebuild(restore.verified_bytes, restore.total_bytes, remaining_seconds)
         }
-        _ if status.has_quorum => Finding::describe_saving(),
+        _ if status.has_quorum => Finding::new(Headline::Saving),
         (ConnectionState::Online, _) => Finding::describe_outage("Too few devices are connected to the server."),
         _ => Finding::describe_outage(
             "This device finds no server. Check its Wi-Fi. If other devices say the same, switch on the spare.",
@@ -76,23 +82,29 @@ fn describe_site(status: &Status) -> Finding {
 fn add_device_findings(status: &Status, mut findings: Vec<Finding>) -> Vec<Finding> {
     if let Some(first) = findings.first_mut() {
         if let Some(error) = &status.storage.error {
-            *first = Finding::new(Level::Critical, "This device cannot store work.")
+            *first = Finding::new(Headline::DeviceStorageFailed)
                 .with_details([&format!("Cause: {error}."), "Free some space on it, or use another device."]);
+        } else if status.is_outbox_full {
+            *first = Finding::new(Headline::DeviceStorageFailed).with_details([
+                "It had no room for the last change.",
+                "Use another device for now. This one has room again once its work is saved.",
+            ]);
         } else if status.is_revoked {
-            *first = Finding::new(Level::Critical, "This device is blocked, so its work is not being saved.")
+            *first = Finding::new(Headline::DeviceBlocked)
                 .with_details([
                     "It is revoked, or its invitation is void.",
                     "Ask for a new invitation. The device keeps its unsent work.",
                 ]);
+        } else if status.is_upload_stalled && *first == Finding::new(Headline::Saving) {
+            *first = Finding::new(Headline::DeviceStalled);
         }
         if status.pending_writes > 0 {
             first.details.push(format!("Waiting on this device: {}.", format_count(status.pending_writes, "change")));
         }
     }
     if status.unreadable_writes > 0 {
-        let headline =
-            format!("This device could not read {}.", format_count(status.unreadable_writes, "stored change"));
-        findings.push(Finding::new(Level::Warning, headline).with_details(["Check its latest entries."]));
+        let finding = Finding::new(Headline::UnreadableWrites).with_details(["Check its latest entries."]);
+        findings.push(finding.with_figure(&format_count(status.unreadable_writes, "stored change")));
     }
     findings
 }

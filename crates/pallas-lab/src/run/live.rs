@@ -9,6 +9,7 @@ use tokio_util::task::TaskTracker;
 
 use super::preload::PreloadSummary;
 use super::rebuild::{Rebuild, wait_until_drained};
+use super::status_claims::check_status_claims;
 use crate::checker::ServerState;
 use crate::load::Load;
 use crate::polling::wait_until;
@@ -53,6 +54,7 @@ impl LiveRun {
             biased;
             () = run_events, if has_events => {}
             () = self.sample_link() => {}
+            () = check_status_claims(&self.site) => {}
             () = tokio::time::sleep(scenario.duration.0) => if has_events {
                 self.site.add_warning("the run reached its duration before the site had settled".to_owned());
             }

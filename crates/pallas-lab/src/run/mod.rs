@@ -7,6 +7,7 @@ mod live;
 mod preload;
 mod rebuild;
 mod search;
+mod status_claims;
 mod trace_source;
 
 use std::path::PathBuf;

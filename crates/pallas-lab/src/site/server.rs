@@ -35,6 +35,20 @@ pub struct Observation {
     pub ensemble: Vec<Member>,
     pub connected_device_count: usize,
     pub archive: ArchiveStatus,
+    pub needed_devices: Option<serde::de::IgnoredAny>,
+    findings: Vec<serde_json::Value>,
+}
+
+impl Observation {
+    /// Returns whether the first finding says that work is being saved.
+    pub fn claims_saving(&self) -> bool {
+        self.status.state == ServerState::Serving && self.findings.first().is_some_and(|first| first["level"] == "ok")
+    }
+
+    /// Returns how many devices could fail, if the status says that the site could rebuild.
+    pub fn get_rebuild_margin(&self) -> Option<usize> {
+        self.archive.details["readiness"]["now"]["margin"].as_u64().map(|margin| margin as usize)
+    }
 }
 
 #[derive(Debug, Deserialize)]

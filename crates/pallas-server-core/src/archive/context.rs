@@ -28,6 +28,8 @@ pub(super) struct SharedState {
     pub drained_at: Instant,
     pub space: Option<SpaceStatus>,
     pub quorum_needs: Vec<QuorumNeed>,
+    /// Whether a device has come or gone, or a value was committed, since the last evaluation of readiness.
+    pub is_readiness_outdated: bool,
     next_job: JobId,
     next_request_id: u64,
 }
@@ -73,6 +75,7 @@ impl SharedState {
             drained_at: Instant::default(),
             space: None,
             quorum_needs: Vec::new(),
+            is_readiness_outdated: false,
             next_job: first_job,
             next_request_id: 0,
         }

@@ -11,10 +11,19 @@ use crate::membership::presence::Presence;
 const MAX_NAMED_DEVICES: usize = 24;
 
 /// A stripe of which fewer than k fragments are reachable, or a set that lacks its quorum.
-pub(super) struct Shortfall {
+#[derive(Clone)]
+pub(crate) struct Shortfall {
     pub lacking_count: usize,
     /// The holder of each unreachable fragment.
     pub absent_holders: Vec<HolderId>,
+}
+
+/// What the blocked stripes of a restore lack.
+#[derive(Default)]
+pub(crate) struct StripeShortfalls {
+    pub shortfalls: Vec<Shortfall>,
+    /// Whether the whole manifest is read, so that no other stripe can turn out to be blocked.
+    pub is_complete: bool,
 }
 
 impl Shortfall {
@@ -35,10 +44,15 @@ impl Shortfall {
     }
 }
 
-/// Returns the names of a small set of devices that hold what `shortfalls` lack, the most useful first.
+pub(super) fn name_needed_devices(presence: &Presence, shortfalls: Vec<Shortfall>) -> Vec<String> {
+    let holders = select_needed_holders(presence, shortfalls, MAX_NAMED_DEVICES);
+    holders.into_iter().map(|holder| presence.get_name(holder)).collect()
+}
+
+/// Returns a small set of devices that hold what `shortfalls` lack, the most useful first.
 ///
 /// This is a greedy set cover. A device that counts as lost is named only if no other helps.
-pub(super) fn name_needed_devices(presence: &Presence, mut shortfalls: Vec<Shortfall>) -> Vec<String> {
+pub(crate) fn select_needed_holders(presence: &Presence, mut shortfalls: Vec<Shortfall>, max_count: usize) -> Vec<HolderId> {
     let get_sort_key = |holder: &HolderId| u64::from_be_bytes(holder.0);
     shortfalls.iter_mut().for_each(|shortfall| shortfall.absent_holders.sort_unstable_by_key(get_sort_key));
     let mut useful_counts = FxHashMap::<HolderId, usize>::default();
@@ -47,11 +61,11 @@ pub(super) fn name_needed_devices(presence: &Presence, mut shortfalls: Vec<Short
     }
 
     let mut uncovered: Vec<_> = shortfalls.iter().map(|shortfall| (shortfall, shortfall.lacking_count)).collect();
-    let mut names = Vec::new();
-    while names.len() < MAX_NAMED_DEVICES
+    let mut holders = Vec::new();
+    while holders.len() < max_count
         && let Some(best) = find_most_useful_holder(presence, &useful_counts)
     {
-        names.push(presence.get_name(best));
+        holders.push(best);
         useful_counts.remove(&best);
         uncovered.retain_mut(|(shortfall, lacking_count)| {
             let held_count = shortfall.absent_holders.iter().filter(|&&holder| holder == best).count();
@@ -62,7 +76,7 @@ pub(super) fn name_needed_devices(presence: &Presence, mut shortfalls: Vec<Short
             *lacking_count > 0
         });
     }
-    names
+    holders
 }
 
 fn find_most_useful_holder(presence: &Presence, useful_counts: &FxHashMap<HolderId, usize>) -> Option<HolderId> {

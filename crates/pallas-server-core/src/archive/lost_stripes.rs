@@ -12,6 +12,7 @@ use pallas_codec::hash::Hash;
 use pallas_wire::forced_recovery::LostStripes;
 
 use super::context::Context;
+use super::coverage::StripeShortfalls;
 use super::restore::Restore;
 use super::{Archive, Manifest, Phase, Segment};
 use crate::membership::presence::Presence;
@@ -22,6 +23,11 @@ const HOLDER_GRACE_PERIOD: Duration = Duration::from_secs(5);
 impl Archive {
     pub fn is_root_read(&self) -> bool {
         matches!(&self.phase, Phase::Restoring(restore) if restore.is_root_read()) || self.is_restored()
+    }
+
+    pub(crate) fn list_shortfalls(&self, presence: &Presence) -> StripeShortfalls {
+        let Phase::Restoring(restore) = &self.phase else { return StripeShortfalls::default() };
+        restore.list_shortfalls(presence)
     }
 
     /// Returns whether the restore can fetch nothing more until other devices connect.

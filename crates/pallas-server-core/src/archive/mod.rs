@@ -16,6 +16,7 @@ mod manifest;
 pub mod memory_workspace;
 mod placement;
 mod prefetch;
+mod progress;
 mod pull;
 mod readiness;
 mod replay;
@@ -40,6 +41,8 @@ use pallas_wire::time::Instant;
 
 pub use self::config::ArchiveConfig;
 use self::context::{Context, SharedState, UnsealedTail};
+pub(crate) use self::coverage::{Shortfall, select_needed_holders};
+pub(crate) use self::readiness::list_quorum_needs;
 pub use self::effect::*;
 use self::maintenance::Maintenance;
 pub use self::manifest::{Manifest, Segment};
@@ -79,6 +82,8 @@ pub struct Archive {
     phase: Phase,
     /// The bytes of fragments that the last complete restore pulled.
     restored_bytes: Option<u64>,
+    /// The part of those that this epoch's server had pulled as a candidate.
+    pub candidate_bytes: u64,
     restore_failure_count: u32,
     salvager: Salvager,
 }
@@ -92,6 +97,7 @@ impl Archive {
             adopted_root: ArchiveRoot::default(),
             phase: Phase::Idle,
             restored_bytes: None,
+            candidate_bytes: 0,
             restore_failure_count: 0,
             salvager: Salvager::default(),
             permitted_losses: BTreeSet::new(),
@@ -141,7 +147,7 @@ impl Archive {
     /// Starts sealing and deletion. The epoch must have committed a value, and [`Self::is_restored`] must hold.
     pub fn on_serving(&mut self, now: Instant, presence: &mut Presence) {
         if let Phase::Restoring(restore) = &self.phase {
-            self.restored_bytes = Some(restore.puller.received_bytes());
+            self.restored_bytes = Some(self.candidate_bytes + restore.puller.received_bytes());
         }
         let (epoch, root) = (self.epoch, self.adopted_root.clone());
         self.handle_input(now, presence, |context, phase| {
@@ -156,6 +162,7 @@ impl Archive {
 
     /// Adds a device that has accepted this epoch's certificate.
     pub fn on_online(&mut self, now: Instant, presence: &mut Presence, member: Member, name: Arc<str>) {
+        self.state.is_readiness_outdated = true;
         self.salvager.iter_pullers().for_each(|puller| puller.on_online());
         self.handle_input(now, presence, |context, phase| {
             context.presence.set_online(now, member, name);
@@ -181,6 +188,7 @@ impl Archive {
     pub fn on_offline(&mut self, now: Instant, presence: &mut Presence, member: Member) {
         let holder = presence.get_holder_id(member);
         presence.set_offline(now, holder);
+        self.state.is_readiness_outdated = true;
         self.salvager.iter_pullers().for_each(|puller| puller.on_offline(presence, holder));
         self.handle_input(now, presence, |context, phase| match phase {
             Phase::Restoring(restore) => restore.puller.on_offline(context.presence, holder),
@@ -318,6 +326,7 @@ impl Archive {
 
     /// Records the voters and ensembles of a committed value, which a readiness check takes into account.
     pub fn set_register_value(&mut self, value: &RegisterValue) {
+        self.state.is_readiness_outdated = true;
         self.state.quorum_needs = readiness::list_quorum_needs(value);
     }
 
@@ -348,7 +357,7 @@ impl Archive {
         let mut status = match &self.phase {
             Phase::Idle | Phase::RestoreFailed { .. } => ArchiveStatus::default(),
             Phase::Restoring(restore) => ArchiveStatus {
-                restore: Some(restore.get_status(&self.config, presence, now)),
+                restore: Some(restore.get_status(presence, now)),
                 ..ArchiveStatus::default()
             },
             Phase::Serving(maintenance) => maintenance.get_status(),
@@ -411,6 +420,7 @@ impl Archive {
             Phase::Idle => {}
             Phase::Restoring(restore) => {
                 restore.puller.send_requests(context);
+                restore.record_progress(now);
                 lost_stripes::give_up_permitted_stripes(context, restore, &self.permitted_losses);
             }
             Phase::RestoreFailed { retry_at } => {

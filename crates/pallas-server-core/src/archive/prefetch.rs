@@ -12,6 +12,7 @@ use pallas_wire::time::Instant;
 
 use super::config::ArchiveConfig;
 use super::context::{Context, SharedState};
+use super::coverage::StripeShortfalls;
 use super::effect::{ArchiveEffect, JobId, Work, WorkError, WorkOutput, Workspace};
 use super::local_manifest::StripeList;
 use super::restore::{Restore, RestorePurpose};
@@ -33,6 +34,11 @@ pub struct Prefetcher {
     config: ArchiveConfig,
     state: SharedState,
     pass: Option<Pass>,
+    /// False while no other server is in charge: the newest root that the server knows may then be outdated, so no
+    /// stripe is deleted.
+    pub is_standby: bool,
+    /// The bytes pulled while `is_standby` was false. They are part of the next rebuild.
+    pub candidate_bytes: u64,
     next_pass_at: Instant,
     /// The root of the last complete pass, and its stripes.
     prefetched_root: ArchiveRoot,
@@ -46,6 +52,8 @@ impl Prefetcher {
             config,
             state: SharedState::new(seed, FIRST_JOB),
             pass: None,
+            is_standby: false,
+            candidate_bytes: 0,
             next_pass_at: Instant::default(),
             prefetched_root: ArchiveRoot::default(),
             prefetched_stripes: StripeList::default(),
@@ -86,6 +94,7 @@ impl Prefetcher {
 
     pub fn on_data(&mut self, now: Instant, member: Member, request_id: u64, data: Option<&Bytes>) {
         if let Some(pass) = &mut self.pass {
+            self.candidate_bytes += data.filter(|_| !self.is_standby).map_or(0, |data| data.len() as u64);
             pass.restore.puller.on_data(now, member.into(), request_id, data);
         }
     }
@@ -118,8 +127,10 @@ impl Prefetcher {
             RareState::StripesPrefetched.record();
             self.prefetched_root = root;
             self.prefetched_stripes = restore.manifest.list_stripes();
+            if self.is_standby {
             let listed = restore.manifest.iter_stripes().map(|stripe| stripe.hash()).collect();
             context.start_work(restore.job, Workspace::Live, Work::RetainStripes(listed));
+            }
         }
         if self.pass.is_none() && is_outdated(&self.prefetched_root) && context.is_due(self.next_pass_at) {
             let purpose = RestorePurpose::Prefetch { skipped_stripes: self.prefetched_stripes.required.clone() };
@@ -144,10 +155,21 @@ impl Prefetcher {
         self.state.effects.pop_front()
     }
 
+    pub fn presence(&self) -> &Presence {
+        &self.presence
+    }
+
+    pub(crate) fn list_shortfalls(&self) -> StripeShortfalls {
+        match &self.pass {
+            Some(pass) => pass.restore.list_shortfalls(&self.presence),
+            None => StripeShortfalls { shortfalls: Vec::new(), is_complete: self.prefetched_root.manifest.is_some() },
+        }
+    }
+
     pub fn get_status(&self, now: Instant) -> PrefetchStatus {
         PrefetchStatus {
             position: self.prefetched_root.sealed.write.0,
-            progress: self.pass.as_ref().map(|pass| pass.restore.get_status(&self.config, &self.presence, now)),
+            progress: self.pass.as_ref().map(|pass| pass.restore.get_status(&self.presence, now)),
         }
     }
 }

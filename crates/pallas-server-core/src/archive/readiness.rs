@@ -3,6 +3,7 @@
 use pallas_wire::ids::Member;
 use pallas_wire::quorum::{FAULT_BOUND, GENESIS_VOTER_COUNT, get_voter_quorum};
 use pallas_wire::register::RegisterValue;
+use pallas_wire::simulation::Mutation;
 use pallas_wire::stripe::HolderId;
 use rustc_hash::FxHashSet;
 
@@ -22,13 +23,19 @@ const STORAGE_WARNING_DAYS: u64 = 42;
 const READY_MARGIN: i32 = FAULT_BOUND as i32;
 
 /// A set of which a spare needs `required_count` members.
-pub(super) struct QuorumNeed {
+pub(crate) struct QuorumNeed {
     members: Vec<Member>,
     required_count: usize,
 }
 
+impl QuorumNeed {
+    pub fn find_shortfall(&self, presence: &Presence, is_present: impl Fn(HolderId) -> bool) -> Option<Shortfall> {
+        Shortfall::find(self.required_count, self.members.iter().map(|&member| presence.get_holder_id(member)), is_present)
+    }
+}
+
 /// Returns the voter sets (rule S3) and ensembles (rule S5) that a spare needs under `value`.
-pub(super) fn list_quorum_needs(value: &RegisterValue) -> Vec<QuorumNeed> {
+pub(crate) fn list_quorum_needs(value: &RegisterValue) -> Vec<QuorumNeed> {
     let create_need = |members: &mut dyn Iterator<Item = &Member>, required_count| QuorumNeed {
         members: members.copied().collect(),
         required_count,
@@ -109,7 +116,9 @@ fn evaluate_coverage(
     present: &FxHashSet<HolderId>,
 ) -> Coverage {
     let is_present = |holder| present.contains(&holder);
-    let mut margin = present.len() as i32 - get_voter_quorum(GENESIS_VOTER_COUNT) as i32;
+    // A revoked device still votes, but joins no new ensemble.
+    let usable = present.iter().filter(|&&holder| presence.get_device(holder).is_none_or(|device| !device.is_online() || device.is_eligible()));
+    let mut margin = usable.count() as i32 - get_voter_quorum(GENESIS_VOTER_COUNT) as i32;
     let mut shortfalls = Vec::new();
     for stripe in manifest.iter_required_stripes() {
         let stripe_margin = stripe.compute_margin(is_present);
@@ -120,7 +129,7 @@ fn evaluate_coverage(
         }
     }
     let blocked_stripe_count = shortfalls.len();
-    for QuorumNeed { members, required_count } in quorum_needs {
+    for QuorumNeed { members, required_count } in quorum_needs.iter().filter(|_| !Mutation::ReadinessIgnoresQuorums.is_enabled()) {
         let members = Vec::from_iter(members.iter().map(|&member| presence.get_holder_id(member)));
         let present_count = members.iter().filter(|&&member| is_present(member)).count();
         margin = margin.min(present_count as i32 - *required_count as i32);

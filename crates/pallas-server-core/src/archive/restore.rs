@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
@@ -14,11 +13,11 @@ use pallas_codec::versioned::DecodeError;
 use pallas_wire::stripe::Stripe;
 use pallas_wire::time::Instant;
 
-use super::config::ArchiveConfig;
 use super::context::Context;
-use super::coverage::name_needed_devices;
+use super::coverage::{Shortfall, StripeShortfalls, name_needed_devices};
 use super::effect::{JobId, LocalInventory, Work, WorkError, WorkOutput, Workspace};
 use super::manifest::{Manifest, PRESENCE_FORMAT};
+use super::progress::ProgressMeter;
 use super::pull::Puller;
 use super::status::RestoreStatus;
 use super::window::Urgency;
@@ -27,8 +26,6 @@ use crate::membership::presence::Presence;
 const MAX_NAMED_STRIPES: usize = 8;
 /// A segment lists the stripes of its dictionary first. They are rarely more than one in this many.
 const STRIPES_PER_DICTIONARY_STRIPE: usize = 8;
-/// Before this time, the estimate of the remaining time uses the configured link rate.
-const RATE_MEASUREMENT_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum StripeKind {
@@ -73,6 +70,10 @@ pub(super) struct Restore {
     unverified: BTreeMap<Hash, (Arc<Stripe>, StripeKind)>,
     total_bytes: u64,
     verified_bytes: u64,
+    /// The size of the stripes that were passed to `puller`, less their fragments on the disk.
+    pulled_stripe_bytes: u64,
+    transfer_meter: ProgressMeter,
+    verification_meter: ProgressMeter,
     started_at: Instant,
 }
 
@@ -98,6 +99,9 @@ impl Restore {
             unverified: BTreeMap::new(),
             total_bytes: 0,
             verified_bytes: 0,
+            pulled_stripe_bytes: 0,
+            transfer_meter: ProgressMeter::default(),
+            verification_meter: ProgressMeter::default(),
             started_at: context.now,
         }
     }
@@ -157,6 +161,8 @@ impl Restore {
             Ok(_) => {}
             Err(WorkError::Damaged(hash)) => {
                 let (stripe, _) = self.unverified.get(&hash).ok_or(WorkError::Damaged(hash))?;
+                self.local.stripes.remove(&hash);
+                self.pulled_stripe_bytes += u64::from(stripe.content.size);
                 self.puller.add_stripe(stripe.clone(), Vec::new());
             }
             Err(error) => return Err(error),
@@ -188,18 +194,42 @@ impl Restore {
         }
     }
 
-    pub fn get_status(&self, config: &ArchiveConfig, presence: &Presence, now: Instant) -> RestoreStatus {
-        let mut shortfalls = self.puller.list_shortfalls(presence);
-        shortfalls.retain(|&hash, _| Some(hash) != self.manifest.presence_page);
-        let elapsed = now - self.started_at;
-        let measured_rate = self.verified_bytes / elapsed.as_secs().max(1);
-        let is_measured = elapsed >= RATE_MEASUREMENT_DELAY && measured_rate > 0;
-        let rate = if is_measured { measured_rate } else { config.link_bytes_per_second };
+    pub fn record_progress(&mut self, now: Instant) {
+        self.transfer_meter.record_total(now, self.puller.received_bytes());
+        self.verification_meter.record_total(now, self.verified_bytes);
+    }
+
+    fn is_manifest_read(&self) -> bool {
+        self.is_root_read() && self.unverified.values().all(|(_, kind)| *kind != StripeKind::Page)
+    }
+
+    pub fn list_shortfalls(&self, presence: &Presence) -> StripeShortfalls {
+        StripeShortfalls { shortfalls: self.find_blocked_stripes(presence).into_values().collect(), is_complete: self.is_manifest_read() }
+    }
+
+    fn find_blocked_stripes(&self, presence: &Presence) -> BTreeMap<Hash, Shortfall> {
+        let mut blocked = self.puller.list_shortfalls(presence);
+        blocked.retain(|&hash, _| Some(hash) != self.manifest.presence_page);
+        blocked
+    }
+
+    pub fn get_status(&self, presence: &Presence, now: Instant) -> RestoreStatus {
+        let shortfalls = self.find_blocked_stripes(presence);
+        let (received_bytes, is_manifest_read) = (self.puller.received_bytes(), self.is_manifest_read());
+        let unverified_bytes = self.total_bytes - self.verified_bytes;
+        let unpulled_bytes = self.pulled_stripe_bytes.saturating_sub(received_bytes).min(unverified_bytes);
+        let local_stripes = self.unverified.iter().filter(|(hash, _)| self.local.stripes.contains(hash));
+        let unread_bytes: u64 = local_stripes.map(|(_, (stripe, _))| u64::from(stripe.content.size)).sum();
+        let remaining_seconds = match unpulled_bytes {
+            0 => self.verification_meter.estimate_seconds(now, self.verified_bytes, unverified_bytes),
+            _ => self.transfer_meter.estimate_seconds(now, received_bytes, unpulled_bytes),
+        };
         RestoreStatus {
             total_bytes: self.total_bytes,
             verified_bytes: self.verified_bytes,
             received_bytes: self.puller.received_bytes(),
-            remaining_seconds: shortfalls.is_empty().then(|| (self.total_bytes - self.verified_bytes).div_ceil(rate)),
+            fetched_bytes: if is_manifest_read { self.total_bytes.saturating_sub(unpulled_bytes + unread_bytes) } else { 0 },
+            remaining_seconds: remaining_seconds.filter(|_| is_manifest_read && shortfalls.is_empty()),
             blocked_stripe_count: shortfalls.len(),
             blocked_stripes: shortfalls.keys().take(MAX_NAMED_STRIPES).map(Hash::to_string).collect(),
             needed_devices: name_needed_devices(presence, shortfalls.into_values().collect()),
@@ -218,6 +248,7 @@ impl Restore {
             self.verify_stripe(context, hash);
         } else {
             let kept_indexes = self.local.fragments.remove(&(hash, stripe.data_count)).unwrap_or_default();
+            self.pulled_stripe_bytes += u64::from(stripe.content.size).saturating_sub(kept_indexes.len() as u64 * stripe.fragment_size());
             self.puller.add_stripe(stripe, kept_indexes);
         }
     }

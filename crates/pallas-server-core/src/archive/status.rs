@@ -61,7 +61,9 @@ pub struct RestoreStatus {
     pub verified_bytes: u64,
     /// The bytes of fragments received from devices.
     pub received_bytes: u64,
-    /// `None` while the restore is blocked.
+    /// The part of `total_bytes` that has arrived, or was found intact on the disk. It is 0 until the manifest is read.
+    pub fetched_bytes: u64,
+    /// `None` while the restore is blocked, and until its rate has been measured.
     pub remaining_seconds: Option<u64>,
     /// The number of stripes of which the online devices hold too few fragments.
     pub blocked_stripe_count: usize,

@@ -1,5 +1,6 @@
 //! Arriving devices, heartbeats, and the site state that follows from who is online (rules I2 and S1).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,8 @@ use pallas_wire::client_message::{RestoreProgress, SiteState};
 use pallas_wire::ids::{ConnectionId, Member};
 use pallas_wire::message::ServerBody;
 use pallas_wire::quorum::QUORUM_CONTACT_TIMEOUT;
-use pallas_wire::simulation::RareState;
+use pallas_wire::simulation::{Mutation, RareState};
+use pallas_wire::time::Instant;
 use rand::seq::IndexedRandom;
 
 use super::{Leadership, Phase};
@@ -21,6 +23,9 @@ const ROUND_STALL_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// A restore counts as blocked once it has waited for absent devices for this long.
 const BLOCKED_RESTORE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The status reports a stall once offered writes have waited this long without any being saved.
+const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 const STORAGE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -196,6 +201,18 @@ impl Leadership {
             (Phase::Serving(_), _) => ServerState::Electing,
             _ => ServerState::Restoring,
         }
+    }
+
+    /// Lists the standbys that online voters have reported. Other devices get no heartbeats, so their reports go stale.
+    pub fn list_standbys(&self, context: &Context) -> Vec<Arc<str>> {
+        let is_current = |member: Member| self.is_online(&member) && self.value().membership.is_voter(&member);
+        let sessions = context.sessions.values().filter(|session| session.member().is_some_and(is_current));
+        BTreeSet::from_iter(sessions.flat_map(|session| &session.standbys)).into_iter().cloned().collect()
+    }
+
+    pub fn find_write_stall(&self, now: Instant) -> Option<Duration> {
+        let Phase::Serving(service) = &self.phase else { return None };
+        Some(now - service.last_progress_at).filter(|&stall| stall >= WRITE_STALL_TIMEOUT && !Mutation::IgnoreWriteStall.is_enabled())
     }
 
     /// Names the devices that the tail's recovery, the outstanding proposal or the ensemble is waiting for.

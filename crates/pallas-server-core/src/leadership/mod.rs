@@ -180,6 +180,9 @@ impl Leadership {
             // Fragments are requested on the active connection, so the inventory of a clone on another does not apply.
             DeviceBody::Acceptor(AcceptorResponse::TailInventory { .. })
                 if !self.roster.is_active(connection, &member) => {}
+            DeviceBody::Acceptor(AcceptorResponse::Standbys(names)) => {
+                context.sessions.entry(connection).and_modify(|session| session.standbys = names);
+            }
             DeviceBody::Acceptor(response) => self.handle_response(context, member, response),
             DeviceBody::Holder(response) => {
                 context.archive.on_message(context.now, &mut context.presence, member, response)
@@ -190,7 +193,7 @@ impl Leadership {
 
     fn handle_response(&mut self, context: &mut Context, member: Member, response: AcceptorResponse) {
         match response {
-            AcceptorResponse::Promised(_) | AcceptorResponse::Certified => {}
+            AcceptorResponse::Promised(_) | AcceptorResponse::Standbys(_) | AcceptorResponse::Certified => {}
             AcceptorResponse::Heartbeat => self.roster.record_heartbeat_response(context, member),
             AcceptorResponse::Accepted(version) => self.proposer.on_accepted(member, version),
             AcceptorResponse::Appended { extent, round, positions } => {

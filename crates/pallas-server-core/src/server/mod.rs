@@ -3,6 +3,7 @@
 mod administration;
 mod handover;
 mod local_values;
+mod needed_devices;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -248,6 +249,7 @@ impl Server {
         self.fault = None;
         self.discovery.is_genesis_pinned = true;
         self.discovery.epochs.certified = election_result.certificate.claim.epoch;
+        self.context.archive.candidate_bytes = std::mem::take(&mut self.standby.prefetcher.candidate_bytes);
         self.discovery.probe_unreported_devices(&mut self.context);
         let leadership = self.leadership.insert(Leadership::start(&mut self.context, election_result));
         for value in self.discovery.branch_values.values() {
@@ -259,7 +261,10 @@ impl Server {
         // A pass outlasts the grants of single voters that cannot reach the serving server.
         let is_standby = self.election.is_standby()
             || (self.standby.prefetcher.is_active() && self.election.claimed_epoch().is_none());
-        let may_prefetch = is_standby && self.leadership.is_none() && self.fault.is_none();
+        // The manifest tells a blocked candidate which devices it will need after the voters.
+        let is_blocked = matches!(self.election, Election::PreVote { .. }) && self.standby.have_arrivals_ended(self.context.now);
+        self.standby.prefetcher.is_standby = self.election.is_standby();
+        let may_prefetch = (is_standby || is_blocked) && self.leadership.is_none() && self.fault.is_none();
         let value = self.discovery.value.as_ref().filter(|_| may_prefetch);
         self.standby.update_prefetch(&mut self.context, value);
     }

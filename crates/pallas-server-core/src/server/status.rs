@@ -1,6 +1,7 @@
 //! Assembles a server's status from its parts.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use pallas_wire::branch::Branch;
 use pallas_wire::forced_recovery::LossReport;
@@ -16,6 +17,8 @@ use crate::status::{
     BranchStatus, ForcedRecoveryStatus, NeededDevices, ServerState, ServerStatus, find_needed_voters,
     list_member_statuses,
 };
+
+const FORK_REPORT_DURATION: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
 impl ForcedRecoveryStatus {
     fn new(report: &LossReport, leadership: Option<&Leadership>) -> Self {
@@ -65,6 +68,7 @@ impl Server {
                 is_fork: !branch.is_base(),
                 fork_position: branch.fork_position,
                 is_salvaged,
+ is_recent: archive.salvager().last_progress_at.is_some_and(|time| now - time < FORK_REPORT_DURATION),
                 salvaged_write_count: counts.write_count,
                 conflict_count: counts.conflict_count,
                 needed_devices: archive.list_salvage_devices(now, &self.context.presence, branch.version),
@@ -117,6 +121,11 @@ impl Server {
         if let Some(leadership) = &self.leadership {
             (status.saved_position, status.sealed_position) = leadership.get_positions();
             status.needed_devices = status.needed_devices.or_else(|| leadership.find_needed_devices(&self.context));
+            status.standbys = leadership.list_standbys(&self.context);
+            status.write_stall_seconds = leadership.find_write_stall(now).map(|stall| stall.as_secs());
+        }
+        if !self.context.archive.is_restored() {
+            status.needed_devices = self.complete_needed_devices(status.needed_devices.take(), is_online);
         }
         status
     }

@@ -90,6 +90,10 @@ impl Admission {
         }
     }
 
+    pub fn has_unanswered_offers(&self) -> bool {
+        !self.queues.is_empty() || !self.receipt_sources.is_empty()
+    }
+
     pub fn has_offers(&self) -> bool {
         self.queues.has_turns()
     }

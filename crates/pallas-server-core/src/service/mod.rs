@@ -75,6 +75,8 @@ pub(crate) struct Service {
     unsealed_bytes: u64,
     /// When the next round starts, if there is work for it.
     next_round_time: Option<Instant>,
+    /// The last time at which a write, or a chunk of one, was saved, or at which none was waiting.
+    pub last_progress_at: Instant,
 }
 
 impl Service {
@@ -101,6 +103,7 @@ impl Service {
             unsealed: VecDeque::new(),
             unsealed_bytes: 0,
             next_round_time: None,
+            last_progress_at: context.now,
         }
     }
 
@@ -152,6 +155,9 @@ impl Service {
 
     pub fn on_tick(&mut self, context: &mut Context, roster: &Roster) {
         self.admission.backlogged_devices.on_tick();
+        if !self.admission.has_unanswered_offers() {
+            self.last_progress_at = context.now;
+        }
         self.salvage.on_tick(context, roster, &mut self.admission);
     }
 
@@ -262,6 +268,7 @@ impl Service {
     fn apply_batch(&mut self, context: &mut Context, roster: &Roster, batch: LoggedBatch) {
         let LoggedBatch { end, writes, is_sealable, .. } = batch;
         if writes.is_empty() {
+            self.last_progress_at = context.now;
             return;
         }
         self.unapplied.push_back(UnappliedBatch { end, raw_bytes: measure_raw_bytes(&writes), is_sealable });
@@ -278,6 +285,7 @@ impl Service {
         receipts: Vec<Receipt>,
     ) -> Option<WritePosition> {
         let UnappliedBatch { end, raw_bytes, is_sealable } = self.unapplied.pop_front()?;
+        self.last_progress_at = context.now;
         self.salvage.record_receipts(context, &receipts);
         for (connection, receipts) in self.admission.route_receipts(receipts) {
             self.send_receipts(context, roster, connection, receipts);

@@ -62,6 +62,10 @@ impl OfferQueues {
         self.queues.get(&source).map_or(0, |queue| queue.byte_count)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
     pub fn has_turns(&self) -> bool {
         !self.short_turns.is_empty() || !self.long_turns.is_empty()
     }

@@ -165,7 +165,8 @@ impl Salvage {
 
     pub fn record_receipts(&self, context: &mut Context, receipts: &[Receipt]) {
         if !self.sources.is_empty() {
-            update_salvager(context, |salvager| salvager.record_receipts(receipts));
+            let now = context.now;
+            update_salvager(context, |salvager| salvager.record_receipts(now, receipts));
         }
     }
 

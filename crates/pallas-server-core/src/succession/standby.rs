@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::{ConnectionId, Member};
@@ -14,6 +15,9 @@ use crate::Effect;
 use crate::archive::Prefetcher;
 use crate::context::Context;
 
+/// A candidate without a quorum starts to prefetch once no device has connected for this long.
+const SETTLING_DELAY: Duration = Duration::from_secs(3);
+
 pub(crate) struct Standby {
     pub prefetcher: Prefetcher,
     /// The connection on which each device reported last.
@@ -22,19 +26,25 @@ pub(crate) struct Standby {
     declined: VecDeque<(Instant, ConnectionId)>,
     /// The newest value with the manifest of the prefetcher's current pass.
     pass_value: Option<Arc<RegisterValue>>,
+    last_arrival_at: Instant,
 }
 
 impl Standby {
     pub fn new(context: &mut Context) -> Self {
         let prefetcher = Prefetcher::new(context.config.archive.clone(), context.rng.random());
-        Self { prefetcher, connections: BTreeMap::new(), declined: VecDeque::new(), pass_value: None }
+        Self { prefetcher, connections: BTreeMap::new(), declined: VecDeque::new(), pass_value: None, last_arrival_at: context.now }
     }
 
     pub fn on_report(&mut self, context: &Context, connection: ConnectionId, member: Member) {
         if self.connections.insert(member, connection) != Some(connection) {
+            self.last_arrival_at = context.now;
             self.prefetcher.on_offline(context.now, member);
             self.prefetcher.on_online(context.now, member, context.sessions[&connection].peer.name.clone());
         }
+    }
+
+    pub fn have_arrivals_ended(&self, now: Instant) -> bool {
+        now - self.last_arrival_at >= SETTLING_DELAY
     }
 
     /// Must be called before the session is removed.
@@ -73,7 +83,7 @@ impl Standby {
             None => self.prefetcher.abandon_pass(),
         }
         let finished_value = self.pass_value.take_if(|value| !self.prefetcher.is_fetching(&value.archive));
-        for value in finished_value.iter().chain(value) {
+        for value in finished_value.iter().chain(value).filter(|_| self.prefetcher.is_standby) {
             let stripes = self.prefetcher.get_prefetched_stripes(&value.archive);
             context.store_value(value, stripes.is_some(), |_| stripes.cloned());
         }

@@ -13,7 +13,7 @@ use axum::http::{StatusCode, header};
 use axum::middleware::map_request_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use pallas_net::document::Document;
 use pallas_net::rate_limit::RateLimiter;
 use pallas_status::server::DEFAULT_DEVICE_ROWS;
@@ -33,13 +33,14 @@ type HttpResult<T> = Result<T, ServerStopped>;
 pub(crate) async fn start_services(
     source: StatusSource,
     address: SocketAddr,
+    has_public_device_names: bool,
     report_url: Option<reqwest::Url>,
 ) -> Result<SocketAddr> {
     if let Some(url) = report_url {
         reporter::start_reporter(source.clone(), url)?;
     }
     tokio::spawn(source.clone().answer_device_queries());
-    start_listener(address, source).await
+    start_listener(address, StatusSource { is_redacted: !has_public_device_names, ..source }).await
 }
 
 async fn start_listener(address: SocketAddr, source: StatusSource) -> Result<SocketAddr> {
@@ -56,9 +57,20 @@ async fn start_listener(address: SocketAddr, source: StatusSource) -> Result<Soc
         .route("/v1/devices", get(list_devices))
         .route("/v1/report", get(get_report))
         .layer(map_request_with_state(Arc::new(Mutex::new(limiter)), limit_request_rate))
-        .with_state(source);
+        .layer(map_request_with_state(source, attach_status_source));
     tokio::spawn(axum::serve(listener, router.into_make_service_with_connect_info::<SocketAddr>()).into_future());
     Ok(local_address)
+}
+
+/// A client on this computer sees everything.
+async fn attach_status_source(
+    State(mut source): State<StatusSource>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
+    mut request: Request,
+) -> Request {
+    source.is_redacted &= !client.ip().to_canonical().is_loopback();
+    request.extensions_mut().insert(source);
+    request
 }
 
 async fn limit_request_rate(
@@ -78,24 +90,26 @@ impl IntoResponse for ServerStopped {
     }
 }
 
-async fn get_status(State(source): State<StatusSource>) -> HttpResult<impl IntoResponse> {
+async fn get_status(Extension(source): Extension<StatusSource>) -> HttpResult<impl IntoResponse> {
     Ok(Json(source.get_overview().await?))
 }
 
-async fn list_devices(State(source): State<StatusSource>) -> HttpResult<impl IntoResponse> {
-    Ok(Json(source.get_snapshot(usize::MAX).await?.devices))
+async fn list_devices(Extension(source): Extension<StatusSource>) -> HttpResult<impl IntoResponse> {
+    const REFUSAL: &str = "the list of devices is served only on loopback, unless `public_device_names` is set";
+    let devices = source.get_snapshot(usize::MAX).await?.devices;
+    Ok(if source.is_redacted { Err((StatusCode::FORBIDDEN, REFUSAL)) } else { Ok(Json(devices)) })
 }
 
-async fn get_page(State(source): State<StatusSource>, max_device_rows: usize) -> HttpResult<impl IntoResponse> {
+async fn get_page(Extension(source): Extension<StatusSource>, max_device_rows: usize) -> HttpResult<impl IntoResponse> {
     Ok((page::HEADERS, page::render_server_page(&source.get_snapshot(max_device_rows).await?)))
 }
 
-async fn get_metrics(State(source): State<StatusSource>) -> HttpResult<impl IntoResponse> {
+async fn get_metrics(Extension(source): Extension<StatusSource>) -> HttpResult<impl IntoResponse> {
     let text = metrics::encode_metrics(&source.handle.get_status().await?, &source.endpoint.get_statistics());
     Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text))
 }
 
-async fn get_report(State(source): State<StatusSource>) -> HttpResult<impl IntoResponse> {
+async fn get_report(Extension(source): Extension<StatusSource>) -> HttpResult<impl IntoResponse> {
     let text = source.create_report().await?.to_text() + "\n";
     Ok(([(header::CONTENT_DISPOSITION, "attachment; filename=site-report.txt")], text))
 }

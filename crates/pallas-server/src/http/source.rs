@@ -5,6 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use pallas_net::{Credential, Endpoint};
+use pallas_status::privacy::redact_status;
 use pallas_status::report::{SignedReport, SiteReport};
 use pallas_status::server::{DEFAULT_DEVICE_ROWS, ServerOverview, ServerSnapshot};
 
@@ -20,23 +21,28 @@ pub(crate) struct StatusSource {
     pub endpoint: Endpoint,
     pub credential: Arc<Credential>,
     pub backup: BackupSchedule,
+    /// Whether device names and presence are left out.
+    pub is_redacted: bool,
 }
 
 impl StatusSource {
     pub async fn get_overview(&self) -> Result<ServerOverview, ServerStopped> {
-        let (status, refusal) = (self.handle.get_status().await?, self.endpoint.get_statistics().last_refusal);
-        Ok(ServerOverview::new(&self.credential.site().name, self.credential.name(), status, refusal)
-            .with_backup(self.backup.get_status()))
+        let (mut status, refusal) = (self.handle.get_status().await?, self.endpoint.get_statistics().last_refusal);
+        if self.is_redacted {
+            redact_status(&mut status);
+        }
+        Ok(ServerOverview::new(&self.credential.site().name, self.credential.name(), status, refusal).with_backup(self.backup.get_status()))
     }
 
     pub async fn get_snapshot(&self, max_device_rows: usize) -> Result<ServerSnapshot, ServerStopped> {
         let lists = self.handle.call(|server, _| (server.list_holders(), server.list_stripe_margins()));
         let (devices, stripe_margins) = lists.await?;
-        Ok(ServerSnapshot::new(self.get_overview().await?, devices, &stripe_margins, max_device_rows))
+        Ok(ServerSnapshot::new(self.get_overview().await?, devices, &stripe_margins, if self.is_redacted { 0 } else { max_device_rows }))
     }
 
     pub async fn create_report(&self) -> Result<SignedReport, ServerStopped> {
-        Ok(SignedReport::sign(SiteReport::new(&self.get_overview().await?, SystemTime::now()), &self.credential))
+        let overview = self.get_overview().await?;
+        Ok(SignedReport::sign(SiteReport::new(&overview, SystemTime::now()), overview.backup.age_seconds, &self.credential))
     }
 
     /// Answers the queries of the devices' status pages until the server stops.

@@ -41,6 +41,8 @@ pub struct ServerOptions {
     pub http_address: SocketAddr,
     /// Where to send signed site reports.
     pub report_url: Option<reqwest::Url>,
+    /// Whether HTTP clients on other computers see device names and presence.
+    pub has_public_device_names: bool,
     pub archive: ArchiveConfig,
 }
 
@@ -82,6 +84,7 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
         network,
         http_address,
         report_url,
+        has_public_device_names,
         archive: archive_config,
     } = options;
     let data_key = credential.data_key()?;
@@ -125,8 +128,9 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
         endpoint: endpoint.clone(),
         credential: credential.clone().into(),
         backup,
+        is_redacted: false,
     };
-    let http_address = crate::http::start_services(source, http_address, report_url).await?;
+    let http_address = crate::http::start_services(source, http_address, has_public_device_names, report_url).await?;
     DataDirectory::record_http_address(directory.path(), http_address);
     AdminService::new(store, archive.clone(), copy.clone(), merge_policy, handle)
         .start_listener(directory.path())

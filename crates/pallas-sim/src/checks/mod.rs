@@ -3,6 +3,7 @@
 mod archive;
 mod history;
 mod register;
+mod status;
 mod tail;
 
 use std::time::Duration;
@@ -18,6 +19,7 @@ use self::archive::ArchiveMonitor;
 pub(crate) use self::history::{History, PendingRead};
 use self::register::RegisterMonitor;
 pub(crate) use self::register::has_voter_quorum;
+pub(crate) use self::status::StallMonitor;
 pub(crate) use self::tail::FragmentState;
 use self::tail::TailMonitor;
 use crate::environment::Environment;
@@ -40,6 +42,7 @@ pub enum Check {
     NoDroppedWrite,
     LinearizableReads,
     Progress,
+    TruthfulStatus,
     NoLivelock,
     NoPanic,
     /// An internal invariant, by its number in docs/protocol.md.

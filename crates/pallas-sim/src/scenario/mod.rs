@@ -8,6 +8,7 @@
 
 mod faults;
 mod forced_recovery;
+mod readiness;
 mod recoverability;
 mod space;
 mod store_faults;
@@ -63,6 +64,7 @@ impl World {
         self.end_faults();
         self.heal_enough_devices()?;
         self.heal_all_devices()?;
+        self.verify_readiness()?;
         self.has_workload = true;
         let situation = if self.environment.settings.ends_with_flood {
             self.flood_site()?;
@@ -138,6 +140,7 @@ impl World {
             end_time: Duration::MAX,
         });
         self.save_and_read(&core)?;
+        self.verify_readiness()?;
         if self.network.cuts.iter().any(|cut| !cut.devices.is_empty()) {
             self.environment.record_situation(Situation::ProgressWithAbsentDevices);
         }

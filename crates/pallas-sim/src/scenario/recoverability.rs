@@ -50,6 +50,8 @@ impl World {
         write_ids.extend(
             value.extents.iter().flat_map(|extent| self.monitor.tail.list_decodable_writes(extent, is_present)),
         );
+        // A batch that was never saved may have been cut.
+        write_ids.retain(|&write_id| self.history.is_logged(value.version().epoch.branch(), write_id));
         write_ids
     }
 

@@ -146,6 +146,10 @@ impl World {
         if self.count_serving_servers() > 1 {
             self.environment.record_situation(Situation::TwoServersServing);
         }
+        for process in self.servers.iter().flat_map(|node| &node.process) {
+            let local_time = process.clock.get_local_time(self.environment.now);
+            process.stall_monitor.check_status(&mut self.environment, &self.history, local_time, &process.machine);
+        }
         self.discover_servers(TICK_INTERVAL);
         self.environment.schedule_action(TICK_INTERVAL, Action::Tick);
     }

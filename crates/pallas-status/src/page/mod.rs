@@ -34,13 +34,22 @@ pub fn render_device_page(
             (server::render_server_details(snapshot))
         }
     };
-    render_page(title, content)
+    render_live_page(title, content)
 }
 
 /// `time` is shown because the ages in a saved page do not advance.
 pub fn render_fleet_page(rows: &[SiteRow], time: &str) -> String {
-    let rows = rows.iter().map(|row| (Some(row.level), row.format_cells()));
-    render_page(&format!("All sites at {time}"), render_table(COLUMNS, rows))
+    render_page(&format!("All sites at {time}"), html! { @for row in rows { (row) } })
+}
+
+/// The style sheet alone counts the age and reveals the warning, so both work when the page has stopped reloading.
+fn render_live_page(title: &str, content: Markup) -> String {
+    let content = html! {
+        section.finding.critical.outdated { h2 { "This page is out of date. Reload it." } }
+        p.age { "Age of this page: " }
+        .live { (content) }
+    };
+    render_page(title, content)
 }
 
 fn render_page(title: &str, content: Markup) -> String {
@@ -76,17 +85,35 @@ fn render_table<const N: usize>(
     }
 }
 
-impl Render for Finding {
+/// The symbol conveys the level to readers who cannot tell the colours apart.
+fn render_heading(level: Level, text: &str) -> Markup {
+    let symbol = match level {
+        Level::Ok => "✓",
+        Level::Warning => "!",
+        Level::Critical => "✕",
+    };
+    html! { h2 { span role="img" aria-label=(level) { (symbol) } (text) } }
+}
+
+impl Render for SiteRow {
     fn render(&self) -> Markup {
-        // The symbol conveys the level to readers who cannot tell the colours apart.
-        let symbol = match self.level {
-            Level::Ok => "✓",
-            Level::Warning => "!",
-            Level::Critical => "✕",
-        };
+        let cells = COLUMNS.into_iter().zip(self.format_cells());
+        let figures = cells.filter(|(column, _)| !matches!(*column, "Site" | "Level" | "Summary"));
         html! {
             section.finding.(self.level) {
-                h2 { span role="img" aria-label=(self.level) { (symbol) } (self.headline) }
+                (render_heading(self.level, &self.site))
+                p { strong { (self.summary) } " " (self.advice.join(" ")) }
+                p.figures { @for (column, cell) in figures { span { (column) ": " (cell) } " " } }
+            }
+        }
+    }
+}
+
+impl Render for Finding {
+    fn render(&self) -> Markup {
+        html! {
+            section.finding.(self.level) {
+                (render_heading(self.level, &self.headline))
                 @if let Some(percent) = self.progress_percent { progress max="100" value=(percent) {} }
                 @for detail in &self.details { p { (detail) } }
                 @if !self.device_names.is_empty() { ul { @for name in &self.device_names { li { bdi { (name) } } } } }

@@ -5,7 +5,7 @@ use pallas_server_core::ServerStatus;
 use pallas_server_core::archive::status::HolderStatus;
 use pallas_wire::quorum::FAULT_BOUND;
 
-use super::{render_figures, render_page, render_table};
+use super::{render_figures, render_live_page, render_table};
 use crate::finding::{Level, format_bytes, format_count, format_duration};
 use crate::server::ServerSnapshot;
 
@@ -17,10 +17,11 @@ pub fn render_server_page(snapshot: &ServerSnapshot) -> String {
         @for finding in &overview.findings { (finding) }
         h2 { "For the engineer" }
         (render_server_details(snapshot))
-        @if snapshot.devices.len() < snapshot.device_count { p { a href="/devices" { "Show all devices" } } }
-        p { a href="/v1/report" { "Download a report for headquarters" } }
+        @if (1..snapshot.device_count).contains(&snapshot.devices.len()) { p { a href="/devices" { "Show all devices" } } }
+        // A download in the same tab would cancel the reload.
+        p { a href="/v1/report" download target="_blank" { "Download a report for headquarters" } }
     };
-    render_page(&format!("Site {}, server {}", overview.site, overview.name), content)
+    render_live_page(&format!("Site {}, server {}", overview.site, overview.name), content)
 }
 
 pub(super) fn render_server_details(snapshot: &ServerSnapshot) -> Markup {
@@ -33,16 +34,24 @@ pub(super) fn render_server_details(snapshot: &ServerSnapshot) -> Markup {
         h3 { "Epochs" }
         (render_epochs(&snapshot.overview.status))
         h3 { "Devices (" (snapshot.devices.len()) " of " (snapshot.device_count) ")" }
-        (render_devices(snapshot))
+        @if snapshot.devices.is_empty() && snapshot.device_count > 0 {
+            p { "The status page on each phone lists them." }
+        } @else {
+            (render_devices(snapshot))
+        }
     }
 }
 
-fn render_coverage(ServerSnapshot { coverage_cells, stripes_per_cell, .. }: &ServerSnapshot) -> Markup {
+fn render_coverage(ServerSnapshot { overview, coverage_cells, stripes_per_cell, .. }: &ServerSnapshot) -> Markup {
     let classify_margin = |margin| match usize::try_from(margin) {
         Err(_) => Level::Critical,
         Ok(margin) if margin < FAULT_BOUND => Level::Warning,
         Ok(_) => Level::Ok,
     };
+    let site_margin = overview.status.archive.readiness.as_ref().map(|report| report.now.margin);
+    // No stripe can be rebuilt without the voters and the ensemble.
+    let max_margin = site_margin.filter(|margin| coverage_cells.iter().all(|cell| margin < cell)).unwrap_or(i32::MAX);
+    let margins = coverage_cells.iter().map(|&margin| margin.min(max_margin));
     html! {
         @if coverage_cells.is_empty() {
             p { "This server knows of no sealed history." }
@@ -51,7 +60,7 @@ fn render_coverage(ServerSnapshot { coverage_cells, stripes_per_cell, .. }: &Ser
                 "How many online devices could fail, oldest history first, "
                 (format_count(*stripes_per_cell as u64, "stripe")) " per cell. Below 0, a rebuild waits."
             }
-            .coverage { @for &margin in coverage_cells { span.(classify_margin(margin)) { (margin) } } }
+            .coverage { @for margin in margins { span.(classify_margin(margin)) { (margin) } } }
         }
     }
 }

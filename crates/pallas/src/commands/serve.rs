@@ -34,6 +34,9 @@ pub struct ServeCommand {
     /// TCP address of the status interface
     #[arg(long, value_name = "ADDR", default_value = DEFAULT_HTTP_ADDRESS)]
     http: SocketAddr,
+    /// Show device names and presence to every HTTP client, and not only on this computer
+    #[arg(long)]
+    public_device_names: bool,
     /// Send signed site reports to `pallas fleet collect` at this URL
     #[arg(long, value_name = "URL")]
     report_url: Option<reqwest::Url>,
@@ -83,6 +86,7 @@ impl ServeCommand {
             network: self.network.into(),
             http_address: self.http,
             report_url: self.report_url,
+            has_public_device_names: self.public_device_names,
             archive,
         };
         tokio::runtime::Runtime::new()?.block_on(async { run_server(options, wait_for_shutdown_signal()?).await })

@@ -2,10 +2,12 @@
 
 use serde_json::{Value, json};
 
-use crate::forced_recovery::{SERVER_ARGUMENTS, create_order, seal_log, start_connected_spare};
+use crate::forced_recovery::{create_order, start_connected_spare};
 use crate::harness::{Node, Site, wait_for_value, wait_until};
 
 const GROUP_SIZE: usize = 7;
+/// The first 7 devices stay the voters and the ensemble.
+const SERVER_ARGUMENTS: &str = "--seal-interval 1s --max-voters 7 --max-ensemble 7";
 
 fn start_phones(site: &mut Site, count: usize) -> Vec<Node> {
     (0..count).map(|_| site.start_device("")).collect()
@@ -13,7 +15,7 @@ fn start_phones(site: &mut Site, count: usize) -> Vec<Node> {
 
 /// Afterwards only the stripes have the writes of `author`.
 fn seal_and_release(server: &Node, author: &Node) {
-    seal_log(server, author);
+    server.wait_until_sealed();
     wait_until("the outbox is empty", || author.get_status()["outbox_writes"] == 0);
 }
 
@@ -85,8 +87,9 @@ fn rejoin_keeps_the_writes_and_revocations_of_both_branches() {
     let branch = wait_for_salvaged_branch(&spare);
     assert_eq!(
         [&branch["is_fork"], &branch["salvaged_write_count"], &branch["conflict_count"]],
-        [&json!(true), &json!(8), &json!(2)]
+        [&json!(true), &json!(7), &json!(2)]
     );
+    assert!(site.run_command("status --data-dir spare").contains("Two groups of devices worked apart"));
     assert_eq!(spare.get_status()["revoked_keys"].as_array().unwrap().len(), 1);
 
     spare.kill();
@@ -116,7 +119,7 @@ fn stripes_that_an_order_gave_up_are_salvaged_when_their_holders_return() {
     primary.start();
     phones.iter().for_each(|phone| phone.wait_for_state("online"));
     phones[0].save_write("PUT", "patients/replaced", &json!({"step": 2}));
-    seal_log(&primary, &phones[0]);
+    primary.wait_until_sealed();
     primary.kill();
     tablets.iter_mut().for_each(Node::kill);
 
@@ -127,7 +130,8 @@ fn stripes_that_an_order_gave_up_are_salvaged_when_their_holders_return() {
     });
     force_recovery(&site);
     assert_eq!(phones[0].read_confirmed("patients/lost"), Value::Null);
-    seal_log(&spare, &phones[0]);
+    phones[0].save_write("PUT", "patients/new", &json!({}));
+    spare.wait_until_sealed();
 
     tablets.iter_mut().for_each(Node::start);
     assert_eq!(wait_for_salvaged_branch(&spare)["is_fork"], false);
@@ -140,6 +144,7 @@ fn phone_that_saw_an_abandoned_order_rejoins_the_site() {
     let (mut site, mut primary, mut tablets) = Site::start_with_server_arguments(GROUP_SIZE, SERVER_ARGUMENTS);
     let mut phone = site.start_device("");
     phone.wait_for_state("online");
+    tablets[0].save_write("PUT", "patients/earlier", &json!({}));
     seal_and_release(&primary, &tablets[0]);
     primary.kill();
     tablets.iter_mut().for_each(Node::kill);

@@ -135,6 +135,7 @@ fn a_full_store_refuses_writes_until_the_outbox_drains() {
     let mut write_ids: Vec<_> = std::iter::from_fn(|| send_write(&device).1.get("write_id").cloned()).collect();
     assert!(write_ids.len() > 50, "only {} writes fit", write_ids.len());
     assert_eq!(send_write(&device).0, 507);
+    assert!(device.get_text("/").contains("This device cannot store work."));
     let entries = fs::read_dir(&device.data_directory).unwrap();
     assert!(entries.map(|entry| entry.unwrap().metadata().unwrap().len()).sum::<u64>() <= 2_000_000);
     device.send_request("POST", "/v1/host", &json!({"suspended": false}));

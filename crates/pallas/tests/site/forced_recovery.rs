@@ -10,7 +10,7 @@ const TABLET_COUNT: usize = 7;
 const PHONE_COUNT: usize = 8;
 
 /// The first 7 devices stay the voters and the ensemble, and only [`seal_log`] starts a seal.
-pub const SERVER_ARGUMENTS: &str =
+const SERVER_ARGUMENTS: &str =
     "--seal-interval 1h --seal-size 100kB --max-voters 7 --max-ensemble 7 --merge-policy time-ordered";
 
 fn list_names(members: &Value) -> Vec<&str> {
@@ -20,7 +20,7 @@ fn list_names(members: &Value) -> Vec<&str> {
 }
 
 /// Saves a write that fills the tail, and returns its position once it is sealed.
-pub fn seal_log(server: &Node, device: &Node) -> Value {
+fn seal_log(server: &Node, device: &Node) -> Value {
     let mut receipt = device.save_write("PUT", "scans/large", &json!({"data": "x".repeat(100_000)}));
     server.wait_until_sealed();
     receipt["position"].take()

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Site, wait_until};
+use crate::harness::{Node, Site, wait_for_value, wait_until};
 
 fn read_fleet_table(site: &Site, reports: &str) -> Value {
     site.run_command(&format!("fleet status --fleet-dir fleet --reports {reports} --json")).parse().unwrap()
@@ -77,6 +77,77 @@ fn fleet_table_uses_sent_and_carried_reports_and_rejects_foreign_ones() {
         table.as_array().unwrap().iter().any(|row| row["server"] == "spare" && row["report"]["state"] == "serving")
     });
     assert_eq!(collector.build_request("POST", "/").body("no report").send().unwrap().status(), 400);
+}
+
+#[test]
+fn fleet_table_shows_a_spare_that_finds_no_device_with_cause_and_action() {
+    let (mut site, mut primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/p-1", &json!({}));
+    primary.wait_until_sealed();
+    site.run_command("status --data-dir primary --report healthy.txt");
+    primary.kill();
+    drop(devices);
+    let _spare = site.start_spare("spare");
+    site.run_command("status --data-dir spare --report isolated.txt");
+
+    let row = read_fleet_table(&site, "healthy.txt isolated.txt")[0].take();
+    assert_eq!((&row["level"], &row["server"]), (&json!("critical"), &json!("spare")));
+    assert_eq!(row["advice"][0], "The server finds no device of the site.");
+    assert!(row["advice"][1].as_str().unwrap().starts_with("Check the router"));
+    assert!(row["stored_bytes"].as_u64() > Some(0));
+}
+
+#[test]
+fn server_page_leads_with_absent_devices_and_shows_the_margin_of_the_check() {
+    let (_site, primary, mut devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/p-1", &json!({}));
+    primary.wait_until_sealed();
+    devices.truncate(4);
+
+    primary.wait_for_page_text("<dt>Rebuild margin</dt><dd>-1</dd>");
+    let page = primary.get_text("/");
+    assert!(page.contains(r#"<span class="critical">-1</span>"#) && !page.contains(r#"<span class="ok">"#), "{page}");
+    assert!(page.find("<td>device-6</td>").unwrap() < page.find("<td>device-0</td>").unwrap());
+}
+
+#[test]
+fn phone_names_the_cause_when_the_server_dies_and_when_the_spare_is_revoked() {
+    let (mut site, mut primary, devices) = Site::start(7);
+    let mut revoked = site.create_server("revoked", "");
+    site.run_command("revoke revoked --fleet-dir fleet --site north --data-dir primary");
+    let mut standby = site.start_spare("standby");
+    primary.wait_for_page_text("<dt>Standbys</dt><dd>standby</dd>");
+
+    primary.kill();
+    let page = devices[0].get_text("/");
+    assert!(page.contains("Work is not being saved.") || page.contains("Server standby"), "{page}");
+    standby.kill();
+    revoked.start();
+    devices[0].wait_for_page_text("credential is revoked");
+}
+
+#[test]
+fn one_trip_for_the_devices_that_a_spare_names_is_enough() {
+    let (mut site, mut primary, mut devices) = Site::start_with_server_arguments(20, "--seal-interval 1s --max-ensemble 7");
+    devices[0].save_write("PUT", "patients/p-1", &json!({"name": "Ana"}));
+    wait_until("most devices vote", || !primary.get_status()["voters"][17].is_null());
+    primary.wait_until_sealed();
+    let status = primary.get_status();
+    primary.kill();
+    devices.iter_mut().for_each(Node::kill);
+
+    let is_in = |set: &str, device: &Node| status[set].as_array().unwrap().iter().any(|member| member["name"] == device.name);
+    devices.sort_by_key(|device| (is_in("ensemble", device), !is_in("voters", device)));
+    let spare = site.start_spare("spare");
+    devices[..3].iter_mut().for_each(Node::start);
+    let needed = wait_for_value("the spare has read the manifest", || {
+        let mut status = spare.get_status();
+        (status["connected_device_count"] == 3).then(|| status["needed_devices"].take()).filter(|needed| needed["is_sufficient"] == true)
+    });
+    let named = devices.iter_mut().filter(|device| needed["names"].as_array().unwrap().contains(&json!(device.name)));
+    named.take(needed["count"].as_u64().unwrap() as usize).for_each(Node::start);
+    assert!(devices.iter().any(|device| device.process.is_none()), "the spare asked for every device: {needed}");
+    assert_eq!(devices[0].read_confirmed("patients/p-1"), json!({"name": "Ana"}));
 }
 
 #[test]

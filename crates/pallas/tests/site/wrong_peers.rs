@@ -109,6 +109,7 @@ fn spare_that_is_too_old_for_the_history_says_so_and_claims_no_epoch() {
             network: get_network_options(&server),
             http_address: server.http_address,
             report_url: None,
+            has_public_device_names: false,
             seed_directory: None,
             backup_directory: None,
             archive: ArchiveConfig { format_version: 99, ..ArchiveConfig::default() },

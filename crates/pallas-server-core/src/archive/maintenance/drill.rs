@@ -116,7 +116,7 @@ impl Drill {
         if self.outcome.is_none() && !has_timed_out {
             return None;
         }
-        let status = self.restore.get_status(context.config, context.presence, context.now);
+        let status = self.restore.get_status(context.presence, context.now);
         let blocked =
             DrillOutcome::Blocked { stripe_count: status.blocked_stripe_count, needed_devices: status.needed_devices };
         let faulty_holders = self.restore.puller.faulty_holders().iter();

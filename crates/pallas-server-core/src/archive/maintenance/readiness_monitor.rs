@@ -14,6 +14,8 @@ use crate::archive::manifest::Manifest;
 use crate::archive::readiness::evaluate_readiness;
 use crate::archive::status::ReadinessReport;
 
+/// An evaluation reads the whole manifest, so the changes of this period share one.
+const EVALUATION_DELAY: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -43,6 +45,9 @@ impl ReadinessMonitor {
     }
 
     pub fn evaluate_if_due(&mut self, context: &mut Context, manifest: &Manifest) {
+        if std::mem::take(&mut context.state.is_readiness_outdated) {
+            self.next_evaluation_at = self.next_evaluation_at.min(context.now + EVALUATION_DELAY.max(context.config.scan_interval / 30));
+        }
         if context.is_due(self.next_evaluation_at) {
             let online = context.presence.iter().filter(|(_, device)| device.is_online()).map(|(holder, _)| holder);
             self.last_report = Some(evaluate_readiness(context, manifest, &online.collect()));

@@ -54,6 +54,8 @@ pub struct Salvager {
     unapplied_writes: BTreeSet<WriteId>,
     /// What this epoch has salvaged from each source, beyond the counts in the register.
     counts: BTreeMap<Version, SalvageCounts>,
+    /// When a write was last salvaged, or a source finished.
+    pub last_progress_at: Option<Instant>,
 }
 
 impl Archive {
@@ -76,7 +78,7 @@ impl Archive {
     /// Names the absent devices that hold missing stripes of the branch with `version`.
     pub fn list_salvage_devices(&self, now: Instant, presence: &Presence, version: Version) -> Vec<String> {
         let restore = self.salvager.sources.get(&version).and_then(|source| source.restore.as_ref());
-        restore.map(|restore| restore.get_status(&self.config, presence, now).needed_devices).unwrap_or_default()
+        restore.map(|restore| restore.get_status(presence, now).needed_devices).unwrap_or_default()
     }
 }
 
@@ -106,9 +108,10 @@ impl Salvager {
         std::mem::take(&mut self.planned_writes)
     }
 
-    pub fn record_receipts(&mut self, receipts: &[Receipt]) {
+    pub fn record_receipts(&mut self, now: Instant, receipts: &[Receipt]) {
         for receipt in receipts.iter().filter(|receipt| self.unapplied_writes.remove(&receipt.write_id)) {
             let counts = self.counts.entry(self.current_version).or_default();
+            self.last_progress_at = Some(now);
             counts.write_count += 1;
             counts.conflict_count += u64::from(!receipt.outcome.is_effective());
         }
@@ -187,7 +190,7 @@ impl Salvager {
             } else if let Some(pass) = &mut self.pass {
                 match pass.setup.pop_front().or_else(|| pass.unread_ranges.front().cloned().map(Work::ReadWrites)) {
                     Some(work) => return Some((Workspace::Salvage, work)),
-                    None => self.finish_pass(),
+                    None => self.finish_pass(now),
                 }
             } else if let Some(pass) = self.start_pass(now) {
                 self.pass = Some(pass);
@@ -214,12 +217,13 @@ impl Salvager {
         Some(Pass { version: branch.version, readability, setup, unread_ranges, has_gaps: false })
     }
 
-    fn finish_pass(&mut self) {
+    fn finish_pass(&mut self, now: Instant) {
         let Some(pass) = self.pass.take() else { return };
         let Some(source) = self.sources.get_mut(&pass.version) else { return };
         (source.last_read, source.is_finished) = (pass.readability, pass.readability.is_complete || !pass.has_gaps);
         if source.is_finished {
             RareState::BranchSalvaged.record();
+            self.last_progress_at = Some(now);
             let SalvageCounts { write_count, conflict_count } = self.get_counts(pass.version);
             tracing::warn!(write_count, conflict_count, "salvaged the sealed writes of another branch");
         }

@@ -297,6 +297,11 @@ impl Presence {
             || self.get_absence(device).as_secs() >= LOSS_SLOTS * u64::from(self.slot_seconds)
     }
 
+    /// Returns whether `holder` is unknown, but the statistics are too young to call it lost. A rebuild can lose them.
+    pub fn is_unobserved(&self, holder: HolderId) -> bool {
+        self.get_device(holder).is_none() && self.current_slot() < LOSS_SLOTS
+    }
+
     pub fn get_absence(&self, device: &DeviceRecord) -> Duration {
         Duration::from_secs(self.site_second.saturating_sub(device.last_seen_second))
     }

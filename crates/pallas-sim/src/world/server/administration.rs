@@ -44,6 +44,11 @@ impl World {
                 }
                 self.send_admin_request(index, AdminRequest::EndImport { session: IMPORT_SESSION });
             }
+            (_, Ok(AdminReply::Readiness(report))) => {
+                if let Some(process) = &mut self.servers[index].process {
+                    process.readiness = Some(*report);
+                }
+            }
             (_, Ok(AdminReply::Drill(report))) if report.outcome == DrillOutcome::Passed => {
                 self.environment.record_situation(Situation::DrillPassed);
             }

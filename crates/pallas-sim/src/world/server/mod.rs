@@ -8,6 +8,7 @@ mod record_store;
 use std::time::Duration;
 
 use pallas_server_core::archive::ArchiveEffect;
+use pallas_server_core::archive::status::ReadinessReport;
 use pallas_server_core::{Effect, Event, GenesisState, Server, ServerConfig, ServerState};
 use pallas_wire::identity::Role;
 use rand::Rng;
@@ -18,7 +19,7 @@ pub use self::phase::Phase;
 pub(crate) use self::record_store::replay_record;
 use super::process::ProcessClock;
 use super::{Action, Credential, DATA_KEY, Side, World};
-use crate::checks::Check;
+use crate::checks::{Check, StallMonitor};
 use crate::environment::{Counter, Environment};
 use crate::scenario::Fault;
 use crate::settings::choose_value;
@@ -49,6 +50,9 @@ pub(crate) struct ServerProcess {
     pub machine: Server,
     pub clock: ProcessClock,
     workers: Workers,
+    pub stall_monitor: StallMonitor,
+    /// The reply to the last `CheckReadiness`.
+    pub readiness: Option<ReadinessReport>,
     /// The fault of a phase that the server has entered, and the number of effects before it strikes.
     pending_fault: Option<((Phase, Fault), u32)>,
 }
@@ -96,7 +100,7 @@ impl World {
         let mut machine = Server::new(clock.get_local_time(environment.now), config);
         node.disk.values.iter().for_each(|local| machine.add_local_value(local.clone()));
         let workers = Workers::new(environment.settings.entries_per_stripe);
-        node.process = Some(ServerProcess { machine, clock, workers, pending_fault: None });
+        node.process = Some(ServerProcess { machine, clock, workers, stall_monitor: StallMonitor::default(), readiness: None, pending_fault: None });
         self.pass_server_event(index, Event::Timer);
     }
 
@@ -135,6 +139,7 @@ impl World {
     pub(super) fn pass_server_event(&mut self, index: usize, event: Event) {
         let Some(process) = &mut self.servers[index].process else { return };
         let (now, previous_state) = (self.environment.now, process.machine.get_state());
+        process.stall_monitor.observe_event(process.clock.get_local_time(now), &event);
         process.machine.handle(process.clock.get_local_time(now), event);
         if process.machine.get_state() != previous_state {
             self.environment.print_trace(format_args!("s{index} is {:?}", process.machine.get_state()));
@@ -173,6 +178,7 @@ impl World {
 
     fn start_effect(&mut self, index: usize, effect: Effect) {
         self.monitor.observe_effect(&mut self.environment, &effect);
+        self.servers[index].process.iter_mut().for_each(|process| process.stall_monitor.observe_effect(&effect));
         self.fuzz_stored_formats(&effect);
         match effect {
             Effect::Send { connection, message } => self.send_message(connection, Side::Device, message.encode()),

@@ -31,7 +31,8 @@ impl Browser {
         let is_root = Command::new("id").arg("-u").output().unwrap().stdout == b"0\n";
         flags.extend(is_root.then_some("--no-sandbox"));
         let screen = json!({"width": SCREEN_WIDTH, "height": 880, "pixelRatio": 2});
-        let options = json!({"args": flags, "mobileEmulation": {"deviceMetrics": screen}});
+        let preferences = json!({"download.default_directory": site.get_path("")});
+        let options = json!({"args": flags, "prefs": preferences, "mobileEmulation": {"deviceMetrics": screen}});
         let capabilities = json!({"capabilities": {"alwaysMatch": {"goog:chromeOptions": options}}});
         let (code, session) = driver.send_request("POST", "/session", &capabilities);
         assert_eq!(code, 200, "{session}");

@@ -101,6 +101,22 @@ fn rebuild_and_renumber(blocked_packets: &str) {
 
 #[test]
 #[ignore = "needs user namespaces, iproute2 and nftables"]
+fn another_host_sees_no_device_name() {
+    run_isolated(|| {
+        let (_site, spare, mut devices) = rebuild_site(&[], "");
+        devices.truncate(3);
+        spare.wait_for_page_text("The status page on each phone shows their names.");
+        spare.wait_for_page_text("a rebuild would have to wait");
+        for text in ["/", "/devices", "/v1/status", "/metrics"].map(|path| spare.get_text(path)) {
+            assert!(!text.contains("device-1"), "{text}");
+        }
+        assert_eq!(spare.build_request("GET", "/v1/devices").send().unwrap().status(), 403);
+        devices[0].wait_for_page_text("device-16");
+    });
+}
+
+#[test]
+#[ignore = "needs user namespaces, iproute2 and nftables"]
 fn beacon_finds_a_spare_while_multicast_is_blocked() {
     run_isolated(|| rebuild_and_renumber(MULTICAST_MATCH));
 }

@@ -40,6 +40,8 @@ fn pages_fit_a_phone_and_guide_staff_through_a_rebuild() {
         std::fs::write(path, browser.take_screenshot()).unwrap();
     }
 
+    // The page must keep reloading after a download.
+    browser.evaluate_expression("document.querySelector('a[download]').click()");
     let mut command =
         site.create_command("credential issue --fleet-dir fleet --site north --role device --output markup.credential");
     assert!(command.args(["--name", MARKUP_NAME]).output().unwrap().status.success());
@@ -58,6 +60,13 @@ fn pages_fit_a_phone_and_guide_staff_through_a_rebuild() {
     assert_self_contained_and_fits_screen(&browser);
     devices[3..].iter_mut().for_each(Node::start);
     browser.wait_for_text("Work is being saved.");
+
+    // A saved page stands for one whose reload has stopped.
+    std::fs::write(site.get_path("saved.html"), spare.get_text("/")).unwrap();
+    browser.open_url(&format!("file://{}", site.get_path("saved.html").display()));
+    assert_eq!(browser.evaluate_expression("document.body.innerText.includes('out of date')"), false);
+    browser.evaluate_expression("document.getAnimations().forEach(animation => animation.currentTime = 21000)");
+    browser.wait_for_text("This page is out of date.");
 
     site.run_command("status --data-dir spare --report north.txt");
     site.run_command("fleet status --fleet-dir fleet --reports north.txt --html fleet.html");

@@ -1,0 +1,50 @@
+# Keeping both branches of a forced recovery
+
+## Problem
+
+In 0.1.0, excluded voters that came back together sealed 20 writes, and 0 survived the rejoin. Their register value was
+overwritten by the new generation's, and it was the only thing that named their manifest. One phone that had seen an
+abandoned order kept a server with 7 of 7 voters electing for ever. The simulator passed both cases, because its schedule
+had been narrowed for the first and its checker excused the second.
+
+## An abandoned order
+
+| Option | Verdict |
+|---|---|
+| The server ignores the phone's epoch | The phone is stranded with its outbox, and three such voters still stop the site. |
+| The phone forgets an order that led to no value | Breaks promise 2. |
+| The old quorum claims the next generation | Headquarters may sign the same one, and two logs would share a generation. |
+| **The low byte of a generation names its branch; the old quorum adds 256** | Chosen. It needs no coordination and no format change. It limits a site to 255 orders. |
+
+The candidate first probes all devices again and waits 5 s. Without that, two live branches that share one device could
+outbid each other without ever seeing each other's values. This was found by reasoning.
+
+## Replaying a branch
+
+| Question | Options | Choice |
+|---|---|---|
+| Where a branch is remembered | On the server's disk; a second record on each device; in the register | The register, so that it survives a rebuild during the salvage. |
+| How its stripes are read | Decode all blocks once per window of positions; a second record store | The store. Blocks are sorted by key, and it already pages by position in bounded memory. |
+| How "newer" is decided | A new precondition "version at most X", with X tracked from receipts; the record's history | The history. Receipts cannot show whether an applied increment had a rival, and that state is lost in a crash. The history needs no change to batches. |
+| Edits of a changed record | Always a conflict; apply if they commute | Apply. Otherwise every increment of a busy ledger would need a review. |
+
+The price: a `put` or `patch` waits for the previous salvaged write of its record, one round each. The throughput of a
+salvage is not measured. A record that the other branch has changed is compared by top-level members only.
+
+## Checks
+
+| Mutation | Seed that caught it | Check |
+|---|---|---|
+| *Unknown* counts as a holder | 140 | S6 |
+| No batch is salvaged | 43 | Progress |
+| Another branch's value is ignored | 227 | Progress |
+| Salvage replaces a newer value | 43 | F5 |
+| No stripe quarantine | 12 | F3 |
+| No merge margin | 11 | T5 |
+| An epoch is promised twice | 9 | S3 |
+
+The new merge check found a real race in 2 of 8,000 seeds: a merge compared its result with the committed inputs while a
+repair was widening them, and the margin fell from 7 to 4. The result is now staged while a repair is unfinished.
+
+Two checks were made aware of forks, for writes that a concurrent branch has logged only. Their author may have released
+them (W3), and does not read them between the rejoin and their salvage.
