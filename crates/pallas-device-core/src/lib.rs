@@ -206,7 +206,8 @@ impl Device {
             Delivery::Client(reply) => self.client.handle_reply(now, storage, reply),
             Delivery::Prefetch(connection, request) => {
                 // Rule S9. While a server restores, it needs the whole link.
-                let is_allowed = matches!(request, HolderRequest::Read { .. }) && !matches!(self.client.get_site_state(), Some(SiteState::Restoring(_)));
+                let is_allowed = matches!(request, HolderRequest::Read { .. })
+                    && !matches!(self.client.get_site_state(), Some(SiteState::Restoring(_)));
                 let response = if is_allowed { holder::handle_request(storage, request)?.pop() } else { None };
                 self.acceptor.answer_prefetch(connection, response);
                 Ok(())

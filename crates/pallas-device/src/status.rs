@@ -99,7 +99,12 @@ impl Status {
     /// Returns whether `other` differs in more than counters, so that an app would show it differently.
     pub fn differs_visibly(&self, other: &Self) -> bool {
         let summarize = |status: &Self| {
-            let errors = (status.storage.error.clone(), status.unreadable_writes, status.is_outbox_full, status.is_upload_stalled);
+            let errors = (
+                status.storage.error.clone(),
+                status.unreadable_writes,
+                status.is_outbox_full,
+                status.is_upload_stalled,
+            );
             (
                 status.state,
                 status.epoch,

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pallas_codec::hash::Hash;
-use pallas_codec::versioned::{Corruption, DecodeError, Format};
+use pallas_codec::versioned::{Migration, Corruption, DecodeError, Format};
 use pallas_wire::forced_recovery::{RecoveryOrder, RecoveryRequest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -46,7 +46,9 @@ pub trait Document: Serialize + DeserializeOwned + 'static {
             .ok_or_else(|| format.report_corruption(Corruption::MissingPrefix(prefix.to_string())))?;
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(encoded).map_err(|error| format.report_corruption(error))?;
         match bytes.split_last_chunk() {
-            Some((body, checksum)) if *checksum == compute_checksum(body) => format.decode_migrating(body, Self::MIGRATIONS),
+            Some((body, checksum)) if *checksum == compute_checksum(body) => {
+                format.decode_migrating(body, Self::MIGRATIONS)
+            }
             _ => Err(format.report_corruption("the checksum does not match; copy the whole file again")),
         }
     }

@@ -37,7 +37,14 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn new(peer: Peer) -> Self {
-        Self { peer, report: None, probed_round: 0, claimed_epoch: Epoch::default(), certified_epoch: Epoch::default(), standbys: Vec::new() }
+        Self {
+            peer,
+            report: None,
+            probed_round: 0,
+            claimed_epoch: Epoch::default(),
+            certified_epoch: Epoch::default(),
+            standbys: Vec::new(),
+        }
     }
 
     pub fn member(&self) -> Option<Member> {

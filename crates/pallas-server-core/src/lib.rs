@@ -25,5 +25,7 @@ mod tail;
 pub use self::config::{GenesisState, ServerConfig};
 pub use self::effect::{Effect, Event, ReceiptLookup, StopReason, StoreEffect, StoreEvent};
 pub use self::server::{AdministrationError, Server};
-pub use self::status::{BranchStatus, ForcedRecoveryStatus, MemberStatus, NeededDevices, ServerFault, ServerState, ServerStatus};
+pub use self::status::{
+    BranchStatus, ForcedRecoveryStatus, MemberStatus, NeededDevices, ServerFault, ServerState, ServerStatus,
+};
 pub use self::tail::EncryptedBatch;

@@ -106,7 +106,11 @@ impl NeededDevices {
     pub(crate) fn find_shortfall(members: Vec<MemberStatus>, quorum: usize) -> Option<Self> {
         let (online, offline): (Vec<_>, Vec<_>) = members.into_iter().partition(|member| member.is_online);
         let count = quorum.saturating_sub(online.len());
-        (count > 0).then(|| Self { count, names: offline.into_iter().map(|member| member.name).collect(), is_sufficient: true })
+        (count > 0).then(|| Self {
+            count,
+            names: offline.into_iter().map(|member| member.name).collect(),
+            is_sufficient: true,
+        })
     }
 }
 

@@ -40,9 +40,14 @@ pub fn build_table(sites: &[Site], reports: &[VerifiedReport], now: SystemTime, 
         let sized = reports.clone().map(|verified| &verified.report);
         let sized = sized.filter(|report| report.stored_bytes > 0 || report.state == ServerState::Serving);
         let stored_bytes = sized.max_by_key(|report| report.unix_time).map(|report| report.stored_bytes);
-        let backup_times = reports.clone().filter_map(|verified| verified.report.unix_time.checked_sub(verified.backup_age_seconds?));
+        let backup_times =
+            reports.clone().filter_map(|verified| verified.report.unix_time.checked_sub(verified.backup_age_seconds?));
         let backup_age_seconds = backup_times.max().map(|time| convert_to_unix_time(now).saturating_sub(time));
-        SiteRow { stored_bytes, backup_age_seconds, ..SiteRow::new(site, select_report(reports), convert_to_unix_time(now), max_age) }
+        SiteRow {
+            stored_bytes,
+            backup_age_seconds,
+            ..SiteRow::new(site, select_report(reports), convert_to_unix_time(now), max_age)
+        }
     };
     let mut rows: Vec<_> = sites.iter().map(build_row).collect();
     rows.sort_by_key(|row| {
@@ -80,9 +85,20 @@ impl SiteRow {
             }
         };
         let server = verified.map(|verified| verified.server.name.to_string());
-        let cause = report.as_ref().filter(|report| report.is_isolated()).map(|_| "The server finds no device of the site.");
+        let cause =
+            report.as_ref().filter(|report| report.is_isolated()).map(|_| "The server finds no device of the site.");
         let advice = cause.into_iter().chain(Headline::list_actions(&summary)).collect();
-        Self { site: site.name.clone(), level, summary, advice, stored_bytes: None, backup_age_seconds: None, age_seconds, server, report }
+        Self {
+            site: site.name.clone(),
+            level,
+            summary,
+            advice,
+            stored_bytes: None,
+            backup_age_seconds: None,
+            age_seconds,
+            server,
+            report,
+        }
     }
 
     /// Returns the text of each of [`COLUMNS`].

@@ -54,29 +54,91 @@ impl Headline {
         use Level::{Critical, Ok, Warning};
         const BRING_DEVICES: &str = "Bring the devices that the status page names, switch them on, and open the app.";
         let (level, text, action) = match self {
-            Self::Saving => (Ok, "Work is being saved.", "Nothing. If you used the spare, ask headquarters for a new one."),
-            Self::NotSaving => (Critical, "Work is not being saved.", "Check the router, the server's cable and the tablets. If the server is dead, switch on the spare."),
+            Self::Saving => {
+                (Ok, "Work is being saved.", "Nothing. If you used the spare, ask headquarters for a new one.")
+            }
+            Self::NotSaving => (
+                Critical,
+                "Work is not being saved.",
+                "Check the router, the server's cable and the tablets. If the server is dead, switch on the spare.",
+            ),
             Self::Rebuilding => (Warning, "The server is rebuilding: … done.", "Wait. It usually takes a few minutes."),
             Self::DevicesNeeded => (Critical, "The server needs ….", BRING_DEVICES),
-            Self::ServerFault => (Critical, "This server cannot work.", "Switch on another spare, and read the cause to headquarters."),
-            Self::ConnectionsRefused => (Critical, "Devices cannot connect to this server.", "Check that the server belongs to this site and has the newest software."),
+            Self::ServerFault => {
+                (Critical, "This server cannot work.", "Switch on another spare, and read the cause to headquarters.")
+            }
+            Self::ConnectionsRefused => (
+                Critical,
+                "Devices cannot connect to this server.",
+                "Check that the server belongs to this site and has the newest software.",
+            ),
             Self::Standby => (Ok, "This server is a spare.", "Nothing. Leave it on."),
-            Self::Bootstrapping => (Warning, "This new site is waiting for its first devices.", "Enrol 7 devices, and open the app on each."),
-            Self::DeviceStorageFailed => (Critical, "This device cannot store work.", "Use another device for now. Bring this one to the Wi-Fi, and free some space on it."),
-            Self::DeviceBlocked => (Critical, "This device is blocked, so its work is not being saved.", "Ask the site's administrator for a new invitation."),
-            Self::DeviceStalled => (Warning, "This device's work is waiting to be saved.", "Move it closer to the Wi-Fi, and keep the app open."),
-            Self::UnreadableWrites => (Warning, "This device could not read ….", "Check its latest entries, and enter what is missing again."),
+            Self::Bootstrapping => (
+                Warning,
+                "This new site is waiting for its first devices.",
+                "Enrol 7 devices, and open the app on each.",
+            ),
+            Self::DeviceStorageFailed => (
+                Critical,
+                "This device cannot store work.",
+                "Use another device for now. Bring this one to the Wi-Fi, and free some space on it.",
+            ),
+            Self::DeviceBlocked => (
+                Critical,
+                "This device is blocked, so its work is not being saved.",
+                "Ask the site's administrator for a new invitation.",
+            ),
+            Self::DeviceStalled => (
+                Warning,
+                "This device's work is waiting to be saved.",
+                "Move it closer to the Wi-Fi, and keep the app open.",
+            ),
+            Self::UnreadableWrites => {
+                (Warning, "This device could not read ….", "Check its latest entries, and enter what is missing again.")
+            }
             Self::Ready => (Ok, "If the server died tonight, the site could rebuild.", "Nothing."),
-            Self::AtRisk => (Warning, "The site could rebuild now, but perhaps not tonight.", "Do what the status page says, usually: keep more tablets on chargers."),
-            Self::RebuildWouldWait => (Critical, "If the server died now, a rebuild would have to wait.", BRING_DEVICES),
-            Self::ReadinessUnknown => (Warning, "It is not known yet whether the site could rebuild.", "Look again in a minute."),
-            Self::StorageLow => (Warning, "The devices are running out of storage.", "Tell headquarters: the site needs more devices, or more free space on them."),
-            Self::BackupFailing => (Warning, "The backup is failing.", "Check that the backup disk is plugged in and has space."),
-            Self::DrillFailed => (Critical, "The last rebuild drill failed.", "Keep the server on, and read the cause to headquarters."),
-            Self::DrillBlocked => (Warning, "Too few devices were present for the last rebuild drill.", "Keep more tablets on chargers, day and night."),
-            Self::ForeignDevices => (Warning, "Some devices belong to another history of this site.", "Do not reset them. Tell headquarters."),
-            Self::Forked => (Warning, "Two groups of devices worked apart after a forced recovery.", "Bring all devices to the Wi-Fi, then review the conflicts in the app."),
-            Self::HistoryMissing => (Warning, "A forced recovery left out part of the history.", "If one of the lost devices turns up, switch it on and open the app."),
+            Self::AtRisk => (
+                Warning,
+                "The site could rebuild now, but perhaps not tonight.",
+                "Do what the status page says, usually: keep more tablets on chargers.",
+            ),
+            Self::RebuildWouldWait => {
+                (Critical, "If the server died now, a rebuild would have to wait.", BRING_DEVICES)
+            }
+            Self::ReadinessUnknown => {
+                (Warning, "It is not known yet whether the site could rebuild.", "Look again in a minute.")
+            }
+            Self::StorageLow => (
+                Warning,
+                "The devices are running out of storage.",
+                "Tell headquarters: the site needs more devices, or more free space on them.",
+            ),
+            Self::BackupFailing => {
+                (Warning, "The backup is failing.", "Check that the backup disk is plugged in and has space.")
+            }
+            Self::DrillFailed => {
+                (Critical, "The last rebuild drill failed.", "Keep the server on, and read the cause to headquarters.")
+            }
+            Self::DrillBlocked => (
+                Warning,
+                "Too few devices were present for the last rebuild drill.",
+                "Keep more tablets on chargers, day and night.",
+            ),
+            Self::ForeignDevices => (
+                Warning,
+                "Some devices belong to another history of this site.",
+                "Do not reset them. Tell headquarters.",
+            ),
+            Self::Forked => (
+                Warning,
+                "Two groups of devices worked apart after a forced recovery.",
+                "Bring all devices to the Wi-Fi, then review the conflicts in the app.",
+            ),
+            Self::HistoryMissing => (
+                Warning,
+                "A forced recovery left out part of the history.",
+                "If one of the lost devices turns up, switch it on and open the app.",
+            ),
         };
         Definition { level, text, action }
     }
@@ -84,8 +146,10 @@ impl Headline {
     /// Returns the action of each headline in `summary` that calls for one.
     pub(crate) fn list_actions(summary: &str) -> Vec<&'static str> {
         let definitions = Self::VARIANTS.iter().map(|headline| headline.get_definition());
-        let shown = definitions.filter(|definition| definition.text.split(PLACEHOLDER).all(|part| summary.contains(part)));
-        let mut actions = Vec::from_iter(shown.filter(|definition| definition.level > Level::Ok).map(|definition| definition.action));
+        let shown =
+            definitions.filter(|definition| definition.text.split(PLACEHOLDER).all(|part| summary.contains(part)));
+        let mut actions =
+            Vec::from_iter(shown.filter(|definition| definition.level > Level::Ok).map(|definition| definition.action));
         actions.dedup();
         actions
     }
@@ -100,7 +164,8 @@ mod tests {
         let card = include_str!("../../../docs/staff-card.md");
         let actual = Vec::from_iter(card.lines().filter(|line| line.starts_with("| \"")));
         let definitions = Headline::VARIANTS.iter().map(|headline| headline.get_definition());
-        let expected = Vec::from_iter(definitions.map(|Definition { text, action, .. }| format!("| \"{text}\" | {action} |")));
+        let expected =
+            Vec::from_iter(definitions.map(|Definition { text, action, .. }| format!("| \"{text}\" | {action} |")));
         assert!(actual == expected, "expected this table in docs/staff-card.md:\n{}", expected.join("\n"));
     }
 }

@@ -107,8 +107,15 @@ pub struct VerifiedReport {
 
 impl SignedReport {
     pub fn sign(report: SiteReport, backup_age_seconds: Option<u64>, credential: &Credential) -> Self {
-        let signature = credential.signing_key().sign(SIGNATURE_DOMAIN, &encode_for_signature(&report, backup_age_seconds));
-        Self { site: credential.site().clone(), chain: credential.chain().to_vec(), report, signature, backup_age_seconds }
+        let signature =
+            credential.signing_key().sign(SIGNATURE_DOMAIN, &encode_for_signature(&report, backup_age_seconds));
+        Self {
+            site: credential.site().clone(),
+            chain: credential.chain().to_vec(),
+            report,
+            signature,
+            backup_age_seconds,
+        }
     }
 
     /// The contents, which only [`Self::verify`] authenticates.
@@ -120,7 +127,11 @@ impl SignedReport {
     pub fn verify(self, fleet_key: PublicKey) -> Result<VerifiedReport, CertificateError> {
         let site = Site { fleet_key, ..self.site };
         let server = site.verify_role(&self.chain, Role::Server)?;
-        if !server.key.verify(SIGNATURE_DOMAIN, &encode_for_signature(&self.report, self.backup_age_seconds), &self.signature) {
+        if !server.key.verify(
+            SIGNATURE_DOMAIN,
+            &encode_for_signature(&self.report, self.backup_age_seconds),
+            &self.signature,
+        ) {
             return Err(CertificateError::InvalidSignature);
         }
         Ok(VerifiedReport { site, server, report: self.report, backup_age_seconds: self.backup_age_seconds })

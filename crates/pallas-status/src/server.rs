@@ -1,6 +1,8 @@
 //! A server's status, and what it means.
 
-use pallas_server_core::archive::status::{Advice, Shortage, DrillOutcome, HolderStatus, PrefetchStatus, ReadinessReport, Verdict};
+use pallas_server_core::archive::status::{
+    Advice, DrillOutcome, HolderStatus, PrefetchStatus, ReadinessReport, Shortage, Verdict,
+};
 use pallas_server_core::{BranchStatus, MemberStatus, ServerState, ServerStatus};
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +46,13 @@ impl ServerSnapshot {
     ) -> Self {
         let device_count = devices.len();
         devices.sort_by_cached_key(|device| {
-            (device.is_online, overview.list_duties(device).is_empty(), !device.is_stable, device.absent_seconds, device.name.clone())
+            (
+                device.is_online,
+                overview.list_duties(device).is_empty(),
+                !device.is_stable,
+                device.absent_seconds,
+                device.name.clone(),
+            )
         });
         devices.truncate(max_device_rows);
         let stripes_per_cell = stripe_margins.len().div_ceil(MAX_COVERAGE_CELLS).max(1);
@@ -64,8 +72,7 @@ impl ServerOverview {
         }
         if let Some(refusal) = refusal.filter(|_| status.state != ServerState::Serving) {
             // Any host can cause a refusal, so it matters only while the server lacks devices.
-            findings
-                .push(Finding::new(Headline::ConnectionsRefused).with_details([refusal]));
+            findings.push(Finding::new(Headline::ConnectionsRefused).with_details([refusal]));
         }
         findings.extend(describe_faults(&status));
         findings.extend(status.branches.iter().filter_map(describe_branch));
@@ -95,7 +102,10 @@ impl ServerOverview {
             ("Voters online", format_members(&status.voters)),
             ("Ensemble online", format_members(&status.ensemble)),
             ("Last backup", self.backup.format_age()),
-            ("Rebuild margin", status.archive.readiness.as_ref().map_or("unknown".into(), |report| report.now.margin.to_string())),
+            (
+                "Rebuild margin",
+                status.archive.readiness.as_ref().map_or("unknown".into(), |report| report.now.margin.to_string()),
+            ),
             ("Standbys", if status.standbys.is_empty() { "none".into() } else { status.standbys.join(", ") }),
             ("Revoked keys", status.revoked_keys.len().to_string()),
         ]
@@ -107,20 +117,23 @@ fn describe_state(status: &ServerStatus) -> Finding {
     match (&status.fault, status.state) {
         (Some(fault), _) => Finding::new(Headline::ServerFault)
             .with_details([format!("Cause: {fault}."), "Switch on a spare, and tell headquarters.".to_owned()]),
-        (None, ServerState::Serving) if status.archive.space.and_then(|space| space.shortage) == Some(Shortage::Records) => {
+        (None, ServerState::Serving)
+            if status.archive.space.and_then(|space| space.shortage) == Some(Shortage::Records) =>
+        {
             Finding::describe_outage("The devices of the site are full.")
         }
         (None, ServerState::Serving) => match status.write_stall_seconds {
             None => Finding::new(Headline::Saving),
-            Some(seconds) => Finding::describe_outage(&format!("The server has received work, but has saved none for {}.", format_duration(seconds))),
+            Some(seconds) => Finding::describe_outage(&format!(
+                "The server has received work, but has saved none for {}.",
+                format_duration(seconds)
+            )),
         },
         (None, ServerState::Electing) => {
             Finding::describe_outage(&format!("The server is looking for devices, and has found {connected_devices}."))
         }
-        (None, ServerState::Bootstrapping) => {
-            Finding::new(Headline::Bootstrapping)
-                .with_details([format!("It needs 7, and has found {connected_devices}.")])
-        }
+        (None, ServerState::Bootstrapping) => Finding::new(Headline::Bootstrapping)
+            .with_details([format!("It needs 7, and has found {connected_devices}.")]),
         (None, ServerState::Standby) => Finding::new(Headline::Standby)
             .with_details(["Another server is in charge. This one takes over if the other one stops."])
             .with_details(status.prefetch.as_ref().and_then(describe_prefetch)),
@@ -150,7 +163,9 @@ fn request_devices(status: &ServerStatus) -> Option<Finding> {
     let needed = status.needed_devices.as_ref().filter(|_| status.state != ServerState::Standby)?;
     let mut finding = Finding::request_devices(needed.count, &needed.names)?;
     if !needed.is_sufficient {
-        finding.details.insert(0, "It cannot tell yet whether these are enough, so bring any others that you find too.".into());
+        finding
+            .details
+            .insert(0, "It cannot tell yet whether these are enough, so bring any others that you find too.".into());
     } else if needed.count == needed.names.len() {
         finding.details.insert(0, "If you cannot find one of these, bring as many others as you can.".into());
     }
@@ -170,13 +185,15 @@ fn describe_readiness(report: Option<&ReadinessReport>) -> Vec<Finding> {
     };
     let duration = format!("A rebuild takes about {}.", format_duration(report.expected_rebuild_seconds));
     let mut findings = vec![Finding::new(headline).with_details(advice).with_details([duration])];
-    findings.extend((!storage_advice.is_empty()).then(|| Finding::new(Headline::StorageLow).with_details(storage_advice)));
+    findings
+        .extend((!storage_advice.is_empty()).then(|| Finding::new(Headline::StorageLow).with_details(storage_advice)));
     findings
 }
 
 fn describe_branch(branch: &BranchStatus) -> Option<Finding> {
     (!branch.is_salvaged || branch.is_fork && branch.is_recent).then_some(())?;
-    let [writes, conflicts] = [(branch.salvaged_write_count, "change"), (branch.conflict_count, "conflict")].map(|(count, noun)| format_count(count, noun));
+    let [writes, conflicts] = [(branch.salvaged_write_count, "change"), (branch.conflict_count, "conflict")]
+        .map(|(count, noun)| format_count(count, noun));
     let finding = Finding::new(if branch.is_fork { Headline::Forked } else { Headline::HistoryMissing })
         .with_details([format!("Recovered: {writes}, with {conflicts} to review.")])
         .with_details((!branch.needed_devices.is_empty()).then_some("These devices hold the rest:"));
@@ -224,7 +241,8 @@ mod tests {
             ..RestoreStatus::default()
         });
         let mut text = format_findings(status.clone(), None);
-        status.needed_devices = Some(NeededDevices { count: 1, names: vec!["Ward 3".into()], ..NeededDevices::default() });
+        status.needed_devices =
+            Some(NeededDevices { count: 1, names: vec!["Ward 3".into()], ..NeededDevices::default() });
         text += &format_findings(status, None);
         for expected in ["25% done", "About 3 minutes left", "needs 1 more device.", "- Ward 3"] {
             assert!(text.contains(expected), "expected {expected:?} in {text}");

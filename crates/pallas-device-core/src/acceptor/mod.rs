@@ -125,7 +125,10 @@ impl Acceptor {
     }
 
     pub fn on_connected(&mut self, connection: ConnectionId, server: Peer) {
-        self.sessions.insert(connection, Session { peer: server, claim: Claim::default(), probed_at: None, reported_standbys: Vec::new() });
+        self.sessions.insert(
+            connection,
+            Session { peer: server, claim: Claim::default(), probed_at: None, reported_standbys: Vec::new() },
+        );
     }
 
     pub fn on_disconnected(&mut self, connection: ConnectionId) {

@@ -142,8 +142,10 @@ impl Client {
         let release_deadline = self.release_sealed_writes(storage)?.then_some(now);
         let poll_deadline = self.poll_subscriptions(now, storage)?;
         let is_serving = self.session.as_ref().is_some_and(Session::is_serving);
-        let stall_deadline = self.progress.record_oldest_write(now, self.outbox.pending_indexes().next().filter(|_| is_serving));
-        self.next_deadline = [read_deadline, stall_deadline, release_deadline, poll_deadline].into_iter().flatten().min();
+        let stall_deadline =
+            self.progress.record_oldest_write(now, self.outbox.pending_indexes().next().filter(|_| is_serving));
+        self.next_deadline =
+            [read_deadline, stall_deadline, release_deadline, poll_deadline].into_iter().flatten().min();
 
         let is_watching = self.watched_position > self.get_saved_position() || self.has_current_subscription();
         let Some(session) = &mut self.session else { return Ok(Vec::new()) };

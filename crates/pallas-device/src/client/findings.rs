@@ -37,7 +37,9 @@ async fn query_findings(device: &Device) -> (Status, Vec<Finding>, Option<Server
             vec![Finding::describe_outage("The server does not answer.")]
         }
         None if !answers.is_empty() => {
-            vec![Finding::describe_outage("The server does not answer. A spare is on, and takes over if it has stopped.")]
+            vec![Finding::describe_outage(
+                "The server does not answer. A spare is on, and takes over if it has stopped.",
+            )]
         }
         _ => vec![describe_site(&status)],
     };
@@ -58,7 +60,11 @@ fn select_snapshot(answers: &[Vec<u8>], min_epoch: u64) -> Option<ServerSnapshot
         })
         .max_by_key(|snapshot| {
             let status = &snapshot.overview.status;
-            (status.fault.is_none(), status.epoch, matches!(status.state, ServerState::Serving | ServerState::Restoring))
+            (
+                status.fault.is_none(),
+                status.epoch,
+                matches!(status.state, ServerState::Serving | ServerState::Restoring),
+            )
         })
 }
 
@@ -90,11 +96,10 @@ fn add_device_findings(status: &Status, mut findings: Vec<Finding>) -> Vec<Findi
                 "Use another device for now. This one has room again once its work is saved.",
             ]);
         } else if status.is_revoked {
-            *first = Finding::new(Headline::DeviceBlocked)
-                .with_details([
-                    "It is revoked, or its invitation is void.",
-                    "Ask for a new invitation. The device keeps its unsent work.",
-                ]);
+            *first = Finding::new(Headline::DeviceBlocked).with_details([
+                "It is revoked, or its invitation is void.",
+                "Ask for a new invitation. The device keeps its unsent work.",
+            ]);
         } else if status.is_upload_stalled && *first == Finding::new(Headline::Saving) {
             *first = Finding::new(Headline::DeviceStalled);
         }

@@ -52,7 +52,8 @@ async fn check_saving_claims(site: &Site) {
             if let Some(device) = device
                 && let Some(status) = site.record_device_status(&device).await
             {
-                let is_waiting = status.state == DeviceState::Online && status.epoch == epoch && status.pending_writes > 0;
+                let is_waiting =
+                    status.state == DeviceState::Online && status.epoch == epoch && status.pending_writes > 0;
                 suspect = is_waiting.then_some(device);
             }
         }
@@ -67,7 +68,8 @@ async fn check_saving_claims(site: &Site) {
 /// "The site could rebuild" is false if a later server asks for devices although at most the margin of them is missing.
 async fn check_readiness_claims(site: &Site) {
     let (mut contradictions, mut margin) = (Contradictions::default(), None);
-    let initial_stop_counts = Vec::from_iter(site.list_devices().iter().map(|device| device.node.get_process().stop_count));
+    let initial_stop_counts =
+        Vec::from_iter(site.list_devices().iter().map(|device| device.node.get_process().stop_count));
     // The devices that the last claim may have counted, with the time at which each was last connected.
     let mut counted_devices = BTreeMap::new();
     loop {
@@ -80,18 +82,21 @@ async fn check_readiness_claims(site: &Site) {
         let observation = server.and_then(|server| server.get_observation());
         if server.is_some_and(|server| server.is_serving()) {
             margin = observation.as_ref().and_then(|observation| observation.get_rebuild_margin());
-            counted_devices.extend(devices.iter().filter(|device| device.is_connected()).map(|device| (device.number, now)));
+            counted_devices
+                .extend(devices.iter().filter(|device| device.is_connected()).map(|device| (device.number, now)));
             counted_devices.retain(|_, time| now - *time < PRESENCE_LAG);
         }
         // A device that was stopped may have been damaged.
         let count_present = |server: &Server| {
             let counted = counted_devices.keys().map(|&number| &devices[number]);
-            let intact = counted.filter(|device| initial_stop_counts.get(device.number) == Some(&device.node.get_process().stop_count));
+            let intact = counted
+                .filter(|device| initial_stop_counts.get(device.number) == Some(&device.node.get_process().stop_count));
             intact.filter(|device| site.is_connected_to(device, &server.node)).count()
         };
         let blocked_server = server.zip(observation).filter(|(server, observation)| {
             let present_count = || count_present(server).min(observation.connected_device_count);
-            observation.needed_devices.is_some() && margin.is_some_and(|margin| counted_devices.len() - present_count() <= margin)
+            observation.needed_devices.is_some()
+                && margin.is_some_and(|margin| counted_devices.len() - present_count() <= margin)
         });
         if contradictions.record_sample(blocked_server.map(|(server, _)| server.node.name.clone())) {
             let margin = margin.unwrap_or_default();

@@ -52,7 +52,11 @@ pub(super) fn name_needed_devices(presence: &Presence, shortfalls: Vec<Shortfall
 /// Returns a small set of devices that hold what `shortfalls` lack, the most useful first.
 ///
 /// This is a greedy set cover. A device that counts as lost is named only if no other helps.
-pub(crate) fn select_needed_holders(presence: &Presence, mut shortfalls: Vec<Shortfall>, max_count: usize) -> Vec<HolderId> {
+pub(crate) fn select_needed_holders(
+    presence: &Presence,
+    mut shortfalls: Vec<Shortfall>,
+    max_count: usize,
+) -> Vec<HolderId> {
     let get_sort_key = |holder: &HolderId| u64::from_be_bytes(holder.0);
     shortfalls.iter_mut().for_each(|shortfall| shortfall.absent_holders.sort_unstable_by_key(get_sort_key));
     let mut useful_counts = FxHashMap::<HolderId, usize>::default();

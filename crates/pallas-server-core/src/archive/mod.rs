@@ -42,11 +42,11 @@ use pallas_wire::time::Instant;
 pub use self::config::ArchiveConfig;
 use self::context::{Context, SharedState, UnsealedTail};
 pub(crate) use self::coverage::{Shortfall, select_needed_holders};
-pub(crate) use self::readiness::list_quorum_needs;
 pub use self::effect::*;
 use self::maintenance::Maintenance;
 pub use self::manifest::{Manifest, Segment};
 pub use self::prefetch::Prefetcher;
+pub(crate) use self::readiness::list_quorum_needs;
 pub use self::replay::{QueryFailure, Replay, SalvagedWrite};
 use self::restore::{Restore, RestorePurpose};
 pub use self::salvage::Salvager;
@@ -356,10 +356,9 @@ impl Archive {
     pub fn get_status(&self, now: Instant, presence: &Presence) -> ArchiveStatus {
         let mut status = match &self.phase {
             Phase::Idle | Phase::RestoreFailed { .. } => ArchiveStatus::default(),
-            Phase::Restoring(restore) => ArchiveStatus {
-                restore: Some(restore.get_status(presence, now)),
-                ..ArchiveStatus::default()
-            },
+            Phase::Restoring(restore) => {
+                ArchiveStatus { restore: Some(restore.get_status(presence, now)), ..ArchiveStatus::default() }
+            }
             Phase::Serving(maintenance) => maintenance.get_status(),
         };
         if let Some(manifest) = self.manifest() {

@@ -128,8 +128,8 @@ impl Prefetcher {
             self.prefetched_root = root;
             self.prefetched_stripes = restore.manifest.list_stripes();
             if self.is_standby {
-            let listed = restore.manifest.iter_stripes().map(|stripe| stripe.hash()).collect();
-            context.start_work(restore.job, Workspace::Live, Work::RetainStripes(listed));
+                let listed = restore.manifest.iter_stripes().map(|stripe| stripe.hash()).collect();
+                context.start_work(restore.job, Workspace::Live, Work::RetainStripes(listed));
             }
         }
         if self.pass.is_none() && is_outdated(&self.prefetched_root) && context.is_due(self.next_pass_at) {

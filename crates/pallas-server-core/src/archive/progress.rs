@@ -19,7 +19,9 @@ pub(super) struct ProgressMeter {
 impl ProgressMeter {
     pub fn record_total(&mut self, now: Instant, total_bytes: u64) {
         // The time before the first byte, or spent waiting for devices, says nothing about the rate.
-        while self.samples.pop_front_if(|&mut (time, bytes)| now - time > MAX_WINDOW || bytes == total_bytes).is_some() {}
+        while self.samples.pop_front_if(|&mut (time, bytes)| now - time > MAX_WINDOW || bytes == total_bytes).is_some()
+        {
+        }
         if self.samples.back().is_none_or(|&(time, _)| now - time >= SAMPLE_INTERVAL) {
             self.samples.push_back((now, total_bytes));
         }

@@ -30,7 +30,11 @@ pub(crate) struct QuorumNeed {
 
 impl QuorumNeed {
     pub fn find_shortfall(&self, presence: &Presence, is_present: impl Fn(HolderId) -> bool) -> Option<Shortfall> {
-        Shortfall::find(self.required_count, self.members.iter().map(|&member| presence.get_holder_id(member)), is_present)
+        Shortfall::find(
+            self.required_count,
+            self.members.iter().map(|&member| presence.get_holder_id(member)),
+            is_present,
+        )
     }
 }
 
@@ -117,7 +121,9 @@ fn evaluate_coverage(
 ) -> Coverage {
     let is_present = |holder| present.contains(&holder);
     // A revoked device still votes, but joins no new ensemble.
-    let usable = present.iter().filter(|&&holder| presence.get_device(holder).is_none_or(|device| !device.is_online() || device.is_eligible()));
+    let usable = present.iter().filter(|&&holder| {
+        presence.get_device(holder).is_none_or(|device| !device.is_online() || device.is_eligible())
+    });
     let mut margin = usable.count() as i32 - get_voter_quorum(GENESIS_VOTER_COUNT) as i32;
     let mut shortfalls = Vec::new();
     for stripe in manifest.iter_required_stripes() {
@@ -129,7 +135,9 @@ fn evaluate_coverage(
         }
     }
     let blocked_stripe_count = shortfalls.len();
-    for QuorumNeed { members, required_count } in quorum_needs.iter().filter(|_| !Mutation::ReadinessIgnoresQuorums.is_enabled()) {
+    for QuorumNeed { members, required_count } in
+        quorum_needs.iter().filter(|_| !Mutation::ReadinessIgnoresQuorums.is_enabled())
+    {
         let members = Vec::from_iter(members.iter().map(|&member| presence.get_holder_id(member)));
         let present_count = members.iter().filter(|&&member| is_present(member)).count();
         margin = margin.min(present_count as i32 - *required_count as i32);

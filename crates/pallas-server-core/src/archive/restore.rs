@@ -204,7 +204,10 @@ impl Restore {
     }
 
     pub fn list_shortfalls(&self, presence: &Presence) -> StripeShortfalls {
-        StripeShortfalls { shortfalls: self.find_blocked_stripes(presence).into_values().collect(), is_complete: self.is_manifest_read() }
+        StripeShortfalls {
+            shortfalls: self.find_blocked_stripes(presence).into_values().collect(),
+            is_complete: self.is_manifest_read(),
+        }
     }
 
     fn find_blocked_stripes(&self, presence: &Presence) -> BTreeMap<Hash, Shortfall> {
@@ -228,7 +231,11 @@ impl Restore {
             total_bytes: self.total_bytes,
             verified_bytes: self.verified_bytes,
             received_bytes: self.puller.received_bytes(),
-            fetched_bytes: if is_manifest_read { self.total_bytes.saturating_sub(unpulled_bytes + unread_bytes) } else { 0 },
+            fetched_bytes: if is_manifest_read {
+                self.total_bytes.saturating_sub(unpulled_bytes + unread_bytes)
+            } else {
+                0
+            },
             remaining_seconds: remaining_seconds.filter(|_| is_manifest_read && shortfalls.is_empty()),
             blocked_stripe_count: shortfalls.len(),
             blocked_stripes: shortfalls.keys().take(MAX_NAMED_STRIPES).map(Hash::to_string).collect(),
@@ -248,7 +255,8 @@ impl Restore {
             self.verify_stripe(context, hash);
         } else {
             let kept_indexes = self.local.fragments.remove(&(hash, stripe.data_count)).unwrap_or_default();
-            self.pulled_stripe_bytes += u64::from(stripe.content.size).saturating_sub(kept_indexes.len() as u64 * stripe.fragment_size());
+            self.pulled_stripe_bytes +=
+                u64::from(stripe.content.size).saturating_sub(kept_indexes.len() as u64 * stripe.fragment_size());
             self.puller.add_stripe(stripe, kept_indexes);
         }
     }

@@ -212,7 +212,8 @@ impl Leadership {
 
     pub fn find_write_stall(&self, now: Instant) -> Option<Duration> {
         let Phase::Serving(service) = &self.phase else { return None };
-        Some(now - service.last_progress_at).filter(|&stall| stall >= WRITE_STALL_TIMEOUT && !Mutation::IgnoreWriteStall.is_enabled())
+        Some(now - service.last_progress_at)
+            .filter(|&stall| stall >= WRITE_STALL_TIMEOUT && !Mutation::IgnoreWriteStall.is_enabled())
     }
 
     /// Names the devices that the tail's recovery, the outstanding proposal or the ensemble is waiting for.

@@ -262,7 +262,8 @@ impl Server {
         let is_standby = self.election.is_standby()
             || (self.standby.prefetcher.is_active() && self.election.claimed_epoch().is_none());
         // The manifest tells a blocked candidate which devices it will need after the voters.
-        let is_blocked = matches!(self.election, Election::PreVote { .. }) && self.standby.have_arrivals_ended(self.context.now);
+        let is_blocked =
+            matches!(self.election, Election::PreVote { .. }) && self.standby.have_arrivals_ended(self.context.now);
         self.standby.prefetcher.is_standby = self.election.is_standby();
         let may_prefetch = (is_standby || is_blocked) && self.leadership.is_none() && self.fault.is_none();
         let value = self.discovery.value.as_ref().filter(|_| may_prefetch);

@@ -27,21 +27,30 @@ impl Server {
         }
         let membership = self.discovery.membership.as_deref().filter(|_| self.leadership.is_none());
         let value = self.get_newest_value();
-        let Some(value) = value.filter(|value| membership.is_none_or(|newest| newest.version <= value.version())) else {
+        let Some(value) = value.filter(|value| membership.is_none_or(|newest| newest.version <= value.version()))
+        else {
             // Only a voter can tell which devices hold the tail.
             return immediate.map(|needed| NeededDevices { count: needed.names.len(), is_sufficient: false, ..needed });
         };
         let ensembles = value.extents.iter().flat_map(|extent| extent.iter_named_members());
         let members = value.membership.voter_sets.iter().flatten().chain(ensembles);
-        let absent_names: BTreeMap<HolderId, &Arc<str>> =
-            members.filter(|(member, _)| !is_online(member)).map(|(&member, name)| (presence.get_holder_id(member), name)).collect();
+        let absent_names: BTreeMap<HolderId, &Arc<str>> = members
+            .filter(|(member, _)| !is_online(member))
+            .map(|(&member, name)| (presence.get_holder_id(member), name))
+            .collect();
         let mut shortfalls = stripes.shortfalls;
         if immediate.is_some() {
             let needs = list_quorum_needs(value);
-            shortfalls.extend(needs.iter().filter_map(|need| need.find_shortfall(presence, |holder| !absent_names.contains_key(&holder))));
+            shortfalls.extend(
+                needs
+                    .iter()
+                    .filter_map(|need| need.find_shortfall(presence, |holder| !absent_names.contains_key(&holder))),
+            );
         }
-        let (count, holders) = plan_request(&shortfalls, select_needed_holders(presence, shortfalls.clone(), usize::MAX));
-        let get_name = |holder| absent_names.get(&holder).map_or_else(|| presence.get_name(holder).into(), |&name| name.clone());
+        let (count, holders) =
+            plan_request(&shortfalls, select_needed_holders(presence, shortfalls.clone(), usize::MAX));
+        let get_name =
+            |holder| absent_names.get(&holder).map_or_else(|| presence.get_name(holder).into(), |&name| name.clone());
         let names = holders.into_iter().map(get_name).collect();
         let is_sufficient = stripes.is_complete || value.archive.manifest.is_none();
         let combined = (count > 0).then_some(NeededDevices { count, names, is_sufficient });

@@ -68,7 +68,7 @@ impl Server {
                 is_fork: !branch.is_base(),
                 fork_position: branch.fork_position,
                 is_salvaged,
- is_recent: archive.salvager().last_progress_at.is_some_and(|time| now - time < FORK_REPORT_DURATION),
+                is_recent: archive.salvager().last_progress_at.is_some_and(|time| now - time < FORK_REPORT_DURATION),
                 salvaged_write_count: counts.write_count,
                 conflict_count: counts.conflict_count,
                 needed_devices: archive.list_salvage_devices(now, &self.context.presence, branch.version),

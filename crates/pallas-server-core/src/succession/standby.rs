@@ -32,7 +32,13 @@ pub(crate) struct Standby {
 impl Standby {
     pub fn new(context: &mut Context) -> Self {
         let prefetcher = Prefetcher::new(context.config.archive.clone(), context.rng.random());
-        Self { prefetcher, connections: BTreeMap::new(), declined: VecDeque::new(), pass_value: None, last_arrival_at: context.now }
+        Self {
+            prefetcher,
+            connections: BTreeMap::new(),
+            declined: VecDeque::new(),
+            pass_value: None,
+            last_arrival_at: context.now,
+        }
     }
 
     pub fn on_report(&mut self, context: &Context, connection: ConnectionId, member: Member) {

@@ -31,18 +31,28 @@ impl StatusSource {
         if self.is_redacted {
             redact_status(&mut status);
         }
-        Ok(ServerOverview::new(&self.credential.site().name, self.credential.name(), status, refusal).with_backup(self.backup.get_status()))
+        Ok(ServerOverview::new(&self.credential.site().name, self.credential.name(), status, refusal)
+            .with_backup(self.backup.get_status()))
     }
 
     pub async fn get_snapshot(&self, max_device_rows: usize) -> Result<ServerSnapshot, ServerStopped> {
         let lists = self.handle.call(|server, _| (server.list_holders(), server.list_stripe_margins()));
         let (devices, stripe_margins) = lists.await?;
-        Ok(ServerSnapshot::new(self.get_overview().await?, devices, &stripe_margins, if self.is_redacted { 0 } else { max_device_rows }))
+        Ok(ServerSnapshot::new(
+            self.get_overview().await?,
+            devices,
+            &stripe_margins,
+            if self.is_redacted { 0 } else { max_device_rows },
+        ))
     }
 
     pub async fn create_report(&self) -> Result<SignedReport, ServerStopped> {
         let overview = self.get_overview().await?;
-        Ok(SignedReport::sign(SiteReport::new(&overview, SystemTime::now()), overview.backup.age_seconds, &self.credential))
+        Ok(SignedReport::sign(
+            SiteReport::new(&overview, SystemTime::now()),
+            overview.backup.age_seconds,
+            &self.credential,
+        ))
     }
 
     /// Answers the queries of the devices' status pages until the server stops.

@@ -31,7 +31,8 @@ impl StallMonitor {
         match *event {
             Event::Message {
                 connection,
-                message: DeviceMessage::Fenced { epoch, body: DeviceBody::Client(ClientRequest::Offer { ref writes, .. }) },
+                message:
+                    DeviceMessage::Fenced { epoch, body: DeviceBody::Client(ClientRequest::Offer { ref writes, .. }) },
             } => {
                 for write in writes {
                     self.offers.insert((connection, write.id), (epoch, now));
@@ -45,7 +46,11 @@ impl StallMonitor {
     }
 
     pub fn observe_effect(&mut self, effect: &Effect) {
-        if let Effect::Send { connection, message: ServerMessage::Fenced { body: ServerBody::Client(ClientReply::Revoked), .. } } = effect {
+        if let Effect::Send {
+            connection,
+            message: ServerMessage::Fenced { body: ServerBody::Client(ClientReply::Revoked), .. },
+        } = effect
+        {
             self.revoked_connections.push(*connection);
         }
     }
@@ -54,12 +59,19 @@ impl StallMonitor {
         let epoch = server.archive().epoch();
         let is_unsaved = |&write_id: &WriteId| !history.is_logged(epoch.branch(), write_id);
         let is_stalled = self.offers.iter().any(|((connection, write_id), &(offer_epoch, time))| {
-            offer_epoch == epoch && now - time > MAX_UNREPORTED_STALL && is_unsaved(write_id) && !self.revoked_connections.contains(connection)
+            offer_epoch == epoch
+                && now - time > MAX_UNREPORTED_STALL
+                && is_unsaved(write_id)
+                && !self.revoked_connections.contains(connection)
         });
         if is_stalled && server.get_state() == ServerState::Serving && !self.large_writes.iter().any(is_unsaved) {
             environment.record_situation(Situation::WritesStalled);
             let description = format_args!("the status says that work is being saved, but no offered write is");
-            environment.require(Check::TruthfulStatus, server.get_status(now).write_stall_seconds.is_some(), description);
+            environment.require(
+                Check::TruthfulStatus,
+                server.get_status(now).write_stall_seconds.is_some(),
+                description,
+            );
         }
     }
 }

@@ -20,23 +20,35 @@ impl World {
     /// Requires that the reachable devices survive as many losses as the check says.
     pub(super) fn verify_readiness(&mut self) -> StageResult {
         let serving = self.servers.iter().position(|node| node.get_state() == Some(ServerState::Serving));
-        let Some((index, process)) = serving.and_then(|index| Some((index, self.servers[index].process.as_mut()?))) else { return Ok(()) };
+        let Some((index, process)) = serving.and_then(|index| Some((index, self.servers[index].process.as_mut()?)))
+        else {
+            return Ok(());
+        };
         process.readiness = None;
         let (epoch, versions) = (process.machine.archive().epoch(), self.list_adoptable_versions());
         self.send_admin_request(index, AdminRequest::CheckReadiness);
         self.run_for(CHECK_DURATION)?;
         let report = self.servers[index].process.as_mut().and_then(|process| process.readiness.take());
         // A report describes one committed value.
-        let is_current = matches!(versions[..], [version] if version.epoch == epoch) && versions == self.list_adoptable_versions();
-        let Some(margin) = report.filter(|_| is_current).and_then(|report| usize::try_from(report.now.margin).ok()) else { return Ok(()) };
+        let is_current =
+            matches!(versions[..], [version] if version.epoch == epoch) && versions == self.list_adoptable_versions();
+        let Some(margin) = report.filter(|_| is_current).and_then(|report| usize::try_from(report.now.margin).ok())
+        else {
+            return Ok(());
+        };
         // Until an audit finds it, silent damage to a store is one of the losses that the margin allows for.
-        let Some(loss_count) = margin.checked_sub(self.monitor.archive.damaged_keys.len() + self.count_uncommitted_revocations()) else { return Ok(()) };
+        let Some(loss_count) =
+            margin.checked_sub(self.monitor.archive.damaged_keys.len() + self.count_uncommitted_revocations())
+        else {
+            return Ok(());
+        };
         let mut devices = self.list_reachable_devices();
         for _ in 0..SAMPLE_COUNT {
             devices.shuffle(&mut self.environment.rng);
             let (lost, remaining) = devices.split_at(loss_count.min(devices.len()));
             let can_rebuild = self.can_rebuild(remaining);
-            let description = format_args!("the check gives a margin of {margin}, but no rebuild works without {lost:?}");
+            let description =
+                format_args!("the check gives a margin of {margin}, but no rebuild works without {lost:?}");
             self.environment.require(Check::TruthfulStatus, can_rebuild, description);
         }
         self.environment.record_situation(Situation::ReadinessVerified);
@@ -47,7 +59,11 @@ impl World {
     fn count_uncommitted_revocations(&self) -> usize {
         let committed = self.monitor.register.get_committed_value();
         let revoked = self.devices.iter().filter(|node| node.is_revoked);
-        revoked.filter(|node| !committed.is_some_and(|value| value.membership.revocations.contains(node.member.device_key))).count()
+        revoked
+            .filter(|node| {
+                !committed.is_some_and(|value| value.membership.revocations.contains(node.member.device_key))
+            })
+            .count()
     }
 
     fn list_adoptable_versions(&self) -> Vec<Version> {

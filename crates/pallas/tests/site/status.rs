@@ -128,7 +128,8 @@ fn phone_names_the_cause_when_the_server_dies_and_when_the_spare_is_revoked() {
 
 #[test]
 fn one_trip_for_the_devices_that_a_spare_names_is_enough() {
-    let (mut site, mut primary, mut devices) = Site::start_with_server_arguments(20, "--seal-interval 1s --max-ensemble 7");
+    let (mut site, mut primary, mut devices) =
+        Site::start_with_server_arguments(20, "--seal-interval 1s --max-ensemble 7");
     devices[0].save_write("PUT", "patients/p-1", &json!({"name": "Ana"}));
     wait_until("most devices vote", || !primary.get_status()["voters"][17].is_null());
     primary.wait_until_sealed();
@@ -136,13 +137,16 @@ fn one_trip_for_the_devices_that_a_spare_names_is_enough() {
     primary.kill();
     devices.iter_mut().for_each(Node::kill);
 
-    let is_in = |set: &str, device: &Node| status[set].as_array().unwrap().iter().any(|member| member["name"] == device.name);
+    let is_in =
+        |set: &str, device: &Node| status[set].as_array().unwrap().iter().any(|member| member["name"] == device.name);
     devices.sort_by_key(|device| (is_in("ensemble", device), !is_in("voters", device)));
     let spare = site.start_spare("spare");
     devices[..3].iter_mut().for_each(Node::start);
     let needed = wait_for_value("the spare has read the manifest", || {
         let mut status = spare.get_status();
-        (status["connected_device_count"] == 3).then(|| status["needed_devices"].take()).filter(|needed| needed["is_sufficient"] == true)
+        (status["connected_device_count"] == 3)
+            .then(|| status["needed_devices"].take())
+            .filter(|needed| needed["is_sufficient"] == true)
     });
     let named = devices.iter_mut().filter(|device| needed["names"].as_array().unwrap().contains(&json!(device.name)));
     named.take(needed["count"].as_u64().unwrap() as usize).for_each(Node::start);

@@ -185,7 +185,10 @@ fn is_as_durable_as_inputs<'a>(
     let input_margins = inputs().filter_map(|input| manifest.iter_segment_stripes(input).map(compute_margin).min());
     let required_margin = input_margins.max().unwrap_or(0);
     let input_stripes = || inputs().flat_map(|input| manifest.iter_segment_stripes(input));
-    if input_stripes().flat_map(|stripe| &stripe.locations).any(|location| context.presence.is_unobserved(location.holder)) {
+    if input_stripes()
+        .flat_map(|stripe| &stripe.locations)
+        .any(|location| context.presence.is_unobserved(location.holder))
+    {
         return false;
     }
     let needs_mobile_holders = input_stripes().any(|stripe| planner.survives_loss_of_stable_devices(stripe));

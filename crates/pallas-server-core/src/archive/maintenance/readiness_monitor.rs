@@ -46,7 +46,8 @@ impl ReadinessMonitor {
 
     pub fn evaluate_if_due(&mut self, context: &mut Context, manifest: &Manifest) {
         if std::mem::take(&mut context.state.is_readiness_outdated) {
-            self.next_evaluation_at = self.next_evaluation_at.min(context.now + EVALUATION_DELAY.max(context.config.scan_interval / 30));
+            self.next_evaluation_at =
+                self.next_evaluation_at.min(context.now + EVALUATION_DELAY.max(context.config.scan_interval / 30));
         }
         if context.is_due(self.next_evaluation_at) {
             let online = context.presence.iter().filter(|(_, device)| device.is_online()).map(|(holder, _)| holder);

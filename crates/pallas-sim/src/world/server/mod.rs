@@ -100,7 +100,14 @@ impl World {
         let mut machine = Server::new(clock.get_local_time(environment.now), config);
         node.disk.values.iter().for_each(|local| machine.add_local_value(local.clone()));
         let workers = Workers::new(environment.settings.entries_per_stripe);
-        node.process = Some(ServerProcess { machine, clock, workers, stall_monitor: StallMonitor::default(), readiness: None, pending_fault: None });
+        node.process = Some(ServerProcess {
+            machine,
+            clock,
+            workers,
+            stall_monitor: StallMonitor::default(),
+            readiness: None,
+            pending_fault: None,
+        });
         self.pass_server_event(index, Event::Timer);
     }
 
