@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pallas_codec::hash::Hash;
-use pallas_codec::versioned::{Migration, Corruption, DecodeError, Format};
+use pallas_codec::versioned::{Corruption, DecodeError, Format, Migration};
 use pallas_wire::forced_recovery::{RecoveryOrder, RecoveryRequest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
