@@ -386,7 +386,7 @@ paths:
   /v1/host:
     post:
       operationId: updateHost
-      summary: Report charging, suspension or a network change
+      summary: Report charging, suspension or a network change, or run scheduled work
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/HostUpdate"}}}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
@@ -701,6 +701,9 @@ components:
         charging: {type: boolean}
         suspended: {type: boolean}
         network_changed: {type: boolean}
+        run_ms:
+          description: Runs a round of scheduled work, and waits at most this long for its end.
+          type: integer
     Findings:
       description: The first says whether work is being saved.
       type: array
@@ -732,6 +735,7 @@ components:
         - is_suspended
         - storage
         - network
+        - power
       properties:
         state: {type: string, enum: [online, restoring, offline]}
         epoch: {type: integer, format: int64}
@@ -751,6 +755,14 @@ components:
         is_upload_stalled: {type: boolean, description: A serving server has saved no pending write for 20 s.}
         storage: {$ref: "#/components/schemas/StorageStatus"}
         network: {$ref: "#/components/schemas/NetworkStatus"}
+        power: {$ref: "#/components/schemas/PowerNeeds"}
+    PowerNeeds:
+      type: object
+      required: [needs_wake_lock, needs_multicast_lock, next_run_in_ms]
+      properties:
+        needs_wake_lock: {type: boolean}
+        needs_multicast_lock: {type: boolean}
+        next_run_in_ms: {type: integer, format: int64}
     RestoreProgress:
       type: object
       required: [verified_bytes, total_bytes, remaining_seconds]

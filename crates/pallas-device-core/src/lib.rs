@@ -18,6 +18,7 @@ mod idempotency;
 #[cfg(any(test, feature = "simulation"))]
 pub mod memory_storage;
 mod outbox;
+pub mod power;
 mod ready;
 mod request;
 mod rows;
@@ -90,6 +91,11 @@ impl Device {
 
     pub fn acceptor(&self) -> &Acceptor {
         &self.acceptor
+    }
+
+    /// Tells the servers of later connections whether the device is awake only for a round of scheduled work.
+    pub fn set_background(&mut self, is_in_background: bool) {
+        self.acceptor.is_in_background = is_in_background;
     }
 
     pub fn handle_input(&mut self, now: Instant, storage: &mut dyn Storage, input: Input) -> Result<(), StorageError> {

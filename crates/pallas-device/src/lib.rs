@@ -39,4 +39,4 @@ pub use pallas_wire::client_message::{ReadRefusal, RestoreProgress};
 pub use pallas_wire::index::{IndexCondition, IndexDefinition, TextMatching};
 pub use pallas_wire::query::{ChangeFilter, Page, QueryError, Selection};
 pub use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt};
-pub use status::{ConnectionState, NetworkStatus, Status, StorageStatus};
+pub use status::{ConnectionState, NetworkStatus, PowerNeeds, Status, StorageStatus};

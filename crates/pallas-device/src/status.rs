@@ -44,6 +44,19 @@ pub struct Status {
     pub is_suspended: bool,
     pub storage: StorageStatus,
     pub network: NetworkStatus,
+    #[serde(default)]
+    pub power: PowerNeeds,
+}
+
+/// What the device needs from its host now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PowerNeeds {
+    /// Whether the processor and the Wi-Fi should stay on.
+    pub needs_wake_lock: bool,
+    /// Whether the device should receive broadcasts and multicasts.
+    pub needs_multicast_lock: bool,
+    /// The time after which the host should run the scheduled work, if the device sleeps from now on.
+    pub next_run_in_ms: u64,
 }
 
 /// Counters start at 0 when the device is opened.
@@ -73,7 +86,7 @@ pub struct NetworkStatus {
     /// The packets of connections, without discovery probes.
     pub sent_packets: u64,
     pub received_packets: u64,
-    /// Why the device could not connect to the last server that it found.
+    /// Why the device cannot use the network, or could not connect to the last server that it found.
     pub error: Option<String>,
 }
 
@@ -116,6 +129,9 @@ impl Status {
                 errors,
             )
         };
+        let get_locks = |status: &Self| (status.power.needs_wake_lock, status.power.needs_multicast_lock);
         summarize(self) != summarize(other)
+            || get_locks(self) != get_locks(other)
+            || self.network.error != other.network.error
     }
 }

@@ -1,6 +1,6 @@
 //! The device object, its status, and the hooks for the host app.
 
-use pallas_device::{ConnectionState, RestoreProgress};
+use pallas_device::{ConnectionState, PowerNeeds, RestoreProgress};
 use tokio::sync::Mutex;
 
 use crate::error::{PallasError, Result};
@@ -18,6 +18,13 @@ struct RestoreProgress {
     verified_bytes: u64,
     total_bytes: u64,
     remaining_seconds: Option<u32>,
+}
+
+#[uniffi::remote(Record)]
+struct PowerNeeds {
+    needs_wake_lock: bool,
+    needs_multicast_lock: bool,
+    next_run_in_ms: u64,
 }
 
 #[derive(uniffi::Record)]
@@ -39,6 +46,8 @@ pub struct Status {
     storage_cap_bytes: u64,
     storage_error: Option<String>,
     network_error: Option<String>,
+    /// The locks that the host should hold now, and when it should call `run_scheduled_work`.
+    power: PowerNeeds,
 }
 
 impl From<pallas_device::Status> for Status {
@@ -60,6 +69,7 @@ impl From<pallas_device::Status> for Status {
             storage_cap_bytes: status.storage.cap_bytes,
             storage_error: status.storage.error,
             network_error: status.network.error,
+            power: status.power,
         }
     }
 }
@@ -103,6 +113,12 @@ impl Device {
 
     pub async fn resume_network(&self) -> Result<()> {
         Ok(self.0.resume().await?)
+    }
+
+    /// Runs one round from a scheduled job, for at most `timeout_ms`. If the result asks for the wake lock, the round
+    /// goes on, and the status says when it has ended.
+    pub async fn run_scheduled_work(&self, timeout_ms: u64) -> Result<PowerNeeds> {
+        Ok(self.0.run_scheduled_work(std::time::Duration::from_millis(timeout_ms)).await?)
     }
 
     /// Searches for the server at once, after the host has joined another network or changed its address.

@@ -83,6 +83,15 @@ async def verify_rebuilt_site(device: pallas.Device) -> None:
     assert content == PHOTO
 
 
+async def save_write_from_scheduled_job(device: pallas.Device) -> None:
+    await device.suspend_network()
+    await device.put("notes", "n-1", "{}")
+    assert device.get_status().power.next_run_in_ms == 0
+    needs = await device.run_scheduled_work(TIMEOUT_MS)
+    assert not needs.needs_wake_lock and not needs.needs_multicast_lock and needs.next_run_in_ms > 0
+    assert device.get_status().pending_writes == 0
+
+
 async def main(credential_path: str, data_directory: str, probe_addresses: str) -> None:
     options = pallas.DeviceOptions(
         credential_path=credential_path,
@@ -110,6 +119,7 @@ async def main(credential_path: str, data_directory: str, probe_addresses: str) 
     assert (await device.list_findings())[0].headline == "Work is being saved."
     assert "Work is being saved." in await device.render_status_page()
     assert (await log.next_record()).target.startswith("pallas")
+    await save_write_from_scheduled_job(device)
 
     await device.shutdown()
     options.encryption_key = bytes(32)

@@ -1,6 +1,6 @@
 //! The device's endpoint: it finds every server of its site and keeps a connection to each (rule S1).
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,12 +10,14 @@ use tokio::net::UdpSocket;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
+use crate::discovery::device_socket::{DeviceSocket, REBIND_INTERVAL, SocketError};
 use crate::discovery::dial_schedule::{BeaconAction, DialOutcome, DialSchedule};
 use crate::discovery::dns_sd::Browser;
 use crate::discovery::packet::{Packet, PacketKind};
-use crate::discovery::socket::{BoundEndpoint, bind_beacon_socket, bind_endpoint};
+use crate::discovery::socket::{BoundEndpoint, bind_beacon_socket, create_endpoint};
+use crate::discovery::subnet::list_subnets;
 use crate::transport::{ConnectionTable, quic};
-use crate::{BEACON_PORT, Credential, Endpoint, Event, NetworkError, PROTOCOL_VERSIONS, Refusal};
+use crate::{BEACON_PORT, Credential, DEFAULT_SERVER_PORT, Endpoint, Event, NetworkError, PROTOCOL_VERSIONS, Refusal};
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(5);
@@ -25,6 +27,12 @@ const VOTER_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// A broadcast beacon reaches a whole site at once. 600 handshakes take this long on a 50 Mbit/s link, and overflow its
 /// queue unless they are spread over it.
 const MAX_DIAL_DELAY: Duration = Duration::from_millis(500);
+/// A search broadcasts a probe unless a known address has answered by this time, and again each time its length doubles.
+const FIRST_BROADCAST_DELAY: Duration = Duration::from_millis(600);
+const MAX_BROADCAST_INTERVAL: Duration = Duration::from_secs(30);
+/// After a network change, a connection that answers none of this many keep-alives is closed and dialled again.
+const CONNECTION_TEST_COUNT: u32 = 4;
+const MIN_CONNECTION_TEST_INTERVAL: Duration = Duration::from_millis(200);
 /// The limit on the addresses that are remembered from connections, and again on those from DNS-SD.
 const MAX_RECENT_ADDRESSES: usize = 6;
 /// A longer datagram is truncated, which loses only fields that this version does not know.
@@ -40,6 +48,13 @@ pub struct DeviceNetworkOptions {
     pub beacon_listen: Option<SocketAddr>,
     /// Configured and last known addresses at which a server may appear.
     pub probe_addresses: Vec<SocketAddr>,
+}
+
+impl DeviceNetworkOptions {
+    fn bind_beacon_socket(&self) -> Result<Option<UdpSocket>, NetworkError> {
+        let broadcast_address = self.multicast.then_some((Ipv4Addr::UNSPECIFIED, BEACON_PORT).into());
+        self.beacon_listen.or(broadcast_address).map(bind_beacon_socket).transpose()
+    }
 }
 
 impl Default for DeviceNetworkOptions {
@@ -58,6 +73,7 @@ impl Default for DeviceNetworkOptions {
 pub struct Discovery {
     mode: watch::Sender<DiscoveryMode>,
     network_change: Arc<Notify>,
+    socket: Arc<DeviceSocket>,
 }
 
 impl Discovery {
@@ -66,7 +82,12 @@ impl Discovery {
         self.mode.send_if_modified(|current| std::mem::replace(current, mode) != mode);
     }
 
-    /// Probes at once, and moves each connection to the device's new address or finds it dead.
+    /// Returns why the device cannot send or receive.
+    pub fn get_socket_error(&self) -> Option<SocketError> {
+        self.socket.get_error(2 * MAX_PROBE_INTERVAL)
+    }
+
+    /// Replaces the sockets, probes at once, and moves each connection to the device's new address or finds it dead.
     pub fn notify_network_change(&self) {
         self.network_change.notify_one();
     }
@@ -77,18 +98,24 @@ pub fn start_device(
     credential: &Credential,
     options: DeviceNetworkOptions,
 ) -> Result<(Endpoint, Discovery, mpsc::Receiver<Event>), NetworkError> {
-    let mut bound = bind_endpoint(options.listen, credential, None)?;
+    let wrap_error = |cause| NetworkError::Bind { address: options.listen, cause };
+    let socket = DeviceSocket::bind(options.listen).map_err(wrap_error)?;
+    let mut bound = create_endpoint(socket.clone(), credential, None).map_err(wrap_error)?;
     let config = quic::build_client_config(credential, PROTOCOL_VERSIONS, options.listen.is_ipv4());
     bound.quic.set_default_client_config(config);
-    let broadcast_address = options.multicast.then_some((Ipv4Addr::UNSPECIFIED, BEACON_PORT).into());
     let (table, events) = ConnectionTable::new(credential.site().clone());
-    let discovery = Discovery { mode: watch::Sender::default(), network_change: Arc::default() };
+    let discovery =
+        Discovery { mode: watch::Sender::default(), network_change: Arc::default(), socket: socket.clone() };
     let quic = bound.quic.clone();
     let dialer = Dialer {
         bound,
         table: table.clone(),
         probe: Packet::new(PacketKind::Probe, credential.site().id),
-        beacon_socket: options.beacon_listen.or(broadcast_address).map(bind_beacon_socket).transpose()?,
+        beacon_socket: options.bind_beacon_socket()?,
+        socket,
+        connections: BTreeMap::new(),
+        rebind_time: Instant::now(),
+        next_broadcast_time: Instant::now(),
         browser: None,
         schedule: DialSchedule::new(),
         tasks: JoinSet::new(),
@@ -124,6 +151,9 @@ enum Progress {
 struct Dialer {
     options: DeviceNetworkOptions,
     bound: BoundEndpoint,
+    socket: Arc<DeviceSocket>,
+    rebind_time: Instant,
+    connections: BTreeMap<SocketAddr, quinn::Connection>,
     table: Arc<ConnectionTable>,
     probe: Packet,
     beacon_socket: Option<UdpSocket>,
@@ -138,19 +168,21 @@ struct Dialer {
     was_voter: bool,
     mode_start_time: Instant,
     next_probe_time: Instant,
+    next_broadcast_time: Instant,
 }
 
 impl Dialer {
     async fn run(mut self, discovery: Discovery) {
         let mut modes = discovery.mode.subscribe();
-        self.bound.socket.wait_until_writable().await;
         self.enter_mode(*modes.borrow_and_update());
         loop {
             let is_probing = self.mode != DiscoveryMode::Settled;
             tokio::select! {
                 Ok(()) = modes.changed() => self.enter_mode(*modes.borrow_and_update()),
                 () = discovery.network_change.notified() => {
-                    self.table.send_keep_alives(|_| true);
+                    self.rebind_sockets();
+                    self.schedule.reset_backoffs();
+                    self.connections.values().for_each(|connection| _ = tokio::spawn(test_connection(connection.clone())));
                     self.enter_mode(self.mode);
                 }
                 () = tokio::time::sleep_until(self.next_probe_time.into()), if is_probing => self.send_probes(),
@@ -168,6 +200,7 @@ impl Dialer {
             self.was_voter = mode == DiscoveryMode::Voter;
             return self.schedule_probes();
         }
+        self.next_broadcast_time = self.mode_start_time + FIRST_BROADCAST_DELAY;
         self.send_probes();
         if self.options.multicast {
             self.browser = Browser::start(self.probe.site_id, self.options.listen.ip())
@@ -176,7 +209,30 @@ impl Dialer {
         }
     }
 
+    fn rebind_sockets(&mut self) {
+        self.socket.rebind();
+        (self.rebind_time, self.beacon_socket) = (Instant::now(), None);
+        self.beacon_socket = self.options.bind_beacon_socket().unwrap_or_default();
+    }
+
+    /// A phone that filters broadcasts can still send one, and the reply is unicast.
+    fn broadcast_probe(&mut self) {
+        for subnet in list_subnets(self.options.listen.ip()) {
+            let probe = Packet { kind: PacketKind::BroadcastProbe, ..self.probe.clone() };
+            self.bound.socket.send_packet(&probe, (subnet.broadcast_ip(), DEFAULT_SERVER_PORT).into(), None);
+        }
+        self.next_broadcast_time = Instant::now() + self.mode_start_time.elapsed().min(MAX_BROADCAST_INTERVAL);
+    }
+
     fn send_probes(&mut self) {
+        if self.connections.is_empty() && self.socket.is_silent() && self.rebind_time.elapsed() >= REBIND_INTERVAL {
+            self.rebind_sockets();
+        }
+        // A forbidden send is repeated, so that its error stays current.
+        let is_failing = self.socket.get_error(2 * MAX_PROBE_INTERVAL) == Some(SocketError::PermissionDenied);
+        if self.options.multicast && (is_failing || Instant::now() >= self.next_broadcast_time) {
+            self.broadcast_probe();
+        }
         let recent_addresses = self.connected_addresses.0.iter().chain(&self.resolved_addresses.0);
         let addresses: BTreeSet<_> = self.options.probe_addresses.iter().chain(recent_addresses).collect();
         addresses.into_iter().for_each(|&address| self.send_probe(address));
@@ -214,6 +270,9 @@ impl Dialer {
     }
 
     fn handle_broadcast(&mut self, source: SocketAddr, packet: &Packet) {
+        if packet.kind == PacketKind::ProbeRequest && packet.site_id == self.probe.site_id {
+            return self.send_probe((source.ip(), packet.instance_id as u16).into());
+        }
         let dial_delay = if self.was_voter { Duration::ZERO } else { MAX_DIAL_DELAY.mul_f64(rand::random()) };
         self.handle_beacon(source, packet, dial_delay);
     }
@@ -260,6 +319,7 @@ impl Dialer {
         match progress {
             Progress::Established(connection) => {
                 self.connected_addresses.insert(address);
+                self.connections.insert(address, connection.clone());
                 let (table, start_time) = (self.table.clone(), Instant::now());
                 // Outside `tasks`, which a shutdown aborts, so that the connection still reports its end.
                 let connection_task = tokio::spawn(async move { table.run_connection(connection).await });
@@ -269,12 +329,27 @@ impl Dialer {
                 });
             }
             Progress::Ended(outcome) => {
+                self.connections.remove(&address);
                 self.schedule.handle_outcome(Instant::now(), address, outcome);
                 // The reply triggers the next dial. The probe also tells an incompatible server this device's versions.
                 self.send_probe(address);
             }
         }
     }
+}
+
+/// The keep-alives move `connection` to the device's new address. If none is answered, a new handshake is quicker than
+/// QUIC's retransmissions, which have backed off during the outage.
+async fn test_connection(connection: quinn::Connection) {
+    let received_count = connection.stats().udp_rx.datagrams;
+    for _ in 0..CONNECTION_TEST_COUNT {
+        let _ = connection.send_datagram(bytes::Bytes::new());
+        tokio::time::sleep(connection.rtt().max(MIN_CONNECTION_TEST_INTERVAL)).await;
+        if connection.stats().udp_rx.datagrams > received_count {
+            return;
+        }
+    }
+    connection.close(0_u8.into(), b"");
 }
 
 /// A dual-stack socket reports IPv4 peers as mapped IPv6 addresses.

@@ -17,6 +17,7 @@ mod transport;
 pub use credential::{Credential, CredentialError, validate_name};
 pub use data_directory::{DataDirectory, DataDirectoryError};
 pub use device::{DeviceNetworkOptions, Discovery, start_device};
+pub use discovery::device_socket::SocketError;
 pub use discovery::{BEACON_PORT, DEFAULT_SERVER_PORT};
 pub use server::{ServerNetworkOptions, start_server};
 pub use transport::{Endpoint, Event, NetworkError, NetworkStatistics, PROTOCOL_VERSIONS, Refusal, StatusQuery};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quinn::Incoming;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::discovery::packet::{Packet, PacketKind};
 use crate::discovery::socket::{BoundEndpoint, bind_endpoint};
@@ -48,14 +48,20 @@ pub fn start_server(
         pending_handshakes: Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES)),
     });
     let task = tokio::spawn(async move {
-        let _registration = options.multicast.then(|| {
-            dns_sd::register_server(&beacon, address)
-                .inspect_err(|error| tracing::warn!(%error, "DNS-SD is unavailable; beacons and probes still work"))
-        });
+        let announce_server = async {
+            if options.multicast
+                && let Err(error) = dns_sd::announce_server(&beacon, address).await
+            {
+                tracing::warn!(%error, "DNS-SD is unavailable; beacons and probes still work");
+            }
+        };
+        let broadcast_received = Notify::new();
         tokio::join!(
             listener.accept_connections(),
             announcer::send_beacons(&socket, &beacon, &options),
-            announcer::answer_probes(&socket, &beacon, packets, &listener.table),
+            announcer::answer_probes(&socket, &beacon, packets, &listener.table, &broadcast_received),
+            announcer::sweep_subnets(address.port(), &beacon, &options, &broadcast_received),
+            announce_server,
         );
     });
     Ok((Endpoint::new(quic, table, task.abort_handle()), events))

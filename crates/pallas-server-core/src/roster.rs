@@ -157,6 +157,9 @@ impl Roster {
             context.archive.transfer_fragments(now, &mut context.presence, Member { store_id, ..member }, member);
         }
         context.archive.on_online(now, &mut context.presence, member, name.clone());
+        let is_in_background =
+            context.sessions[&connection].report.as_ref().is_some_and(|report| report.is_in_background);
+        context.presence.set_background(context.presence.get_holder_id(member), is_in_background);
         let contact = Contact {
             name,
             connection,

@@ -42,6 +42,8 @@ pub struct DeviceReport {
     pub store_id: StoreId,
     /// The store's id before its first damage. Manifests list its fragments under that one (rule I2).
     pub original_store_id: Option<StoreId>,
+    /// Whether the device is awake only for a round of scheduled work, and so unfit for a voter set or ensemble.
+    pub is_in_background: bool,
     /// The genesis hash that the device has pinned (rule I3).
     pub genesis: Option<Hash>,
     pub epochs: KnownEpochs,

@@ -50,6 +50,7 @@ impl Acceptor {
                 .quorum_contact
                 .is_none_or(|contact| contact.allows_pre_vote(now, probe, server_key)),
             store_id: self.record.store_id,
+            is_in_background: self.is_in_background,
             original_store_id: self.original_store_id,
             genesis: self.record.genesis,
             epochs: self.known_epochs(),

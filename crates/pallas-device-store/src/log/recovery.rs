@@ -48,7 +48,8 @@ impl<D: Disk> Log<D> {
         }
         log.commit_repairs()?;
         log.sync_rewritten_files()?;
-        if !is_new && marker.is_none() {
+        // Without this, damage to the last commit could pass for a torn append until the next commit.
+        if marker != Some(log.synced_commits) {
             log.sync_marker()?;
         }
         let is_damaged = log.has_lost_rows || !(is_new || is_mirror_intact);

@@ -21,7 +21,7 @@ pub use self::feeds::ChangeFeed;
 pub use self::findings::list_figures;
 pub use self::reads::{Answer, EntryPage, ListOptions, RecordPage};
 use crate::runtime::{Command, Engine, HostEvent, NetworkMonitor, Responder, start_driver};
-use crate::{DeviceOptions, OpenError, Status};
+use crate::{DeviceOptions, OpenError, PowerNeeds, Status};
 
 /// A call that waits this long for the storage thread fails, although it may still take effect.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -86,6 +86,22 @@ impl Device {
         self.send_host_event(HostEvent::Suspended(false)).await
     }
 
+    /// Runs one round from a scheduled job: finds the server, saves pending writes and serves the site's requests.
+    ///
+    /// Returns when the round has ended, or after `timeout`. In the second case the round goes on, and the result asks
+    /// for the wake lock. A suspended device opens its sockets only for the round.
+    pub async fn run_scheduled_work(&self, timeout: Duration) -> Result<PowerNeeds, ClientError> {
+        let run_round = async {
+            self.send_host_event(HostEvent::StartRound).await?;
+            let is_always_on = |status: &Status| status.is_charging && !status.is_suspended;
+            self.wait_for_status(|status| !status.power.needs_wake_lock || is_always_on(status)).await
+        };
+        match tokio::time::timeout(timeout, run_round).await {
+            Ok(status) => Ok(status?.power),
+            Err(_) => Ok(PowerNeeds { needs_wake_lock: true, ..self.get_status().power }),
+        }
+    }
+
     /// Searches for the server at once, after the host has joined another network or changed its address.
     pub async fn notify_network_change(&self) -> Result<(), ClientError> {
         self.send_host_event(HostEvent::NetworkChange).await
@@ -93,6 +109,12 @@ impl Device {
 
     async fn wait_for_status(&self, predicate: impl FnMut(&Status) -> bool) -> Result<Status, ClientError> {
         self.status.clone().wait_for(predicate).await.map(|status| status.clone()).map_err(|_| ClientError::Closed)
+    }
+
+    /// Explains why the storage thread has ended.
+    async fn get_closing_error(&self) -> ClientError {
+        let _ = self.status.clone().wait_for(|_| false).await;
+        self.status.borrow().storage.error.clone().map_or(ClientError::Closed, |error| StorageError::Io(error).into())
     }
 
     async fn send_host_event(&self, event: HostEvent) -> Result<(), ClientError> {
@@ -114,10 +136,42 @@ impl Device {
     ) -> Result<T, ClientError> {
         let exchange = async {
             let (responder, response) = oneshot::channel();
-            self.commands.send(create_command(responder)).await.map_err(|_| ClientError::Closed)?;
-            response.await.map_err(|_| ClientError::Closed)?
+            // A command that cannot be sent drops its responder.
+            let _ = self.commands.send(create_command(responder)).await;
+            match response.await {
+                Ok(result) => result,
+                Err(_) => Err(self.get_closing_error().await),
+            }
         };
         let result = tokio::time::timeout(timeout, exchange).await;
         result.map_err(|_| StorageError::Io(format!("no response within {} s", timeout.as_secs())))?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pallas_net::fleet::FleetDirectory;
+    use pallas_wire::identity::{Access, Role};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_panic_on_the_storage_thread_becomes_an_error_and_the_device_opens_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let fleet = FleetDirectory::create(&directory.path().join("fleet")).unwrap();
+        fleet.create_site("north").unwrap();
+        let credential = fleet.issue_credential("north", Role::Device, "phone", Access::default()).unwrap();
+        let mut options = DeviceOptions::new(credential, directory.path().join("phone"));
+        (options.network.listen, options.network.multicast) = (([127, 0, 0, 1], 0).into(), false);
+        let device = Device::open(options.clone()).await.unwrap();
+        device.put("notes", "1", "{}").await.unwrap();
+
+        let result = device.call_engine::<()>(|_| panic!("injected fault")).await;
+
+        for error in [result.unwrap_err(), device.put("notes", "2", "{}").await.unwrap_err()] {
+            assert!(error.to_string().contains("stopped after a panic: injected fault"), "{error}");
+        }
+        assert!(device.get_status().storage.error.is_some());
+        assert_eq!(Device::open(options).await.unwrap().get_status().pending_writes, 1);
     }
 }

@@ -2,13 +2,16 @@
 //! covers it, and releases results and messages only after the commit.
 
 mod engine;
+mod host;
 mod network;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_device_core::acceptor::AcceptorConfig;
+use pallas_device_core::power::PowerPolicy;
 use pallas_device_core::storage::StorageError;
 use pallas_device_core::{ClientError, Input, Read, ReadOutput};
 use pallas_net::DataDirectory;
@@ -17,8 +20,10 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::engine::{Engine, Responder};
-use self::network::Network;
+pub use self::host::HostEvent;
+use self::host::RunState;
 pub use self::network::NetworkMonitor;
+use self::network::{Network, is_permission_denied};
 use crate::store::StoreFiles;
 use crate::{ConnectionState, DeviceOptions, OpenError, Status};
 
@@ -26,8 +31,14 @@ use crate::{ConnectionState, DeviceOptions, OpenError, Status};
 const COMMAND_QUEUE_CAPACITY: usize = 1024;
 /// The limit on the commands of one transaction, and again on its network events.
 const MAX_TRANSACTION_INPUTS: usize = 256;
-/// The time between attempts to reopen a failed store or socket.
+/// The time between attempts to reopen a failed store.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for a socket. The port of the previous endpoint is free within a few round trips.
+const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// The timers of the system stop in suspend, so the thread looks at its own clock at least this often.
+const MAX_WAIT: Duration = Duration::from_secs(2);
+/// A wait that takes this long shows that the process was frozen.
+const FREEZE_THRESHOLD: Duration = Duration::from_secs(10);
 
 /// Receives the result of the transaction in which a call ran.
 type Completion = Box<dyn FnOnce(Result<(), StorageError>)>;
@@ -40,16 +51,6 @@ pub enum Command {
     Read(Read, Responder<ReadOutput>),
     Host(HostEvent, Responder<()>),
     GetEndpoint(Responder<Option<pallas_net::Endpoint>>),
-}
-
-#[derive(Clone, Copy)]
-pub enum HostEvent {
-    Charging(bool),
-    Suspended(bool),
-    NetworkChange,
-    /// A change feed waits for this position.
-    WatchSaved(WritePosition),
-    Close,
 }
 
 impl Command {
@@ -88,7 +89,9 @@ pub async fn start_driver(
         match open_driver() {
             Ok((timer_runtime, driver)) => {
                 let _ = result_sender.send(Ok(driver.network.monitor.clone()));
-                timer_runtime.block_on(driver.run());
+                if let Err(panic) = catch_unwind(AssertUnwindSafe(|| timer_runtime.block_on(driver.run()))) {
+                    report_panic(&status_sender, &*panic);
+                }
             }
             Err(error) => _ = result_sender.send(Err(error)),
         }
@@ -96,6 +99,16 @@ pub async fn start_driver(
     std::thread::Builder::new().name("pallas-store".into()).spawn(run_thread).map_err(OpenError::Thread)?;
     let monitor = result.await.unwrap_or_else(|error| Err(OpenError::Thread(std::io::Error::other(error))))?;
     Ok((command_sender, status, monitor))
+}
+
+fn report_panic(status_sender: &watch::Sender<Status>, panic: &dyn std::any::Any) {
+    let text = panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref().copied());
+    let error = format!("stopped after a panic: {}; open the device again", text.unwrap_or("no message"));
+    tracing::error!(error, "the storage thread has ended");
+    status_sender.send_modify(|status| {
+        (status.state, status.has_quorum, status.restore, status.power) = Default::default();
+        status.storage.error = Some(error);
+    });
 }
 
 struct Driver<'a> {
@@ -108,7 +121,11 @@ struct Driver<'a> {
     status: Status,
     status_sender: &'a watch::Sender<Status>,
     watched_position: WritePosition,
-    start_time: tokio::time::Instant,
+    /// This clock counts the time that the system spends in suspend.
+    start_time: boot_time::Instant,
+    run_state: RunState,
+    power: PowerPolicy,
+    power_deadline: Option<Instant>,
     /// When to reopen the store or the endpoint.
     retry_time: Option<Instant>,
     last_failure_time: Option<Instant>,
@@ -145,13 +162,20 @@ impl<'a> Driver<'a> {
             commands,
             completions: Vec::new(),
             status_sender,
-            start_time: tokio::time::Instant::now(),
+            start_time: boot_time::Instant::now(),
+            run_state: RunState::Foreground,
+            power: PowerPolicy::default(),
+            power_deadline: None,
             watched_position: WritePosition::default(),
             retry_time: None,
             last_failure_time: None,
             _directory: directory,
         };
-        driver.network.start()?;
+        match driver.network.start() {
+            // The device works offline, and the status names the cause until the permission is granted.
+            Err(error) if is_permission_denied(&error) => driver.retry_time = Some(Instant(RETRY_INTERVAL)),
+            result => result?,
+        }
         if let Err(error) = &driver.engine {
             driver.handle_failure(error.clone());
         }
@@ -162,16 +186,24 @@ impl<'a> Driver<'a> {
     async fn run(mut self) {
         loop {
             let machine_deadline = self.engine.as_ref().ok().and_then(|engine| engine.machine.next_deadline());
-            let deadline = machine_deadline.into_iter().chain(self.retry_time).min();
-            let timer = tokio::time::sleep_until(self.start_time + deadline.unwrap_or_default().0);
-            let result = tokio::select! {
-                command = self.commands.recv() => match command {
-                    Some(command) => self.handle_command(command),
+            let wait_start = self.get_time();
+            let deadlines = [machine_deadline, self.retry_time, self.power_deadline];
+            let deadline = deadlines.into_iter().flatten().fold(wait_start + MAX_WAIT, Instant::min);
+            let (mut command, mut event) = (None, None);
+            tokio::select! {
+                received = self.commands.recv() => match received {
+                    Some(received) => command = Some(received),
                     None => return,
                 },
-                Some(event) = self.network.receive_event() => self.handle_event(event),
-                () = timer, if deadline.is_some() => Ok(()),
+                Some(received) = self.network.receive_event() => event = Some(received),
+                () = tokio::time::sleep(deadline - wait_start) => {}
+            }
+            let result = if self.get_time() - wait_start >= FREEZE_THRESHOLD {
+                self.handle_wake_up()
+            } else {
+                event.map_or(Ok(()), |event| self.handle_event(event))
             };
+            let result = result.and(command.map_or(Ok(()), |command| self.handle_command(command)));
             if let Err(error) = result.and_then(|()| self.finish_transaction()) {
                 self.handle_failure(error);
             }
@@ -187,6 +219,7 @@ impl<'a> Driver<'a> {
             self.reopen()?;
         }
         self.handle_queued_inputs()?;
+        self.end_finished_round()?;
         let now = self.get_time();
         let persist_output = |engine: &mut Engine| {
             engine.machine.watch_saved_position(self.watched_position);
@@ -243,36 +276,13 @@ impl<'a> Driver<'a> {
         }
     }
 
-    fn handle_host_event(&mut self, event: HostEvent) -> Result<(), StorageError> {
-        match event {
-            HostEvent::Charging(is_charging) => {
-                self.status.is_charging = is_charging;
-                self.handle_input(Input::PowerChanged { is_charging })?;
-            }
-            HostEvent::Suspended(true) => {
-                self.status.is_suspended = true;
-                self.network
-                    .stop()
-                    .into_iter()
-                    .try_for_each(|connection| self.handle_input(Input::Disconnected { connection }))?;
-            }
-            HostEvent::Suspended(false) => {
-                self.status.is_suspended = false;
-                self.reopen()?;
-            }
-            HostEvent::NetworkChange => self.network.notify_change(),
-            HostEvent::WatchSaved(position) => self.watched_position = self.watched_position.max(position),
-            HostEvent::Close => self.commands.close(),
-        }
-        Ok(())
-    }
-
     fn handle_event(&mut self, event: pallas_net::Event) -> Result<(), StorageError> {
         self.network.decode_event(event).map_or(Ok(()), |input| self.handle_input(input))
     }
 
     fn handle_input(&mut self, input: Input) -> Result<(), StorageError> {
         let now = self.get_time();
+        self.power.observe_input(now, &input);
         self.engine.as_mut().map_or(Ok(()), |engine| engine.machine.handle_input(now, &mut engine.store, input))
     }
 
@@ -284,8 +294,9 @@ impl<'a> Driver<'a> {
             tracing::info!("the store works again");
             self.handle_input(Input::PowerChanged { is_charging: self.status.is_charging })?;
         }
-        if !self.status.is_suspended && self.network.start().is_err() {
-            self.retry_time = Some(self.get_time() + RETRY_INTERVAL);
+        self.engine.iter_mut().for_each(|engine| engine.machine.set_background(self.status.is_suspended));
+        if self.is_network_allowed() && self.network.start().is_err() {
+            self.retry_time = Some(self.get_time() + BIND_RETRY_INTERVAL);
         }
         Ok(())
     }
@@ -317,6 +328,7 @@ impl<'a> Driver<'a> {
             }
         }
         self.status.network = self.network.monitor.get_status();
+        self.status.power = self.compute_power_needs();
         self.status_sender.send_if_modified(|published| {
             let previous = std::mem::replace(published, self.status.clone());
             previous.differs_visibly(published) || previous.saved_position != published.saved_position

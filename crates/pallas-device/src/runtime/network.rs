@@ -1,12 +1,15 @@
 //! The device's endpoint, which exists only while the device is awake and its store works.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use pallas_device_core::Input;
 use pallas_net::files::replace_file;
-use pallas_net::{Credential, DeviceNetworkOptions, Discovery, Endpoint, Event, NetworkError, start_device};
+use pallas_net::{
+    Credential, DeviceNetworkOptions, Discovery, Endpoint, Event, NetworkError, SocketError, start_device,
+};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::{DeviceMessage, ServerMessage};
 use pallas_wire::transport::DiscoveryMode;
@@ -34,23 +37,26 @@ pub struct NetworkMonitor(Arc<Mutex<MonitorState>>);
 #[derive(Default)]
 struct MonitorState {
     previous_totals: NetworkStatus,
-    endpoint: Option<Endpoint>,
+    endpoint: Option<(Endpoint, Discovery)>,
 }
 
 impl NetworkMonitor {
     pub fn get_status(&self) -> NetworkStatus {
         let MonitorState { previous_totals, endpoint } = &*self.0.lock();
-        let Some(statistics) = endpoint.as_ref().map(Endpoint::get_statistics) else { return previous_totals.clone() };
+        let Some((endpoint, discovery)) = endpoint else { return previous_totals.clone() };
+        let (statistics, socket_error) = (endpoint.get_statistics(), discovery.get_socket_error());
         NetworkStatus {
             sent_bytes: previous_totals.sent_bytes + statistics.sent_message_bytes,
             received_bytes: previous_totals.received_bytes + statistics.received_message_bytes,
             sent_packets: previous_totals.sent_packets + statistics.sent_packets,
             received_packets: previous_totals.received_packets + statistics.received_packets,
-            error: statistics.last_refusal.map(|refusal| refusal.to_string()),
+            error: socket_error
+                .map(|error| error.to_string())
+                .or(statistics.last_refusal.map(|refusal| refusal.to_string())),
         }
     }
 
-    fn replace_endpoint(&self, endpoint: Option<Endpoint>) {
+    fn replace_endpoint(&self, endpoint: Option<(Endpoint, Discovery)>) {
         let previous_totals = self.get_status();
         *self.0.lock() = MonitorState { previous_totals, endpoint };
     }
@@ -88,9 +94,9 @@ impl Network {
             options.probe_addresses.extend(&self.known_addresses);
             let _runtime_guard = self.runtime.enter();
             let result = start_device(&self.credential, options);
-            self.monitor.0.lock().previous_totals.error = result.as_ref().err().map(NetworkError::to_string);
+            self.monitor.0.lock().previous_totals.error = result.as_ref().err().map(describe_error);
             let (endpoint, discovery, events) = result?;
-            self.monitor.replace_endpoint(Some(endpoint.clone()));
+            self.monitor.replace_endpoint(Some((endpoint.clone(), discovery.clone())));
             self.active = Some(ActiveEndpoint { endpoint, discovery, events, connections: Vec::new() });
         }
         Ok(())
@@ -162,6 +168,15 @@ impl Network {
             tracing::warn!(%error, "the server's address will be forgotten at the next start");
         }
     }
+}
+
+/// Android refuses to create a socket for an app that lacks the permission.
+pub fn is_permission_denied(error: &NetworkError) -> bool {
+    matches!(error, NetworkError::Bind { address, cause } if cause.kind() == ErrorKind::PermissionDenied && address.port() == 0)
+}
+
+fn describe_error(error: &NetworkError) -> String {
+    if is_permission_denied(error) { SocketError::PermissionDenied.to_string() } else { error.to_string() }
 }
 
 impl Drop for Network {

@@ -42,7 +42,7 @@ const TABLES: [(&str, Table); 10] = [
 ];
 
 const PAGE_BYTES: usize = 4096;
-const MIN_VACUUM_PAGE_COUNT: u32 = 17;
+const MIN_VACUUM_PAGE_COUNT: u32 = 11;
 const LOG_HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 /// The offset of `user_version`, the commit number, in the first page.
@@ -143,7 +143,7 @@ impl Migration<'_> {
                 // Each moved page passes through the write-ahead log, so few are moved at a time.
                 let free_page_count: u32 = database.query_row("PRAGMA freelist_count", [], |row| row.get(0))?;
                 let step_page_count = (self.step_bytes as u32 / PAGE_BYTES as u32).max(MIN_VACUUM_PAGE_COUNT);
-                for _ in 0..=free_page_count / step_page_count {
+                for _ in 0..free_page_count.div_ceil(step_page_count).max(1) {
                     run_to_end(&format!("PRAGMA incremental_vacuum({step_page_count})"))?;
                     run_to_end("PRAGMA wal_checkpoint(TRUNCATE)")?;
                 }

@@ -105,6 +105,8 @@ pub enum Fault {
     Rollback,
     /// Recorded like `Wipe`.
     Corrupt,
+    /// Damage that must cost no pending write and no epoch, so it waives nothing. Recorded like `Wipe`.
+    RepairableDamage,
     /// Recorded before the copy begins.
     Snapshot,
     /// Copies the data directory to the new node `clone`. Recorded before the copy begins.

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::Result;
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -12,6 +13,7 @@ use super::TOKEN_FILE;
 use crate::files;
 
 const BYTES_PER_FLIP: u64 = 64 * 1024;
+const SECTOR_BYTES: u64 = 4096;
 
 /// Flips one random bit per [`BYTES_PER_FLIP`] in each file, except in the token that the lab itself needs.
 pub fn flip_bits(data_directory: &Path, seed: u64) -> Result<()> {
@@ -25,4 +27,20 @@ pub fn flip_bits(data_directory: &Path, seed: u64) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Overwrites one sector of a random file, truncates it or removes it.
+pub fn damage_file(data_directory: &Path, seed: u64) -> Result<()> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let files =
+        files::list_files(data_directory).filter(|(path, metadata)| !path.ends_with(TOKEN_FILE) && metadata.len() > 0);
+    let Some((path, metadata)) = files.choose(&mut rng) else { return Ok(()) };
+    let (file, offset) = (File::options().write(true).open(&path)?, rng.random_range(0..metadata.len()));
+    let sector_offset = offset - offset % SECTOR_BYTES;
+    let garbage = vec![0xAA; SECTOR_BYTES.min(metadata.len() - sector_offset) as usize];
+    Ok(match rng.random_range(0..3) {
+        0 => file.write_all_at(&garbage, sector_offset),
+        1 => file.set_len(offset),
+        _ => std::fs::remove_file(path),
+    }?)
 }

@@ -26,8 +26,17 @@ impl HostConfig {
         let mut command = self.create_command(node, launch, addresses);
         let log = File::options().create(true).append(true).open(self.directories.get_log_path(&name))?;
         command.stdout(log.try_clone()?).stderr(log).env("NO_COLOR", "1");
-        if launch.clock_offset_s != 0 || self.is_disk_fault_possible(node, launch) {
+        let is_live_device = matches!(node, NodeId::Device(_)) && launch.is_live;
+        let fsync_range = self.scenario.devices[launch.group].fsync.filter(|_| is_live_device);
+        if let Some([first, second]) = fsync_range.map(|range| range.map(|time| time.0.as_micros())) {
+            command.env("PALLAS_SHIM_FSYNC_US", format!("{} {}", first.min(second), first.max(second)));
+        }
+        let is_disk_fault_possible = self.is_disk_fault_possible(node, launch);
+        if launch.clock_offset_s != 0 || fsync_range.is_some() || is_disk_fault_possible {
             self.get_shim(node).configure_command(&mut command, launch.clock_offset_s)?;
+        }
+        if !is_disk_fault_possible {
+            command.env_remove("PALLAS_SHIM_DIRECTORY");
         }
         match (node, self.scenario.server.cores) {
             (NodeId::Server(_), Some(cores)) if launch.is_live => process::spawn_on_cores(&mut command, cores.get()),

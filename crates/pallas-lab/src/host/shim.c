@@ -3,6 +3,8 @@
  * PALLAS_SHIM_DIRECTORY       Holds one undo log per written file, named by its inode number. While it contains a file
  *                             named "disk-full", no file can grow; "fsync-fails" and "fsync-stalls" do as they
  *                             say. Each disk operation shortens "kill-countdown"; at length 0 the process is killed.
+ *                             The length of "network-id" becomes the mark of each new UDP socket, as on Android.
+ * PALLAS_SHIM_FSYNC_US        "MIN MAX": each fsync takes a random time in this range, in microseconds, longer.
  * PALLAS_SHIM_CLOCK_OFFSET_S  Seconds that are added to the wall clock.
  *
  * An undo log is a `struct undo_header` followed by records. A record is a `struct undo_record` followed by the bytes
@@ -19,6 +21,7 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/time.h>
 #include <sys/uio.h>
@@ -56,12 +59,15 @@ struct locked_file {
 
 static const char *shim_directory;
 static time_t clock_offset_s;
+static unsigned min_fsync_us, max_fsync_us;
 static pthread_mutex_t locks[LOCK_COUNT] = {[0 ... LOCK_COUNT - 1] = PTHREAD_MUTEX_INITIALIZER};
 
 __attribute__((constructor)) static void read_environment(void) {
     const char *offset = getenv("PALLAS_SHIM_CLOCK_OFFSET_S");
     clock_offset_s = offset ? atoll(offset) : 0;
     shim_directory = getenv("PALLAS_SHIM_DIRECTORY");
+    const char *fsync_range = getenv("PALLAS_SHIM_FSYNC_US");
+    if (fsync_range && sscanf(fsync_range, "%u %u", &min_fsync_us, &max_fsync_us) == 2) srandom(getpid());
 }
 
 /* Aborts on a failure of the shim itself, because an incomplete undo log could discard synced data. */
@@ -177,6 +183,7 @@ static bool prepare_write(const struct locked_file *file, off64_t offset, size_t
 
 static int sync_file(int descriptor, int (*real_sync)(int)) {
     count_disk_operation();
+    if (max_fsync_us > 0) usleep(min_fsync_us + random() % (max_fsync_us - min_fsync_us + 1));
     while (has_fault("fsync-stalls")) usleep(10000);
     if (has_fault("fsync-fails")) {
         errno = EIO;
@@ -220,6 +227,16 @@ int ftruncate(int descriptor, off_t size) { return ftruncate64(descriptor, size)
 int fsync(int descriptor) { return sync_file(descriptor, REAL(fsync)); }
 
 int fdatasync(int descriptor) { return sync_file(descriptor, REAL(fdatasync)); }
+
+int socket(int domain, int type, int protocol) {
+    int descriptor = REAL(socket)(domain, type, protocol);
+    char path[PATH_MAX];
+    struct stat64 status;
+    if (descriptor < 0 || !shim_directory || (type & ~(SOCK_CLOEXEC | SOCK_NONBLOCK)) != SOCK_DGRAM) return descriptor;
+    snprintf(path, sizeof path, "%s/network-id", shim_directory);
+    if (stat64(path, &status) == 0) setsockopt(descriptor, SOL_SOCKET, SO_MARK, &(int){status.st_size}, sizeof(int));
+    return descriptor;
+}
 
 int clock_gettime(clockid_t clock, struct timespec *now) {
     int result = REAL(clock_gettime)(clock, now);

@@ -54,6 +54,11 @@ impl Shim {
         Ok(fs::write(self.directory.join("kill-countdown"), vec![0; operation_count])?)
     }
 
+    /// Makes `network_id` the mark of the UDP sockets that the node creates from now on.
+    pub fn set_network_id(&self, network_id: usize) -> Result<()> {
+        Ok(fs::write(self.directory.join("network-id"), vec![0; network_id])?)
+    }
+
     pub fn set_disk_fault(&self, fault: DiskFault, is_active: bool) -> Result<()> {
         let path = self.directory.join(match fault {
             DiskFault::Full => "disk-full",

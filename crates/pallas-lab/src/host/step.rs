@@ -44,11 +44,14 @@ pub enum NodeAction {
     Kill,
     Pause,
     Resume,
-    /// The node must have been killed before this action and the next three.
+    /// The node must have been killed before this action and the next four.
     DiscardUnsynced,
     Erase,
     Rollback,
     Corrupt {
+        seed: u64,
+    },
+    DamageFile {
         seed: u64,
     },
     Snapshot,

@@ -99,6 +99,7 @@ impl Supervisor {
                 shim.clear_state().and_then(|()| files::copy_directory(&snapshot_directory, &data_directory))
             }
             NodeAction::Corrupt { seed } => corruption::flip_bits(&data_directory, seed),
+            NodeAction::DamageFile { seed } => corruption::damage_file(&data_directory, seed),
             NodeAction::Snapshot => self.copy_data_directory(node, &snapshot_directory),
             NodeAction::CopyTo(clone) => self.copy_data_directory(node, &self.config.get_data_directory(clone)),
             NodeAction::SetDiskFull(is_full) => shim.set_disk_fault(DiskFault::Full, is_full),

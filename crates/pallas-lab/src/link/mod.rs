@@ -5,13 +5,14 @@
 
 mod cell;
 mod medium;
+mod phone_radio;
 mod relay;
 mod sockets;
 #[cfg(test)]
 mod tests;
 mod topology;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::IpAddr;
 use std::sync::{Arc, Weak};
@@ -27,6 +28,7 @@ use crate::scenario::{BitRate, LinkConfig};
 use crate::statistics::{Histogram, Percentiles};
 use medium::Medium;
 pub use medium::{LinkCounters, Upload};
+use phone_radio::PhoneRadio;
 use relay::Relay;
 use sockets::{SocketRole, SocketTable};
 pub use topology::Topology;
@@ -107,6 +109,11 @@ impl Link {
     /// The relay stalls while the returned guard is held.
     pub fn lock_topology(&self) -> MappedMutexGuard<'_, Topology> {
         MutexGuard::map(self.relay.lock(), |relay| &mut relay.topology)
+    }
+
+    /// The radios that save power, by device number. The relay stalls while the returned guard is held.
+    pub fn lock_phone_radios(&self) -> MappedMutexGuard<'_, HashMap<usize, PhoneRadio>> {
+        MutexGuard::map(self.relay.lock(), |relay| &mut relay.phone_radios)
     }
 
     pub fn get_counters(&self) -> LinkCounters {

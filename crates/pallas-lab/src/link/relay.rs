@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::cell::Direction;
 use super::medium::Medium;
+use super::phone_radio::PhoneRadio;
 use super::sockets::{PacketBatch, SocketRole, SocketTable};
 use super::topology::Topology;
 use crate::host::{NodeAddresses, NodeId};
@@ -23,6 +24,7 @@ pub struct Relay {
     /// Carries `None` for a packet without a route.
     pub medium: Medium<Option<Delivery>>,
     pub topology: Topology,
+    pub phone_radios: HashMap<usize, PhoneRadio>,
     pub sockets: SocketTable,
     /// Whether whole batches are forwarded at once, without the medium. The preload needs this throughput.
     pub is_bypassed: bool,
@@ -41,6 +43,7 @@ impl Relay {
         Self {
             medium,
             topology: Topology::default(),
+            phone_radios: HashMap::new(),
             sockets,
             is_bypassed: true,
             lateness: Histogram::default(),
@@ -125,11 +128,25 @@ impl Relay {
         for (device, arrival) in self.medium.transmit_broadcast(now, beacon.len()) {
             if self.topology.is_reachable(NodeId::Server(server), NodeId::Device(device))
                 && let Some(destination) = self.node_addresses.get(&NodeId::Device(device)).and_then(|node| node.beacon)
+                && let Some(arrival) =
+                    self.phone_radios.get(&device).map_or(Some(arrival), |radio| radio.receive_broadcast(arrival))
             {
                 let socket = SocketRole::Proxy(NodeId::Server(server));
                 self.schedule_delivery(arrival, Delivery { socket, destination, payload: beacon.to_vec() });
             }
         }
+    }
+
+    /// Returns when the destination receives a packet that has crossed the medium, or `None` if it does not.
+    fn apply_power_save(&mut self, arrival: Duration, delivery: &Delivery) -> Option<Duration> {
+        if let SocketRole::Proxy(NodeId::Device(sender)) = delivery.socket {
+            self.phone_radios.entry(sender).and_modify(|radio| radio.record_transmission(arrival));
+        } else if let Some(NodeId::Device(receiver)) = self.nodes_by_address.get(&delivery.destination)
+            && let Some(radio) = self.phone_radios.get_mut(receiver)
+        {
+            return radio.receive_unicast(arrival);
+        }
+        Some(arrival)
     }
 
     fn schedule_delivery(&mut self, arrival: Duration, delivery: Delivery) {
@@ -140,7 +157,9 @@ impl Relay {
     /// Sends the packets that are due at `now`, and returns when the next one may be.
     pub fn deliver_packets(&mut self, now: Duration) -> io::Result<Option<Duration>> {
         while let Some((arrival, delivery)) = self.medium.poll_arrival(now) {
-            if let Some(delivery) = delivery {
+            if let Some(delivery) = delivery
+                && let Some(arrival) = self.apply_power_save(arrival, &delivery)
+            {
                 self.schedule_delivery(arrival, delivery);
             }
         }

@@ -49,6 +49,8 @@ impl Client {
     }
 
     pub(super) fn queue_write(&self, line: TraceLine<'static>, measurement: Option<Measurement>) {
+        let value_bytes = line.get_value_text().map_or(0, str::len) as u64;
+        self.device.largest_write_bytes.fetch_max(value_bytes, std::sync::atomic::Ordering::Relaxed);
         let mut state = self.state.lock();
         let index = state.scheduled_count;
         state.scheduled_count += 1;

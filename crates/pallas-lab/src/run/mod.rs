@@ -94,6 +94,7 @@ async fn run_phases(site: &Arc<Site>, options: &RunOptions) -> Result<Measuremen
     run.run_scenario().await;
     // Taken before the audit lifts the link's limits, so that nothing that it speeds up is reported.
     let mut measurements = Measurements::collect(&run, preload_time);
+    site.wake_phones().await?;
     measurements.device_costs = initial_counters.measure_costs(site).await;
     if let Err(error) = run.audit_site().await {
         site.record_failure(format!("{error:#}"));

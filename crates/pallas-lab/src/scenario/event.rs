@@ -66,6 +66,7 @@ pub enum DeviceAction {
     Rollback,
     Clone,
     Corrupt,
+    DamageFile,
     FillDisk,
     ChangeAddress,
     Configure {
@@ -218,6 +219,7 @@ impl EventKeys {
             "snapshot" => DeviceAction::Snapshot,
             "rollback" => DeviceAction::Rollback,
             "clone" => DeviceAction::Clone,
+            "damage_file" => DeviceAction::DamageFile,
             "corrupt" => DeviceAction::Corrupt,
             "fill_disk" => DeviceAction::FillDisk,
             "change_address" => DeviceAction::ChangeAddress,

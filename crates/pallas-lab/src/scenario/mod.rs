@@ -88,6 +88,22 @@ pub struct DeviceGroup {
     pub absent_since: Option<TimeOffset>,
     #[serde(default)]
     pub replaced: f64,
+    /// Without it, the device is always awake and its radio saves no power.
+    pub power: Option<PowerState>,
+    /// The shortest sleep that the operating system allows between two scheduled jobs.
+    pub min_sleep: Option<Interval>,
+    /// The range of the time that is added to each fsync.
+    pub fsync: Option<[Interval; 2]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PowerState {
+    Charging,
+    /// Awake on battery. The radio saves power, and receives broadcasts only under the multicast lock.
+    InUse,
+    /// Like `InUse`, but frozen except for the scheduled jobs and wake locks that the device asks for.
+    Asleep,
 }
 
 impl Scenario {

@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+use super::host_app::SleepCounters;
 use super::{Node, Site};
 use crate::checker::{DeviceStatus, Event, Fault};
 use crate::host::{NodeAction, NodeId};
@@ -18,11 +19,15 @@ use crate::scenario::{BitRate, DeviceAction, DeviceGroup};
 use crate::statistics::draw_exponential;
 
 const STATUS_PERIOD: Duration = Duration::from_secs(5);
+/// `corrupt` may flip several bits in each copy of a larger write, which no store is expected to survive.
+const MAX_REPAIRABLE_WRITE_BYTES: u64 = 32 << 10;
 
 pub struct Device {
     pub number: usize,
     pub node: Arc<Node>,
     pub peak_storage_bytes: AtomicU64,
+    pub largest_write_bytes: AtomicU64,
+    pub sleep_counters: Mutex<SleepCounters>,
     settings: Mutex<DeviceSettings>,
     /// Whether the device is in the offline part of its cycle.
     is_cycle_offline: AtomicBool,
@@ -83,11 +88,21 @@ impl Site {
         node.process.lock().launch.group = settings.group;
         let (node, settings) = (Arc::new(node), Mutex::new(settings));
         let (peak_storage_bytes, is_cycle_offline, cycle_changed) = Default::default();
-        let device = Arc::new(Device { number, node, peak_storage_bytes, settings, is_cycle_offline, cycle_changed });
+        let device = Arc::new(Device {
+            number,
+            node,
+            peak_storage_bytes,
+            largest_write_bytes: AtomicU64::default(),
+            sleep_counters: Mutex::default(),
+            settings,
+            is_cycle_offline,
+            cycle_changed,
+        });
         devices.push(device.clone());
         self.link.add_device();
         self.update_radio(&device);
         self.spawn_task(self.clone().monitor_device(device.clone()));
+        self.spawn_fallible_task(self.clone().run_host_app(device.clone()));
         self.spawn_task(self.clone().follow_cycle_settings(device.clone()));
         device
     }
@@ -111,7 +126,9 @@ impl Site {
     async fn monitor_device(self: Arc<Self>, device: Arc<Device>) {
         loop {
             tokio::time::sleep(STATUS_PERIOD.mul_f64(rand::random_range(0.5..1.5))).await;
-            self.record_device_status(&device).await;
+            if device.node.is_listening() {
+                self.record_device_status(&device).await;
+            }
         }
     }
 
@@ -194,9 +211,15 @@ impl Site {
                 self.alter_store(device, Fault::Wipe, NodeAction::Erase).await?;
             }
             DeviceAction::Rollback => self.alter_store(device, Fault::Rollback, NodeAction::Rollback).await?,
-            DeviceAction::Corrupt => {
+            DeviceAction::Corrupt | DeviceAction::DamageFile => {
                 let seed = self.spec.seed ^ ((device.number as u64) << 32) ^ (node.get_process().start_count << 52);
-                self.alter_store(device, Fault::Corrupt, NodeAction::Corrupt { seed }).await?;
+                let has_large_write = device.largest_write_bytes.load(Ordering::Relaxed) > MAX_REPAIRABLE_WRITE_BYTES;
+                let (fault, damage) = match action {
+                    DeviceAction::Corrupt if has_large_write => (Fault::Corrupt, NodeAction::Corrupt { seed }),
+                    DeviceAction::Corrupt => (Fault::RepairableDamage, NodeAction::Corrupt { seed }),
+                    _ => (Fault::RepairableDamage, NodeAction::DamageFile { seed }),
+                };
+                self.alter_store(device, fault, damage).await?;
             }
             DeviceAction::Snapshot => {
                 self.record_fault(node, Fault::Snapshot);
@@ -232,6 +255,7 @@ impl Site {
 
     async fn clone_device(self: &Arc<Self>, device: &Device) -> Result<()> {
         let clone = self.add_device(DeviceSettings { is_stopped: false, has_snapshot: false, ..device.get_settings() });
+        clone.largest_write_bytes.store(device.largest_write_bytes.load(Ordering::Relaxed), Ordering::Relaxed);
         let _guard = clone.node.action_lock.lock().await;
         self.record_fault(&device.node, Fault::Clone { clone: clone.node.name.clone() });
         self.execute_step(&device.node, NodeAction::CopyTo(clone.node.id)).await?;

@@ -2,6 +2,7 @@
 
 mod credentials;
 mod device;
+mod host_app;
 mod host_events;
 mod node;
 mod selection;
@@ -78,6 +79,8 @@ pub struct Site {
     failure_count: AtomicUsize,
     fatal_error: Mutex<Option<Error>>,
     tasks: TaskTracker,
+    /// Cancelled when the phones stop sleeping.
+    sleep_end: CancellationToken,
     shutdown: CancellationToken,
 }
 
@@ -137,6 +140,7 @@ impl Site {
             failure_count: AtomicUsize::new(0),
             fatal_error: Mutex::default(),
             tasks: TaskTracker::new(),
+            sleep_end: CancellationToken::new(),
             shutdown: CancellationToken::new(),
         });
         site.spawn_task(site.clone().process_host_events(host_events));

@@ -1,5 +1,6 @@
 //! The coordinator's handle of one server or device: its life cycle and its HTTP API.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -25,6 +26,8 @@ pub struct Node {
     pub(super) process: Mutex<ProcessState>,
     /// Present while the process listens.
     pub(super) endpoint: watch::Sender<Option<HttpEndpoint>>,
+    /// Whether the node is a phone that runs only for scheduled jobs.
+    pub(super) is_in_background: AtomicBool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -72,16 +75,17 @@ impl From<reqwest::Error> for RequestError {
 
 impl Node {
     pub(super) fn new(id: NodeId, name: String, credential_name: String, host: usize) -> Self {
-        let (action_lock, process, endpoint) = Default::default();
-        Self { id, name, credential_name, host, action_lock, process, endpoint }
+        let (action_lock, process, endpoint, is_in_background) = Default::default();
+        Self { id, name, credential_name, host, action_lock, process, endpoint, is_in_background }
     }
 
     pub fn get_process(&self) -> ProcessState {
         *self.process.lock()
     }
 
+    /// Returns whether the node takes requests. A phone in the background has no user who could send any.
     pub fn is_listening(&self) -> bool {
-        self.endpoint.borrow().is_some()
+        self.endpoint.borrow().is_some() && !self.is_in_background.load(Ordering::Relaxed)
     }
 
     pub async fn wait_until_listening(&self) {

@@ -1,14 +1,13 @@
 //! The server's side of discovery: periodic beacons, and replies to probes.
 
-use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use if_addrs::IfAddr;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 use super::BEACON_PORT;
 use super::packet::{Packet, PacketKind};
 use super::socket::{ReceivedPacket, SharedSocket};
+use super::subnet::{Subnet, list_subnets};
 use crate::transport::ConnectionTable;
 use crate::{Refusal, ServerNetworkOptions};
 
@@ -16,13 +15,22 @@ use crate::{Refusal, ServerNetworkOptions};
 const FIRST_BEACON_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_BEACON_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A server sweeps its subnets unless a device's broadcast probe has shown within this time that broadcasts work.
+const SWEEP_DELAY: Duration = Duration::from_secs(3);
+const MAX_SWEEP_DURATION: Duration = Duration::from_mins(20);
+/// A pass over a /22 takes 4 s, which is less than a phone searches after it wakes.
+const SWEEP_PACKET_INTERVAL: Duration = Duration::from_millis(4);
+/// A packet to an unused address fills its socket's send buffer until ARP gives up, so QUIC's socket cannot be used.
+const SWEEP_PACKETS_PER_SOCKET: usize = 64;
+const MIN_SWEEP_PASS_DURATION: Duration = Duration::from_secs(2);
+
 pub async fn send_beacons(socket: &SharedSocket, beacon: &Packet, options: &ServerNetworkOptions) {
     socket.wait_until_writable().await;
     let mut interval = FIRST_BEACON_INTERVAL;
     loop {
-        // The interfaces are listed each time, because a spare may get its address after it has started.
-        let broadcast_targets = if options.multicast { list_broadcast_targets(options.listen.ip()) } else { vec![] };
-        for &target in options.beacon_targets.iter().chain(&broadcast_targets) {
+        let subnets = if options.multicast { list_subnets(options.listen.ip()) } else { vec![] };
+        let broadcast_targets = subnets.iter().map(|subnet| (subnet.broadcast_ip(), BEACON_PORT).into());
+        for target in options.beacon_targets.iter().copied().chain(broadcast_targets) {
             socket.send_packet(beacon, target, None);
         }
         tokio::time::sleep(interval).await;
@@ -30,18 +38,32 @@ pub async fn send_beacons(socket: &SharedSocket, beacon: &Packet, options: &Serv
     }
 }
 
-fn list_broadcast_targets(listen_ip: IpAddr) -> Vec<SocketAddr> {
-    let interfaces = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
-    interfaces
-        .filter(|interface| listen_ip.is_unspecified() || interface.ip() == listen_ip)
-        .filter_map(|interface| match interface.addr {
-            // The configured broadcast address may be absent, so it is computed from the netmask.
-            IfAddr::V4(address) if !address.is_loopback() && address.prefixlen < 31 => {
-                Some((address.ip | !address.netmask, BEACON_PORT).into())
+/// Asks each address of the subnet for a probe, for networks that forward no broadcast or multicast.
+///
+/// The server sweeps, not the devices, because the ARP requests of hundreds of sweeps would saturate the Wi-Fi.
+pub async fn sweep_subnets(port: u16, beacon: &Packet, options: &ServerNetworkOptions, stop: &Notify) {
+    let request = Packet { kind: PacketKind::ProbeRequest, instance_id: port.into(), ..beacon.clone() }.encode();
+    let send_passes = async {
+        tokio::time::sleep(SWEEP_DELAY).await;
+        loop {
+            let pass_end = tokio::time::sleep(MIN_SWEEP_PASS_DURATION);
+            let mut pacer = tokio::time::interval(SWEEP_PACKET_INTERVAL);
+            let hosts =
+                Vec::from_iter(list_subnets(options.listen.ip()).into_iter().flat_map(Subnet::iter_other_hosts));
+            for chunk in hosts.chunks(SWEEP_PACKETS_PER_SOCKET) {
+                let Ok(socket) = tokio::net::UdpSocket::bind((options.listen.ip(), 0)).await else { break };
+                for &ip in chunk {
+                    pacer.tick().await;
+                    let _ = socket.send_to(&request, (ip, BEACON_PORT)).await;
+                }
             }
-            _ => None,
-        })
-        .collect()
+            pass_end.await;
+        }
+    };
+    tokio::select! {
+        _ = tokio::time::timeout(MAX_SWEEP_DURATION, send_passes), if options.multicast => {}
+        () = stop.notified() => {}
+    }
 }
 
 /// Answers the probes of other sites and versions too, so that a misconfigured device can report the cause.
@@ -50,12 +72,17 @@ pub async fn answer_probes(
     beacon: &Packet,
     mut packets: mpsc::Receiver<ReceivedPacket>,
     table: &ConnectionTable,
+    broadcast_received: &Notify,
 ) {
     while let Some(ReceivedPacket { packet, source, local_ip }) = packets.recv().await {
-        if packet.kind != PacketKind::Probe {
+        if packet.kind == PacketKind::Beacon {
             continue;
         }
-        socket.send_packet(beacon, source, local_ip);
+        let is_broadcast = packet.kind == PacketKind::BroadcastProbe;
+        if is_broadcast {
+            broadcast_received.notify_one();
+        }
+        socket.send_packet(beacon, source, local_ip.filter(|_| !is_broadcast));
         if packet.site_id == beacon.site_id
             && let Err(refusal) = Refusal::check_versions(&packet.versions)
         {

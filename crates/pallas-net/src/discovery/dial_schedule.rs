@@ -86,6 +86,11 @@ impl DialSchedule {
         }
     }
 
+    pub fn reset_backoffs(&mut self) {
+        self.servers.retain(|_, server| server.is_active);
+        self.servers.values_mut().for_each(|server| server.failure_count = 0);
+    }
+
     pub fn handle_outcome(&mut self, now: Instant, address: SocketAddr, outcome: DialOutcome) {
         let Some(server) = self.servers.get_mut(&address) else { return };
         server.is_active = false;

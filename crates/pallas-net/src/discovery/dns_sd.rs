@@ -1,6 +1,7 @@
 //! DNS-SD over multicast DNS, for networks that forward multicast but not broadcast.
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use mdns_sd::{IfKind, Receiver, ServiceDaemon, ServiceEvent, ServiceInfo};
 use pallas_wire::identity::SiteId;
@@ -9,9 +10,11 @@ use super::packet::Packet;
 
 const SERVICE_TYPE: &str = "_pallas._udp.local.";
 const SITE_PROPERTY: &str = "site";
+/// mdns-sd announces a service only twice, and a browser backs its queries off to an hour.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(4);
 
 /// A multicast DNS thread that stops when this value is dropped.
-pub struct Daemon(ServiceDaemon);
+struct Daemon(ServiceDaemon);
 
 impl Daemon {
     /// Uses only the interface of `listen_ip`, unless that is the unspecified address.
@@ -34,15 +37,19 @@ impl Drop for Daemon {
     }
 }
 
-/// Publishes the server at `address` for as long as the result lives.
-pub fn register_server(beacon: &Packet, address: SocketAddr) -> mdns_sd::Result<Daemon> {
+/// Publishes the server at `address` until the future is dropped.
+pub async fn announce_server(beacon: &Packet, address: SocketAddr) -> mdns_sd::Result<()> {
     let daemon = Daemon::start(address.ip())?;
     let name = format!("pallas-{:08x}", beacon.instance_id);
     let properties = [(SITE_PROPERTY, beacon.site_id.to_string())];
     let service =
         ServiceInfo::new(SERVICE_TYPE, &name, &format!("{name}.local."), (), address.port(), &properties[..])?;
-    daemon.0.register(service.enable_addr_auto())?;
-    Ok(daemon)
+    loop {
+        match daemon.0.register(service.clone().enable_addr_auto()) {
+            Ok(()) | Err(mdns_sd::Error::Again) => tokio::time::sleep(ANNOUNCEMENT_INTERVAL).await,
+            Err(error) => return Err(error),
+        }
+    }
 }
 
 /// Looks for the servers of one site.

@@ -1,7 +1,7 @@
 //! The probe and beacon datagrams.
 //!
 //! Every protocol version must be able to read these fields, to tell the operator which side to upgrade. Later versions
-//! may only append to them. Both kinds have the same size, so a reply amplifies nothing.
+//! may only append to them. All kinds have the same size, so a reply amplifies nothing.
 
 use std::ops::RangeInclusive;
 
@@ -17,6 +17,9 @@ const MAGIC: &[u8] = b"\0PLS";
 pub enum PacketKind {
     Probe = 1,
     Beacon = 2,
+    BroadcastProbe = 3,
+    /// Asks a device to probe the sender's host, at the port in `instance_id`.
+    ProbeRequest = 4,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,7 +50,9 @@ impl Packet {
         let mut fields = datagram.strip_prefix(MAGIC)?;
         let kind_number = fields.try_get_u8().ok()?;
         Some(Self {
-            kind: [PacketKind::Probe, PacketKind::Beacon].into_iter().find(|&kind| kind as u8 == kind_number)?,
+            kind: [PacketKind::Probe, PacketKind::Beacon, PacketKind::BroadcastProbe, PacketKind::ProbeRequest]
+                .into_iter()
+                .find(|&kind| kind as u8 == kind_number)?,
             site_id: SiteId(fields.try_get_u128().ok()?.to_be_bytes()),
             versions: fields.try_get_u16().ok()?..=fields.try_get_u16().ok()?,
             instance_id: fields.try_get_u32().ok()?,

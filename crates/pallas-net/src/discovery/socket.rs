@@ -16,7 +16,7 @@ use crate::transport::quic;
 use crate::{Credential, NetworkError};
 
 /// Holds the first packets of a whole site's handshakes. The kernel may grant less.
-const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// Discovery packets beyond this backlog are dropped; their senders repeat them.
 const PACKET_CHANNEL_CAPACITY: usize = 1024;
 
@@ -42,22 +42,33 @@ pub struct BoundEndpoint {
     pub packets: mpsc::Receiver<ReceivedPacket>,
 }
 
+pub fn bind_udp_socket(address: SocketAddr) -> io::Result<std::net::UdpSocket> {
+    let socket = std::net::UdpSocket::bind(address)?;
+    socket.set_broadcast(true)?;
+    SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+    SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    Ok(socket)
+}
+
+pub fn create_endpoint(
+    inner: Arc<dyn AsyncUdpSocket>,
+    credential: &Credential,
+    server_config: Option<quinn::ServerConfig>,
+) -> io::Result<BoundEndpoint> {
+    let (sender, packets) = mpsc::channel(PACKET_CHANNEL_CAPACITY);
+    let socket = Arc::new(SharedSocket { inner, packets: sender });
+    let config = quic::build_endpoint_config(credential);
+    let quic =
+        quinn::Endpoint::new_with_abstract_socket(config, server_config, socket.clone(), Arc::new(TokioRuntime))?;
+    Ok(BoundEndpoint { quic, socket, packets })
+}
+
 pub fn bind_endpoint(
     address: SocketAddr,
     credential: &Credential,
     server_config: Option<quinn::ServerConfig>,
 ) -> Result<BoundEndpoint, NetworkError> {
-    let bind = || {
-        let udp_socket = std::net::UdpSocket::bind(address)?;
-        udp_socket.set_broadcast(true)?;
-        SockRef::from(&udp_socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-        let (sender, packets) = mpsc::channel(PACKET_CHANNEL_CAPACITY);
-        let socket = Arc::new(SharedSocket { inner: TokioRuntime.wrap_udp_socket(udp_socket)?, packets: sender });
-        let config = quic::build_endpoint_config(credential);
-        let quic =
-            quinn::Endpoint::new_with_abstract_socket(config, server_config, socket.clone(), Arc::new(TokioRuntime))?;
-        Ok(BoundEndpoint { quic, socket, packets })
-    };
+    let bind = || create_endpoint(TokioRuntime.wrap_udp_socket(bind_udp_socket(address)?)?, credential, server_config);
     bind().map_err(|cause| NetworkError::Bind { address, cause })
 }
 

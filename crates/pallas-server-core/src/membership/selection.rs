@@ -126,6 +126,9 @@ impl SetSelector<'_> {
         let size = self.choose_size(rules, current, &candidates);
         let is_change_due = current.is_empty()
             || self.has_members_to_replace(rules, current)
+            || candidates
+                .iter()
+                .any(|candidate| candidate.class.is_member && candidate.device.session.is_in_background)
             || self.has_statistics && is_improvable(rules, current, size, &candidates)
             || rules.ranking.is_some_and(|ranking| ranking.allows_improvement) && has_outranked_member(&candidates);
         if candidates.len() < rules.min_online_count || !is_change_due {

@@ -1,5 +1,7 @@
 //! The device's status, and the hooks of its host app.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
@@ -15,6 +17,8 @@ struct HostUpdate {
     charging: Option<bool>,
     suspended: Option<bool>,
     network_changed: bool,
+    /// Runs a round of scheduled work, and waits at most this long for its end.
+    run_ms: Option<u32>,
 }
 
 pub async fn get_status(State(device): State<Device>) -> Json<Status> {
@@ -34,5 +38,7 @@ pub async fn update_host(State(device): State<Device>, body: Body) -> ApiResult<
     if update.network_changed {
         device.notify_network_change().await?;
     }
-    Ok(Json(device.get_status()))
+    let Some(run_ms) = update.run_ms else { return Ok(Json(device.get_status())) };
+    let power = device.run_scheduled_work(Duration::from_millis(run_ms.into())).await?;
+    Ok(Json(Status { power, ..device.get_status() }))
 }

@@ -8,6 +8,7 @@ mod device_damage;
 mod device_faults;
 mod device_library;
 mod device_openapi;
+mod device_sleep;
 mod device_upgrade;
 mod enrolment;
 mod forced_recovery;

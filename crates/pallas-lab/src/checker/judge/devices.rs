@@ -142,7 +142,7 @@ impl<'a> DeviceJudge<'a, '_> {
                 copy.store.replaced = Some(time);
                 self.nodes.insert(clone, copy);
             }
-            Fault::Start | Fault::Kill | Fault::PowerLoss | Fault::Other { .. } => {}
+            Fault::Start | Fault::Kill | Fault::PowerLoss | Fault::RepairableDamage | Fault::Other { .. } => {}
         }
     }
 

@@ -96,3 +96,12 @@ fn each_gap_inside_an_outbox_requires_a_lost_entry() {
         }
     }
 }
+
+#[test]
+fn repairable_damage_excuses_no_pending_write_even_if_the_repair_is_reported() {
+    let mut script = Script::new();
+    script.accept_write("a", Put, "x", 1);
+    script.inject_fault("a", Fault::RepairableDamage);
+    sample_repair_count(&mut script, Some(1), 0);
+    script.assert_violations(&[Check::UnloggedWritePending]);
+}

@@ -58,6 +58,7 @@ pub(super) struct SessionState {
     is_online: bool,
     pub is_charging: bool,
     is_revoked: bool,
+    pub is_in_background: bool,
     /// The space for fragments of new batches that the device last reported.
     tail_free_bytes: u64,
     /// Whether the device counts as lost until it connects.
@@ -87,7 +88,8 @@ impl DeviceRecord {
 
     /// Returns whether the device wakes only for seconds at a time.
     pub fn is_transient(&self, now: Instant) -> bool {
-        self.session.short_session_count >= 2 && now - self.session.changed_at < MIN_SESSION
+        self.session.is_in_background
+            || (self.session.short_session_count >= 2 && now - self.session.changed_at < MIN_SESSION)
     }
 
     /// Returns whether the device can be counted on for the next hour or two, judging by the past week.
@@ -247,6 +249,10 @@ impl Presence {
     pub fn set_charging(&mut self, holder: HolderId, is_charging: bool) {
         self.devices.entry(holder).and_modify(|device| device.session.is_charging = is_charging);
         self.charging_count = self.devices.values().filter(|device| device.session.is_charging).count();
+    }
+
+    pub fn set_background(&mut self, holder: HolderId, is_in_background: bool) {
+        self.devices.entry(holder).and_modify(|device| device.session.is_in_background = is_in_background);
     }
 
     pub fn record_revocation(&mut self, holder: HolderId) {

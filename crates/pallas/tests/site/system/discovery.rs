@@ -4,11 +4,13 @@ use std::process::Command;
 
 use serde_json::json;
 
+use crate::device_sleep::update_host;
 use crate::harness::{Node, Site, wait_until};
 
 const ISOLATION_VARIABLE: &str = "PALLAS_TEST_IS_ISOLATED";
 const MULTICAST_MATCH: &str = "ip daddr 224.0.0.0/4";
 const BROADCAST_MATCH: &str = "ip daddr 10.74.0.255";
+const SWEEP_MATCH: &str = "ip daddr != 10.74.0.255 udp dport 7421";
 
 /// Runs the calling test again in new user, network and mount namespaces, and runs `body` only there.
 fn run_isolated(body: impl FnOnce()) {
@@ -26,12 +28,13 @@ fn run_isolated(body: impl FnOnce()) {
     let output = Command::new("unshare")
         .args(["--map-root-user", "--net", "--mount"])
         .arg(std::env::current_exe().unwrap())
-        .args(["--ignored", "--exact", std::thread::current().name().unwrap()])
+        .args(["--ignored", "--nocapture", "--exact", std::thread::current().name().unwrap()])
         .env(ISOLATION_VARIABLE, "1")
         .output()
         .unwrap();
     let text = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
-    assert!(text.contains("ok. 1 passed"), "{text}");
+    println!("{text}");
+    assert!(text.contains("ok. 1 passed"));
 }
 
 #[track_caller]
@@ -94,6 +97,7 @@ fn assert_notes_exist(devices: &[Node]) {
 
 /// Also gives the running spare another address, as a late or changed DHCP lease does.
 fn rebuild_and_renumber(blocked_packets: &str) {
+    run_script(&format!("nft add rule bridge site forward {SWEEP_MATCH} drop"));
     let (_site, _spare, devices) = rebuild_site(&[blocked_packets], "");
     run_script("ip -n spare address flush dev eth0; ip -n spare address add 10.74.0.3/24 dev eth0");
     assert_notes_exist(&devices);
@@ -130,5 +134,58 @@ fn dns_sd_finds_a_spare_while_broadcast_is_blocked() {
 #[test]
 #[ignore = "needs user namespaces, iproute2 and nftables"]
 fn probe_finds_a_spare_while_both_are_blocked() {
-    run_isolated(|| drop(rebuild_site(&[MULTICAST_MATCH, BROADCAST_MATCH], "--probe 10.74.0.1:7420,10.74.0.2:7420")));
+    let blocked_packets = [MULTICAST_MATCH, BROADCAST_MATCH, SWEEP_MATCH];
+    run_isolated(|| drop(rebuild_site(&blocked_packets, "--probe 10.74.0.1:7420,10.74.0.2:7420")));
+}
+
+/// A phone sleeps while its server is cut off from the other devices and replaced. It then wakes for 10 s.
+fn wake_beside_zombie(blocked_packets: &[&str]) {
+    let (mut site, _zombie, devices) = rebuild_site(blocked_packets, "");
+    let phone = &devices[7];
+    update_host(phone, json!({"suspended": true}));
+    run_script("nft add rule bridge site forward ip daddr 10.74.0.2 ip saddr != 10.74.0.17 drop");
+    let successor = site.create_server("successor", "");
+    let _successor = start_on_host(&site, successor, 200, "serve");
+    devices[0].save_write("PUT", "notes/awake", &json!({}));
+    phone.enqueue_write("PUT", "notes/asleep", &json!({}));
+    assert_eq!(update_host(phone, json!({"run_ms": 10_000}))["pending_writes"], 0);
+}
+
+#[test]
+#[ignore = "needs user namespaces, iproute2 and nftables"]
+fn a_waking_phone_that_hears_no_beacon_leaves_a_zombie() {
+    run_isolated(|| wake_beside_zombie(&[MULTICAST_MATCH, "udp dport 7421"]));
+}
+
+#[test]
+#[ignore = "needs user namespaces, iproute2 and nftables"]
+fn a_waking_phone_leaves_a_zombie_while_both_are_blocked() {
+    run_isolated(|| wake_beside_zombie(&[MULTICAST_MATCH, BROADCAST_MATCH]));
+}
+
+/// Each socket gets the id of the network at its creation as its mark, and only the current mark has a route.
+#[test]
+#[ignore = "needs user namespaces, iproute2 and nftables"]
+fn a_device_replaces_its_dead_sockets_and_reports_failing_sends() {
+    run_isolated(|| {
+        let (site, _spare, mut devices) = rebuild_site(&[], "");
+        let phone = &mut devices[7];
+        let shim = crate::device_faults::restart_under_shim(&site, phone, 0);
+        for (network_id, has_notice) in [(1, true), (2, false)] {
+            phone.save_write("PUT", "notes/before", &json!({}));
+            shim.set_network_id(network_id).unwrap();
+            run_script(&format!("ip -n device-17 rule add ipproto udp fwmark {}/0xff unreachable", network_id - 1));
+            let start_time = std::time::Instant::now();
+            update_host(phone, json!({"network_changed": has_notice}));
+            phone.save_write("PUT", "notes/after", &json!({}));
+            println!("has_notice {has_notice}: saved after {:?}", start_time.elapsed());
+        }
+        run_script("ip -n device-17 rule add ipproto udp prohibit");
+        update_host(phone, json!({"network_changed": true}));
+        let get_error = || phone.get_status()["network"]["error"].to_string();
+        wait_until("the status names the missing permission", || get_error().contains("forbids this app"));
+        run_script("ip -n device-17 rule delete ipproto udp prohibit");
+        phone.save_write("PUT", "notes/allowed", &json!({}));
+        assert_eq!(get_error(), "null");
+    });
 }
