@@ -81,7 +81,14 @@ impl DeviceSocket {
     pub fn bind(listen_address: SocketAddr) -> io::Result<Arc<Self>> {
         let socket = open_socket(listen_address)?;
         let local_address = socket.0.local_addr()?;
-        let state = State { socket: Some(socket), local_address, bind_time: Instant::now(), receiver: None, last_receive_time: None, error: None };
+        let state = State {
+            socket: Some(socket),
+            local_address,
+            bind_time: Instant::now(),
+            receiver: None,
+            last_receive_time: None,
+            error: None,
+        };
         Ok(Arc::new(Self { listen_address, state: Mutex::new(state) }))
     }
 
