@@ -20,8 +20,9 @@ const PAGE_ITEM_COUNT: u32 = 256;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
-/// How often a subscription whose records do not fit checks the free space.
-const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// How often a subscription whose records do not fit checks the free space. Each failed load doubles it.
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_INTERVAL_DOUBLINGS: u32 = 9;
 
 /// The number of a subscription within its store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -131,6 +132,8 @@ pub struct Subscription {
     poll_interval: Duration,
     /// While the records do not fit: the free space that proved too small.
     pub(super) insufficient_bytes: Option<u64>,
+    /// The number of consecutive loads that did not fit.
+    pub(super) failed_load_count: u32,
     pub(super) sorted_rows: BTreeMap<Option<IndexDefinition>, Arc<[IndexCursor]>>,
 }
 
@@ -145,6 +148,7 @@ impl Subscription {
             next_poll_time: Instant::default(),
             poll_interval: Duration::ZERO,
             insufficient_bytes: None,
+            failed_load_count: 0,
             sorted_rows: BTreeMap::new(),
         }
     }
@@ -183,7 +187,8 @@ impl Subscription {
     pub fn postpone_while_full(&mut self, now: Instant, available_bytes: u64) -> bool {
         self.insufficient_bytes.take_if(|bytes| available_bytes > bytes.saturating_add(*bytes / 8));
         if self.insufficient_bytes.is_some() {
-            self.next_poll_time = now + SPACE_CHECK_INTERVAL;
+            self.next_poll_time =
+                now + SPACE_CHECK_INTERVAL * (1 << self.failed_load_count.min(MAX_INTERVAL_DOUBLINGS));
         }
         self.insufficient_bytes.is_some()
     }
@@ -206,6 +211,10 @@ impl Subscription {
     }
 
     pub fn schedule_poll(&mut self, now: Instant, has_found_updates: bool) {
+        // A poll without updates shows that the records fit.
+        if !has_found_updates && self.get_complete_state().is_some() {
+            self.failed_load_count = 0;
+        }
         let interval = if has_found_updates { Duration::ZERO } else { self.poll_interval * 2 };
         self.poll_interval = interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
         self.next_poll_time = now + self.poll_interval;

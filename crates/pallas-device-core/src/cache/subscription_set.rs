@@ -164,8 +164,10 @@ impl Cache {
     /// Stops the subscriptions in `mask`, whose records do not fit, until there is more space.
     pub(super) fn abandon_subscriptions(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<(), StorageError> {
         for slot in Vec::from_iter(self.subscriptions.keys().copied().filter(|slot| slot.is_in_mask(mask))) {
+            let failed_load_count = self.subscriptions[&slot].failed_load_count + 1;
             self.release_entries(storage, slot)?;
             let subscription = self.get_subscription_mut(slot);
+            subscription.failed_load_count = failed_load_count;
             subscription.error = Some(ClientError::StorageFull);
             subscription.insufficient_bytes = Some(storage.available_bytes(Table::Subscribed));
         }

@@ -203,10 +203,12 @@ impl TailMonitor {
         for extent in &value.extents {
             let mut positions = (extent.start.0..=extent.end.map_or(0, |end| end.batch.0)).map(BatchPosition);
             let is_placed = positions.all(|position| {
-                // A batch that w members have really acknowledged had its margin before any of them was lost.
-                let was_saved = self.count_holders(extent.id.epoch, extent, position) >= extent.ensemble.write_quorum;
-                self.count_holders(epoch, extent, position)
-                    >= extent.ensemble.data_count + if was_saved { 0 } else { 2 * FAULT_BOUND }
+                // A batch that has really had k + 2f holders had its margin before any of them was lost.
+                let (holder_count, data_count) =
+                    (self.count_holders(epoch, extent, position), extent.ensemble.data_count);
+                holder_count >= data_count + 2 * FAULT_BOUND
+                    || holder_count >= data_count
+                        && self.count_past_holders(epoch, extent, position) >= data_count + 2 * FAULT_BOUND
             });
             let description =
                 format_args!("{} is closed with a batch that has under k + 2f holders", Summary(&extent.id));
@@ -246,6 +248,12 @@ impl TailMonitor {
 
     fn get_state(&self, extent: &Extent, position: BatchPosition, member: Member) -> Option<FragmentState> {
         self.holders.get(&(extent.id, position))?.get(&member).copied()
+    }
+
+    /// Returns the most holders that the server of any one epoch before `epoch` was told of.
+    fn count_past_holders(&self, epoch: Epoch, extent: &Extent, position: BatchPosition) -> usize {
+        let epochs = BTreeSet::from_iter(self.inventories.keys().map(|key| key.0).chain([extent.id.epoch]));
+        epochs.range(..epoch).map(|&past_epoch| self.count_holders(past_epoch, extent, position)).max().unwrap_or(0)
     }
 
     /// Counts the members that have told the server of `epoch` that they hold the batch. *Unknown* does not count.
