@@ -20,6 +20,8 @@ paths:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/consistency"
         - $ref: "#/components/parameters/subscription"
+        - $ref: "#/components/parameters/order"
+        - $ref: "#/components/parameters/partial"
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/RecordPage"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -330,6 +332,8 @@ paths:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/consistency"
         - $ref: "#/components/parameters/subscription"
+        - $ref: "#/components/parameters/order"
+        - $ref: "#/components/parameters/partial"
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/RecordPage"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -416,7 +420,7 @@ components:
     if_version:
       name: if_version
       in: query
-      description: The version that the record must have; 0 if it must not exist.
+      description: The version that the record must have; 0 if it must not exist. Own pending writes do not count.
       schema: {type: integer, format: int64}
     read_version:
       name: read_version
@@ -441,7 +445,7 @@ components:
     prefix:
       name: prefix
       in: query
-      description: The start of the ids, or of the indexed text.
+      description: The start of the ids, of the indexed text, or of each of several words in any order.
       schema: {type: string}
     collection_filter:
       name: collection
@@ -458,6 +462,16 @@ components:
       in: query
       description: Search only the records of this subscription, on the device.
       schema: {type: string}
+    order:
+      name: order
+      in: query
+      description: The direction of the list. Every page of one list needs the same.
+      schema: {type: string, enum: [ascending, descending]}
+    partial:
+      name: partial
+      in: query
+      description: Without a server or a subscription, list the records that the device has instead of failing.
+      schema: {type: boolean}
     state:
       name: state
       in: query
@@ -523,11 +537,12 @@ components:
 
   schemas:
     Object: {type: object, additionalProperties: true}
-    Deltas: {type: object, additionalProperties: {type: integer, format: int64}}
+    Deltas: {type: object, additionalProperties: {type: number}}
     Scalar: {type: [string, number, boolean, "null"]}
     Operation: {type: string, enum: [put, patch, increment, delete]}
     Outcome: {type: string, enum: [applied, overwrote, conflict, refused, lost]}
     Source: {type: string, enum: [confirmed, stale, local]}
+    Complete: {type: boolean, description: False if the page may lack items of which the device has no copy.}
     UploadOrWrite:
       oneOf: [{$ref: "#/components/schemas/Upload"}, {$ref: "#/components/schemas/Write"}]
     Error:
@@ -574,8 +589,9 @@ components:
         position: {type: integer, format: int64}
     RecordPage:
       type: object
-      required: [items, next, source, position]
+      required: [items, next, complete, source, position]
       properties:
+        complete: {$ref: "#/components/schemas/Complete"}
         items: {type: array, items: {$ref: "#/components/schemas/Record"}}
         next: {type: [string, "null"]}
         source: {$ref: "#/components/schemas/Source"}
@@ -593,10 +609,20 @@ components:
         op: {$ref: "#/components/schemas/Operation"}
         value: {type: [object, "null"]}
         outcome: {$ref: "#/components/schemas/Outcome"}
+        previous:
+          description: In a list of conflicts, the record just before this write; null if it did not exist.
+          oneOf: [{$ref: "#/components/schemas/RecordVersion"}, {type: "null"}]
+    RecordVersion:
+      type: object
+      required: [value, version]
+      properties:
+        value: {$ref: "#/components/schemas/Object"}
+        version: {type: integer, format: int64}
     EntryPage:
       type: object
-      required: [items, next, source, position]
+      required: [items, next, complete, source, position]
       properties:
+        complete: {$ref: "#/components/schemas/Complete"}
         items: {type: array, items: {$ref: "#/components/schemas/Entry"}}
         next: {type: [integer, "null"], format: int64}
         source: {$ref: "#/components/schemas/Source"}
@@ -652,8 +678,9 @@ components:
         upload_id: {type: string}
     AttachmentPage:
       type: object
-      required: [items, next, source, position]
+      required: [items, next, complete, source, position]
       properties:
+        complete: {$ref: "#/components/schemas/Complete"}
         items: {type: array, items: {$ref: "#/components/schemas/Attachment"}}
         next: {type: [string, "null"]}
         source: {$ref: "#/components/schemas/Source"}

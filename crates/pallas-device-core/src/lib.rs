@@ -42,13 +42,13 @@ use pallas_wire::transport::DiscoveryMode;
 use pallas_wire::write::Receipt;
 use rand::Rng;
 
-use self::client::Client;
+pub use self::client::Client;
 pub use self::error::ClientError;
 pub use self::idempotency::REMEMBERED_IDEMPOTENCY_KEY_COUNT;
 pub use self::ready::{Output, Ready};
 pub use self::request::{
-    Consistency, Read, ReadId, ReadOutput, ReadValue, RecordView, Source, WriteFilter, WriteRequest, WriteState,
-    WriteSummary,
+    Consistency, PartialPages, Read, ReadId, ReadOutput, ReadValue, RecordView, Source, WriteFilter, WriteRequest,
+    WriteState, WriteSummary,
 };
 pub use self::status::{DeviceStatus, SubscriptionStatus};
 use crate::acceptor::{Acceptor, AcceptorConfig, Delivery};
@@ -84,9 +84,15 @@ pub struct Device {
 
 impl Device {
     /// Loads a store, or initializes an empty one. The transaction must commit before the device is used.
-    pub fn load(config: AcceptorConfig, storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
+    /// `identity` is what the device's own credential certifies.
+    pub fn load(
+        config: AcceptorConfig,
+        identity: Peer,
+        storage: &mut dyn Storage,
+        rng: &mut impl Rng,
+    ) -> Result<Self, StorageError> {
         let acceptor = Acceptor::load(config, storage, StoreId(rng.random()))?;
-        Ok(Self { acceptor, client: Client::load(storage, rng)?, is_charging: false, reported_space: None })
+        Ok(Self { acceptor, client: Client::load(identity, storage, rng)?, is_charging: false, reported_space: None })
     }
 
     pub fn acceptor(&self) -> &Acceptor {
@@ -112,6 +118,9 @@ impl Device {
                 self.is_charging = is_charging;
                 self.reported_space = None;
             }
+        }
+        if let Some(revocations) = self.acceptor.revocations() {
+            self.client.check_revocations(storage, revocations)?;
         }
         let server = self.acceptor.certified_server();
         if server != previous_server {
@@ -159,11 +168,11 @@ impl Device {
         name: &str,
         selection: Option<Selection>,
     ) -> Result<(), ClientError> {
-        self.client.cache.set_subscription(storage, name, selection)
+        self.client.set_subscription(storage, name, selection)
     }
 
     pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {
-        self.client.cache.list_subscriptions()
+        self.client.list_subscriptions()
     }
 
     /// Keeps [`DeviceStatus::saved_position`] current until it has reached `position`.

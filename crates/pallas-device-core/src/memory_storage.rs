@@ -14,6 +14,8 @@ pub struct MemoryStorage {
     pub corrupt_keys: BTreeSet<(Table, Vec<u8>)>,
     /// The limit on the total size of values. [`Table::Register`] and [`Table::TailIndex`] are exempt.
     pub capacity_bytes: Option<u64>,
+    /// A limit of its own for [`Table::Cache`].
+    pub cache_capacity_bytes: Option<u64>,
 }
 
 impl MemoryStorage {
@@ -55,6 +57,9 @@ impl Storage for MemoryStorage {
     }
 
     fn available_bytes(&self, table: Table) -> u64 {
+        if let Some(capacity_bytes) = self.cache_capacity_bytes.filter(|_| table == Table::Cache) {
+            return capacity_bytes.saturating_sub(self.sum_value_bytes(table));
+        }
         let Some(capacity_bytes) = self.capacity_bytes.filter(|_| !matches!(table, Table::Register | Table::TailIndex))
         else {
             return u64::MAX;

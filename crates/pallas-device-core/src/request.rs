@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, WritePosition};
-use pallas_wire::query::{Page, Query, Record};
+use pallas_wire::query::{Conflict, Page, Query, Record};
 use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +41,7 @@ pub struct WriteSummary {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Consistency {
-    /// A confirmed answer if it comes soon, or else the cache. A record includes the device's own later writes.
+    /// A confirmed answer if it comes soon, or else the cache. Both include the device's own later writes.
     #[default]
     Available,
     /// Linearizable saved state, or an error.
@@ -69,13 +69,30 @@ pub struct Read {
     pub timeout: Duration,
     /// Answers a list or index query from this subscription's records alone, without the server.
     pub subscription: Option<String>,
+    pub partial_pages: PartialPages,
+}
+
+/// Whether a list that neither a server nor a subscription can answer returns the records that the device has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum PartialPages {
+    #[default]
+    Refused,
+    /// Only once the server has failed to answer, and only if the page has a record.
+    LastResort,
+    Allowed,
 }
 
 impl Read {
     pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
     pub fn new(query: Query, consistency: Consistency) -> Self {
-        Self { query, consistency, timeout: Self::DEFAULT_TIMEOUT, subscription: None }
+        Self {
+            query,
+            consistency,
+            timeout: Self::DEFAULT_TIMEOUT,
+            subscription: None,
+            partial_pages: PartialPages::default(),
+        }
     }
 }
 
@@ -85,6 +102,8 @@ pub struct ReadOutput {
     pub source: Source,
     /// `value` includes every write up to this position.
     pub position: WritePosition,
+    /// False for a page that may lack records, because the device has no copy of them.
+    pub is_complete: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,6 +115,7 @@ pub enum ReadValue {
     /// Answers [`Query::List`] and [`Query::Index`].
     Records(Page<RecordView, String>),
     Entries(Page<LogEntry, WritePosition>),
+    Conflicts(Page<Conflict, WritePosition>),
     Collections(Page<String, String>),
 }
 

@@ -1,6 +1,6 @@
 //! Typed access to the rows of the client's tables.
 
-use pallas_codec::versioned::Format;
+use pallas_codec::versioned::{DecodeError, Format};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -14,7 +14,17 @@ pub(super) fn load_row<T: DeserializeOwned>(
     table: Table,
     key: &[u8],
 ) -> Result<Option<T>, StorageError> {
-    let decode_row = || Ok(storage.get(table, key)?.map(|encoded| FORMAT.decode(&encoded)).transpose()?);
+    load_row_with(storage, table, key, |encoded| FORMAT.decode(encoded))
+}
+
+/// As [`load_row`], for a table with a format of its own.
+pub(super) fn load_row_with<T>(
+    storage: &dyn Storage,
+    table: Table,
+    key: &[u8],
+    decode: fn(&[u8]) -> Result<T, DecodeError>,
+) -> Result<Option<T>, StorageError> {
+    let decode_row = || Ok(storage.get(table, key)?.map(|encoded| decode(&encoded)).transpose()?);
     match decode_row() {
         Err(StorageError::Corrupt) => Ok(None),
         result => result,

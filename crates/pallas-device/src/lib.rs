@@ -24,8 +24,8 @@ mod status;
 mod store;
 
 pub use client::{
-    ATTACHMENT_CHUNK_BYTES, Answer, Attachment, AttachmentKey, AttachmentUpload, ChangeFeed, Device, EntryPage,
-    ListOptions, MAX_ATTACHMENT_BYTES, RecordPage, create_key, list_figures,
+    ATTACHMENT_CHUNK_BYTES, Answer, Attachment, AttachmentKey, AttachmentUpload, ChangeFeed, ConflictPage, Device,
+    EntryPage, ListOptions, MAX_ATTACHMENT_BYTES, RecordPage, create_key, list_figures,
 };
 pub use options::{DEFAULT_STORAGE_CAP_BYTES, DeviceOptions, MIN_STORAGE_CAP_BYTES, OpenError};
 pub use pallas_codec::cipher::DataKey;
@@ -37,6 +37,6 @@ pub use pallas_net::{Credential, DeviceNetworkOptions};
 pub use pallas_status::finding::{Finding, Level};
 pub use pallas_wire::client_message::{ReadRefusal, RestoreProgress};
 pub use pallas_wire::index::{IndexCondition, IndexDefinition, TextMatching};
-pub use pallas_wire::query::{ChangeFilter, Page, QueryError, Selection};
+pub use pallas_wire::query::{ChangeFilter, Conflict, Page, QueryError, Selection, SortOrder};
 pub use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt};
 pub use status::{ConnectionState, NetworkStatus, PowerNeeds, Status, StorageStatus};

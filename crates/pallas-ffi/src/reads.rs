@@ -1,7 +1,8 @@
 //! Reads of records, lists and log entries, and the live change feed.
 
 use pallas_device::{
-    Answer, ChangeFilter, Consistency, Operation, Outcome, RecordKey, RecordView, Source, WriteId, WritePosition,
+    Answer, ChangeFilter, Conflict, Consistency, Operation, Outcome, RecordKey, RecordView, SortOrder, Source, WriteId,
+    WritePosition,
 };
 use tokio::sync::Mutex;
 
@@ -14,6 +15,12 @@ enum Consistency {
     Available,
     Confirmed,
     Stale,
+}
+
+#[uniffi::remote(Enum)]
+enum SortOrder {
+    Ascending,
+    Descending,
 }
 
 #[uniffi::remote(Enum)]
@@ -51,12 +58,25 @@ pub struct ListOptions {
     /// Searches only the records of this subscription, on the device.
     #[uniffi(default = None)]
     subscription: Option<String>,
+    #[uniffi(default = None)]
+    order: Option<SortOrder>,
+    /// Without a server or a subscription, lists the records that the device has instead of failing.
+    #[uniffi(default = false)]
+    allow_partial: bool,
 }
 
 pub fn convert_options(options: Option<ListOptions>) -> pallas_device::ListOptions {
-    options.map_or_else(Default::default, |ListOptions { after, limit, consistency, subscription }| {
-        pallas_device::ListOptions { after, limit, consistency: consistency.unwrap_or_default(), subscription }
-    })
+    options.map_or_else(
+        Default::default,
+        |ListOptions { after, limit, consistency, subscription, order, allow_partial }| pallas_device::ListOptions {
+            after,
+            limit,
+            consistency: consistency.unwrap_or_default(),
+            subscription,
+            order: order.unwrap_or_default(),
+            allow_partial,
+        },
+    )
 }
 
 #[derive(uniffi::Record)]
@@ -75,11 +95,13 @@ pub struct RecordPage {
     source: Source,
     /// The page includes every write up to this position, so a change feed can start after it.
     position: WritePosition,
+    /// False if the page may lack records, because the device has no copy of them.
+    is_complete: bool,
 }
 
 impl From<Answer<pallas_device::RecordPage>> for RecordPage {
-    fn from(Answer { value, source, position }: Answer<pallas_device::RecordPage>) -> Self {
-        Self { items: value.items, next: value.next, source, position }
+    fn from(Answer { value, source, position, is_complete }: Answer<pallas_device::RecordPage>) -> Self {
+        Self { items: value.items, next: value.next, source, position, is_complete }
     }
 }
 
@@ -93,12 +115,14 @@ pub struct LogEntry {
     operation: Operation,
     value: JsonText,
     outcome: Outcome,
+    /// In a list of conflicts, the record just before this write, if it existed.
+    previous: Option<RecordView>,
 }
 
 impl From<pallas_device::LogEntry> for LogEntry {
     fn from(entry: pallas_device::LogEntry) -> Self {
         let pallas_device::LogEntry { position, write_id, device, time_ms, key, operation, value, outcome } = entry;
-        Self { position, write_id, device: device.to_string(), time_ms, key, operation, value, outcome }
+        Self { position, write_id, device: device.to_string(), time_ms, key, operation, value, outcome, previous: None }
     }
 }
 
@@ -119,7 +143,8 @@ impl Device {
     /// Reads a record. One that is merely not cached while the device is offline is an error.
     #[uniffi::method(default(consistency = None))]
     pub async fn get(&self, collection: String, id: String, consistency: Option<Consistency>) -> Result<RecordAnswer> {
-        let Answer { value, source, position } = self.0.get(&collection, &id, consistency.unwrap_or_default()).await?;
+        let Answer { value, source, position, .. } =
+            self.0.get(&collection, &id, consistency.unwrap_or_default()).await?;
         Ok(RecordAnswer { record: value, source, position })
     }
 
@@ -149,7 +174,10 @@ impl Device {
     /// Lists the unresolved writes whose outcome is not `applied`.
     #[uniffi::method(default(after = 0, limit = 100))]
     pub async fn list_conflicts(&self, filter: ChangeFilter, after: u64, limit: u32) -> Result<EntryPage> {
-        Ok(self.0.list_conflicts(filter, WritePosition(after), limit).await?.into())
+        let page = self.0.list_conflicts(filter, WritePosition(after), limit).await?.value;
+        let convert_conflict =
+            |Conflict { entry, previous }| LogEntry { previous: previous.map(Into::into), ..entry.into() };
+        Ok(EntryPage { items: page.items.into_iter().map(convert_conflict).collect(), next: page.next })
     }
 
     pub fn follow_changes(&self, filter: ChangeFilter, after: WritePosition) -> ChangeFeed {

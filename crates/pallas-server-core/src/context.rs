@@ -60,6 +60,7 @@ pub(crate) struct Context {
     pub sessions: BTreeMap<ConnectionId, Session>,
     pub presence: Presence,
     pub archive: Archive,
+    pub is_link_saturated: bool,
     pub effects: VecDeque<Effect>,
     /// The version of the last [`Effect::StoreValue`], and whether the disk had its stripes.
     last_stored_value: Option<(Version, bool)>,
@@ -76,6 +77,7 @@ impl Context {
             config,
             rng,
             sessions: BTreeMap::new(),
+            is_link_saturated: false,
             effects: VecDeque::new(),
             last_stored_value: None,
         }

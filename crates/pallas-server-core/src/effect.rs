@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_wire::client_message::{ReadAnswer, ReadRefusal, ReadRequest};
+use pallas_wire::client_message::{ReadAnswer, ReadRequest};
 use pallas_wire::genesis::Genesis;
 use pallas_wire::identity::{Access, Peer};
 use pallas_wire::ids::{BatchPosition, ConnectionId, Epoch};
@@ -90,7 +90,8 @@ pub enum StoreEffect {
         writes: Vec<AdmittedWrite>,
     },
     FindReceipts(ReceiptLookup),
-    /// Run the query of `request` on the collections that `access` may read. `is_confirmed` goes into the answer.
+    /// Run the query of `request`. One across collections omits those that `access` may not read. `is_confirmed` goes
+    /// into the answer.
     Answer {
         connection: ConnectionId,
         request: ReadRequest,
@@ -115,7 +116,7 @@ pub enum StoreEvent {
     Answered {
         connection: ConnectionId,
         read_id: u64,
-        result: Result<ReadAnswer, ReadRefusal>,
+        answer: ReadAnswer,
     },
 }
 

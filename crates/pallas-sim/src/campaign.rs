@@ -8,6 +8,7 @@ use std::time::Duration;
 use pallas_wire::simulation::{set_mutation, take_rare_state_counts};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
+use crate::answers::check_answers;
 use crate::checks::{Check, Violation};
 use crate::environment::Counter;
 use crate::settings::{Bug, Options};
@@ -54,7 +55,15 @@ impl Report {
 }
 
 pub fn run_seed(seed: u64, options: Options) -> Report {
-    run_world(seed, options, World::run_scenario)
+    run_world(seed, options, |world| {
+        check_answers(seed, false)?;
+        world.run_scenario()
+    })
+}
+
+/// Runs only the part of `seed` that checks a device's answers against their model.
+pub fn run_answers_seed(seed: u64, options: Options) -> Report {
+    run_world(seed, options, |_| check_answers(seed, options.is_tracing))
 }
 
 /// Runs `scenario` on the world of `seed`. A panic counts as a violation.

@@ -3,6 +3,7 @@
 //! One seed of the simulator builds a `world` of production state machines with virtual time, network and disks. A
 //! `scenario` injects faults and then heals them, while the `checks` watch. docs/testing.md is the manual.
 
+mod answers;
 pub mod campaign;
 mod checks;
 mod environment;

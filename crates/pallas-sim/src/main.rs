@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
-use pallas_sim::campaign::{CURRENT_SEED, Report, find_violation, run_seed, run_seeds};
+use pallas_sim::campaign::{CURRENT_SEED, Report, find_violation, run_answers_seed, run_seed, run_seeds};
 use pallas_sim::fuzzing::run_fuzz_seed;
 use pallas_sim::model::{ModelReport, RegisterModel, TailModel, check_model};
 use pallas_sim::{Bug, Counter, Options};
@@ -50,6 +50,8 @@ enum Command {
     Fuzz,
     /// Explore every state of the abstract models of the register and of tail recovery.
     ModelCheck,
+    /// Run only the part of each seed that checks a device's answers against their model (rules W4 and W5).
+    Answers,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
@@ -84,6 +86,7 @@ fn main() -> ExitCode {
         Options { bug: mutation, is_tracing: trace, is_promises_only: promises_only, is_flood_forced: floods };
     let is_success = match command {
         None => run_campaign(seeds, |seed| run_seed(seed, options)),
+        Some(Command::Answers) => run_campaign(seeds, |seed| run_answers_seed(seed, options)),
         Some(Command::Fuzz) => run_campaign(seeds, |seed| run_fuzz_seed(seed, options)),
         Some(Command::Mutations) => check_mutations(seeds, options),
         Some(Command::ModelCheck) => check_models(),

@@ -6,6 +6,7 @@
 use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
 use serde::{Deserialize, Serialize};
 
+use crate::bounded::deserialize_bounded;
 use crate::query::{Query, QueryAnswer};
 use crate::transport::Priority;
 use crate::write::{Receipt, Write};
@@ -20,7 +21,7 @@ pub const MAX_UNREQUESTED_WRITE_BYTES: usize = 64 << 10;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientRequest {
     /// Asks which of these writes are saved, so that a new session does not upload them again (rule W3).
-    Inquire(Vec<WriteId>),
+    Inquire(#[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_INQUIRY_COUNT>")] Vec<WriteId>),
     /// Asks for permission to offer one write that is larger than [`MAX_UNREQUESTED_WRITE_BYTES`].
     RequestCredit {
         bytes: u32,

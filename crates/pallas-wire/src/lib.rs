@@ -1,9 +1,11 @@
 //! The types that servers and devices share: ids, messages, the register value, stripes, writes and their semantics.
 
 pub mod acceptor_message;
+mod bounded;
 pub mod branch;
 pub mod client_message;
 pub mod epoch_certificate;
+pub mod execution;
 pub mod forced_recovery;
 pub mod genesis;
 pub mod holder_message;
@@ -11,6 +13,7 @@ pub mod identity;
 pub mod ids;
 pub mod index;
 pub mod message;
+pub mod panic_guard;
 pub mod position_set;
 pub mod query;
 pub mod quorum;

@@ -131,6 +131,11 @@ fn check_value(value: &RegisterValue) -> Result<(), DecodeError> {
         .ok_or_else(|| FORMAT.report_corruption("a position or size of its register value is out of range"))
 }
 
+/// Returns about how many bytes `content` takes in a client message.
+pub fn measure_client_bytes(content: &impl Serialize) -> usize {
+    encode_frame(content, true).len()
+}
+
 /// Only client messages are compressible: fragments are ciphertext.
 fn encode_frame<M: Serialize>(message: &M, is_compressible: bool) -> Vec<u8> {
     let plain = FORMAT.encode(&Frame::Plain(message));

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, RecordKey, WriteId, WritePosition};
 use serde::{Deserialize, Serialize};
 
-use crate::index::{IndexCondition, IndexCursor};
+use crate::index::{IndexCondition, IndexCursor, IndexDefinition, InvalidOperand};
 use crate::write::Receipt;
 
 /// The server clamps a query's `limit` to between 1 and this count.
@@ -12,6 +12,24 @@ pub const MAX_PAGE_ITEMS: u32 = 10_000;
 
 /// A page ends with the item that brings it to this size.
 pub const MAX_PAGE_BYTES: usize = 4 << 20;
+
+/// The direction of a list or index query. `after` continues in the same direction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SortOrder {
+    #[default]
+    #[serde(alias = "asc")]
+    Ascending,
+    #[serde(alias = "desc")]
+    Descending,
+}
+
+impl SortOrder {
+    /// Returns `Less` if a page has `left` before `right`.
+    pub fn compare<T: Ord + ?Sized>(self, left: &T, right: &T) -> std::cmp::Ordering {
+        if self == Self::Ascending { left.cmp(right) } else { right.cmp(left) }
+    }
+}
 
 /// Every `after` is exclusive. Position 0 starts at the beginning of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,16 +41,23 @@ pub enum Query {
     /// Yields [`QueryResult::Record`].
     Get { key: RecordKey },
     /// Yields [`QueryResult::Records`] in id order, as they were at `as_of` if it is set.
-    List { collection: String, prefix: String, after: Option<String>, limit: u32, as_of: Option<WritePosition> },
+    List {
+        collection: String,
+        prefix: String,
+        after: Option<String>,
+        limit: u32,
+        order: SortOrder,
+        as_of: Option<WritePosition>,
+    },
     /// Yields [`QueryResult::Entries`]: the writes to one record, oldest first.
     History { key: RecordKey, after: WritePosition, limit: u32 },
     /// Yields [`QueryResult::Entries`] in commit order.
     Changes { filter: ChangeFilter, after: WritePosition, limit: u32 },
-    /// Yields [`QueryResult::Entries`] in commit order: those whose outcome is not `applied`, and that have no record
+    /// Yields [`QueryResult::Conflicts`] in commit order: the entries whose outcome is not `applied`, and that have no record
     /// in [`crate::record::RESOLVED_CONFLICT_COLLECTION`].
     Conflicts { filter: ChangeFilter, after: WritePosition, limit: u32 },
     /// Yields [`QueryResult::Matches`] in index order.
-    Index { name: String, condition: IndexCondition, after: Option<IndexCursor>, limit: u32 },
+    Index { name: String, condition: IndexCondition, after: Option<IndexCursor>, limit: u32, order: SortOrder },
     /// Yields [`QueryResult::Updates`]: the records that entered, left or changed within `selection` since `after`.
     ///
     /// A subscriber loads the selection with `List` or `Index`, then asks for the updates after the
@@ -76,10 +101,19 @@ pub struct Record {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecordUpdate {
-    /// The record is in the selection, with this state at [`QueryAnswer::position`].
-    Selected(Record),
-    /// The record is deleted or outside the selection.
-    Removed { id: String },
+    /// The record's state at [`QueryAnswer::position`], which is outside the selection if it has left it.
+    Changed(Record),
+    Deleted {
+        id: String,
+    },
+}
+
+/// A write whose outcome is not `applied`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conflict {
+    pub entry: LogEntry,
+    /// The record just before `entry`, if it existed.
+    pub previous: Option<Record>,
 }
 
 /// The server bounds the work of one query, so a page may be short or empty and still have a `next`.
@@ -97,9 +131,11 @@ pub enum QueryResult {
     Record(Option<Record>),
     Records(Page<Record, String>),
     Entries(Page<LogEntry, WritePosition>),
-    /// The page, and the collection of its records.
-    Matches(Page<Record, IndexCursor>, String),
-    Updates(Page<RecordUpdate, WritePosition>),
+    /// The page, and the definition that its index had.
+    Matches(Page<Record, IndexCursor>, IndexDefinition),
+    /// The page, and the definition that the index of its selection had.
+    Updates(Page<RecordUpdate, WritePosition>, Option<IndexDefinition>),
+    Conflicts(Page<Conflict, WritePosition>),
     Collections(Page<String, String>),
 }
 
@@ -111,6 +147,12 @@ pub enum QueryError {
     UnknownIndex(String),
     #[error("index {0:?} is being built; retry in a few seconds")]
     IndexBuilding(String),
+}
+
+impl From<InvalidOperand> for QueryError {
+    fn from(error: InvalidOperand) -> Self {
+        Self::Invalid(error.to_string())
+    }
 }
 
 /// A result and the one state of the log that it was computed from.

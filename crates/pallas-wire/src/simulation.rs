@@ -31,6 +31,10 @@ pub enum Mutation {
     ReleaseUnsealedWrite,
     /// W4: a device overlays writes that the answer already includes.
     OverlayIncludedWrites,
+    /// W4: a server's page reaches the app without the device's later writes.
+    NoOverlayOnServerPage,
+    /// W5: a device keeps the copies that an answer proves outdated.
+    KeepOutdatedCopies,
     /// W2: a write that is in the log is applied again.
     NoDeduplication,
     /// W2: a write is applied before its predecessor.
@@ -119,6 +123,7 @@ pub enum RareState {
     DeletionAboveFloorRefused,
     UnreadableOutboxEntry,
     ReadOvertakenByRelease,
+    LargeAnswerRefused,
 }
 
 impl Mutation {

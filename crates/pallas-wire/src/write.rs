@@ -1,10 +1,13 @@
 //! Writes, from a device's outbox to the log.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, Outcome, RecordKey, WriteId, WritePosition};
 use serde::{Deserialize, Serialize};
+
+use crate::bounded::deserialize_bounded;
 
 /// The limit on the total size of one write's values.
 pub const MAX_WRITE_BYTES: usize = 16 << 20;
@@ -26,7 +29,8 @@ pub struct Change {
     pub value: Bytes,
     /// The precondition on the record's version. Position 0 requires that the record does not exist.
     pub if_version: Option<WritePosition>,
-    /// The version that the author last read, which decides between `applied` and `overwrote`.
+    /// The version that the author last read, which decides between `applied` and `overwrote`. Position 0 is
+    /// no version. `None` skips that check, as an import does. See also [`Self::follows_own_writes`].
     pub read_version: Option<WritePosition>,
 }
 
@@ -34,6 +38,12 @@ impl Change {
     /// Returns a change without a precondition.
     pub fn new(key: RecordKey, operation: Operation, value: impl Into<Bytes>) -> Self {
         Self { key, operation, value: value.into(), if_version: None, read_version: None }
+    }
+
+    /// Returns whether `if_version` disregards the author's own later writes. A device asks for that by setting
+    /// `read_version` to the same position, when the app could not know the versions of those writes.
+    pub fn follows_own_writes(&self) -> bool {
+        self.if_version.is_some() && self.if_version == self.read_version
     }
 }
 
@@ -44,6 +54,7 @@ pub struct Write {
     /// For a producer's first write, the previous write of the same store (rule W1).
     pub previous_producer_write: Option<WriteId>,
     pub time_ms: i64,
+    #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_BATCH_CHANGES>")]
     pub changes: Vec<Change>,
 }
 
@@ -84,8 +95,35 @@ pub struct AdmittedWrite {
     pub write: Write,
     /// The name in the author's credential.
     pub device: Arc<str>,
-    /// Whether the author's role forbids one of the changes.
-    pub is_refused: bool,
+    pub authorization: Authorization,
+}
+
+impl AdmittedWrite {
+    /// Returns a write that no role restricts.
+    pub fn new(write: Write, device: Arc<str>) -> Self {
+        Self { write, device, authorization: Authorization::Permitted }
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.authorization == Authorization::Refused
+    }
+
+    pub(crate) fn has_legacy_rules(&self) -> bool {
+        self.authorization == Authorization::PermittedByLegacyRules
+    }
+}
+
+/// What the author's role says about a write. The first two variants are encoded like the flag of batch format 1.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Authorization {
+    /// Admitted by 0.1.0, and evaluated by its rules so that the outcome stays the same: only a `put` overwrites,
+    /// only integers are incremented, and neither the size of a record nor a resolution is checked.
+    PermittedByLegacyRules,
+    /// The role forbids one of the changes.
+    Refused,
+    Permitted,
+    /// A resolution, which is permitted if its conflict is in one of these collections. Only the log knows that.
+    PermittedWithin(BTreeSet<String>),
 }
 
 /// The result of a saved write. For an atomic batch, `position` is that of its last entry.

@@ -31,17 +31,8 @@ fn run_command() -> anyhow::Result<()> {
     arguments.command.run()
 }
 
-/// A node that has lost one of its threads would keep its epoch or its vote without doing its work.
-fn install_aborting_panic_hook() {
-    let print_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        print_panic(panic);
-        std::process::abort();
-    }));
-}
-
 fn main() -> ExitCode {
-    install_aborting_panic_hook();
+    pallas_wire::panic_guard::abort_on_uncaught_panic();
     match run_command() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

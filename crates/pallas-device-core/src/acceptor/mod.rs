@@ -109,6 +109,10 @@ impl Acceptor {
         Member { device_key: self.config.signing_key.public_key(), store_id: self.record.store_id }
     }
 
+    pub fn revocations(&self) -> Option<&pallas_wire::identity::RevocationList> {
+        self.membership.as_ref().map(|membership| &membership.revocations)
+    }
+
     pub fn is_voter(&self) -> bool {
         self.membership.as_ref().is_some_and(|membership| membership.is_voter(&self.member()))
     }

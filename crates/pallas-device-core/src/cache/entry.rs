@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_wire::query::Record;
-use pallas_wire::record::{OperationConflict, apply_operation};
+use pallas_wire::record::{OperationConflict, apply_operations};
 use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,13 @@ pub struct Snapshot {
     pub position: WritePosition,
     /// The prefix holds exactly those of this store's writes whose outbox index is below this one.
     pub outbox_end_index: u64,
+}
+
+impl Snapshot {
+    /// Splits the ascending `writes` into those that the prefix includes, and the later ones.
+    pub fn split_writes(self, writes: &[RecordWrite]) -> (&[RecordWrite], &[RecordWrite]) {
+        writes.split_at(writes.partition_point(|write| write.outbox_index < self.outbox_end_index))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,50 +51,82 @@ impl CachedState {
     pub fn version(&self) -> Option<WritePosition> {
         if let Self::Present { version, .. } = self { *version } else { None }
     }
+}
 
-    /// An edit keeps the version: other devices may have written in between, and `if_version` must then fail.
-    fn apply_change(self, change: &Change, position: Option<WritePosition>) -> Result<Self, OperationConflict> {
-        if self == Self::Unknown && !replaces_record(change) {
-            return Ok(self);
-        }
-        let version = position.filter(|_| replaces_record(change)).or(self.version());
-        let value = apply_operation(self.value(), change.operation, &change.value)?;
-        Ok(value.map_or(Self::Missing, |value| Self::Present { value, version }))
-    }
+/// What the app has seen of a record. A subscription's update is not a read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadMarks {
+    /// The version that the app last read or put, or 0.
+    pub version: WritePosition,
+    /// The last version that the app read with the device's own later writes on top; 0 for none but those.
+    pub overlaid_version: Option<WritePosition>,
+}
+
+/// What the overlay has done to an entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OverlayEffects {
+    pub has_pending_writes: bool,
+    /// The value has writes that its version does not name.
+    pub is_past_version: bool,
+    /// A pending `put` or `delete` has made the saved state irrelevant.
+    pub is_replaced: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CacheEntry {
     pub key: RecordKey,
     pub state: CachedState,
+    /// For an unknown state, the position is the oldest that a state may have without being outdated.
     pub snapshot: Snapshot,
-    /// The version that the app last read; 0 if it found no saved version. A subscription's update is not a read.
-    pub read_version: Option<WritePosition>,
+    pub marks: ReadMarks,
     /// One bit for the slot of each subscription that holds the record.
     pub subscription_mask: u64,
     #[serde(skip)]
-    pub has_pending_writes: bool,
+    pub overlay: OverlayEffects,
 }
 
 /// The part of one outbox entry that changes one record.
-pub struct RecordWrite<'a> {
+pub struct RecordWrite {
     outbox_index: u64,
-    receipt: Option<Receipt>,
+    pub receipt: Option<Receipt>,
     /// Each change with its position, if the write is saved.
-    changes: Vec<(&'a Change, Option<WritePosition>)>,
+    changes: Vec<(Change, Option<WritePosition>)>,
+}
+
+impl RecordWrite {
+    /// Yields nothing for a write that is known to have had no effect.
+    pub fn list_changes(&self) -> impl Iterator<Item = &Change> {
+        self.changes
+            .iter()
+            .map(|(change, _)| change)
+            .filter(|_| self.receipt.is_none_or(|receipt| receipt.outcome.is_effective()))
+    }
+
+    /// Returns whether the overlay of this write has the same result on every state.
+    pub fn replaces_any_state(&self) -> bool {
+        match self.receipt {
+            Some(_) => self.find_replacement_position().is_some(),
+            None => self.list_changes().all(|change| {
+                matches!(change.operation, Operation::Put | Operation::Delete) && change.if_version.is_none()
+            }),
+        }
+    }
+
+    /// Returns the position of the last `put` or `delete`, if the write is saved and took effect.
+    pub fn find_replacement_position(&self) -> Option<WritePosition> {
+        self.receipt.filter(|receipt| receipt.outcome.is_effective())?;
+        self.changes.iter().rfind(|(change, _)| matches!(change.operation, Operation::Put | Operation::Delete))?.1
+    }
 }
 
 /// Splits the write at `outbox_index` by record.
-pub fn split_write(
-    outbox_index: u64,
-    write: &Write,
-    receipt: Option<Receipt>,
-) -> BTreeMap<&RecordKey, RecordWrite<'_>> {
+pub fn split_write(outbox_index: u64, write: &Write, receipt: Option<Receipt>) -> BTreeMap<RecordKey, RecordWrite> {
     let mut parts = BTreeMap::new();
     for (change, later_count) in write.changes.iter().zip((0..write.position_count()).rev()) {
         let position = receipt.map(|receipt| WritePosition(receipt.position.0.saturating_sub(later_count)));
-        let part = parts.entry(&change.key).or_insert(RecordWrite { outbox_index, receipt, changes: Vec::new() });
-        part.changes.push((change, position));
+        let part =
+            parts.entry(change.key.clone()).or_insert(RecordWrite { outbox_index, receipt, changes: Vec::new() });
+        part.changes.push((change.clone(), position));
     }
     parts
 }
@@ -97,48 +136,109 @@ impl CacheEntry {
         Self { key, state, snapshot, ..Self::default() }
     }
 
-    /// Applies `write` unless the entry includes it, or it conflicts or is bound to.
-    pub fn overlay_write(&mut self, write: &RecordWrite<'_>) {
-        if write.outbox_index < self.snapshot.outbox_end_index {
-            return;
-        }
-        self.snapshot.outbox_end_index = write.outbox_index + 1;
-        let is_effective = match write.receipt {
-            Some(receipt) => receipt.outcome.is_effective(),
-            None => write
-                .changes
-                .iter()
-                .filter_map(|(change, _)| change.if_version)
-                .all(|version| self.may_have_version(version)),
-        };
-        let apply_change = |state: CachedState, &(change, position)| state.apply_change(change, position);
-        if is_effective && let Ok(state) = write.changes.iter().try_fold(self.state.clone(), apply_change) {
-            self.state = state;
-            self.has_pending_writes |= write.receipt.is_none();
-            if let Some(receipt) =
-                write.receipt.filter(|_| write.changes.iter().any(|(change, _)| replaces_record(change)))
-            {
-                self.snapshot.position = receipt.position;
-            }
+    /// Returns whether the entry says nothing about its record.
+    pub fn is_empty(&self) -> bool {
+        (&self.state, self.snapshot.position.0, self.marks) == (&CachedState::Unknown, 0, ReadMarks::default())
+    }
+
+    /// Takes the state of `other` unless it is older.
+    pub fn adopt_newer_state(&mut self, other: &Self) {
+        if other.snapshot.position >= self.snapshot.position {
+            (self.state, self.snapshot) = (other.state.clone(), other.snapshot);
         }
     }
 
-    /// The app may know a newer version than the cache, from a receipt or the change feed.
-    fn may_have_version(&self, expected: WritePosition) -> bool {
+    /// Drops the value, and keeps only how new it was.
+    pub fn forget_state(&mut self) {
+        self.snapshot.position = std::mem::take(&mut self.state).version().unwrap_or(self.snapshot.position);
+    }
+
+    pub fn get_marks_after_read(&self) -> ReadMarks {
+        let version = self.state.version().unwrap_or_default();
+        ReadMarks {
+            version,
+            overlaid_version: self.overlay.is_past_version.then_some(version).or(self.marks.overlaid_version),
+        }
+    }
+
+    /// Returns the outbox index from which [`Self::overlay_writes`] needs the record's writes.
+    pub fn get_first_needed_index(&self) -> u64 {
+        if self.state == CachedState::Unknown { 0 } else { self.snapshot.outbox_end_index }
+    }
+
+    /// Applies those of the ascending `writes` that the entry lacks, unless they conflict or are bound to.
+    pub fn overlay_writes(&mut self, writes: &[RecordWrite]) {
+        // A forgotten state can be rebuilt from a `put` that is not older.
+        let is_new_enough = |write: &&RecordWrite| write.find_replacement_position() >= Some(self.snapshot.position);
+        if self.state == CachedState::Unknown
+            && let Some(write) = writes.iter().find(is_new_enough)
+        {
+            self.snapshot.outbox_end_index = self.snapshot.outbox_end_index.min(write.outbox_index);
+        }
+        self.apply_valid_writes(self.snapshot.split_writes(writes).1);
+    }
+
+    /// Applies all `writes` in one pass over the value. If that fails, it bisects them to skip those that conflict.
+    fn apply_valid_writes(&mut self, writes: &[RecordWrite]) {
+        let Some(last) = writes.last() else { return };
+        match self.clone().apply_writes(writes) {
+            Ok(entry) => *self = entry,
+            Err(_) if writes.len() == 1 => {}
+            Err(_) => writes.chunks(writes.len().div_ceil(2)).for_each(|half| self.apply_valid_writes(half)),
+        }
+        self.snapshot.outbox_end_index = last.outbox_index + 1;
+    }
+
+    fn apply_writes(mut self, writes: &[RecordWrite]) -> Result<Self, OperationConflict> {
+        let mut edits = Vec::new();
+        for write in writes {
+            let is_effective = match write.receipt {
+                Some(receipt) => receipt.outcome.is_effective(),
+                None => write.list_changes().all(|change| self.may_meet_precondition(change)),
+            };
+            for (change, position) in write.changes.iter().filter(|_| is_effective) {
+                // An edit keeps the version, because other devices may have written in between.
+                (self.overlay.has_pending_writes, self.overlay.is_past_version) = (position.is_none(), true);
+                match (change.operation, &self.state) {
+                    (Operation::Put | Operation::Delete, _) => {
+                        edits.clear();
+                        self.replace_state(change, *position);
+                    }
+                    (_, CachedState::Unknown) => {}
+                    (_, CachedState::Missing) => return Err(OperationConflict::MissingRecord),
+                    (_, CachedState::Present { .. }) => edits.push((change.operation, &change.value)),
+                }
+            }
+        }
+        if let CachedState::Present { value, .. } = &mut self.state {
+            *value = apply_operations(Some(value), edits)?.unwrap_or_default();
+        }
+        Ok(self)
+    }
+
+    fn replace_state(&mut self, change: &Change, position: Option<WritePosition>) {
+        self.state = match change.operation {
+            Operation::Delete => CachedState::Missing,
+            _ => CachedState::Present { value: change.value.clone(), version: position.or(self.state.version()) },
+        };
+        self.snapshot.position = position.unwrap_or(self.snapshot.position);
+        (self.overlay.is_replaced, self.overlay.is_past_version) = (position.is_none(), position.is_none());
+    }
+
+    /// The app may know a newer version than the cache, from a receipt or the change feed. Only the server knows
+    /// whether the versions after one that [`Change::follows_own_writes`] are all the device's own.
+    fn may_meet_precondition(&self, change: &Change) -> bool {
+        let Some(expected) = change.if_version.filter(|_| !change.follows_own_writes()) else { return true };
         match self.state {
             CachedState::Unknown => true,
             CachedState::Missing if expected.0 == 0 => true,
-            _ if self.has_pending_writes => false,
+            _ if self.overlay.has_pending_writes => false,
             _ => self.state.version() == Some(expected) || expected > self.snapshot.position,
         }
     }
 
     pub fn into_view(self) -> Option<RecordView> {
         let CachedState::Present { value, version } = self.state else { return None };
-        Some(RecordView { id: self.key.id, value, version, has_pending_writes: self.has_pending_writes })
+        Some(RecordView { id: self.key.id, value, version, has_pending_writes: self.overlay.has_pending_writes })
     }
-}
-
-fn replaces_record(change: &Change) -> bool {
-    matches!(change.operation, Operation::Put | Operation::Delete)
 }

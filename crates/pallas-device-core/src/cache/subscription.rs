@@ -1,17 +1,15 @@
 //! One subscription: which records it selects, and how far it has got.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use pallas_codec::entry::{Operation, RecordKey, WritePosition};
-use pallas_wire::index::{IndexCursor, IndexDefinition, IndexTerm, TermRange};
-use pallas_wire::query::{Query, Selection};
+use pallas_codec::entry::WritePosition;
+use pallas_wire::index::IndexCursor;
+use pallas_wire::query::{Query, Selection, SortOrder};
 use pallas_wire::time::Instant;
-use pallas_wire::write::Change;
 use serde::{Deserialize, Serialize};
 
-use super::{CacheEntry, Snapshot};
+use super::entry::{CacheEntry, CachedState, Snapshot};
+use super::selector::Selector;
 use crate::{ClientError, ReadId};
 
 const PAGE_ITEM_COUNT: u32 = 256;
@@ -37,63 +35,6 @@ impl Slot {
 
     pub fn is_in_mask(self, mask: u64) -> bool {
         self.mask() & mask != 0
-    }
-}
-
-/// A [`Selection`] whose index definition is known.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Selector {
-    Prefix { collection: String, prefix: String },
-    Index { definition: IndexDefinition, terms: TermRange },
-}
-
-impl Selector {
-    pub fn collection(&self) -> &str {
-        match self {
-            Self::Prefix { collection, .. } => collection,
-            Self::Index { definition, .. } => &definition.collection,
-        }
-    }
-
-    pub fn index(&self) -> Option<&IndexDefinition> {
-        if let Self::Index { definition, .. } = self { Some(definition) } else { None }
-    }
-
-    /// Returns the term under which a query lists `entry`, which is empty for a prefix, or `None` if it is not selected.
-    pub fn find_term(&self, entry: &CacheEntry) -> Option<IndexTerm> {
-        let value = entry.state.value().filter(|_| entry.key.collection == self.collection())?;
-        match self {
-            Self::Prefix { .. } => self.covers_key(&entry.key).then(IndexTerm::default),
-            Self::Index { definition, terms } => definition.find_matching_term(value, terms),
-        }
-    }
-
-    /// Returns whether `change` is an edit that could move a record into the selection.
-    pub fn may_select_by_edit(&self, change: &Change) -> bool {
-        let Self::Index { definition, terms } = self else { return false };
-        match change.operation {
-            Operation::Patch => definition.find_matching_term(&change.value, terms).is_some(),
-            Operation::Increment => !definition.extract_terms(&change.value).is_empty(),
-            Operation::Put | Operation::Delete => false,
-        }
-    }
-
-    /// Returns whether the record under `key` is selected whatever its value.
-    pub fn covers_key(&self, key: &RecordKey) -> bool {
-        matches!(self, Self::Prefix { collection, prefix } if key.collection == *collection && key.id.starts_with(prefix))
-    }
-
-    /// Returns whether every record of `other` is selected.
-    pub fn covers_selector(&self, other: &Self) -> bool {
-        self.collection() == other.collection()
-            && match (self, other) {
-                (Self::Prefix { prefix, .. }, Self::Prefix { prefix: other, .. }) => other.starts_with(prefix),
-                (Self::Prefix { prefix, .. }, Self::Index { .. }) => prefix.is_empty(),
-                (Self::Index { terms, .. }, Self::Index { terms: other_terms, .. }) => {
-                    self.index() == other.index() && terms.start <= other_terms.start && other_terms.end <= terms.end
-                }
-                (Self::Index { .. }, Self::Prefix { .. }) => false,
-            }
     }
 }
 
@@ -134,7 +75,6 @@ pub struct Subscription {
     pub(super) insufficient_bytes: Option<u64>,
     /// The number of consecutive loads that did not fit.
     pub(super) failed_load_count: u32,
-    pub(super) sorted_rows: BTreeMap<Option<IndexDefinition>, Arc<[IndexCursor]>>,
 }
 
 impl Subscription {
@@ -149,7 +89,6 @@ impl Subscription {
             poll_interval: Duration::ZERO,
             insufficient_bytes: None,
             failed_load_count: 0,
-            sorted_rows: BTreeMap::new(),
         }
     }
 
@@ -174,7 +113,28 @@ impl Subscription {
             Phase::Following { after, .. } => *after,
         };
         (slot.is_in_mask(entry.subscription_mask) || entry.snapshot.position >= position)
-            && selector.find_term(entry).is_some()
+            && selector.find_row(entry).is_some()
+    }
+
+    /// Adds what the subscription knows to an older `entry`. A record that it holds was current at its snapshot. Any other
+    /// was outside its selection, which proves it missing only under a prefix.
+    pub fn advance_entry(&self, slot: Slot, entry: &mut CacheEntry) {
+        let Some((selector, mut snapshot)) = self.get_complete_state() else { return };
+        if entry.snapshot.position >= snapshot.position {
+            // The subscription would hold a newer record if it existed.
+            if entry.state == CachedState::Unknown && selector.covers_key(&entry.key) {
+                entry.state = CachedState::Missing;
+            }
+            return;
+        }
+        if slot.is_in_mask(entry.subscription_mask) {
+            snapshot.outbox_end_index = snapshot.outbox_end_index.max(entry.snapshot.outbox_end_index);
+            entry.snapshot = snapshot;
+        } else if selector.covers_key(&entry.key) {
+            (entry.state, entry.snapshot) = (CachedState::Missing, snapshot);
+        } else if entry.subscription_mask == 0 && selector.find_row(entry).is_some() {
+            (entry.state, entry.snapshot) = (CachedState::Unknown, snapshot);
+        }
     }
 
     /// Returns whether a read is due at [`Self::next_poll_time`].
@@ -194,7 +154,7 @@ impl Subscription {
     }
 
     pub fn create_query(&self) -> Query {
-        let limit = PAGE_ITEM_COUNT;
+        let (limit, order) = (PAGE_ITEM_COUNT, SortOrder::Ascending);
         let after = match self.progress.as_ref().map(|progress| &progress.phase) {
             None | Some(Phase::Starting) => None,
             Some(Phase::Loading { after, .. }) => Some(after.clone()),
@@ -204,9 +164,9 @@ impl Subscription {
         };
         match self.selection.clone() {
             Selection::Prefix { collection, prefix } => {
-                Query::List { collection, prefix, after: after.map(|cursor| cursor.id), limit, as_of: None }
+                Query::List { collection, prefix, after: after.map(|cursor| cursor.id), limit, order, as_of: None }
             }
-            Selection::Index { name, condition } => Query::Index { name, condition, after, limit },
+            Selection::Index { name, condition } => Query::Index { name, condition, after, limit, order },
         }
     }
 

@@ -1,13 +1,13 @@
 //! Adding, removing, storing and updating the subscriptions of a cache.
 
-use pallas_codec::entry::{RecordKey, WritePosition};
-use pallas_wire::index::IndexCursor;
-use pallas_wire::query::{Page, QueryResult, Record, RecordUpdate, Selection};
+use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_wire::query::{QueryResult, Selection};
 use pallas_wire::record::{INDEX_COLLECTION, is_reserved_collection, validate_collection};
 use pallas_wire::time::Instant;
 
+use super::format::load_progress_row;
 use super::subscription::{Phase, Progress};
-use super::{Cache, CachedState, Selector, Slot, Snapshot, Subscription, store_with_eviction};
+use super::{Cache, CacheEntry, Selector, Slot, Snapshot, Subscription, create_id_row};
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
 use crate::{ClientError, SubscriptionStatus};
@@ -17,13 +17,16 @@ const MAX_NAME_BYTES: usize = 128;
 const MAX_SELECTION_BYTES: usize = 2048;
 
 impl Cache {
+    /// A subscription is complete only once the device also has the index definitions that its queries need.
     pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {
+        let definitions =
+            self.find_slot(INDEX_COLLECTION).and_then(|slot| self.subscriptions[&slot].get_complete_state());
         let subscriptions = self.subscriptions.values().filter(|subscription| subscription.name != INDEX_COLLECTION);
         subscriptions
             .map(|subscription| SubscriptionStatus {
                 name: subscription.name.clone(),
                 selection: subscription.selection.clone(),
-                position: subscription.get_complete_state().map(|(_, snapshot)| snapshot.position),
+                position: definitions.and(subscription.get_complete_state()).map(|(_, snapshot)| snapshot.position),
                 error: subscription.error.clone(),
             })
             .collect()
@@ -59,6 +62,24 @@ impl Cache {
             .any(|(selector, snapshot)| selector.index().is_some() && snapshot.position < position)
     }
 
+    /// Returns the newest snapshot at which a subscription holds all records of `selector`.
+    pub fn find_covering_snapshot(&self, selector: &Selector) -> Option<Snapshot> {
+        let states = self.subscriptions.values().filter_map(Subscription::get_complete_state);
+        let snapshots = states.filter(|(own, _)| own.covers_selector(selector)).map(|(_, snapshot)| snapshot);
+        snapshots.max_by_key(|snapshot| snapshot.position)
+    }
+
+    /// Returns whether a subscription may select the record of `entry` after it.
+    pub fn may_hold_after(&self, LogEntry { key, operation, value, .. }: &LogEntry) -> bool {
+        let mut selectors =
+            self.subscriptions.values().filter_map(|subscription| Some(&subscription.progress.as_ref()?.selector));
+        selectors.any(|selector| selector.covers_key(key) || selector.may_select_after(key, *operation, value))
+    }
+
+    pub fn get_subscription_mut(&mut self, slot: Slot) -> &mut Subscription {
+        self.subscriptions.get_mut(&slot).expect("callers take `slot` from `subscriptions`")
+    }
+
     pub fn find_slot(&self, name: &str) -> Option<Slot> {
         self.subscriptions.iter().find(|(_, subscription)| subscription.name == name).map(|(&slot, _)| slot)
     }
@@ -82,66 +103,33 @@ impl Cache {
         Ok(())
     }
 
-    /// Stores the answer to [`Subscription::create_query`].
-    pub fn apply_page(
-        &mut self,
-        now: Instant,
-        storage: &mut dyn Storage,
-        slot: Slot,
-        result: QueryResult,
-        snapshot: Snapshot,
-    ) -> Result<(), StorageError> {
+    /// Moves the subscription past the answer to its [`Subscription::create_query`]. The caller then stores the
+    /// answer's records, and calls [`Self::store_progress`].
+    pub fn advance_subscription(&mut self, now: Instant, slot: Slot, result: &QueryResult, snapshot: Snapshot) {
         let subscription = self.get_subscription_mut(slot);
-        let Some(progress) = &mut subscription.progress else { return Ok(()) };
-        let updates = advance_phase(&mut progress.phase, result, snapshot);
-        let collection = progress.selector.collection().to_owned();
-        let has_index = progress.selector.index().is_some();
+        let Some(progress) = &mut subscription.progress else { return };
+        let item_count = advance_phase(&mut progress.phase, result, snapshot);
         subscription.error = None;
         if subscription.get_complete_state().is_some_and(|(_, complete)| complete == snapshot) {
-            subscription.schedule_poll(now, !updates.is_empty());
+            subscription.schedule_poll(now, item_count > 0);
         }
-        let has_updates = !updates.is_empty();
-        let create_key = |id| RecordKey { collection: collection.clone(), id };
-        for update in updates {
-            match update {
-                RecordUpdate::Selected(record) => {
-                    self.store_state(storage, &create_key(record.id.clone()), Some(record).into(), snapshot, false)?
-                }
-                RecordUpdate::Removed { id } if has_index => {
-                    self.deselect_record(storage, slot, &create_key(id), snapshot)?
-                }
-                RecordUpdate::Removed { id } => {
-                    self.store_state(storage, &create_key(id), CachedState::Missing, snapshot, false)?
-                }
-            }
-        }
-        self.store_progress(storage, slot, has_updates)
-    }
-
-    /// A record that leaves an index selection may still exist. Its state is unknown, unless another subscription holds it.
-    fn deselect_record(
-        &mut self,
-        storage: &mut dyn Storage,
-        slot: Slot,
-        key: &RecordKey,
-        snapshot: Snapshot,
-    ) -> Result<(), StorageError> {
-        self.update_entry(storage, key, |entry| {
-            if entry.snapshot.position < snapshot.position {
-                entry.subscription_mask &= !slot.mask();
-                if entry.subscription_mask == 0 {
-                    (entry.state, entry.snapshot) = (CachedState::Unknown, snapshot);
-                }
-            }
-        })
     }
 
     /// A poll that finds nothing writes nothing: resuming from the older position gives the same records.
-    fn store_progress(&mut self, storage: &mut dyn Storage, slot: Slot, has_updates: bool) -> Result<(), StorageError> {
-        let Some(progress) = &self.subscriptions[&slot].progress else { return Ok(()) };
-        let stored = load_row::<Progress>(storage, Table::Subscribed, &[slot.0])?;
+    pub fn store_progress(
+        &mut self,
+        storage: &mut dyn Storage,
+        slot: Slot,
+        has_updates: bool,
+    ) -> Result<(), StorageError> {
+        // The rest of a page that did not fit may have evicted entries, which is no new space.
+        if let Some(bytes) = &mut self.get_subscription_mut(slot).insufficient_bytes {
+            *bytes = storage.available_bytes(Table::Subscribed).max(*bytes);
+        }
+        let Some(progress) = self.subscriptions[&slot].progress.clone() else { return Ok(()) };
+        let stored = load_progress_row(storage, &[slot.0])?;
         let is_current = !has_updates && stored.is_some_and(|stored| matches!(stored.phase, Phase::Following { .. }));
-        if is_current || store_with_eviction(storage, Table::Subscribed, &[slot.0], progress)? {
+        if is_current || self.store_with_eviction(storage, Table::Subscribed, &[slot.0], &progress)? {
             return Ok(());
         }
         self.abandon_subscriptions(storage, slot.mask())
@@ -154,7 +142,13 @@ impl Cache {
         let mut is_intact = !selections.is_empty();
         for (slot, name, selection) in selections.into_iter().filter(|(slot, ..)| slot.0 < Slot::COUNT) {
             let mut subscription = Subscription::new(name, selection);
-            subscription.progress = load_row(storage, Table::Subscribed, &[slot.0])?;
+            subscription.progress = load_progress_row(storage, &[slot.0])?;
+            // The stored terms may come from another release, which folded text differently.
+            if let Some(Progress { selector, .. }) = &mut subscription.progress
+                && let Ok(current) = Selector::new(subscription.selection.clone(), selector.index().cloned())
+            {
+                *selector = current;
+            }
             is_intact &= subscription.progress.is_some() || storage.get(Table::Subscribed, &[slot.0]) == Ok(None);
             self.subscriptions.insert(slot, subscription);
         }
@@ -201,35 +195,33 @@ impl Cache {
     fn release_entries(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
         self.get_subscription_mut(slot).reset_progress();
         storage.delete(Table::Subscribed, &[slot.0])?;
-        self.visit_subscribed_entries(storage, slot, |cache, storage, mut entry| {
-            entry.subscription_mask &= !slot.mask();
-            cache.store_entry(storage, entry, slot.mask())
+        self.visit_entries(storage, Table::Subscribed, |cache, storage, entry| {
+            let released = CacheEntry { subscription_mask: entry.subscription_mask & !slot.mask(), ..entry.clone() };
+            if slot.is_in_mask(entry.subscription_mask) { cache.store_entry(storage, &entry, released) } else { Ok(()) }
         })
     }
 }
 
-/// Moves `phase` past the page in `result`, and returns the page's records.
-fn advance_phase(phase: &mut Phase, result: QueryResult, page_snapshot: Snapshot) -> Vec<RecordUpdate> {
-    let page: Page<Record, IndexCursor> = match (result, &mut *phase) {
-        (QueryResult::Updates(page), Phase::Following { snapshot, after }) => {
+/// Moves `phase` past the page in `result`, and returns the number of its items.
+fn advance_phase(phase: &mut Phase, result: &QueryResult, page_snapshot: Snapshot) -> usize {
+    let (item_count, next) = match (result, &mut *phase) {
+        (QueryResult::Updates(page, _), Phase::Following { snapshot, after }) => {
             *after = page.next.unwrap_or(page_snapshot.position);
             if page.next.is_none() {
                 *snapshot = page_snapshot;
             }
-            return page.items;
+            return page.items.len();
         }
-        (QueryResult::Records(Page { items, next }), _) => {
-            Page { items, next: next.map(|id| IndexCursor { id, ..IndexCursor::default() }) }
-        }
-        (QueryResult::Matches(page, _), _) => page,
-        _ => return Vec::new(),
+        (QueryResult::Records(page), _) => (page.items.len(), page.next.clone().map(create_id_row)),
+        (QueryResult::Matches(page, _), _) => (page.items.len(), page.next.clone()),
+        _ => return 0,
     };
     let first_page = if let Phase::Loading { first_page, .. } = *phase { first_page } else { page_snapshot };
-    *phase = match page.next {
+    *phase = match next {
         Some(after) => Phase::Loading { first_page, after },
         None => Phase::Following { snapshot: first_page, after: first_page.position },
     };
-    page.items.into_iter().map(RecordUpdate::Selected).collect()
+    item_count
 }
 
 fn validate_subscription(name: &str, selection: Option<&Selection>) -> Result<(), ClientError> {

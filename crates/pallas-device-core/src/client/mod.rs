@@ -1,43 +1,51 @@
 //! The part of a device that serves its apps.
 
-mod local_reads;
+mod access;
+mod observation;
 mod overlay;
 mod progress;
 mod reads;
+mod reconciliation;
 mod site_space;
 mod subscriber;
+mod view;
 mod writes;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::client_message::{ClientReply, ClientRequest, SiteState};
+use pallas_wire::identity::{Peer, RevocationList};
 use pallas_wire::ids::Epoch;
+use pallas_wire::query::Selection;
 use pallas_wire::time::Instant;
 use rand::Rng;
 
+use self::access::ReadAccess;
 use self::overlay::Overlay;
 use self::progress::UploadProgress;
-use self::reads::SentRead;
+use self::reads::Reads;
 use super::cache::Cache;
 use super::idempotency::IdempotencyKeys;
 use super::outbox::Outbox;
 use super::session::Session;
 use super::upload::Upload;
-use super::{ClientError, DeviceStatus, Event, ReadId};
+use super::{ClientError, DeviceStatus, Event, ReadId, SubscriptionStatus};
 use crate::storage::{Storage, StorageError};
 
-#[derive(Debug, Default)]
-pub(super) struct Client {
+/// Drivers use it through [`crate::Device`]. It is public for the simulator's model of answers.
+#[derive(Debug)]
+pub struct Client {
+    identity: Peer,
+    access: ReadAccess,
     outbox: Outbox,
-    pub cache: Cache,
+    cache: Cache,
     overlay: Overlay,
     idempotency_keys: IdempotencyKeys,
     session: Option<Session>,
     /// No server has been offered a write at or above this outbox index, except in the current session.
     offered_end_index: u64,
-    sent_reads: BTreeMap<ReadId, SentRead>,
-    last_read_id: ReadId,
+    reads: Reads,
     progress: UploadProgress,
     /// The first index of the outbox when the last write was refused for lack of space.
     full_outbox_start: Option<u64>,
@@ -48,15 +56,38 @@ pub(super) struct Client {
 }
 
 impl Client {
-    pub fn load(storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
+    pub fn load(identity: Peer, storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
         let outbox = Outbox::load(storage, rng)?;
+        let mut cache = Cache::load(storage, outbox.is_new, rng)?;
         Ok(Self {
-            cache: Cache::load(storage, outbox.is_new, rng)?,
+            access: ReadAccess::load(storage, &mut cache, &identity)?,
+            identity,
+            cache,
             idempotency_keys: IdempotencyKeys::load(storage)?,
             offered_end_index: outbox.indexes().end,
             outbox,
-            ..Self::default()
+            overlay: Overlay::default(),
+            session: None,
+            progress: UploadProgress::default(),
+            full_outbox_start: None,
+            reads: Reads::default(),
+            watched_position: WritePosition::default(),
+            events: VecDeque::new(),
+            next_deadline: None,
         })
+    }
+
+    pub fn set_subscription(
+        &mut self,
+        storage: &mut dyn Storage,
+        name: &str,
+        selection: Option<Selection>,
+    ) -> Result<(), ClientError> {
+        self.cache.set_subscription(storage, name, selection)
+    }
+
+    pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {
+        self.cache.list_subscriptions()
     }
 
     pub fn get_site_state(&self) -> Option<SiteState> {
@@ -72,7 +103,7 @@ impl Client {
             pending_write_count: pending_indexes.end - pending_indexes.start,
             outbox_write_count: indexes.end - indexes.start,
             unreadable_write_count: self.outbox.unreadable_count,
-            is_revoked: self.session.as_ref().is_some_and(|session| session.is_revoked),
+            is_revoked: self.access.is_revoked(),
             is_outbox_full: self.full_outbox_start == Some(indexes.start),
             is_upload_stalled: self.progress.is_stalled,
             ..DeviceStatus::default()
@@ -84,9 +115,7 @@ impl Client {
         if let Some(session) = self.session.take() {
             self.offered_end_index = self.offered_end_index.max(session.upload.next_index());
         }
-        for sent_read in std::mem::take(&mut self.sent_reads).into_values() {
-            self.fail_read(storage, sent_read.app_read, ClientError::Offline)?;
-        }
+        self.abandon_reads(storage)?;
         for subscription in self.cache.subscriptions.values_mut() {
             (subscription.read_id, subscription.next_poll_time) = Default::default();
         }
@@ -107,10 +136,17 @@ impl Client {
         reply: ClientReply,
     ) -> Result<(), StorageError> {
         let Some(session) = &mut self.session else { return Ok(()) };
+        // A revocation can be lost with its server before it is committed. The next server then serves the device.
+        if !session.is_revoked && matches!(reply, ClientReply::Saved { .. } | ClientReply::Read { result: Ok(_), .. }) {
+            self.access.set_revoked_key(storage, &mut self.cache, None)?;
+        }
         let mut saved_receipts = Vec::new();
         match reply {
             ClientReply::Notice(notice) => session.handle_notice(notice),
-            ClientReply::Revoked => session.is_revoked = true,
+            ClientReply::Revoked => {
+                session.is_revoked = true;
+                return self.record_revocation(storage);
+            }
             ClientReply::Credit { .. } => session.upload.handle_grant(),
             ClientReply::Logged { receipts } => {
                 saved_receipts = session.upload.handle_receipts(storage, &mut self.outbox, receipts)?;
@@ -132,6 +168,20 @@ impl Client {
         Ok(())
     }
 
+    /// Takes note if the register's `revocations` name this device.
+    pub fn check_revocations(
+        &mut self,
+        storage: &mut dyn Storage,
+        revocations: &RevocationList,
+    ) -> Result<(), StorageError> {
+        if revocations.is_revoked(&self.identity) { self.record_revocation(storage) } else { Ok(()) }
+    }
+
+    fn record_revocation(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        self.overlay = Overlay::default();
+        self.access.set_revoked_key(storage, &mut self.cache, Some(self.identity.key))
+    }
+
     /// Returns the requests for the current session's server.
     pub fn collect_requests(
         &mut self,
@@ -147,6 +197,9 @@ impl Client {
         self.next_deadline =
             [read_deadline, stall_deadline, release_deadline, poll_deadline].into_iter().flatten().min();
 
+        self.cache.evictions.store_needed(storage, |key, snapshot| {
+            self.outbox.keys.find_by_key(key, 0).next().is_some_and(|index| index < snapshot.outbox_end_index)
+        })?;
         let is_watching = self.watched_position > self.get_saved_position() || self.has_current_subscription();
         let Some(session) = &mut self.session else { return Ok(Vec::new()) };
         if session.is_serving() {

@@ -1,10 +1,12 @@
 //! Keeps the subscriptions current while the device has a server.
 
 use pallas_wire::client_message::SiteState;
+use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::time::Instant;
 
 use super::Client;
-use super::reads::Answer;
+use super::observation::Observation;
+use super::reads::Purpose;
 use crate::cache::Slot;
 use crate::storage::{Storage, StorageError, Table};
 use crate::{ClientError, ReadId};
@@ -46,7 +48,7 @@ impl Client {
         match ClientError::split_storage_error(self.resolve_selection(storage, selection, false))? {
             Ok((selector, index_version)) => {
                 self.cache.set_selector(storage, slot, selector, index_version)?;
-                let read_id = self.send_read(self.cache.subscriptions[&slot].create_query(), None);
+                let read_id = self.send_read(self.cache.subscriptions[&slot].create_query(), Purpose::Subscription);
                 self.cache.get_subscription_mut(slot).read_id = Some(read_id);
             }
             Err(error) => self.cache.get_subscription_mut(slot).record_failure(now, error),
@@ -59,19 +61,57 @@ impl Client {
         now: Instant,
         storage: &mut dyn Storage,
         read_id: ReadId,
-        answer: Result<Answer, ClientError>,
+        query: &Query,
+        answer: Result<Option<Observation>, ClientError>,
     ) -> Result<(), StorageError> {
+        let is_fetch = matches!(query, Query::Get { .. });
+        if let (true, Ok(Some(observation))) = (is_fetch, &answer) {
+            self.store_states(storage, observation)?;
+        }
         let mut subscriptions = self.cache.subscriptions.iter_mut();
         let Some((&slot, subscription)) = subscriptions.find(|(_, subscription)| subscription.read_id == Some(read_id))
         else {
             return Ok(());
         };
         subscription.read_id = None;
-        match answer {
-            Err(error) => subscription.record_failure(now, error),
-            Ok(answer) if !self.can_overlay(&answer) => {}
-            Ok(answer) => self.cache.apply_page(now, storage, slot, answer.result, answer.snapshot)?,
+        let observation = answer.unwrap_or_else(|error| {
+            subscription.record_failure(now, error);
+            None
+        });
+        let Some(observation) = observation.filter(|_| !is_fetch) else { return Ok(()) };
+        if let QueryResult::Matches(_, index) | QueryResult::Updates(_, Some(index)) = &observation.result
+            && subscription.progress.as_ref().is_some_and(|progress| progress.selector.index() != Some(index))
+        {
+            // The subscription starts anew once the device has the new definition.
+            subscription.schedule_poll(now, false);
+            return Ok(());
         }
-        Ok(())
+        self.store_subscription_page(now, storage, slot, query, &observation)
+    }
+
+    fn store_subscription_page(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+        slot: Slot,
+        query: &Query,
+        observation: &Observation,
+    ) -> Result<(), StorageError> {
+        // The page is requested again once the copies that it outdates are fetched. A subscription updates its own.
+        let mut last_fetch_id = None;
+        let mut free_count = self.reads.count_free_fetches(0);
+        for key in self.reconcile_cache(storage, query, observation)?.outdated {
+            if free_count > 0 && self.cache.load_entry(storage, &key)?.subscription_mask == 0 {
+                last_fetch_id = Some(self.send_read(Query::Get { key }, Purpose::Subscription));
+                free_count -= 1;
+            }
+        }
+        if last_fetch_id.is_some() {
+            self.cache.get_subscription_mut(slot).read_id = last_fetch_id;
+            return Ok(());
+        }
+        self.cache.advance_subscription(now, slot, &observation.result, observation.snapshot);
+        self.store_states(storage, observation)?;
+        self.cache.store_progress(storage, slot, !observation.entries.is_empty())
     }
 }

@@ -1,19 +1,25 @@
 //! A write's way into and out of the outbox.
 
-use pallas_codec::entry::{Operation, WriteId};
+use std::collections::BTreeSet;
+
+use pallas_codec::entry::{Operation, WriteId, WritePosition};
 use pallas_wire::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page};
-use pallas_wire::record::validate_change;
+use pallas_wire::record::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, validate_change};
 use pallas_wire::simulation::Mutation;
 use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt};
 
 use super::Client;
-use crate::cache::split_write;
+use super::overlay::read_record_writes;
+use crate::cache::{RecordWrite, split_write};
 use crate::idempotency::RequestDigests;
 use crate::storage::{Storage, StorageError};
 use crate::{ClientError, WriteFilter, WriteRequest, WriteState, WriteSummary};
 
 /// One transaction stops releasing writes at this many changes, so that a backlog never delays a vote for long.
 const MAX_RELEASED_CHANGES: u64 = 256;
+
+/// Rewriting this many bytes of a cached record counts as one more change.
+const RELEASED_BYTES_PER_CHANGE: u64 = 16 << 10;
 
 impl Client {
     pub fn submit_write(&mut self, storage: &mut dyn Storage, request: WriteRequest) -> Result<WriteId, ClientError> {
@@ -25,11 +31,7 @@ impl Client {
         {
             return Ok(write_id);
         }
-        for change in &mut changes {
-            if change.operation == Operation::Put && change.if_version.is_none() && change.read_version.is_none() {
-                change.read_version = self.cache.load_entry(storage, &change.key)?.read_version;
-            }
-        }
+        self.fill_read_versions(storage, &mut changes)?;
         let write = self.outbox.create_write(time_ms, changes);
         self.check_large_write(&write)?;
         let is_stored = self.outbox.append_write(storage, &write, |storage| {
@@ -37,6 +39,39 @@ impl Client {
         })?;
         self.full_outbox_start = (!is_stored).then(|| self.outbox.indexes().start);
         if is_stored { Ok(write.id) } else { Err(ClientError::StorageFull) }
+    }
+
+    /// Tells the server what the app has seen of each record, which decides whether a change is a conflict.
+    fn fill_read_versions(&mut self, storage: &mut dyn Storage, changes: &mut [Change]) -> Result<(), StorageError> {
+        let first_pending_index = self.outbox.pending_indexes().start;
+        let mut unread_changes = Vec::new();
+        for change in changes {
+            let can_overwrite = change.operation != Operation::Increment
+                && !matches!(&*change.key.collection, CHUNK_COLLECTION | RESOLVED_CONFLICT_COLLECTION);
+            if let Some(expected) = change.if_version {
+                // The app cannot name the version of a write that is pending, or was overlaid when it read the record.
+                let is_creation = expected.0 == 0 && change.operation == Operation::Put;
+                let follows_own_writes =
+                    self.outbox.keys.find_by_key(&change.key, first_pending_index).next().is_some()
+                        || (!is_creation
+                            && self.cache.load_entry(storage, &change.key)?.marks.overlaid_version >= Some(expected));
+                change.read_version = follows_own_writes.then_some(expected);
+            } else if change.read_version.is_none() && can_overwrite {
+                change.read_version = Some(self.cache.load_entry(storage, &change.key)?.marks.version);
+                unread_changes.extend((change.read_version == Some(WritePosition(0))).then_some(change));
+            }
+        }
+        // An app that put a record has seen that version, although the cache learns of it only at its release.
+        let first_indexes =
+            unread_changes.iter().filter_map(|change| self.outbox.keys.find_by_key(&change.key, 0).next());
+        let saved_indexes = BTreeSet::from_iter(first_indexes.filter(|&index| index < first_pending_index));
+        let own_writes = read_record_writes(storage, &self.outbox, saved_indexes, |_| true)?;
+        for change in unread_changes {
+            let put_position =
+                own_writes.get(&change.key).into_iter().flatten().find_map(RecordWrite::find_replacement_position);
+            change.read_version = put_position.or(change.read_version);
+        }
+        Ok(())
     }
 
     pub fn find_write(&self, storage: &dyn Storage, write_id: WriteId) -> Result<Option<WriteState>, StorageError> {
@@ -96,7 +131,15 @@ impl Client {
             }
             let write = self.outbox.read_write(storage, index)?;
             for (key, record_write) in split_write(index, &write, Some(receipt)) {
-                self.cache.update_entry(storage, key, |entry| entry.overlay_write(&record_write))?;
+                if self.access.check(|access| access.can_read_key(&key)).is_err() {
+                    continue;
+                }
+                let entry = self.cache.update_entry(storage, &key, |entry| {
+                    entry.marks.version =
+                        entry.marks.version.max(record_write.find_replacement_position().unwrap_or_default());
+                    entry.overlay_writes(&[record_write]);
+                })?;
+                change_count += entry.state.value().map_or(0, |value| value.len() as u64 / RELEASED_BYTES_PER_CHANGE);
             }
             self.outbox.release_write(storage, &write)?;
             change_count += write.position_count();

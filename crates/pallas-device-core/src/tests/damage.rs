@@ -5,7 +5,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde_json::json;
 
-use super::fixture::{Fixture, create_change};
+use super::fixture::{Fixture, create_change, create_identity};
 use super::subscriptions::{list_records, subscribe_to_prefix};
 use crate::client::Client;
 use crate::storage::Table;
@@ -73,10 +73,13 @@ fn mutated_rows_cause_no_panic() {
             }
         }
         *value = bytes.into();
-        let Ok(client) = Client::load(&mut fixture.storage, &mut fixture.rng) else { continue };
+        let Ok(client) = Client::load(create_identity(), &mut fixture.storage, &mut fixture.rng) else { continue };
         fixture.client = client;
         fixture.client.list_writes(&fixture.storage, WriteFilter::Pending, None, 100).ok();
-        if fixture.storage.entries.values().all(|value| value.first().is_none_or(|&version| version <= 1)) {
+        let is_too_new = |(key, value): (_, &bytes::Bytes)| {
+            intact_storage.entries.get(key).is_some_and(|intact| value.first() > intact.first())
+        };
+        if !fixture.storage.entries.iter().any(is_too_new) {
             fixture.submit_write("1", Put, json!({"n": 1}));
             fixture.read_record("1").ok();
             list_records(&mut fixture, "0").ok();

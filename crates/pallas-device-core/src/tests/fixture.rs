@@ -1,13 +1,14 @@
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::time::Duration;
 
-use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
+use pallas_codec::signing::SigningKey;
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRequest, SiteNotice, SiteState};
+use pallas_wire::execution::answer_from_log;
+use pallas_wire::identity::{Peer, Role};
 use pallas_wire::ids::Epoch;
-use pallas_wire::query::{Page, Query, QueryAnswer, QueryResult, Record, RecordUpdate, Selection};
-use pallas_wire::record::{KeyState, evaluate_write};
+use pallas_wire::query::Query;
+use pallas_wire::record::append_writes;
 use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, Change, Receipt, Write};
 use rand::SeedableRng;
@@ -45,7 +46,6 @@ pub fn convert_to_json(output: ReadOutput) -> Value {
 #[derive(Default)]
 pub struct Server {
     pub log: Vec<LogEntry>,
-    records: BTreeMap<RecordKey, KeyState>,
     receipts: BTreeMap<WriteId, Receipt>,
 }
 
@@ -81,13 +81,7 @@ impl Server {
                 }
             }
             ClientRequest::Read(ReadRequest { read_id, query, producers, .. }) => {
-                let included_writes =
-                    producers.iter().filter_map(|producer| self.receipts.keys().rfind(|id| id.producer == *producer));
-                let answer = QueryAnswer {
-                    position: self.get_position(),
-                    included_writes: included_writes.copied().collect(),
-                    result: Ok(self.run_query(query)),
-                };
+                let answer = answer_from_log(&self.log, &query, &producers, &Default::default());
                 ClientReply::Read { read_id, result: Ok(ReadAnswer { answer, is_confirmed: true }) }
             }
             _ => return None,
@@ -98,49 +92,13 @@ impl Server {
         if let Some(&receipt) = self.receipts.get(&write.id) {
             return receipt;
         }
-        let (admitted, position) = (
-            AdmittedWrite { write, device: device.into(), is_refused: false },
-            WritePosition(self.get_position().0 + 1),
-        );
-        let Ok(evaluated) = evaluate_write(&admitted, position, |key| {
-            Ok::<_, Infallible>(self.records.get(key).cloned().unwrap_or_default())
-        });
-        self.log.extend(evaluated.entries);
-        self.records.extend(evaluated.states);
-        *self.receipts.entry(admitted.write.id).or_insert(evaluated.receipt)
+        let receipt = append_writes(&mut self.log, &[AdmittedWrite::new(write, device.into())])[0];
+        *self.receipts.entry(receipt.write_id).or_insert(receipt)
     }
+}
 
-    fn run_query(&self, query: Query) -> QueryResult {
-        let read_record = |key: &RecordKey| {
-            self.records.get(key)?.to_record().map(|state| Record {
-                id: key.id.clone(),
-                value: state.value,
-                version: state.version,
-            })
-        };
-        match query {
-            Query::Get { key } => QueryResult::Record(read_record(&key)),
-            Query::List { collection, prefix, after, limit, .. } => {
-                let keys = self.records.keys().filter(|key| {
-                    key.collection == collection && key.id.starts_with(&prefix) && Some(&key.id) > after.as_ref()
-                });
-                let items = keys.filter_map(read_record).take(limit as usize).collect_vec();
-                QueryResult::Records(Page {
-                    next: items.get(limit as usize - 1).map(|record| record.id.clone()),
-                    items,
-                })
-            }
-            Query::Updates { selection: Selection::Prefix { collection, prefix }, after, .. } => {
-                let keys = self.log[after.0 as usize..].iter().map(|entry| &entry.key);
-                let keys = keys.filter(|key| key.collection == collection && key.id.starts_with(&prefix));
-                let items = keys.map(|key| {
-                    read_record(key).map_or(RecordUpdate::Removed { id: key.id.clone() }, RecordUpdate::Selected)
-                });
-                QueryResult::Updates(Page { items: items.collect(), next: None })
-            }
-            other => panic!("unexpected query {other:?}"),
-        }
-    }
+pub fn create_identity() -> Peer {
+    Peer::new(SigningKey::from_seed(&[1; 32]).public_key(), "own", Role::Device)
 }
 
 pub struct Fixture {
@@ -165,7 +123,7 @@ impl Fixture {
             credit_bytes: CREDIT_BYTES,
         };
         Self {
-            client: Client::load(&mut storage, &mut rng).unwrap(),
+            client: Client::load(create_identity(), &mut storage, &mut rng).unwrap(),
             storage,
             server: Server::default(),
             now: Instant::default(),
@@ -181,7 +139,7 @@ impl Fixture {
     }
 
     pub fn restart(&mut self) {
-        self.client = Client::load(&mut self.storage, &mut self.rng).unwrap();
+        self.client = Client::load(create_identity(), &mut self.storage, &mut self.rng).unwrap();
     }
 
     pub fn connect(&mut self) {

@@ -13,7 +13,7 @@ use crate::storage::{Storage, Table};
 
 pub fn subscribe_to_prefix(fixture: &mut Fixture, prefix: &str) {
     let selection = Selection::Prefix { collection: COLLECTION.into(), prefix: prefix.into() };
-    fixture.client.cache.set_subscription(&mut fixture.storage, "ward", Some(selection)).unwrap();
+    fixture.client.set_subscription(&mut fixture.storage, "ward", Some(selection)).unwrap();
 }
 
 pub fn list_records(fixture: &mut Fixture, prefix: &str) -> Result<Value, ClientError> {
@@ -22,6 +22,7 @@ pub fn list_records(fixture: &mut Fixture, prefix: &str) -> Result<Value, Client
         prefix: prefix.into(),
         after: None,
         limit: 10_000,
+        order: Default::default(),
         as_of: None,
     })
 }
@@ -56,8 +57,13 @@ fn an_offline_index_query_sees_pending_writes() {
     fixture.restart();
     fixture.submit_write("Ana", Patch, json!({"name": "Zoe"}));
     fixture.submit_write("Bo", Patch, json!({"name": "ANDY"}));
-    let query =
-        Query::Index { name: "names".into(), condition: IndexCondition::Prefix("an".into()), after: None, limit: 9 };
+    let query = Query::Index {
+        name: "names".into(),
+        condition: IndexCondition::Prefix("an".into()),
+        after: None,
+        limit: 9,
+        order: Default::default(),
+    };
     assert_eq!(fixture.run_query(query), Ok(json!([["Bo", {"name": "ANDY"}], ["Ángel", {"name": "Ángel"}]])));
 }
 
@@ -144,14 +150,14 @@ fn a_subscription_that_outgrows_the_cap_answers_nothing_until_space_returns() {
     });
     fixture.send_notice();
     fixture.exchange_messages();
-    assert_eq!(fixture.client.cache.list_subscriptions()[0].error, Some(ClientError::StorageFull));
+    assert_eq!(fixture.client.list_subscriptions()[0].error, Some(ClientError::StorageFull));
     fixture.restart();
     assert_eq!(list_records(&mut fixture, ""), Err(ClientError::Offline));
 
     fixture.connect();
     fixture.exchange_messages();
-    assert_eq!(fixture.client.cache.list_subscriptions()[0].error, Some(ClientError::StorageFull));
+    assert_eq!(fixture.client.list_subscriptions()[0].error, Some(ClientError::StorageFull));
     fixture.storage.capacity_bytes = None;
     fixture.exchange_messages();
-    assert_eq!(fixture.client.cache.list_subscriptions()[0].position, Some(fixture.server.get_position()));
+    assert_eq!(fixture.client.list_subscriptions()[0].position, Some(fixture.server.get_position()));
 }

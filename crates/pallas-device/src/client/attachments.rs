@@ -201,9 +201,8 @@ impl Device {
         key: &AttachmentKey,
         consistency: Consistency,
     ) -> Result<Answer<Option<Attachment>>, ClientError> {
-        let Answer { value, source, position } =
-            self.get(ATTACHMENT_COLLECTION, &key.create_descriptor_key()?.id, consistency).await?;
-        Ok(Answer { value: value.map(Attachment::parse).transpose()?, source, position })
+        let answer = self.get(ATTACHMENT_COLLECTION, &key.create_descriptor_key()?.id, consistency).await?;
+        answer.try_map(|record| record.map(Attachment::parse).transpose())
     }
 
     /// Lists the descriptors of a record's attachments, in the order of their names.
@@ -213,10 +212,10 @@ impl Device {
         id: &str,
         options: ListOptions,
     ) -> Result<Answer<Page<Attachment, String>>, ClientError> {
-        let Answer { value, source, position } =
-            self.list(ATTACHMENT_COLLECTION, &create_descriptor_prefix(collection, id)?, options).await?;
-        let items = value.items.into_iter().map(Attachment::parse).collect::<Result<_, _>>()?;
-        Ok(Answer { value: Page { items, next: value.next }, source, position })
+        let answer = self.list(ATTACHMENT_COLLECTION, &create_descriptor_prefix(collection, id)?, options).await?;
+        answer.try_map(|Page { items, next }| {
+            Ok(Page { items: items.into_iter().map(Attachment::parse).collect::<Result<_, _>>()?, next })
+        })
     }
 
     /// Returns the bytes from `offset` to the end of their chunk, or none at the end of the attachment.

@@ -2,8 +2,8 @@
 
 use pallas_codec::entry::{Operation, WriteId};
 use pallas_device_core::{ClientError, SubscriptionStatus};
-use pallas_wire::index::{IndexCondition, IndexDefinition};
-use pallas_wire::query::{Query, Selection};
+use pallas_wire::index::{IndexCondition, IndexCursor, IndexDefinition};
+use pallas_wire::query::{Query, QueryError, Selection};
 use pallas_wire::record::INDEX_COLLECTION;
 use pallas_wire::write::Change;
 
@@ -32,8 +32,12 @@ impl Device {
         condition: IndexCondition,
         options: ListOptions,
     ) -> Result<Answer<RecordPage>, ClientError> {
-        let after = options.after.as_deref().map(str::parse).transpose()?;
-        self.read_records(Query::Index { name: name.into(), condition, after, limit: options.limit }, options).await
+        let after = options.after.as_deref().map(str::parse::<IndexCursor>).transpose().map_err(QueryError::from)?;
+        self.read_records(
+            Query::Index { name: name.into(), condition, after, limit: options.limit, order: options.order },
+            options,
+        )
+        .await
     }
 
     /// Keeps the records of `selection` on the device, across restarts and rebuilds. Repeating a call changes nothing.

@@ -19,7 +19,7 @@ pub use self::attachments::{
 };
 pub use self::feeds::ChangeFeed;
 pub use self::findings::list_figures;
-pub use self::reads::{Answer, EntryPage, ListOptions, RecordPage};
+pub use self::reads::{Answer, ConflictPage, EntryPage, ListOptions, RecordPage};
 use crate::runtime::{Command, Engine, HostEvent, NetworkMonitor, Responder, start_driver};
 use crate::{DeviceOptions, OpenError, PowerNeeds, Status};
 

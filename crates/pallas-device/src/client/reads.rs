@@ -1,15 +1,16 @@
 //! Reads of records, lists and log entries.
 
 use pallas_codec::entry::{LogEntry, WritePosition};
-use pallas_device_core::{ClientError, Consistency, Read, ReadOutput, ReadValue, RecordView, Source};
-use pallas_wire::query::{ChangeFilter, Page, Query, QueryError};
-use pallas_wire::record::{validate_collection, validate_key};
+use pallas_device_core::{ClientError, Consistency, PartialPages, Read, ReadOutput, ReadValue, RecordView, Source};
+use pallas_wire::query::{ChangeFilter, Conflict, Page, Query, QueryError, SortOrder};
+use pallas_wire::record::{ATTACHMENT_COLLECTION, validate_collection, validate_key};
 
 use super::{Device, STORAGE_TIMEOUT, create_key};
 use crate::runtime::Command;
 
 /// A page may be short or empty and still have a `next`.
 pub type RecordPage = Page<RecordView, String>;
+pub type ConflictPage = Page<Conflict, WritePosition>;
 pub type EntryPage = Page<LogEntry, WritePosition>;
 
 /// The result of a read, and where it came from.
@@ -19,6 +20,18 @@ pub struct Answer<T> {
     pub source: Source,
     /// `value` includes every write up to this position, so a change feed can start after it.
     pub position: WritePosition,
+    /// False for a page that may lack records, because the device has no copy of them.
+    pub is_complete: bool,
+}
+
+impl<T> Answer<T> {
+    pub(super) fn try_map<U>(
+        self,
+        convert: impl FnOnce(T) -> Result<U, ClientError>,
+    ) -> Result<Answer<U>, ClientError> {
+        let Self { value, source, position, is_complete } = self;
+        Ok(Answer { value: convert(value)?, source, position, is_complete })
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -30,6 +43,9 @@ pub struct ListOptions {
     pub consistency: Consistency,
     /// Searches only the records of this subscription, on the device.
     pub subscription: Option<String>,
+    pub order: SortOrder,
+    /// Without a server or a subscription, lists the records that the device has instead of failing.
+    pub allow_partial: bool,
 }
 
 impl ListOptions {
@@ -38,7 +54,14 @@ impl ListOptions {
 
 impl Default for ListOptions {
     fn default() -> Self {
-        Self { after: None, limit: Self::DEFAULT_LIMIT, consistency: Consistency::default(), subscription: None }
+        Self {
+            after: None,
+            limit: Self::DEFAULT_LIMIT,
+            consistency: Consistency::default(),
+            subscription: None,
+            order: SortOrder::default(),
+            allow_partial: false,
+        }
     }
 }
 
@@ -52,10 +75,10 @@ impl Device {
     ) -> Result<Answer<Option<RecordView>>, ClientError> {
         let key = create_key(collection, id);
         validate_key(&key)?;
-        match self.run_query(Query::Get { key }, consistency).await? {
-            ReadOutput { value: ReadValue::Record(value), source, position } => Ok(Answer { value, source, position }),
+        self.run_query(Query::Get { key }, consistency).await?.try_map(|value| match value {
+            ReadValue::Record(value) => Ok(value),
             _ => Err(report_unexpected_answer()),
-        }
+        })
     }
 
     /// Lists the records whose id starts with `prefix`, in the order of their ids.
@@ -66,9 +89,9 @@ impl Device {
         options: ListOptions,
     ) -> Result<Answer<RecordPage>, ClientError> {
         validate_collection(collection)?;
-        let (after, limit) = (options.after.clone(), options.limit);
+        let (after, limit, order) = (options.after.clone(), options.limit, options.order);
         self.read_records(
-            Query::List { collection: collection.into(), prefix: prefix.into(), after, limit, as_of: None },
+            Query::List { collection: collection.into(), prefix: prefix.into(), after, limit, order, as_of: None },
             options,
         )
         .await
@@ -103,8 +126,13 @@ impl Device {
         filter: ChangeFilter,
         after: WritePosition,
         limit: u32,
-    ) -> Result<Answer<EntryPage>, ClientError> {
-        self.read_entries(Query::Conflicts { filter, after, limit }).await
+    ) -> Result<Answer<ConflictPage>, ClientError> {
+        self.run_query(Query::Conflicts { filter, after, limit }, Consistency::Confirmed).await?.try_map(|value| {
+            match value {
+                ReadValue::Conflicts(value) => Ok(value),
+                _ => Err(report_unexpected_answer()),
+            }
+        })
     }
 
     pub(super) async fn read_records(
@@ -112,28 +140,38 @@ impl Device {
         query: Query,
         options: ListOptions,
     ) -> Result<Answer<RecordPage>, ClientError> {
-        match self
-            .run_read(Read { subscription: options.subscription, ..Read::new(query, options.consistency) })
-            .await?
-        {
-            ReadOutput { value: ReadValue::Records(value), source, position } => Ok(Answer { value, source, position }),
+        let partial_pages = match &query {
+            _ if options.allow_partial => PartialPages::Allowed,
+            // No subscription holds attachments, and those that an app added offline must be listed.
+            Query::List { collection, .. } if collection == ATTACHMENT_COLLECTION => PartialPages::LastResort,
+            _ => PartialPages::Refused,
+        };
+        let read = Read { subscription: options.subscription, partial_pages, ..Read::new(query, options.consistency) };
+        self.run_read(read).await?.try_map(|value| match value {
+            ReadValue::Records(value) => Ok(value),
             _ => Err(report_unexpected_answer()),
-        }
+        })
     }
 
     async fn read_entries(&self, query: Query) -> Result<Answer<EntryPage>, ClientError> {
-        match self.run_query(query, Consistency::Confirmed).await? {
-            ReadOutput { value: ReadValue::Entries(value), source, position } => Ok(Answer { value, source, position }),
+        self.run_query(query, Consistency::Confirmed).await?.try_map(|value| match value {
+            ReadValue::Entries(value) => Ok(value),
             _ => Err(report_unexpected_answer()),
-        }
+        })
     }
 
-    pub(super) async fn run_query(&self, query: Query, consistency: Consistency) -> Result<ReadOutput, ClientError> {
+    pub(super) async fn run_query(
+        &self,
+        query: Query,
+        consistency: Consistency,
+    ) -> Result<Answer<ReadValue>, ClientError> {
         self.run_read(Read::new(query, consistency)).await
     }
 
-    async fn run_read(&self, read: Read) -> Result<ReadOutput, ClientError> {
-        self.send_command(read.timeout + STORAGE_TIMEOUT, |responder| Command::Read(read, responder)).await
+    async fn run_read(&self, read: Read) -> Result<Answer<ReadValue>, ClientError> {
+        let ReadOutput { value, source, position, is_complete } =
+            self.send_command(read.timeout + STORAGE_TIMEOUT, |responder| Command::Read(read, responder)).await?;
+        Ok(Answer { value, source, position, is_complete })
     }
 }
 

@@ -15,6 +15,7 @@ use pallas_device_core::power::PowerPolicy;
 use pallas_device_core::storage::StorageError;
 use pallas_device_core::{ClientError, Input, Read, ReadOutput};
 use pallas_net::DataDirectory;
+use pallas_wire::identity::Peer;
 use pallas_wire::time::Instant;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -116,6 +117,7 @@ struct Driver<'a> {
     network: Network,
     files: Rc<StoreFiles>,
     config: AcceptorConfig,
+    identity: Peer,
     commands: mpsc::Receiver<Command>,
     completions: Vec<Completion>,
     status: Status,
@@ -144,7 +146,7 @@ impl<'a> Driver<'a> {
         let files = StoreFiles::new(directory.path(), options.storage_cap_bytes, options.encryption_key.as_ref())?;
         let credential = &options.credential;
         let config = AcceptorConfig { signing_key: credential.signing_key().clone(), site: credential.site().clone() };
-        let engine = match Engine::load(&files, &config) {
+        let engine = match Engine::load(&files, &config, credential.peer()) {
             // A full disk passes, so the device stays up and retries, as it does at run time.
             Err(StorageError::Full) => Err(StorageError::Full),
             result => Ok(result?),
@@ -159,6 +161,7 @@ impl<'a> Driver<'a> {
             },
             files,
             config,
+            identity: credential.peer().clone(),
             commands,
             completions: Vec::new(),
             status_sender,
@@ -290,7 +293,7 @@ impl<'a> Driver<'a> {
     fn reopen(&mut self) -> Result<(), StorageError> {
         self.retry_time = None;
         if self.engine.is_err() {
-            self.engine = Ok(Engine::load(&self.files, &self.config)?);
+            self.engine = Ok(Engine::load(&self.files, &self.config, &self.identity)?);
             tracing::info!("the store works again");
             self.handle_input(Input::PowerChanged { is_charging: self.status.is_charging })?;
         }

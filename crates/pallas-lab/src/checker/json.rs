@@ -98,8 +98,8 @@ pub fn apply_merge_patch(target: &str, patch: &str) -> String {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum IncrementError {
-    NotAnInteger,
-    /// An operand or the sum exceeds 64 bits, where the model accepts any outcome.
+    NotANumber,
+    /// An operand has an exponent, or its digits or those of the sum exceed 64 bits. The model accepts any outcome.
     OutOfRange,
 }
 
@@ -108,17 +108,26 @@ pub fn apply_increment(target: &str, deltas: &str) -> Result<String, IncrementEr
     let mut members = parse_members(target);
     for (name, delta) in parse_members(deltas) {
         let member = members.entry(name).or_insert(Cow::Borrowed("0"));
-        let sum = parse_integer(member)?.checked_add(parse_integer(&delta)?).ok_or(IncrementError::OutOfRange)?;
-        *member = Cow::Owned(sum.to_string());
+        *member = Cow::Owned(add_decimals(member, &delta)?);
     }
     Ok(format_members(members))
 }
 
-fn parse_integer(json_text: &str) -> Result<i64, IncrementError> {
-    if !json_text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-') {
-        return Err(IncrementError::NotAnInteger);
+/// The sum has as many decimal places as the longer operand.
+fn add_decimals(left: &str, right: &str) -> Result<String, IncrementError> {
+    if ![left, right].iter().all(|text| text.starts_with(|first: char| first.is_ascii_digit() || first == '-')) {
+        return Err(IncrementError::NotANumber);
     }
-    json_text.parse().map_err(|_| IncrementError::OutOfRange)
+    let [left, right] = [left, right].map(|text| text.split_once('.').unwrap_or((text, "")));
+    let place_count = left.1.len().max(right.1.len());
+    let parse_units = |(integer, fraction)| format!("{integer}{fraction:0<place_count$}").parse::<i64>().ok();
+    let sum = parse_units(left).zip(parse_units(right)).and_then(|(left, right)| left.checked_add(right));
+    let sum = sum.ok_or(IncrementError::OutOfRange)?;
+    let mut text = format!("{sum:0width$}", width = place_count + 1 + usize::from(sum < 0));
+    if place_count > 0 {
+        text.insert(text.len() - place_count, '.');
+    }
+    Ok(text)
 }
 
 #[cfg(test)]
@@ -147,10 +156,11 @@ mod tests {
     }
 
     #[test]
-    fn increment_requires_integers() {
+    fn increment_requires_numbers() {
+        assert_eq!(apply_increment(r#"{"n":0.50}"#, r#"{"n":-1}"#).unwrap(), r#"{"n":-0.50}"#);
         assert_eq!(apply_increment(r#"{"n":5,"s":"x"}"#, r#"{"m":2,"n":-7}"#).unwrap(), r#"{"n":-2,"s":"x","m":2}"#);
-        for target in [r#"{"n":"5"}"#, r#"{"n":1.5}"#, r#"{"n":null}"#] {
-            assert_eq!(apply_increment(target, r#"{"n":1}"#), Err(IncrementError::NotAnInteger));
+        for target in [r#"{"n":"5"}"#, r#"{"n":[1]}"#, r#"{"n":null}"#] {
+            assert_eq!(apply_increment(target, r#"{"n":1}"#), Err(IncrementError::NotANumber));
         }
         assert_eq!(apply_increment(r#"{"n":9223372036854775807}"#, r#"{"n":1}"#), Err(IncrementError::OutOfRange));
     }

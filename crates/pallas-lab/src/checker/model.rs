@@ -40,7 +40,7 @@ impl Content {
             (Operation::Patch, _) => Prediction::Effective(Self::Unknown),
             (Operation::Increment, Self::Text(text)) => match apply_increment(text, value) {
                 Ok(sum) => Prediction::Effective(Self::Text(sum.into())),
-                Err(IncrementError::NotAnInteger) => Prediction::Conflict,
+                Err(IncrementError::NotANumber) => Prediction::Conflict,
                 Err(IncrementError::OutOfRange) => Prediction::Undecided,
             },
             (Operation::Increment, _) => Prediction::Undecided,

@@ -265,8 +265,8 @@ impl Leadership {
             (StoreEvent::ReceiptsFound { lookup, receipts }, Phase::Serving(service)) => {
                 service.on_receipts_found(context, &self.roster, lookup, receipts);
             }
-            (StoreEvent::Answered { connection, read_id, result }, Phase::Serving(service)) => {
-                service.reads.finish_read(context, &self.roster, connection, read_id, result);
+            (StoreEvent::Answered { connection, read_id, answer }, Phase::Serving(service)) => {
+                service.reads.on_answered(context, &self.roster, connection, read_id, answer);
             }
             _ => {}
         }

@@ -97,6 +97,11 @@ impl Server {
         self.forward_archive_effects();
     }
 
+    /// Reports whether the link has more bytes queued than it sends promptly. Large answers are then refused.
+    pub fn set_link_saturated(&mut self, is_saturated: bool) {
+        self.context.is_link_saturated = is_saturated;
+    }
+
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.context.effects.pop_front()
     }

@@ -6,9 +6,11 @@ use bytes::Bytes;
 use pallas_codec::entry::WriteId;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
+use pallas_wire::record::validate_key;
 use pallas_wire::simulation::{Mutation, RareState};
-use pallas_wire::write::{AdmittedWrite, Receipt, Write};
+use pallas_wire::write::{AdmittedWrite, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
 
+use super::authorization::authorize_write;
 use super::credit::{BackloggedDevices, Grants};
 use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
 use super::producer_table::ProducerTable;
@@ -22,9 +24,9 @@ const MAX_BATCH_BYTES: usize = 64 << 10;
 /// After this many batches without another write, the chunks of a large write no longer wait for paced rounds.
 const MIN_CHUNK_ONLY_BATCHES: usize = 8;
 
-/// A device has offered more than its credit.
+/// A device has offered more than its credit, or a write that its own checks must refuse.
 #[derive(Debug)]
-pub struct CreditExceeded;
+pub struct LimitExceeded;
 
 /// The contents of the next batch.
 #[derive(Debug, Default)]
@@ -118,17 +120,17 @@ impl Admission {
         peer: &Peer,
         writes: Vec<Write>,
         is_outbox_start: bool,
-    ) -> Result<(), CreditExceeded> {
+    ) -> Result<(), LimitExceeded> {
         let source = Source::Device(connection);
         let byte_count = self.queues.get_byte_count(source) + writes.iter().map(Write::size_bytes).sum::<usize>();
-        if byte_count > self.grants.get_queue_limit(connection) {
-            return Err(CreditExceeded);
+        if byte_count > self.grants.get_queue_limit(connection) || !writes.iter().all(is_within_limits) {
+            return Err(LimitExceeded);
         }
         self.backlogged_devices.record_offer(connection, writes.len());
         let offered = writes.into_iter().enumerate().map(|(index, write)| {
-            let is_refused = !write.changes.iter().all(|change| peer.access.can_write_key(&change.key));
+            let authorization = authorize_write(&peer.access, &write);
             OfferedWrite::new(
-                AdmittedWrite { write, device: peer.name.clone(), is_refused },
+                AdmittedWrite { write, device: peer.name.clone(), authorization },
                 is_outbox_start && index == 0,
             )
         });
@@ -297,4 +299,10 @@ impl Admission {
         }
         routed
     }
+}
+
+fn is_within_limits(write: &Write) -> bool {
+    write.changes.len() <= MAX_BATCH_CHANGES
+        && write.changes.iter().map(|change| change.value.len()).sum::<usize>() <= MAX_WRITE_BYTES
+        && write.changes.iter().all(|change| validate_key(&change.key).is_ok())
 }

@@ -60,5 +60,5 @@ fn create_write(keys: &[PublicKey], peer: &Peer) -> AdmittedWrite {
     };
     // The state machine has no wall clock.
     let write = Write { id: derive_write_id(keys), previous_producer_write: None, time_ms: 0, changes: vec![change] };
-    AdmittedWrite { write, device: peer.name.clone(), is_refused: false }
+    AdmittedWrite::new(write, peer.name.clone())
 }

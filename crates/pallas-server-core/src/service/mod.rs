@@ -4,6 +4,7 @@
 //! and only then gets its receipt. The record store therefore holds nothing but saved writes (rule T2).
 
 mod admission;
+mod authorization;
 mod credit;
 mod enrolment;
 mod growth;
@@ -127,7 +128,7 @@ impl Service {
             ClientRequest::Offer { writes, is_outbox_start } => {
                 let Some(session) = context.sessions.get(&connection) else { return };
                 if self.admission.push_offer(connection, &session.peer, writes, is_outbox_start).is_err() {
-                    tracing::warn!(device = %session.peer.name, "closing a connection whose offers exceed its credit");
+                    tracing::warn!(device = %session.peer.name, "closing a connection whose offers exceed its credit or the limits of a write");
                     context.emit_effect(Effect::Close(connection));
                 }
             }

@@ -4,14 +4,19 @@ use std::collections::{BTreeMap, VecDeque};
 
 use pallas_wire::client_message::{ClientReply, ReadAnswer, ReadRefusal, ReadRequest};
 use pallas_wire::ids::ConnectionId;
-use pallas_wire::simulation::Mutation;
+use pallas_wire::message::measure_client_bytes;
+use pallas_wire::simulation::{Mutation, RareState};
 
+use super::authorization::{is_query_permitted, is_result_permitted};
 use crate::context::Context;
 use crate::roster::Roster;
 use crate::{Effect, StoreEffect};
 
 const MAX_READS: usize = 16_384;
 const MAX_READS_PER_CONNECTION: usize = 1_024;
+
+/// The compressed size from which a saturated link carries no answer.
+const LARGE_ANSWER_BYTES: usize = 16 << 10;
 
 #[derive(Debug)]
 struct WaitingRead {
@@ -45,6 +50,13 @@ impl Reads {
         self.unanswered_total += 1;
         if *unanswered_count > MAX_READS_PER_CONNECTION || self.unanswered_total > MAX_READS {
             return self.finish_read(context, roster, connection, request.read_id, Err(ReadRefusal::Overloaded));
+        }
+        if context
+            .sessions
+            .get(&connection)
+            .is_some_and(|session| !is_query_permitted(&session.peer.access, &request.query))
+        {
+            return self.finish_read(context, roster, connection, request.read_id, Err(ReadRefusal::Forbidden));
         }
         let round = if Mutation::UnconfirmedRead.is_enabled() { 0 } else { round };
         self.waiting.push_back(WaitingRead { round, connection, request });
@@ -81,7 +93,29 @@ impl Reads {
         context.emit_effect(Effect::Store { epoch: roster.epoch(), effect });
     }
 
-    pub fn finish_read(
+    /// Sends the record store's answer. A large one is refused while the link is saturated: readers that time out and
+    /// retry would otherwise queue answers without end, and no write would be saved.
+    pub fn on_answered(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        connection: ConnectionId,
+        read_id: u64,
+        answer: ReadAnswer,
+    ) {
+        let Some(session) = context.sessions.get(&connection) else { return self.release_slot(connection) };
+        let result = match &answer.answer.result {
+            Ok(result) if !is_result_permitted(&session.peer.access, result) => Err(ReadRefusal::Forbidden),
+            Ok(result) if context.is_link_saturated && measure_client_bytes(result) > LARGE_ANSWER_BYTES => {
+                RareState::LargeAnswerRefused.record();
+                Err(ReadRefusal::Overloaded)
+            }
+            _ => Ok(answer),
+        };
+        self.finish_read(context, roster, connection, read_id, result);
+    }
+
+    fn finish_read(
         &mut self,
         context: &mut Context,
         roster: &Roster,

@@ -2,10 +2,8 @@
 
 use anyhow::Result;
 use pallas_net::Endpoint;
-use pallas_server_core::{Effect, Event, Server};
-use pallas_wire::client_message::{ClientReply, ReadRefusal};
-use pallas_wire::ids::ConnectionId;
-use pallas_wire::message::{DeviceMessage, ServerBody, ServerMessage};
+use pallas_server_core::{Effect, Event, Server, StoreEvent};
+use pallas_wire::message::DeviceMessage;
 use pallas_wire::time::Instant;
 use tokio::sync::mpsc;
 
@@ -15,8 +13,6 @@ use crate::archive::ArchiveExecutor;
 use crate::copy::{CopyCommand, CopyWriter};
 use crate::handle::Call;
 use crate::timing::run_timed_step;
-
-const LARGE_ANSWER_BYTES: usize = 16 << 10;
 
 pub(super) struct Inputs {
     pub network_events: mpsc::Receiver<pallas_net::Event>,
@@ -52,6 +48,9 @@ impl EventLoop {
                 }
                 () = tokio::time::sleep_until(self.start_time + self.server.next_deadline().0) => Some(Event::Timer),
             };
+            if matches!(event, Some(Event::Store { event: StoreEvent::Answered { .. }, .. })) {
+                self.server.set_link_saturated(self.endpoint.is_saturated());
+            }
             if let Some(event) = event {
                 run_timed_step("state machine", || self.server.handle(self.get_time(), event));
             }
@@ -78,23 +77,11 @@ impl EventLoop {
         }
     }
 
-    /// Refuses a read with a large answer while the link is saturated. Otherwise readers that time out and retry would
-    /// queue answers without end, and no write would be saved.
-    fn send_message(&self, connection: ConnectionId, mut message: ServerMessage) {
-        let mut encoded = message.encode();
-        if let ServerMessage::Fenced { body: ServerBody::Client(ClientReply::Read { result, .. }), .. } = &mut message
-            && encoded.len() > LARGE_ANSWER_BYTES
-            && self.endpoint.is_saturated()
-        {
-            *result = Err(ReadRefusal::Overloaded);
-            encoded = message.encode();
-        }
-        self.endpoint.send(connection, message.priority(), encoded.into());
-    }
-
     fn dispatch_effect(&mut self, effect: Effect) -> Result<()> {
         match effect {
-            Effect::Send { connection, message } => self.send_message(connection, message),
+            Effect::Send { connection, message } => {
+                self.endpoint.send(connection, message.priority(), message.encode().into())
+            }
             Effect::Close(connection) => self.endpoint.close(connection),
             Effect::StoreGenesis(genesis) => {
                 self.genesis_file.store(Some(&genesis))?;

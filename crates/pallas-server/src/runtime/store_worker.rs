@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use anyhow::Result;
 use pallas_codec::entry::WritePosition;
 use pallas_server_core::{Event, StoreEffect, StoreEvent};
-use pallas_wire::client_message::{ReadAnswer, ReadRefusal};
+use pallas_wire::client_message::ReadAnswer;
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::Query;
 use rayon::ThreadPool;
@@ -106,8 +106,11 @@ impl Executor {
             }
             StoreEffect::Answer { connection, request, is_confirmed, access } => {
                 let answer = store.run_restricted_query(&request.query, &request.producers, &access)?;
-                let result = answer.map(|answer| ReadAnswer { answer, is_confirmed }).ok_or(ReadRefusal::Forbidden);
-                StoreEvent::Answered { connection, read_id: request.read_id, result }
+                StoreEvent::Answered {
+                    connection,
+                    read_id: request.read_id,
+                    answer: ReadAnswer { answer, is_confirmed },
+                }
             }
         })
     }

@@ -3,7 +3,7 @@
 //! Each layer lists *candidates*: for every record whose indexed field it changed, the terms that the field then had.
 //! Nothing is ever removed from an older layer, so a query checks each candidate against the current record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
@@ -53,9 +53,16 @@ impl View {
     }
 
     fn add_tail_candidates(&self, index: &mut Index, start: WritePosition) -> Result<()> {
+        // All increments of one record yield its final terms, so it is read for one of them.
+        let mut incremented_keys = HashSet::new();
         for entry in self.tail.list_entries_from(start) {
+            let is_increment = entry.operation == Operation::Increment;
+            if is_increment && incremented_keys.contains(&entry.key) {
+                continue;
+            }
             for term in self.find_candidate_terms(&index.definition, entry, self.get_position())? {
                 index.tail_candidates.insert_mut(IndexCursor { term, id: entry.key.id.clone() });
+                incremented_keys.extend(is_increment.then_some(&entry.key));
             }
         }
         Ok(())

@@ -7,7 +7,7 @@ use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::Format;
 use pallas_wire::index::{IndexCursor, IndexDefinition};
-use pallas_wire::query::ChangeFilter;
+use pallas_wire::query::{ChangeFilter, SortOrder};
 
 use super::block::{Block, replaces_record};
 use super::error::Result;
@@ -20,7 +20,7 @@ use super::view::View;
 use super::workers::{Priority, map_in_parallel};
 
 /// Raise the version when terms change. Runs then get new file names and are built again.
-const NAME_FORMAT: Format = Format::new("index run name", 1);
+const NAME_FORMAT: Format = Format::new("index run name", 2);
 
 /// A run is sorted in memory, and a query reads one page of every run.
 const BLOCKS_PER_RUN: usize = 16;
@@ -43,8 +43,11 @@ pub(super) struct IndexRun {
 }
 
 impl IndexRun {
-    pub fn scan_forward(&self, start: IndexCursor) -> Rows<'_, IndexCursor> {
-        self.table.scan_forward(&self.file, start)
+    pub fn scan_rows<'a>(&self, start: IndexCursor, order: SortOrder) -> Rows<'a, IndexCursor> {
+        match order {
+            SortOrder::Ascending => self.table.scan_forward(self.file.clone(), start),
+            SortOrder::Descending => self.table.scan_backward(self.file.clone(), start),
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use itertools::Either;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
-use pallas_wire::query::ChangeFilter;
+use pallas_wire::query::{ChangeFilter, SortOrder};
 use pallas_wire::write::Receipt;
 
 use super::PositionRange;
@@ -31,8 +31,8 @@ pub(super) trait Layer: Sync {
     /// Yields the entries of `key` within `positions`, which is not empty.
     fn scan_versions<'a>(&'a self, key: &'a RecordKey, positions: PositionRange, order: Order) -> Rows<'a, LogEntry>;
 
-    /// Yields each key from `start` on that has an entry, in ascending order.
-    fn scan_keys(&self, start: RecordKey) -> Rows<'_, RecordKey>;
+    /// Yields each key from `start` on that has an entry, in `order`.
+    fn scan_keys(&self, start: RecordKey, order: SortOrder) -> Rows<'_, RecordKey>;
 
     /// Yields the entries of `feed` from position `start` on. It may omit those that `filter` does not match.
     fn scan_changes(&self, feed: Feed, filter: &ChangeFilter, start: WritePosition) -> Rows<'_, LogEntry>;

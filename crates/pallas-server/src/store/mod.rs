@@ -18,7 +18,6 @@ mod layer;
 mod maintenance;
 mod page;
 mod page_file;
-mod pagination;
 mod query;
 mod rows;
 mod sealing;
@@ -42,6 +41,7 @@ use std::time::Duration;
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
+use pallas_wire::execution::execute_query;
 use pallas_wire::identity::Access;
 use pallas_wire::query::{Query, QueryAnswer};
 use pallas_wire::write::{AdmittedWrite, Receipt};
@@ -55,7 +55,6 @@ use files::FileSet;
 pub use files::{FileKind, FileName};
 use maintenance::Maintenance;
 pub use pallas_server_core::archive::SegmentListing;
-use query::{QueryFailure, execute_query, is_query_permitted};
 use segment::Segment;
 use shared::SharedState;
 use staging::Staging;
@@ -153,30 +152,21 @@ impl RecordStore {
 
     /// Answers `query` for a reader whose own writes come from `producers` (rule W4).
     pub fn run_query(&self, query: &Query, producers: &[ProducerId]) -> Result<QueryAnswer> {
-        let answer = self.run_restricted_query(query, producers, &Access::default())?;
-        Ok(answer.expect("the default access permits every query"))
+        self.run_restricted_query(query, producers, &Access::default())
     }
 
-    /// As [`Self::run_query`], but returns `None` if `query` names a collection that `access` may not read. Queries
-    /// across collections omit those collections.
+    /// As [`Self::run_query`], but a query across collections omits those that `access` may not read.
     pub fn run_restricted_query(
         &self,
         query: &Query,
         producers: &[ProducerId],
         access: &Access,
-    ) -> Result<Option<QueryAnswer>> {
+    ) -> Result<QueryAnswer> {
         self.shared.run_with_repair(|| {
             let view = self.select_view(query);
-            if !is_query_permitted(&view, query, access) {
-                return Ok(None);
-            }
-            let result = match execute_query(&view, query, access) {
-                Ok(result) => Ok(result),
-                Err(QueryFailure::Refused(error)) => Err(error),
-                Err(QueryFailure::Store(error)) => return Err(error),
-            };
+            let result = execute_query(&*view, query, access)?;
             let included_writes = producers.iter().filter_map(|producer| view.find_last_write(*producer)).collect();
-            Ok(Some(QueryAnswer { position: view.get_position(), included_writes, result }))
+            Ok(QueryAnswer { position: view.get_position(), included_writes, result })
         })
     }
 

@@ -1,6 +1,7 @@
 //! Lazy, fallible streams of rows.
 
 use itertools::Itertools;
+use pallas_wire::query::SortOrder;
 
 use super::error::Result;
 
@@ -33,10 +34,11 @@ pub(super) fn take_rows_while<'a, T: 'a>(rows: Rows<'a, T>, predicate: impl Fn(&
     Box::new(rows.take_while(move |row| row.as_ref().map_or(true, &predicate)))
 }
 
-/// Merges ascending streams, and yields equal rows once.
+/// Merges streams that are in `order`, and yields equal rows once.
 pub(super) fn merge_distinct_rows<'a, T: Ord + Send + 'a>(
     sources: impl IntoIterator<Item = Rows<'a, T>>,
+    order: SortOrder,
 ) -> Rows<'a, T> {
-    let rows = merge_rows(sources, T::lt);
+    let rows = merge_rows(sources, if order == SortOrder::Ascending { T::lt } else { T::gt });
     Box::new(rows.dedup_by(|left, right| matches!((left, right), (Ok(left), Ok(right)) if left == right)))
 }

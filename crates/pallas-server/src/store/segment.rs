@@ -7,7 +7,7 @@ use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_wire::index::IndexDefinition;
-use pallas_wire::query::ChangeFilter;
+use pallas_wire::query::{ChangeFilter, SortOrder};
 use pallas_wire::write::Receipt;
 use parking_lot::Mutex;
 
@@ -17,7 +17,7 @@ use super::dictionary::DictionaryPart;
 use super::error::{Result, StoreError};
 use super::index_run::IndexRun;
 use super::layer::{Layer, Order};
-use super::rows::{Rows, flatten_rows, merge_rows, take_rows_while};
+use super::rows::{Rows, flatten_rows, merge_distinct_rows, merge_rows, take_rows_while};
 
 pub(super) struct Segment {
     /// See [`compute_segment_id`].
@@ -113,8 +113,8 @@ impl Layer for Segment {
         }
     }
 
-    fn scan_keys(&self, start: RecordKey) -> Rows<'_, RecordKey> {
-        merge_rows(self.runs.iter().map(|run| run.scan_keys(start.clone())), RecordKey::lt)
+    fn scan_keys(&self, start: RecordKey, order: SortOrder) -> Rows<'_, RecordKey> {
+        merge_distinct_rows(self.runs.iter().map(|run| run.scan_keys(start.clone(), order)), order)
     }
 
     fn scan_changes(&self, feed: Feed, filter: &ChangeFilter, start: WritePosition) -> Rows<'_, LogEntry> {
@@ -160,11 +160,22 @@ impl BlockRun {
     }
 
     /// Seeks past each key, so the cost does not depend on how many versions it has.
-    fn scan_keys(&self, start: RecordKey) -> Rows<'_, RecordKey> {
+    fn scan_keys(&self, start: RecordKey, order: SortOrder) -> Rows<'_, RecordKey> {
+        if order == SortOrder::Descending {
+            let last_key = self.find_previous_key((start, WritePosition(u64::MAX)));
+            return Box::new(std::iter::successors(last_key, |next| {
+                self.find_previous_key((next.as_ref().ok()?.clone(), WritePosition(0)))
+            }));
+        }
         let first_key = self.find_next_key((start, WritePosition(0)));
         Box::new(std::iter::successors(first_key, |previous| {
             self.find_next_key((previous.as_ref().ok()?.clone(), WritePosition(u64::MAX)))
         }))
+    }
+
+    fn find_previous_key(&self, end: EntryKey) -> Option<Result<RecordKey>> {
+        let block = self.0[..self.0.partition_point(|block| block.summary.first_key <= end)].last()?;
+        block.scan_backward(end).map_ok(|entry| entry.key).next()
     }
 
     fn find_next_key(&self, start: EntryKey) -> Option<Result<RecordKey>> {

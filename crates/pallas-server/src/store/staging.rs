@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WritePosition};
 use pallas_server_core::merge_policy::{MergePolicy, measure_raw_bytes};
-use pallas_wire::record::evaluate_write;
+use pallas_wire::record::Evaluator;
 use pallas_wire::write::AdmittedWrite;
 use rayon::prelude::*;
 
@@ -169,14 +169,11 @@ fn append_run(files: &FileSet, view: &View, writes: &mut [PositionedWrite]) -> R
 }
 
 fn evaluate_record(view: &View, writes: &[PositionedWrite], entries: &mut Vec<LogEntry>) -> Result<()> {
-    let mut changed_state = None;
+    let mut evaluator = Evaluator::new(view);
     for (position, write) in writes {
-        let read_state =
-            |key: &RecordKey| changed_state.clone().map_or_else(|| view.read_key_state(key, view.get_position()), Ok);
-        let evaluated = evaluate_write(write, *position, read_state)?;
-        changed_state = evaluated.states.into_values().next().or(changed_state);
-        entries.extend(evaluated.entries);
+        evaluator.evaluate_write(write, *position)?;
     }
+    entries.extend(evaluator.finish().entries);
     Ok(())
 }
 

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::marker::PhantomData;
+use std::ops::Deref;
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
@@ -51,8 +52,8 @@ impl<R: Row> Table<R> {
     }
 
     /// Yields the rows whose key is at least `start`, in ascending order.
-    pub fn scan_forward<'a>(&self, file: &'a PageFile, start: R::Key) -> Rows<'a, R> {
-        flatten_rows(self.load_directory(file).map(|directory| {
+    pub fn scan_forward<'a>(&self, file: impl Deref<Target = PageFile> + Send + 'a, start: R::Key) -> Rows<'a, R> {
+        flatten_rows(self.load_directory(&file).map(|directory| {
             let first_page = directory.partition_point(|(key, _)| *key <= start).saturating_sub(1);
             (first_page..directory.len()).flat_map(move |page_index| {
                 flatten_rows(file.load_page::<Vec<R>>(directory[page_index].1, Caching::Rows).map(|rows| {
@@ -64,8 +65,8 @@ impl<R: Row> Table<R> {
     }
 
     /// Yields the rows whose key is at most `end`, in descending order.
-    pub fn scan_backward<'a>(&self, file: &'a PageFile, end: R::Key) -> Rows<'a, R> {
-        flatten_rows(self.load_directory(file).map(|directory| {
+    pub fn scan_backward<'a>(&self, file: impl Deref<Target = PageFile> + Send + 'a, end: R::Key) -> Rows<'a, R> {
+        flatten_rows(self.load_directory(&file).map(|directory| {
             (0..directory.partition_point(|(key, _)| *key <= end)).rev().flat_map(move |page_index| {
                 flatten_rows(file.load_page::<Vec<R>>(directory[page_index].1, Caching::Rows).map(|rows| {
                     let row_count = rows.partition_point(|row| row.compare_key(&end).is_le());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
-use pallas_wire::query::ChangeFilter;
+use pallas_wire::query::{ChangeFilter, SortOrder};
 use pallas_wire::write::Receipt;
 use rpds::{HashTrieMapSync, RedBlackTreeMapSync};
 
@@ -83,7 +83,14 @@ impl Layer for Tail {
         clone_entries(order.arrange(versions).map(|(_, entry)| entry))
     }
 
-    fn scan_keys(&self, start: RecordKey) -> Rows<'_, RecordKey> {
+    fn scan_keys(&self, start: RecordKey, order: SortOrder) -> Rows<'_, RecordKey> {
+        if order == SortOrder::Descending {
+            let find_previous_key =
+                |end: EntryKey| self.by_key.range(..end).next_back().map(|((key, _), _)| key.clone());
+            let last_key = find_previous_key((start, WritePosition(u64::MAX)));
+            let keys = std::iter::successors(last_key, move |key| find_previous_key((key.clone(), WritePosition(0))));
+            return Box::new(keys.map(Ok));
+        }
         let find_next_key = |start: EntryKey| self.by_key.range(start..).next().map(|((key, _), _)| key.clone());
         let first_key = find_next_key((start, WritePosition(0)));
         let keys = std::iter::successors(first_key, move |key| find_next_key((key.clone(), WritePosition(u64::MAX))));

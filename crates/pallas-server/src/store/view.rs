@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
-use pallas_wire::query::ChangeFilter;
-use pallas_wire::record::{KeyState, RecordReplay, RecordState, evaluate_write};
+use pallas_wire::query::{ChangeFilter, SortOrder};
+use pallas_wire::record::{Evaluator, KeyState, RecordReplay, RecordState};
 use pallas_wire::write::{AdmittedWrite, Receipt};
 
 use super::block::{Feed, replaces_record};
@@ -52,15 +52,18 @@ impl View {
     pub fn apply_writes(&mut self, writes: &[AdmittedWrite]) -> Result<Vec<Receipt>> {
         let start = get_next_position(self.get_position());
         let mut receipts = Vec::with_capacity(writes.len());
-        for write in writes {
-            let evaluated = evaluate_write(write, get_next_position(self.get_position()), |key| {
-                self.read_key_state(key, self.get_position())
-            })?;
+        while receipts.len() < writes.len() {
+            let (mut evaluator, mut position) = (Evaluator::new(&*self), self.get_position());
+            while let Some(write) = writes.get(receipts.len()).filter(|_| !evaluator.is_full()) {
+                let receipt = evaluator.evaluate_write(write, get_next_position(position))?;
+                position = receipt.position;
+                receipts.push(receipt);
+            }
+            let evaluated = evaluator.finish();
             evaluated.entries.into_iter().for_each(|entry| self.tail.push_entry(Arc::new(entry)));
             for (key, state) in evaluated.states {
-                self.tail.set_state(key, Some(Checkpoint { position: evaluated.receipt.position, state }));
+                self.tail.set_state(key, Some(Checkpoint { position, state }));
             }
-            receipts.push(evaluated.receipt);
         }
         self.update_indexes(start)?;
         Ok(receipts)
@@ -141,13 +144,13 @@ impl View {
     }
 
     /// Yields each key from `start` on that has an entry, deleted records included.
-    pub fn scan_keys(&self, start: &RecordKey) -> Rows<'_, RecordKey> {
-        merge_distinct_rows(self.list_layers().map(|layer| layer.scan_keys(start.clone())))
+    pub fn scan_keys(&self, start: &RecordKey, order: SortOrder) -> Rows<'_, RecordKey> {
+        merge_distinct_rows(self.list_layers().map(|layer| layer.scan_keys(start.clone(), order)), order)
     }
 
     /// As [`Self::scan_keys`], within the collection of `start`.
     pub fn scan_collection_keys(&self, start: RecordKey) -> Rows<'_, RecordKey> {
-        take_rows_while(self.scan_keys(&start), move |key| key.collection == start.collection)
+        take_rows_while(self.scan_keys(&start, SortOrder::Ascending), move |key| key.collection == start.collection)
     }
 
     /// Yields the entries of `feed` after `after`, in commit order. It may omit those that `filter` does not match.

@@ -269,7 +269,7 @@ impl History {
         if result == Err(ClientError::Refused(ReadRefusal::Restoring)) {
             environment.record_situation(Situation::ReadRefusedWhileRestoring);
         }
-        let Ok(ReadOutput { value, source, position }) = result else { return };
+        let Ok(ReadOutput { value, source, position, .. }) = result else { return };
         let log = self.logs.entry(epoch.branch()).or_default();
         if source == Source::Confirmed {
             environment.record_situation(Situation::ConfirmedRead);

@@ -3,16 +3,22 @@
 //! The server and the device's offline queries share this code, so both return the same records in the same order.
 
 mod extraction;
+mod matcher;
 mod term;
+#[cfg(test)]
+mod tests;
+mod text;
 
+use pallas_codec::entry::Operation;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use crate::query::QueryError;
-use crate::record::{InvalidChange, is_reserved_collection, validate_collection};
+use crate::panic_guard::catch_panic;
+pub use matcher::TermMatcher;
 pub use term::IndexTerm;
 
-const MAX_FIELD_BYTES: usize = 256;
+/// The limit on the folded text of a word search, each of whose words is compared with every candidate.
+const MAX_SEARCH_BYTES: usize = 4096;
 
 /// The JSON value of a record in [`crate::record::INDEX_COLLECTION`].
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,7 +38,7 @@ pub enum TextMatching {
     /// Ignores case, accents and repeated white space.
     #[default]
     Folded,
-    /// As `Folded`, and also lists a string under each of its words.
+    /// As `Folded`, but `Equal` and `Prefix` find the records that have all words of their operand, in any order.
     Words,
     /// Compares bytes.
     Exact,
@@ -51,6 +57,16 @@ pub enum IndexCondition {
     },
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidOperand {
+    #[error("{0:?} is not the `next` of an index query")]
+    Cursor(String),
+    #[error("{0} is not a JSON string, number or boolean")]
+    NotAScalar(String),
+    #[error("the search text exceeds {MAX_SEARCH_BYTES} bytes")]
+    SearchTooLong,
+}
+
 /// One row of an index. Results are sorted by it, and it is the cursor of a page.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct IndexCursor {
@@ -66,41 +82,34 @@ impl std::fmt::Display for IndexCursor {
 }
 
 impl std::str::FromStr for IndexCursor {
-    type Err = QueryError;
+    type Err = InvalidOperand;
 
-    fn from_str(text: &str) -> Result<Self, QueryError> {
+    fn from_str(text: &str) -> Result<Self, InvalidOperand> {
         let parse_fields = || {
             let (term, id) = text.split_once('-')?;
             Some(Self { term: IndexTerm(hex::decode(term).ok()?), id: String::from_utf8(hex::decode(id).ok()?).ok()? })
         };
-        parse_fields().ok_or_else(|| QueryError::Invalid(format!("{text:?} is not the `next` of an index query")))
+        parse_fields().ok_or_else(|| InvalidOperand::Cursor(text.to_owned()))
     }
 }
 
-/// The terms that satisfy an [`IndexCondition`].
+/// The terms in one contiguous part of an index.
 pub type TermRange = std::ops::Range<IndexTerm>;
 
 impl IndexDefinition {
-    pub fn parse(json: &[u8]) -> Result<Self, InvalidChange> {
-        let invalid = InvalidChange::InvalidIndexDefinition;
-        let definition: Self = serde_json::from_slice(json).map_err(|error| invalid(error.to_string()))?;
-        validate_collection(&definition.collection)?;
-        if is_reserved_collection(&definition.collection) {
-            return Err(invalid(format!("collection {} is reserved", definition.collection)));
-        }
-        if definition.field.len() > MAX_FIELD_BYTES || definition.field.split('.').any(str::is_empty) {
-            return Err(invalid(format!("field must be member names joined by dots, {MAX_FIELD_BYTES} bytes at most")));
-        }
-        Ok(definition)
-    }
-
     /// Returns the distinct terms of the JSON object `record`, in ascending order.
     pub fn extract_terms(&self, record: &[u8]) -> Vec<IndexTerm> {
+        catch_panic(|| self.collect_terms(record)).unwrap_or_default()
+    }
+
+    fn collect_terms(&self, record: &[u8]) -> Vec<IndexTerm> {
         let mut terms = Vec::new();
         for scalar in extraction::find_field_values(record, &self.field) {
             let Some(term) = IndexTerm::from_json(scalar.get(), self.text) else { continue };
-            if self.text == TextMatching::Words {
-                terms.extend(term.split_words());
+            if self.text == TextMatching::Words
+                && let Some(text) = term.as_text()
+            {
+                text::visit_words(text, |word| terms.push(IndexTerm::from_folded(word)));
             }
             terms.push(term);
         }
@@ -109,16 +118,35 @@ impl IndexDefinition {
         terms
     }
 
-    /// Returns the lowest term of `record` within `range`. A query lists the record once, under that term.
-    pub fn find_matching_term(&self, record: &[u8], range: &TermRange) -> Option<IndexTerm> {
-        self.extract_terms(record).into_iter().find(|term| range.contains(term))
+    /// Returns the one term under which a query lists `record`, or `None` if it does not match.
+    pub fn find_matching_term(&self, record: &[u8], matcher: &TermMatcher) -> Option<IndexTerm> {
+        matcher.find_term(self.extract_terms(record))
     }
 
-    pub fn resolve_condition(&self, condition: &IndexCondition) -> Result<TermRange, QueryError> {
+    /// Returns whether `operation` with `value` can make a record match that did not.
+    pub fn may_match_after(&self, operation: Operation, value: &[u8], matcher: &TermMatcher) -> bool {
+        match operation {
+            Operation::Put | Operation::Patch => self.find_matching_term(value, matcher).is_some(),
+            Operation::Increment => !self.extract_terms(value).is_empty(),
+            Operation::Delete => false,
+        }
+    }
+
+    pub fn resolve_condition(&self, condition: &IndexCondition) -> Result<TermMatcher, InvalidOperand> {
+        let range = self.resolve_range(condition)?;
+        let is_search = self.text == TextMatching::Words && !matches!(condition, IndexCondition::Range { .. });
+        let search = range.start.as_text().filter(|_| is_search).unwrap_or_default();
+        if search.len() > MAX_SEARCH_BYTES {
+            return Err(InvalidOperand::SearchTooLong);
+        }
+        Ok(TermMatcher::from_words(search, matches!(condition, IndexCondition::Prefix(_))).unwrap_or(range.into()))
+    }
+
+    fn resolve_range(&self, condition: &IndexCondition) -> Result<TermRange, InvalidOperand> {
         let parse_operand = |json: &String| {
             let term =
                 serde_json::from_str(json).ok().and_then(|raw: &RawValue| IndexTerm::from_json(raw.get(), self.text));
-            term.ok_or_else(|| QueryError::Invalid(format!("{json} is not a JSON string, number or boolean")))
+            term.ok_or_else(|| InvalidOperand::NotAScalar(json.clone()))
         };
         let (min, max) = match condition {
             IndexCondition::Prefix(prefix) => return Ok(IndexTerm::from_text(prefix, self.text).into_prefix_range()),

@@ -1,8 +1,8 @@
 //! The order-preserving encoding of indexed values.
 
 use serde::{Deserialize, Serialize};
-use unicode_normalization::UnicodeNormalization;
 
+use super::text::append_folded;
 use super::{TermRange, TextMatching};
 
 const BOOLEAN_TAG: u8 = 1;
@@ -43,11 +43,13 @@ impl IndexTerm {
         Some(Self([&[NUMBER_TAG][..], &ordered_double.to_be_bytes(), &ordered_distance.to_be_bytes()].concat()))
     }
 
-    /// Returns a term for each word of a string.
-    pub(super) fn split_words(&self) -> impl Iterator<Item = Self> {
-        let text = self.0.strip_prefix(&[STRING_TAG]).unwrap_or_default();
-        let words = text.split(|byte| *byte == b' ' || byte.is_ascii_punctuation()).filter(|word| !word.is_empty());
-        words.map(|word| Self([&[STRING_TAG], word].concat()))
+    pub(super) fn from_folded(text: &str) -> Self {
+        Self::from_text(text, TextMatching::Exact)
+    }
+
+    /// Returns `None` unless this is the term of a string.
+    pub(super) fn as_text(&self) -> Option<&str> {
+        str::from_utf8(self.0.strip_prefix(&[STRING_TAG])?).ok()
     }
 
     /// Returns the lowest term above this one.
@@ -65,40 +67,5 @@ impl IndexTerm {
     /// Returns all terms of this term's type.
     pub(super) fn get_type_range(&self) -> TermRange {
         Self(vec![self.0[0]])..Self(vec![self.0[0] + 1])
-    }
-}
-
-/// Appends `text` in lower case, without accents, and with one space between words.
-fn append_folded(text: &str, output: &mut String) {
-    for (index, word) in text.split_whitespace().enumerate() {
-        if index > 0 {
-            output.push(' ');
-        }
-        if word.is_ascii() {
-            output.extend(word.chars().map(|character| character.to_ascii_lowercase()));
-        } else {
-            word.nfkd().flat_map(char::to_lowercase).for_each(|character| append_base_letter(character, output));
-        }
-    }
-}
-
-fn append_base_letter(character: char, output: &mut String) {
-    match character {
-        // Diacritics, Hebrew points, Arabic vowel marks and the tatweel are optional in writing. The combining vowel
-        // signs of Indic and Southeast Asian scripts are not, so they stay.
-        '\u{300}'..='\u{36f}' | '\u{591}'..='\u{5bd}' | '\u{5c1}' | '\u{5c2}' => {}
-        '\u{640}' | '\u{64b}'..='\u{65f}' | '\u{670}' => {}
-        // Unicode defines no decomposition for these letters.
-        'ß' => output.push_str("ss"),
-        'æ' => output.push_str("ae"),
-        'œ' => output.push_str("oe"),
-        'ø' => output.push('o'),
-        'đ' => output.push('d'),
-        'ħ' => output.push('h'),
-        'ı' => output.push('i'),
-        'ł' => output.push('l'),
-        'ς' => output.push('σ'),
-        '’' => output.push('\''),
-        _ => output.push(character),
     }
 }

@@ -1,128 +1,227 @@
-//! Decides the outcome of a write, and rebuilds a record from its log entries.
+//! Decides the outcomes of writes (rule W2).
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::btree_map::Entry;
 
-use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition};
 
-use super::document::{Document, OperationConflict, edit_document};
-use super::validate_change;
-use crate::write::{AdmittedWrite, Change, Receipt};
+use super::log_reader::LogReader;
+use super::open_record::OpenRecord;
+use super::replay::KeyState;
+use super::{CHUNK_COLLECTION, MAX_RECORD_BYTES, RESOLVED_CONFLICT_COLLECTION, get_owning_collection, validate_change};
+use crate::panic_guard::catch_panic;
+use crate::write::{AdmittedWrite, Authorization, Change, Receipt};
 
-/// An existing record.
+/// The limit on the total size of the records that one write leaves behind. They are in memory at the same time.
+pub const MAX_RESULT_BYTES: usize = 128 << 20;
+
+/// The size of open records from which [`Evaluator::is_full`] holds.
+const FULL_BYTES: usize = 32 << 20;
+
+/// The effect of consecutive writes.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RecordState {
-    pub value: Bytes,
-    /// The position of the last effective write.
-    pub version: WritePosition,
-}
-
-/// What the log so far has made of one key, including a deletion. The default is a key without an effective write.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct KeyState {
-    value: Option<Bytes>,
-    version: WritePosition,
-    authorship: Authorship,
-}
-
-/// Who wrote a record since its last `put` or `delete`.
-/// A device has read its own writes (rule W4), so it overwrites only others'.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct Authorship {
-    last_author: Arc<str>,
-    /// The newest version that a device other than `last_author` wrote, or 0.
-    other_author_version: WritePosition,
-}
-
-impl KeyState {
-    /// Returns `None` for a missing or deleted record.
-    pub fn to_record(&self) -> Option<RecordState> {
-        Some(RecordState { value: self.value.clone()?, version: self.version })
-    }
-
-    fn has_unread_version(&self, device: &str, read_version: WritePosition) -> bool {
-        // "Not found" has no version, so an author who read that has read the deletion.
-        if self.value.is_none() && read_version == WritePosition(0) {
-            return false;
-        }
-        let is_last_author = *self.authorship.last_author == *device;
-        read_version < if is_last_author { self.authorship.other_author_version } else { self.version }
-    }
-}
-
-/// Applies the log entries of one record in order, and serializes the result once.
-#[derive(Clone, Debug, Default)]
-pub struct RecordReplay {
-    document: Option<Document>,
-    version: WritePosition,
-    authorship: Authorship,
-}
-
-impl RecordReplay {
-    pub fn new(KeyState { value, version, authorship }: KeyState) -> Self {
-        Self { document: value.map(Document::Text), version, authorship }
-    }
-
-    /// Applies `entry` if its outcome is effective.
-    pub fn apply_entry(mut self, entry: &LogEntry) -> Result<Self, OperationConflict> {
-        if !entry.outcome.is_effective() {
-            return Ok(self);
-        }
-        self.document = edit_document(self.document, entry.operation, &entry.value)?;
-        if self.authorship.last_author != entry.device {
-            self.authorship = Authorship { last_author: entry.device.clone(), other_author_version: self.version };
-        }
-        if matches!(entry.operation, Operation::Put | Operation::Delete) {
-            self.authorship.other_author_version = WritePosition(0);
-        }
-        self.version = entry.position;
-        Ok(self)
-    }
-
-    pub fn into_state(self) -> KeyState {
-        KeyState { value: self.document.map(Document::into_bytes), version: self.version, authorship: self.authorship }
-    }
-}
-
-/// The effect of one write.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct EvaluatedWrite {
-    /// One entry per position of the write.
+pub struct EvaluatedWrites {
+    /// One entry per position.
     pub entries: Vec<LogEntry>,
-    /// The new state of each record that changed.
+    /// The final state of each record that changed.
     pub states: BTreeMap<RecordKey, KeyState>,
-    pub receipt: Receipt,
 }
 
-/// Decides the outcome of `admitted`, whose first entry has `first_position` (rule W2).
+/// Evaluates the writes that follow a log. A record is read, parsed and serialized once, however many of them edit it.
 ///
-/// `read_state` returns a record as it was before the write. It is not called for an unconditional `put` or `delete`.
-/// A change that fails [`validate_change`] is a conflict.
-pub fn evaluate_write<E>(
-    admitted: &AdmittedWrite,
-    first_position: WritePosition,
-    read_state: impl FnMut(&RecordKey) -> Result<KeyState, E>,
-) -> Result<EvaluatedWrite, E> {
-    let mut entries = create_entries(admitted, first_position);
-    let effect = if admitted.write.changes.is_empty() {
-        Err(Outcome::Lost)
-    } else if admitted.is_refused {
-        Err(Outcome::Refused)
-    } else {
-        apply_changes(&admitted.write.changes, &mut entries, read_state)?.ok_or(Outcome::Conflict)
-    };
-    let outcome = match effect {
-        Ok(_) if entries.iter().any(|entry| entry.outcome == Outcome::Overwrote) => Outcome::Overwrote,
-        Ok(_) => Outcome::Applied,
-        Err(outcome) => {
+/// The outcomes do not depend on how the writes are divided among evaluators.
+pub struct Evaluator<'a, L: ?Sized> {
+    log: &'a L,
+    entries: Vec<LogEntry>,
+    records: BTreeMap<RecordKey, OpenRecord>,
+    open_bytes: usize,
+}
+
+impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
+    pub fn new(log: &'a L) -> Self {
+        Self { log, entries: Vec::new(), records: BTreeMap::new(), open_bytes: 0 }
+    }
+
+    /// Returns whether the caller should finish this evaluator and start another, to bound the memory.
+    pub fn is_full(&self) -> bool {
+        self.open_bytes >= FULL_BYTES
+    }
+
+    /// Decides the outcome of `admitted`, whose first entry has `first_position`.
+    ///
+    /// A change that fails [`validate_change`], or that panics, is a conflict. The log is not read for a `put` or
+    /// `delete` that has neither `if_version` nor `read_version`.
+    pub fn evaluate_write(
+        &mut self,
+        admitted: &AdmittedWrite,
+        first_position: WritePosition,
+    ) -> Result<Receipt, L::Error> {
+        let mut entries = create_entries(admitted, first_position);
+        let outcome = match self.find_rejection(admitted)? {
+            Some(outcome) => outcome,
+            None => self.apply_changes(admitted, &mut entries)?,
+        };
+        if !outcome.is_effective() {
             entries.iter_mut().for_each(|entry| entry.outcome = outcome);
-            outcome
         }
-    };
-    let position = WritePosition(first_position.0 + admitted.write.position_count() - 1);
-    let receipt = Receipt { write_id: admitted.write.id, position, outcome };
-    Ok(EvaluatedWrite { entries, states: effect.unwrap_or_default(), receipt })
+        self.entries.append(&mut entries);
+        self.open_bytes += admitted.write.size_bytes();
+        let position = WritePosition(first_position.0 + admitted.write.position_count() - 1);
+        Ok(Receipt { write_id: admitted.write.id, position, outcome })
+    }
+
+    pub fn finish(self) -> EvaluatedWrites {
+        let states = self.records.into_iter().filter_map(|(key, record)| Some((key, record.into_changed_state()?)));
+        EvaluatedWrites { entries: self.entries, states: states.collect() }
+    }
+
+    /// Returns the outcome of a write that fails whatever the state of its records.
+    fn find_rejection(&self, admitted: &AdmittedWrite) -> Result<Option<Outcome>, L::Error> {
+        let changes = &admitted.write.changes;
+        if changes.is_empty() {
+            return Ok(Some(Outcome::Lost));
+        }
+        if admitted.is_refused() {
+            return Ok(Some(Outcome::Refused));
+        }
+        for marker in changes.iter().filter(|change| is_resolution(admitted, change)) {
+            let Some(conflict) = self.find_resolved_conflict(marker)? else { return Ok(Some(Outcome::Conflict)) };
+            if let Authorization::PermittedWithin(collections) = &admitted.authorization
+                && conflict.outcome != Outcome::Lost
+                && !collections.contains(get_owning_collection(&conflict.key))
+            {
+                return Ok(Some(Outcome::Refused));
+            }
+        }
+        let is_valid = |change: &Change| validate_change(&change.key, change.operation, &change.value).is_ok();
+        Ok((catch_panic(|| changes.iter().all(is_valid)) != Some(true)).then_some(Outcome::Conflict))
+    }
+
+    fn find_resolved_conflict(&self, marker: &Change) -> Result<Option<LogEntry>, L::Error> {
+        let is_canonical = |position: &u64| position.to_string() == marker.key.id && marker.operation == Operation::Put;
+        let Some(position) = marker.key.id.parse().ok().filter(is_canonical).map(WritePosition) else {
+            return Ok(None);
+        };
+        let Ok(recent) = self.entries.find_conflict(position);
+        let conflict =
+            if position <= self.log.get_last_position() { self.log.find_conflict(position)? } else { recent };
+        Ok(conflict.filter(|conflict| conflict.key.collection != CHUNK_COLLECTION))
+    }
+
+    /// Applies all changes or none, and marks the `entries` that overwrote a value.
+    fn apply_changes(&mut self, admitted: &AdmittedWrite, entries: &mut [LogEntry]) -> Result<Outcome, L::Error> {
+        let first_position = entries[0].position;
+        let mut changes = Vec::from_iter(admitted.write.changes.iter().zip(entries));
+        changes.sort_by_key(|(change, _)| &change.key);
+        let (mut keys, mut sizes, mut is_effective) = (Vec::new(), ResultSizes::default(), true);
+        for record_changes in changes.chunk_by_mut(|(left, _), (right, _)| left.key == right.key) {
+            let key = &record_changes[0].0.key;
+            let log = self.log;
+            let record = self.open_record(admitted, record_changes)?;
+            is_effective = meets_preconditions(record, admitted, record_changes);
+            if is_effective {
+                keys.push(key);
+                is_effective = apply_record_changes(record, log, admitted, record_changes)?
+                    && (admitted.has_legacy_rules() || sizes.add_last_record(&mut self.records, &keys));
+            }
+            if !is_effective {
+                break;
+            }
+        }
+        for key in keys {
+            if is_effective {
+                self.records.get_mut(key).into_iter().for_each(OpenRecord::commit_write);
+            } else if let Some(record) = self.records.remove(key).and_then(|record| record.roll_back(first_position)) {
+                self.records.insert(key.clone(), record);
+            }
+        }
+        Ok(match is_effective {
+            true if changes.iter().any(|(_, entry)| entry.outcome == Outcome::Overwrote) => Outcome::Overwrote,
+            true => Outcome::Applied,
+            false => Outcome::Conflict,
+        })
+    }
+
+    fn open_record(
+        &mut self,
+        admitted: &AdmittedWrite,
+        changes: &RecordChanges<'_>,
+    ) -> Result<&mut OpenRecord, L::Error> {
+        let vacant = match self.records.entry(changes[0].0.key.clone()) {
+            Entry::Occupied(occupied) => return Ok(occupied.into_mut()),
+            Entry::Vacant(vacant) => vacant,
+        };
+        let needs_state = changes.iter().any(|(change, _)| {
+            matches!(change.operation, Operation::Patch | Operation::Increment)
+                || change.if_version.or(change.read_version).is_some()
+                || is_resolution(admitted, change)
+        });
+        let state = needs_state.then(|| self.log.read_key_state(vacant.key(), self.log.get_last_position()));
+        let record = vacant.insert(OpenRecord::new(state.transpose()?.unwrap_or_default()));
+        self.open_bytes += record.size_bound;
+        Ok(record)
+    }
+}
+
+/// The changes of one write to one record, in order, each with its entry.
+type RecordChanges<'a> = [(&'a Change, &'a mut LogEntry)];
+
+/// An author cannot know the positions of its own batch, so a precondition refers to the state before it.
+fn meets_preconditions(record: &OpenRecord, admitted: &AdmittedWrite, changes: &RecordChanges<'_>) -> bool {
+    let is_met = |change: &Change| record.meets_precondition(change, &admitted.device, admitted.has_legacy_rules());
+    changes.iter().all(|&(change, _)| match is_resolution(admitted, change) {
+        // A conflict is resolved once.
+        true => is_met(&Change { if_version: Some(WritePosition(0)), read_version: None, ..change.clone() }),
+        false => is_met(change),
+    })
+}
+
+/// Returns false at the first change that conflicts.
+fn apply_record_changes<L: LogReader + ?Sized>(
+    record: &mut OpenRecord,
+    log: &L,
+    admitted: &AdmittedWrite,
+    changes: &mut RecordChanges<'_>,
+) -> Result<bool, L::Error> {
+    for (change, entry) in changes {
+        entry.outcome = record.apply_change(log, change, entry, admitted.has_legacy_rules())?;
+        if !entry.outcome.is_effective() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Checks the size limits of one write. It serializes a record only if the estimates exceed a limit.
+#[derive(Default)]
+struct ResultSizes {
+    total_bound: usize,
+    /// The number of leading records whose size in `total_bound` is exact.
+    exact_count: usize,
+}
+
+impl ResultSizes {
+    /// Adds the record of the last of `keys`, and returns whether the write is still within the limits.
+    fn add_last_record(&mut self, records: &mut BTreeMap<RecordKey, OpenRecord>, keys: &[&RecordKey]) -> bool {
+        let get_last_size = |records: &BTreeMap<_, OpenRecord>| keys.last().map_or(0, |&key| records[key].size_bound);
+        let is_within_limits =
+            |total, records: &_| total <= MAX_RESULT_BYTES && get_last_size(records) <= MAX_RECORD_BYTES;
+        self.total_bound += get_last_size(records);
+        if is_within_limits(self.total_bound, records) {
+            return true;
+        }
+        for &key in &keys[std::mem::replace(&mut self.exact_count, keys.len())..] {
+            let Some(record) = records.get_mut(key) else { continue };
+            self.total_bound -= record.size_bound;
+            record.serialize();
+            self.total_bound += record.size_bound;
+        }
+        is_within_limits(self.total_bound, records)
+    }
+}
+
+fn is_resolution(admitted: &AdmittedWrite, change: &Change) -> bool {
+    change.key.collection == RESOLVED_CONFLICT_COLLECTION && !admitted.has_legacy_rules()
 }
 
 /// A placeholder (rule W3) becomes one `delete` of the empty key.
@@ -143,36 +242,15 @@ fn create_entries(admitted: &AdmittedWrite, first_position: WritePosition) -> Ve
     (0..admitted.write.position_count()).map(create_entry).collect()
 }
 
-/// Returns the new states, or `None` if any change conflicts. Marks the entries that overwrote a version.
-fn apply_changes<E>(
-    changes: &[Change],
-    entries: &mut [LogEntry],
-    mut read_state: impl FnMut(&RecordKey) -> Result<KeyState, E>,
-) -> Result<Option<BTreeMap<RecordKey, KeyState>>, E> {
-    let mut states = BTreeMap::new();
-    for (change, entry) in changes.iter().zip(entries) {
-        if validate_change(&change.key, change.operation, &change.value).is_err() {
-            return Ok(None);
-        }
-        // An author cannot know the positions of its own batch, so a precondition refers to the state before it.
-        if let Some(expected_version) = change.if_version
-            && read_state(&change.key)?.to_record().map(|state| state.version).unwrap_or_default() != expected_version
-        {
-            return Ok(None);
-        }
-        let read_version = change.read_version.filter(|_| change.operation == Operation::Put);
-        let read_version = read_version.filter(|_| change.if_version.is_none());
-        let is_edit = matches!(change.operation, Operation::Patch | Operation::Increment);
-        let current = match states.remove(&change.key) {
-            Some(state) => state,
-            None if is_edit || read_version.is_some() => read_state(&change.key)?,
-            None => KeyState::default(),
-        };
-        if read_version.is_some_and(|read_version| current.has_unread_version(&entry.device, read_version)) {
-            entry.outcome = Outcome::Overwrote;
-        }
-        let Ok(replay) = RecordReplay::new(current).apply_entry(entry) else { return Ok(None) };
-        states.insert(change.key.clone(), replay.into_state());
-    }
-    Ok(Some(states))
+/// Evaluates `writes` after the in-memory `log`, and appends their entries to it.
+pub fn append_writes(log: &mut Vec<LogEntry>, writes: &[AdmittedWrite]) -> Vec<Receipt> {
+    let (mut position, mut evaluator) = (log.get_last_position(), Evaluator::new(&log[..]));
+    let receipts = Vec::from_iter(writes.iter().map(|admitted| {
+        let Ok(receipt) = evaluator.evaluate_write(admitted, WritePosition(position.0 + 1));
+        position = receipt.position;
+        receipt
+    }));
+    let entries = evaluator.finish().entries;
+    log.extend(entries);
+    receipts
 }

@@ -1,18 +1,28 @@
 //! The meaning of writes. The server's store, the device's overlay (rule W4) and the simulator share this code.
 
+mod decimal;
 mod document;
 mod evaluation;
+mod log_reader;
+mod open_record;
+mod provenance;
+mod replay;
 mod validation;
 
 #[cfg(test)]
 mod tests;
 
-pub use document::{OperationConflict, apply_operation};
-pub use evaluation::{EvaluatedWrite, KeyState, RecordReplay, RecordState, evaluate_write};
+pub use document::{OperationConflict, apply_operation, apply_operations};
+pub use evaluation::{EvaluatedWrites, Evaluator, MAX_RESULT_BYTES, append_writes};
+pub use log_reader::LogReader;
+pub use replay::{KeyState, RecordReplay, RecordState};
 pub use validation::{
     InvalidChange, MAX_COLLECTION_BYTES, MAX_ID_BYTES, MAX_NESTING_DEPTH, validate_change, validate_collection,
     validate_key,
 };
+
+/// The limit on the size that edits can give a record, so that one `put` can always write it again.
+pub const MAX_RECORD_BYTES: usize = crate::write::MAX_WRITE_BYTES;
 
 /// Holds one [`crate::index::IndexDefinition`] per secondary index, under the name of the index.
 pub const INDEX_COLLECTION: &str = "_indexes";
@@ -47,4 +57,9 @@ pub fn get_owning_collection(key: &pallas_codec::entry::RecordKey) -> &str {
 /// Returns whether `collection` belongs to the product. Client APIs refuse direct writes to such a collection.
 pub fn is_reserved_collection(collection: &str) -> bool {
     collection.starts_with('_')
+}
+
+/// Returns a string that is longer than any id, and separates the ids that start with `prefix` from all higher ones.
+pub fn get_prefix_end(prefix: &str) -> String {
+    prefix.chars().chain([char::MAX; MAX_ID_BYTES / char::MAX.len_utf8() + 1]).collect()
 }

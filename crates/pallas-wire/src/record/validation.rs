@@ -1,14 +1,17 @@
 //! The checks that a change passes before it enters an outbox, and again before the server applies it.
 
+use indexmap::IndexMap;
 use pallas_codec::entry::{Operation, RecordKey};
+use serde_json::value::RawValue;
 
-use super::document::{parse_integer, parse_members};
-use super::{CHUNK_COLLECTION, INDEX_COLLECTION};
+use super::decimal::Decimal;
+use super::{CHUNK_COLLECTION, INDEX_COLLECTION, is_reserved_collection};
 use crate::index::IndexDefinition;
 use crate::write::MAX_WRITE_BYTES;
 
 pub const MAX_COLLECTION_BYTES: usize = 128;
 pub const MAX_ID_BYTES: usize = 512;
+const MAX_FIELD_BYTES: usize = 256;
 
 /// The limit on nested objects and arrays in a value. It bounds the recursion of `patch`.
 pub const MAX_NESTING_DEPTH: usize = 512;
@@ -27,7 +30,7 @@ pub enum InvalidChange {
     NotAnObject(String),
     #[error("the value is nested more than {MAX_NESTING_DEPTH} levels deep")]
     TooDeep,
-    #[error("the delta of member {0:?} is not an integer of at most 128 bits")]
+    #[error("the delta of member {0:?} is not a number of at most 38 digits")]
     InvalidDelta(String),
     #[error("a delete takes no value")]
     DeleteWithValue,
@@ -69,17 +72,32 @@ pub fn validate_change(key: &RecordKey, operation: Operation, value: &[u8]) -> R
     }
 }
 
+impl IndexDefinition {
+    pub fn parse(json: &[u8]) -> Result<Self, InvalidChange> {
+        let invalid = InvalidChange::InvalidIndexDefinition;
+        let definition: Self = serde_json::from_slice(json).map_err(|error| invalid(error.to_string()))?;
+        validate_collection(&definition.collection)?;
+        if is_reserved_collection(&definition.collection) {
+            return Err(invalid(format!("collection {} is reserved", definition.collection)));
+        }
+        if definition.field.len() > MAX_FIELD_BYTES || definition.field.split('.').any(str::is_empty) {
+            return Err(invalid(format!("field must be member names joined by dots, {MAX_FIELD_BYTES} bytes at most")));
+        }
+        Ok(definition)
+    }
+}
+
 fn validate_object(operation: Operation, value: &[u8]) -> Result<(), InvalidChange> {
-    let members = parse_members(value).map_err(|error| InvalidChange::NotAnObject(error.to_string()))?;
-    for (name, member) in members {
-        let text = member.get().as_bytes();
-        if operation == Operation::Increment && parse_integer(text).is_none() {
-            return Err(InvalidChange::InvalidDelta(name));
-        }
-        // Each level takes two bytes, so most members are too short to need a scan.
-        if text.len() >= 2 * MAX_NESTING_DEPTH && measure_depth(text) >= MAX_NESTING_DEPTH {
-            return Err(InvalidChange::TooDeep);
-        }
+    let members: IndexMap<String, &RawValue> =
+        serde_json::from_slice(value).map_err(|error| InvalidChange::NotAnObject(error.to_string()))?;
+    if operation == Operation::Increment
+        && let Some((name, _)) = members.into_iter().find(|(_, delta)| Decimal::parse(delta.get().as_bytes()).is_none())
+    {
+        return Err(InvalidChange::InvalidDelta(name));
+    }
+    // Each level takes two bytes, so most values are too short to need a scan.
+    if value.len() > 2 * MAX_NESTING_DEPTH && measure_depth(value) > MAX_NESTING_DEPTH {
+        return Err(InvalidChange::TooDeep);
     }
     Ok(())
 }

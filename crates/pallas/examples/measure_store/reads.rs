@@ -56,7 +56,14 @@ fn measure_scans(store: &RecordStore, records: &[(RecordKey, Record)]) -> Result
         }),
         ("list", |RecordKey { collection, mut id }, _| {
             id.pop();
-            Query::List { collection, prefix: String::new(), after: Some(id), limit: PAGE_LIMIT, as_of: None }
+            Query::List {
+                collection,
+                prefix: String::new(),
+                after: Some(id),
+                limit: PAGE_LIMIT,
+                order: Default::default(),
+                as_of: None,
+            }
         }),
     ];
     for (name, create_query) in scans {
@@ -83,7 +90,7 @@ fn measure_index(store: &RecordStore, records: &[(RecordKey, Record)], collectio
 }
 
 fn create_index_query(name: &str, condition: IndexCondition) -> Query {
-    Query::Index { name: name.to_owned(), condition, after: None, limit: PAGE_LIMIT }
+    Query::Index { name: name.to_owned(), condition, after: None, limit: PAGE_LIMIT, order: Default::default() }
 }
 
 /// Checks that `result` holds the current version of `record`, unless it is a full page.

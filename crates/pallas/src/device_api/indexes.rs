@@ -5,7 +5,8 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use pallas_device::{
-    ClientError, Consistency, Device, IndexCondition, ListOptions, Page, Selection, SubscriptionStatus, WritePosition,
+    ClientError, Consistency, Device, IndexCondition, ListOptions, Page, Selection, SortOrder, SubscriptionStatus,
+    WritePosition,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -48,6 +49,8 @@ pub struct IndexParameters {
     limit: Limit,
     consistency: Consistency,
     subscription: Option<String>,
+    order: SortOrder,
+    partial: bool,
 }
 
 /// Either `collection` with an id `prefix`, or `index` with a condition.
@@ -155,9 +158,10 @@ pub async fn query_index(
     Path(name): Path<String>,
     Query(parameters): Query<IndexParameters>,
 ) -> ApiResult {
-    let IndexParameters { equal, prefix, min, max, r#type, after, limit, consistency, subscription } = parameters;
+    let IndexParameters { equal, prefix, min, max, r#type, after, limit, consistency, subscription, order, partial } =
+        parameters;
     let operands = [equal, min, max].map(|operand| operand.map(|operand| r#type.convert_to_json(operand)));
-    let options = ListOptions { after, limit: limit.into(), consistency, subscription };
+    let options = ListOptions { after, limit: limit.into(), consistency, subscription, order, allow_partial: partial };
     Ok(respond_with_page(
         device.query_index(&name, create_condition(prefix, operands)?, options).await?,
         RecordBody::from,

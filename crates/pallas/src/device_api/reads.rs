@@ -4,11 +4,13 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use pallas_device::{Answer, ChangeFilter, ClientError, Consistency, Device, ListOptions, RecordKey, WritePosition};
+use pallas_device::{
+    Answer, ChangeFilter, ClientError, Consistency, Device, ListOptions, RecordKey, SortOrder, WritePosition,
+};
 use serde::Deserialize;
 
 use super::extract::{Path, Query};
-use super::representation::{EntryBody, RecordBody, SourcedBody, respond_with_page};
+use super::representation::{ConflictBody, EntryBody, RecordBody, SourcedBody, respond_with_page};
 use super::{ApiError, ApiResult};
 
 /// The `limit` parameter of a page.
@@ -35,6 +37,8 @@ pub struct ListParameters {
     limit: Limit,
     consistency: Consistency,
     subscription: Option<String>,
+    order: SortOrder,
+    partial: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -64,7 +68,7 @@ pub async fn get_record(
     Path(key): Path<RecordKey>,
     Query(parameters): Query<GetParameters>,
 ) -> ApiResult {
-    let Answer { value, source, position } = device.get(&key.collection, &key.id, parameters.consistency).await?;
+    let Answer { value, source, position, .. } = device.get(&key.collection, &key.id, parameters.consistency).await?;
     let Some(record) = value else {
         let error = ClientError::NotFound(format!("collection {:?} has no record {:?}", key.collection, key.id));
         return Ok((StatusCode::NOT_FOUND, Json(SourcedBody { body: ApiError::from(error), source, position }))
@@ -78,8 +82,8 @@ pub async fn list_records(
     Path(collection): Path<String>,
     Query(parameters): Query<ListParameters>,
 ) -> ApiResult {
-    let ListParameters { prefix, after, limit, consistency, subscription } = parameters;
-    let options = ListOptions { after, limit: limit.into(), consistency, subscription };
+    let ListParameters { prefix, after, limit, consistency, subscription, order, partial } = parameters;
+    let options = ListOptions { after, limit: limit.into(), consistency, subscription, order, allow_partial: partial };
     Ok(respond_with_page(device.list(&collection, &prefix, options).await?, RecordBody::from))
 }
 
@@ -101,5 +105,5 @@ pub async fn list_changes(State(device): State<Device>, Query(page): Query<Chang
 
 pub async fn list_conflicts(State(device): State<Device>, Query(page): Query<ChangeParameters>) -> ApiResult {
     let answer = device.list_conflicts(page.create_filter(), page.after.unwrap_or_default(), page.limit.into()).await?;
-    Ok(respond_with_page(answer, EntryBody::from))
+    Ok(respond_with_page(answer, ConflictBody::from))
 }

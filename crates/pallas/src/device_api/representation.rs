@@ -5,7 +5,9 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Bytes;
 use axum::response::{IntoResponse, Response};
-use pallas_device::{Answer, LogEntry, Operation, Outcome, Page, Receipt, RecordView, Source, WriteId, WritePosition};
+use pallas_device::{
+    Answer, Conflict, LogEntry, Operation, Outcome, Page, Receipt, RecordView, Source, WriteId, WritePosition,
+};
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 
@@ -69,6 +71,26 @@ impl From<LogEntry> for EntryBody {
 }
 
 #[derive(Serialize)]
+pub struct ConflictBody {
+    #[serde(flatten)]
+    entry: EntryBody,
+    previous: Option<VersionBody>,
+}
+
+#[derive(Serialize)]
+struct VersionBody {
+    value: JsonText,
+    version: WritePosition,
+}
+
+impl From<Conflict> for ConflictBody {
+    fn from(Conflict { entry, previous }: Conflict) -> Self {
+        let previous = previous.map(|record| VersionBody { value: JsonText(record.value), version: record.version });
+        Self { entry: entry.into(), previous }
+    }
+}
+
+#[derive(Serialize)]
 pub struct WriteBody {
     write_id: String,
     #[serde(flatten)]
@@ -100,11 +122,18 @@ pub struct SourcedBody<T> {
     pub position: WritePosition,
 }
 
+#[derive(Serialize)]
+struct PageBody<Item, Cursor> {
+    items: Vec<Item>,
+    next: Option<Cursor>,
+    complete: bool,
+}
+
 pub fn respond_with_page<Item, Body: Serialize>(
     answer: Answer<Page<Item, impl Serialize>>,
     convert_item: fn(Item) -> Body,
 ) -> Response {
-    let Answer { value: Page { items, next }, source, position } = answer;
-    let body = Page { items: items.into_iter().map(convert_item).collect(), next };
+    let Answer { value: Page { items, next }, source, position, is_complete } = answer;
+    let body = PageBody { items: items.into_iter().map(convert_item).collect(), next, complete: is_complete };
     Json(SourcedBody { body, source, position }).into_response()
 }

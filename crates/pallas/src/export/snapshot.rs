@@ -80,7 +80,14 @@ impl Snapshot {
             visit_pages!(
                 self.source,
                 Records,
-                |after| Query::List { collection: collection.clone(), prefix: prefix.clone(), after, limit, as_of },
+                |after| Query::List {
+                    collection: collection.clone(),
+                    prefix: prefix.clone(),
+                    after,
+                    limit,
+                    order: Default::default(),
+                    as_of
+                },
                 |record| visit(collection, &record)?
             );
         }

@@ -114,7 +114,7 @@ impl Loader {
             id.sequence += 1;
             let (device, time_ms) = row.origin.unwrap_or_else(|| default_origin.clone());
             let write = Write { id: *id, previous_producer_write: None, time_ms, changes: vec![row.change] };
-            AdmittedWrite { write, device, is_refused: false }
+            AdmittedWrite::new(write, device)
         };
         while rows.len() > 0 {
             let message_rows = take_bytes(&mut rows, MESSAGE_BYTES, |queued| measure_row(&queued.row));

@@ -54,6 +54,6 @@ impl TraceSource {
         };
         let id = author.last_write_id;
         let write = Write { id, previous_producer_write: None, time_ms: line.time_ms, changes: vec![change] };
-        AdmittedWrite { write, device: author.name.clone(), is_refused: false }
+        AdmittedWrite::new(write, author.name.clone())
     }
 }

@@ -208,7 +208,7 @@ fn a_record_outside_an_index_subscription_is_neither_missing_nor_current() {
         device.send_request("POST", "/v1/host", &json!({"suspended": true}));
     }
 
-    assert_eq!(nurse.send_get("/v1/records/patients/moved").1["error"], "offline");
+    assert_eq!(nurse.send_get("/v1/records/patients/moved").1["value"], json!({"ward": 2}));
     assert_eq!(list_members(doctor, "/v1/records/patients?", "id"), ["cached", "moved"]);
     assert_eq!(nurse.send_get(WARD_QUERY).1["position"], position);
     nurse.enqueue_write("PATCH", "patients/cached", &json!({"ward": 1}));
@@ -217,6 +217,6 @@ fn a_record_outside_an_index_subscription_is_neither_missing_nor_current() {
     for device in [nurse, doctor] {
         device.enqueue_write("PATCH", "patients/moved", &json!({"ward": 1}));
     }
-    assert_eq!(nurse.send_get(WARD_QUERY).1["error"], "offline");
+    assert_eq!(list_members(nurse, WARD_QUERY, "id"), ["cached", "moved"]);
     assert_eq!(list_members(doctor, WARD_QUERY, "id"), ["moved"]);
 }

@@ -38,15 +38,19 @@ impl<'a> Versions<'a> {
         let create_versions = |key: &&Key| {
             vec![Version { start_position: log.preload_position, state: preload.get_state(key), requested: None }]
         };
-        let mut by_key = HashMap::new();
+        let (mut by_key, mut authors_by_key) = (HashMap::new(), HashMap::<_, HashSet<&str>>::new());
         for read in reads {
             by_key.entry(read.key).or_insert_with_key(create_versions);
         }
         for item in log.items.iter().filter(|item| item.outcome != Outcome::Lost) {
             let Some(key) = &item.key else { continue };
             let versions = by_key.entry(key).or_insert_with_key(create_versions);
+            // An overwrite needs an earlier write of another device. The preload's authors are not recorded.
+            let authors = authors_by_key.entry(key).or_default();
+            let has_other_author = log.preload_position > 0 || authors.iter().any(|author| *author != item.device);
+            authors.extend(item.outcome.is_effective().then_some(item.device.as_str()));
             let current = &mut versions.last_mut().expect("a key starts with one version").state.content;
-            if let Some(version) = apply_item(current, item, writes, observations) {
+            if let Some(version) = apply_item(current, item, has_other_author, writes, observations) {
                 if !overlaid_keys.contains(key) {
                     *current = current.to_digest();
                 }
@@ -70,6 +74,7 @@ impl<'a> Versions<'a> {
 fn apply_item(
     current: &Content,
     item: &LogItem,
+    has_other_author: bool,
     writes: &Writes<'_>,
     observations: &mut Observations,
 ) -> Option<Version> {
@@ -77,7 +82,8 @@ fn apply_item(
     let prediction = write.map(|write| current.predict_write(write.request.op, write.get_value_text()));
     let (judgement, content) = match prediction {
         Some(Prediction::Effective(content)) => {
-            let is_overwrite = item.outcome == Outcome::Overwrote && item.op == Some(Operation::Put);
+            let is_overwrite =
+                item.outcome == Outcome::Overwrote && item.op != Some(Operation::Increment) && has_other_author;
             ((item.outcome == Outcome::Applied || is_overwrite).into(), content)
         }
         Some(Prediction::Conflict) => ((item.outcome == Outcome::Conflict).into(), Content::Unknown),

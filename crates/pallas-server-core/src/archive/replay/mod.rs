@@ -118,7 +118,7 @@ impl Replay {
     fn track_branch_versions(&mut self, salvaged: &SalvagedWrite) -> bool {
         let changes = &salvaged.admitted.write.changes;
         let is_effective = !salvaged.is_conflict
-            && !salvaged.admitted.is_refused
+            && !salvaged.admitted.is_refused()
             && changes.iter().all(|change| {
                 let actual = self.records.get(&change.key).and_then(|record| record.branch_version);
                 change.if_version.is_none_or(|expected| match actual {

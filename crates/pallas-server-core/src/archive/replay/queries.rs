@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use pallas_codec::entry::{LogEntry, Outcome, WritePosition};
 use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Page, Query, QueryResult};
 use pallas_wire::record::CHUNK_COLLECTION;
-use pallas_wire::write::{AdmittedWrite, Change, Write};
+use pallas_wire::write::{AdmittedWrite, Authorization, Change, Write};
 
 /// Runs a query with full access, or returns the message of its error.
 pub type QueryRunner<'a> = &'a dyn Fn(Query) -> Result<QueryResult, QueryFailure>;
@@ -35,7 +35,11 @@ impl SalvagedWrite {
             admitted: AdmittedWrite {
                 write,
                 device: first.device.clone(),
-                is_refused: first.outcome == Outcome::Refused,
+                authorization: if first.outcome == Outcome::Refused {
+                    Authorization::Refused
+                } else {
+                    Authorization::Permitted
+                },
             },
             positions: Some(first.position..=entries[entries.len() - 1].position),
             is_conflict: first.outcome == Outcome::Conflict,

@@ -129,7 +129,7 @@ impl ServerNode {
                 StoreEvent::Answered {
                     connection,
                     read_id: request.read_id,
-                    result: Ok(ReadAnswer { answer, is_confirmed }),
+                    answer: ReadAnswer { answer, is_confirmed },
                 }
             }
         }
@@ -141,7 +141,7 @@ fn find_receipts(log: &[AdmittedWrite], ids: &[WriteId]) -> Vec<Receipt> {
     let create_receipt = |(position, admitted): (u64, &AdmittedWrite)| Receipt {
         write_id: admitted.write.id,
         position: WritePosition(position),
-        outcome: if admitted.is_refused { Outcome::Refused } else { Outcome::Applied },
+        outcome: if admitted.is_refused() { Outcome::Refused } else { Outcome::Applied },
     };
     matches.map(create_receipt).collect()
 }

@@ -143,11 +143,11 @@ impl Block {
     }
 
     pub fn scan_forward(&self, start: EntryKey) -> Rows<'_, LogEntry> {
-        self.summary.entries.scan_forward(&self.file, start)
+        self.summary.entries.scan_forward(&*self.file, start)
     }
 
     pub fn scan_backward(&self, end: EntryKey) -> Rows<'_, LogEntry> {
-        self.summary.entries.scan_backward(&self.file, end)
+        self.summary.entries.scan_backward(&*self.file, end)
     }
 
     pub fn scan_all(&self) -> Rows<'_, LogEntry> {
@@ -157,8 +157,8 @@ impl Block {
     /// Yields the pointers of `feed` from position `start` on, in commit order.
     pub fn scan_pointers(&self, feed: Feed, start: WritePosition) -> Rows<'_, EntryPointer> {
         match feed {
-            Feed::All => self.summary.all_pointers.scan_forward(&self.file, start),
-            Feed::Conflicts => self.summary.conflict_pointers.scan_forward(&self.file, start),
+            Feed::All => self.summary.all_pointers.scan_forward(&*self.file, start),
+            Feed::Conflicts => self.summary.conflict_pointers.scan_forward(&*self.file, start),
         }
     }
 
@@ -169,7 +169,7 @@ impl Block {
 
     /// Yields the position and outcome of each entry of the write `write_id`.
     pub fn scan_receipts(&self, write_id: WriteId) -> Rows<'_, Receipt> {
-        let receipts = self.summary.receipts.scan_forward(&self.file, (write_id, WritePosition(0)));
+        let receipts = self.summary.receipts.scan_forward(&*self.file, (write_id, WritePosition(0)));
         take_rows_while(receipts, move |receipt| receipt.write_id == write_id)
     }
 

@@ -27,8 +27,15 @@ fn create_indexed_fixture() -> Fixture {
 fn list_queries() -> [Query; 3] {
     let (condition, limit) = (IndexCondition::Range { min: None, max: None }, 1000);
     [
-        Query::Index { name: "count".to_owned(), condition, after: None, limit },
-        Query::List { collection: "patients".to_owned(), prefix: String::new(), after: None, limit, as_of: None },
+        Query::Index { name: "count".to_owned(), condition, after: None, limit, order: Default::default() },
+        Query::List {
+            collection: "patients".to_owned(),
+            prefix: String::new(),
+            after: None,
+            limit,
+            order: Default::default(),
+            as_of: None,
+        },
         Query::Changes { filter: ChangeFilter::default(), after: WritePosition(0), limit },
     ]
 }

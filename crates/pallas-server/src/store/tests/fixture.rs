@@ -12,7 +12,7 @@ use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_wire::query::{Query, QueryError, QueryResult};
-use pallas_wire::record::{KeyState, evaluate_write};
+use pallas_wire::record::{Evaluator, KeyState, LogReader};
 use pallas_wire::write::{AdmittedWrite, Change, Receipt, Write};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
@@ -34,6 +34,25 @@ pub struct Fixture {
     pub receipts: Vec<Receipt>,
     pub states: BTreeMap<RecordKey, KeyState>,
     pub last_sequences: BTreeMap<ProducerId, u64>,
+}
+
+impl LogReader for Fixture {
+    type Error = Infallible;
+
+    fn get_last_position(&self) -> WritePosition {
+        self.get_position()
+    }
+
+    fn read_key_state(&self, key: &RecordKey, as_of: WritePosition) -> Result<KeyState, Infallible> {
+        if as_of < self.get_position() {
+            return self.log.read_key_state(key, as_of);
+        }
+        Ok(self.states.get(key).cloned().unwrap_or_default())
+    }
+
+    fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>, Infallible> {
+        self.log.find_conflict(position)
+    }
 }
 
 impl Fixture {
@@ -62,12 +81,13 @@ impl Fixture {
         let producer = ProducerId([device_number; 12]);
         let sequence = *self.last_sequences.entry(producer).and_modify(|sequence| *sequence += 1).or_insert(1);
         let write = Write { id: WriteId { producer, sequence }, previous_producer_write: None, time_ms: 5, changes };
-        let admitted = AdmittedWrite { write, device: format!("device-{device_number}").into(), is_refused: false };
-        let read_state = |key: &RecordKey| Ok::<_, Infallible>(self.states.get(key).cloned().unwrap_or_default());
-        let Ok(evaluated) = evaluate_write(&admitted, get_next_position(self.get_position()), read_state);
+        let admitted = AdmittedWrite::new(write, format!("device-{device_number}").into());
+        let mut evaluator = Evaluator::new(&*self);
+        let Ok(receipt) = evaluator.evaluate_write(&admitted, get_next_position(self.get_position()));
+        let evaluated = evaluator.finish();
         self.log.extend(evaluated.entries);
         self.states.extend(evaluated.states);
-        self.receipts.push(evaluated.receipt);
+        self.receipts.push(receipt);
         admitted
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use pallas_codec::entry::{Operation, WritePosition};
 use pallas_wire::index::{IndexCondition, IndexDefinition};
-use pallas_wire::query::{Query, QueryError, QueryResult, Record, RecordUpdate, Selection};
+use pallas_wire::query::{Query, QueryError, QueryResult, Record, RecordUpdate, Selection, SortOrder};
 use pallas_wire::record::INDEX_COLLECTION;
 
 use super::fixture::{Fixture, read_all_pages};
@@ -38,10 +38,14 @@ fn compute_matches(fixture: &Fixture, name: &str, condition: &IndexCondition) ->
 
 fn assert_indexes_match_model(fixture: &Fixture) {
     for (name, condition) in list_conditions() {
-        let actual = read_all_pages!(fixture, Matches, |after| {
-            Query::Index { name: name.into(), condition: condition.clone(), after, limit: 5 }
-        });
-        assert_eq!(actual, compute_matches(fixture, name, &condition), "{name} {condition:?}");
+        let mut expected = compute_matches(fixture, name, &condition);
+        for order in [SortOrder::Ascending, SortOrder::Descending] {
+            let actual = read_all_pages!(fixture, Matches, |after| {
+                Query::Index { name: name.into(), condition: condition.clone(), after, limit: 5, order }
+            });
+            assert_eq!(actual, expected, "{name} {condition:?} {order:?}");
+            expected.reverse();
+        }
     }
 }
 
@@ -72,8 +76,13 @@ fn follows_a_changed_or_deleted_definition() {
     define_index(&mut fixture, "name", "note");
     assert_indexes_match_model(&fixture);
     fixture.apply_write([create_change(INDEX_COLLECTION, "name", Operation::Delete, "")]);
-    let query =
-        Query::Index { name: "name".into(), condition: IndexCondition::Prefix("".into()), after: None, limit: 1 };
+    let query = Query::Index {
+        name: "name".into(),
+        condition: IndexCondition::Prefix("".into()),
+        after: None,
+        limit: 1,
+        order: SortOrder::Ascending,
+    };
     assert_eq!(fixture.run_query(query), Err(QueryError::UnknownIndex("name".into())));
 }
 
@@ -101,11 +110,17 @@ impl Subscriber {
     /// Returns whether more pages follow.
     fn fetch_page(&mut self, fixture: &Fixture) -> bool {
         let query = Query::Updates { selection: self.selection.clone(), after: self.position, limit: 2 };
-        let Ok(QueryResult::Updates(page)) = fixture.run_query(query) else { panic!("expected updates") };
+        let Ok(QueryResult::Updates(page, index)) = fixture.run_query(query) else { panic!("expected updates") };
+        let is_selected = |record: &Record| match (&self.selection, &index) {
+            (Selection::Index { condition, .. }, Some(index)) => {
+                index.find_matching_term(&record.value, &index.resolve_condition(condition).unwrap()).is_some()
+            }
+            _ => true,
+        };
         for update in page.items {
             match update {
-                RecordUpdate::Selected(record) => self.records.insert(record.id.clone(), record),
-                RecordUpdate::Removed { id } => self.records.remove(&id),
+                RecordUpdate::Changed(record) if is_selected(&record) => self.records.insert(record.id.clone(), record),
+                RecordUpdate::Changed(Record { id, .. }) | RecordUpdate::Deleted { id } => self.records.remove(&id),
             };
         }
         self.position = page.next.unwrap_or(fixture.get_position());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, WriteId, WritePosition};
-use pallas_wire::query::{ChangeFilter, MAX_PAGE_BYTES, Query, QueryError, QueryResult, Record};
+use pallas_wire::query::{ChangeFilter, Conflict, MAX_PAGE_BYTES, Query, QueryError, QueryResult, Record, SortOrder};
 use pallas_wire::record::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, apply_operation};
 
 use super::fixture::{Fixture, read_all_pages};
@@ -42,9 +42,14 @@ impl Fixture {
     }
 
     fn list_conflicts(&self, filter: &ChangeFilter) -> Vec<LogEntry> {
-        read_all_pages!(self, Entries, |after| {
+        let conflicts = read_all_pages!(self, Conflicts, |after| {
             Query::Conflicts { filter: filter.clone(), after: after.unwrap_or_default(), limit: LIMIT }
-        })
+        });
+        for Conflict { entry, previous } in conflicts.iter().step_by(16) {
+            let records = self.compute_records(&entry.key.collection, WritePosition(entry.position.0 - 1));
+            assert_eq!(previous.as_ref(), records.iter().find(|record| record.id == entry.key.id));
+        }
+        conflicts.into_iter().map(|conflict| conflict.entry).collect()
     }
 
     fn assert_records_match(&self) {
@@ -69,10 +74,20 @@ impl Fixture {
         {
             let mut expected = self.compute_records(collection, as_of.unwrap_or(self.get_position()));
             expected.retain(|record| record.id.starts_with(prefix));
-            let actual = read_all_pages!(self, Records, |after| {
-                Query::List { collection: collection.into(), prefix: prefix.into(), after, limit: LIMIT, as_of }
-            });
-            assert_eq!(actual, expected, "{collection} with prefix {prefix:?} as of {as_of:?}");
+            for order in [SortOrder::Ascending, SortOrder::Descending] {
+                let actual = read_all_pages!(self, Records, |after| {
+                    Query::List {
+                        collection: collection.into(),
+                        prefix: prefix.into(),
+                        after,
+                        limit: LIMIT,
+                        order,
+                        as_of,
+                    }
+                });
+                assert_eq!(actual, expected, "{collection} with prefix {prefix:?} as of {as_of:?}, {order:?}");
+                expected.reverse();
+            }
         }
         let names = self.log.iter().map(|entry| entry.key.collection.clone()).filter(|name| !name.is_empty());
         let collections = read_all_pages!(self, Collections, |after| Query::Collections { after, limit: 1 });
@@ -151,6 +166,13 @@ fn handles_positions_beyond_the_log() {
     for query in [history, Query::Changes { filter: ChangeFilter::default(), after, limit: u32::MAX }] {
         assert!(matches!(fixture.run_query(query), Ok(QueryResult::Entries(page)) if page.items.is_empty()));
     }
-    let list = Query::List { collection: "stock".into(), prefix: "".into(), after: None, limit: 1, as_of: Some(after) };
+    let list = Query::List {
+        collection: "stock".into(),
+        prefix: "".into(),
+        after: None,
+        limit: 1,
+        order: SortOrder::Ascending,
+        as_of: Some(after),
+    };
     assert!(matches!(fixture.run_query(list), Err(QueryError::Invalid(_))));
 }

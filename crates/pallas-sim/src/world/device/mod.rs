@@ -126,7 +126,8 @@ impl World {
         self.fuzz_store(index);
         let (node, environment) = (&mut self.devices[index], &mut self.environment);
         let config = AcceptorConfig { signing_key: node.credential.signing_key.clone(), site: self.site.clone() };
-        let machine = match Device::load(config, &mut node.storage, &mut environment.rng) {
+        let machine = match Device::load(config, node.credential.peer.clone(), &mut node.storage, &mut environment.rng)
+        {
             Ok(machine) => machine,
             Err(error) => {
                 return environment.require(

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use pallas_codec::entry::{Operation, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_server_core::Event;
 use pallas_server_core::archive::status::DrillOutcome;
 use pallas_server_core::archive::{AdminError, AdminReply, AdminRequest, ArchiveEvent, RequestId};
-use pallas_wire::record::evaluate_write;
+use pallas_wire::record::Evaluator;
 use pallas_wire::write::{AdmittedWrite, Change, Write};
 use rand::Rng;
 
@@ -63,10 +63,9 @@ impl World {
             vec![Change::new(RecordKey { collection: "imported".into(), id: id.to_string() }, Operation::Put, "{}")];
         self.history.submit_write(id, None, None, changes.clone());
         let write = Write { id, previous_producer_write: None, time_ms: 0, changes };
-        let admitted = AdmittedWrite { write, device: "import".into(), is_refused: false };
-        let Ok(evaluated) =
-            evaluate_write(&admitted, position, |_| Ok::<_, std::convert::Infallible>(Default::default()));
-        process.workers.staged_entries = evaluated.entries;
+        let mut evaluator = Evaluator::<[LogEntry]>::new(&[]);
+        let Ok(_) = evaluator.evaluate_write(&AdmittedWrite::new(write, "import".into()), position);
+        process.workers.staged_entries = evaluator.finish().entries;
         self.send_admin_request(
             index,
             AdminRequest::ImportSegment { session: IMPORT_SESSION, positions: position..=position },

@@ -147,6 +147,8 @@ impl World {
         let Some(process) = &mut self.servers[index].process else { return };
         let (now, previous_state) = (self.environment.now, process.machine.get_state());
         process.stall_monitor.observe_event(process.clock.get_local_time(now), &event);
+        // While faults last, the link is saturated in every other second.
+        process.machine.set_link_saturated(self.environment.is_faulty && now.as_secs() % 2 == 1);
         process.machine.handle(process.clock.get_local_time(now), event);
         if process.machine.get_state() != previous_state {
             self.environment.print_trace(format_args!("s{index} is {:?}", process.machine.get_state()));

@@ -1,18 +1,18 @@
 //! The meaning of each operation, precondition and batch.
 
-use std::collections::BTreeMap;
-use std::convert::Infallible;
+mod conflicts;
+mod limits;
 
 use bytes::Bytes;
 use pallas_codec::entry::Operation::{Delete, Increment, Patch, Put};
 use pallas_codec::entry::Outcome::{Applied, Conflict, Lost, Overwrote, Refused};
-use pallas_codec::entry::{Operation, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde_json::Value;
 
 use super::*;
-use crate::write::{AdmittedWrite, Change, MAX_WRITE_BYTES, Write};
+use crate::write::{AdmittedWrite, Authorization, Change, MAX_WRITE_BYTES, Write};
 
 fn create_key(id: &str) -> RecordKey {
     RecordKey { collection: "stock".to_owned(), id: id.to_owned() }
@@ -27,28 +27,35 @@ fn edit_text(current: &str, operation: Operation, value: &str) -> Result<String,
     Ok(String::from_utf8(apply_operation(Some(&current), operation, &value)?.unwrap().into()).unwrap())
 }
 
+fn admit_write(device: &str, changes: Vec<Change>) -> AdmittedWrite {
+    let id = WriteId { producer: ProducerId([0; 12]), sequence: 1 };
+    AdmittedWrite::new(Write { id, previous_producer_write: None, time_ms: 0, changes }, device.into())
+}
+
 #[derive(Default)]
 struct Log {
-    states: BTreeMap<RecordKey, KeyState>,
-    position: u64,
-    is_refusing: bool,
+    entries: Vec<LogEntry>,
+    writes: Vec<AdmittedWrite>,
+    /// That of the next writes, if it is not [`Authorization::Permitted`].
+    authorization: Option<Authorization>,
 }
 
 impl Log {
     fn append_write(&mut self, device: &str, changes: impl Into<Vec<Change>>) -> Outcome {
-        let id = WriteId { producer: ProducerId([0; 12]), sequence: self.position + 1 };
-        let write = Write { id, previous_producer_write: None, time_ms: 0, changes: changes.into() };
-        let admitted = AdmittedWrite { write, device: device.into(), is_refused: self.is_refusing };
-        let read_state = |key: &RecordKey| Ok::<_, Infallible>(self.states.get(key).cloned().unwrap_or_default());
-        let Ok(evaluated) = evaluate_write(&admitted, WritePosition(self.position + 1), read_state);
-        self.states.extend(evaluated.states);
-        self.position += evaluated.entries.len() as u64;
-        assert_eq!(evaluated.receipt.position.0, self.position);
-        evaluated.receipt.outcome
+        let authorization = self.authorization.clone().unwrap_or(Authorization::Permitted);
+        let admitted = [AdmittedWrite { authorization, ..admit_write(device, changes.into()) }];
+        let receipt = append_writes(&mut self.entries, &admitted)[0];
+        self.writes.extend(admitted);
+        assert_eq!(receipt.position.0, self.get_position());
+        receipt.outcome
+    }
+
+    fn get_position(&self) -> u64 {
+        self.entries.len() as u64
     }
 
     fn get_record(&self, id: &str) -> Option<(Bytes, u64)> {
-        let state = self.states.get(&create_key(id))?.to_record()?;
+        let state = self.entries.read_key_state(&create_key(id), self.entries.get_last_position()).ok()?.to_record()?;
         Some((state.value, state.version.0))
     }
 }
@@ -68,10 +75,25 @@ fn an_escaped_member_name_equals_its_plain_form() {
 }
 
 #[test]
-fn only_integers_can_be_incremented() {
-    for member in ["\"1\"", "1.0", "1e2", "null", "true", "[]", "{}", &i128::MAX.to_string()] {
+fn decimals_are_incremented_exactly() {
+    for (number, delta, expected) in [
+        ("40.00", "-1", "39.00"),
+        ("0.1", "0.2", "0.3"),
+        ("0.25", "-1", "-0.75"),
+        ("-0.05", "0.05", "0.00"),
+        ("1E+2", "1e-7", "100.0000001"),
+        ("12345678901234567890.5", "1", "12345678901234567891.5"),
+    ] {
+        let [number, delta, expected] = [number, delta, expected].map(|text| format!(r#"{{"a":{text}}}"#));
+        assert_eq!(edit_text(&number, Increment, &delta), Ok(expected));
+    }
+}
+
+#[test]
+fn only_numbers_of_bounded_length_can_be_incremented() {
+    for member in ["\"1\"", "1e39", "1e-39", "1e-2147483648", "null", "true", "[]", "{}", &i128::MAX.to_string()] {
         let result = edit_text(&format!(r#"{{"a":{member}}}"#), Increment, r#"{"a":1}"#);
-        assert_eq!(result, Err(OperationConflict::NotAnInteger), "{member}");
+        assert_eq!(result, Err(OperationConflict::NotANumber), "{member}");
     }
 }
 
@@ -101,7 +123,7 @@ fn a_batch_sees_its_own_changes_and_takes_effect_as_a_whole() {
     let increment = create_change("a", Increment, r#"{"n":1}"#);
     assert_eq!(log.append_write("ana", [create_change("a", Put, r#"{"n":1}"#), increment.clone()]), Applied);
     assert_eq!(log.append_write("ana", [increment, create_change("missing", Patch, "{}")]), Conflict);
-    assert_eq!((log.get_record("a"), log.position), (Some((r#"{"n":2}"#.into(), 2)), 4));
+    assert_eq!((log.get_record("a"), log.get_position()), (Some((r#"{"n":2}"#.into(), 2)), 4));
 }
 
 #[test]
@@ -114,7 +136,7 @@ fn a_put_overwrites_only_unread_versions_of_other_devices() {
         }
         let put = Change { read_version: Some(WritePosition(1)), ..create_change("a", Put, r#"{"n":9}"#) };
         assert_eq!(log.append_write("ana", [put]), expected, "{editors:?}");
-        assert_eq!(log.get_record("a"), Some((r#"{"n":9}"#.into(), log.position)));
+        assert_eq!(log.get_record("a"), Some((r#"{"n":9}"#.into(), log.get_position())));
     }
 }
 
@@ -134,9 +156,9 @@ fn lost_invalid_and_refused_writes_take_a_position_and_change_nothing() {
     let mut log = Log::default();
     assert_eq!(log.append_write("ana", []), Lost);
     assert_eq!(log.append_write("ana", [create_change("a", Put, "[1]")]), Conflict);
-    log.is_refusing = true;
+    log.authorization = Some(Authorization::Refused);
     assert_eq!(log.append_write("ana", [create_change("a", Put, "{}")]), Refused);
-    assert_eq!((log.states.len(), log.position), (0, 3));
+    assert_eq!((log.get_record("a"), log.get_position()), (None, 3));
 }
 
 #[test]

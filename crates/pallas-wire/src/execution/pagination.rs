@@ -1,10 +1,8 @@
 //! Cuts a scan into a page of bounded size and cost.
 
 use pallas_codec::entry::LogEntry;
-use pallas_wire::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page, Record, RecordUpdate};
 
-use super::error::Result;
-use super::rows::Rows;
+use crate::query::{Conflict, MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page, Record, RecordUpdate};
 
 /// How many rows one query may examine without adding them to its page.
 const MAX_SKIPPED_ROWS: usize = 10_000;
@@ -28,9 +26,15 @@ impl PageItem for LogEntry {
 impl PageItem for RecordUpdate {
     fn get_size(&self) -> usize {
         match self {
-            Self::Selected(record) => record.get_size(),
-            Self::Removed { id } => id.len(),
+            Self::Changed(record) => record.get_size(),
+            Self::Deleted { id } => id.len(),
         }
+    }
+}
+
+impl PageItem for Conflict {
+    fn get_size(&self) -> usize {
+        self.entry.get_size() + self.previous.as_ref().map_or(0, Record::get_size)
     }
 }
 
@@ -43,11 +47,11 @@ impl PageItem for String {
 /// `resolve_row` returns a row's cursor, and its item if the row belongs in the result.
 ///
 /// A full page is followed by a look-ahead for one more item, so that the last page has no `next`.
-pub(super) fn collect_page<Row, Item: PageItem, Cursor>(
-    rows: Rows<'_, Row>,
+pub(super) fn collect_page<Row, Item: PageItem, Cursor, E>(
+    rows: impl Iterator<Item = Result<Row, E>>,
     limit: u32,
-    mut resolve_row: impl FnMut(Row) -> Result<(Cursor, Option<Item>)>,
-) -> Result<Page<Item, Cursor>> {
+    mut resolve_row: impl FnMut(Row) -> Result<(Cursor, Option<Item>), E>,
+) -> Result<Page<Item, Cursor>, E> {
     let limit = limit.clamp(1, MAX_PAGE_ITEMS) as usize;
     let mut page = Page { items: Vec::new(), next: None };
     let (mut page_bytes, mut skipped_count) = (0, 0);

@@ -1,0 +1,68 @@
+//! The format of the rows in [`Table::Cache`] and [`Table::Subscribed`].
+
+use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_codec::versioned::{Format, migrate};
+use pallas_wire::index::{IndexDefinition, TermRange};
+use serde::Deserialize;
+
+use super::entry::{CacheEntry, CachedState, ReadMarks, Snapshot};
+use super::selector::Selector;
+use super::subscription::{Phase, Progress};
+use crate::rows::load_row_with;
+use crate::storage::{Storage, StorageError, Table};
+
+pub(super) const FORMAT: Format = Format::new("a row of the device's cache", 2);
+
+pub(super) fn load_entry_row(
+    storage: &dyn Storage,
+    table: Table,
+    key: &[u8],
+) -> Result<Option<CacheEntry>, StorageError> {
+    load_row_with(storage, table, key, |encoded| FORMAT.decode_migrating(encoded, &[migrate::<CacheEntryV1, _>]))
+}
+
+pub(super) fn load_progress_row(storage: &dyn Storage, key: &[u8]) -> Result<Option<Progress>, StorageError> {
+    load_row_with(storage, Table::Subscribed, key, |encoded| {
+        FORMAT.decode_migrating(encoded, &[migrate::<ProgressV1, _>])
+    })
+}
+
+#[derive(Deserialize)]
+struct CacheEntryV1 {
+    key: RecordKey,
+    state: CachedState,
+    snapshot: Snapshot,
+    read_version: Option<WritePosition>,
+    subscription_mask: u64,
+}
+
+impl From<CacheEntryV1> for CacheEntry {
+    fn from(CacheEntryV1 { key, state, snapshot, read_version, subscription_mask }: CacheEntryV1) -> Self {
+        let marks = ReadMarks { version: read_version.unwrap_or_default(), overlaid_version: None };
+        Self { marks, subscription_mask, ..Self::new(key, state, snapshot) }
+    }
+}
+
+#[derive(Deserialize)]
+enum SelectorV1 {
+    Prefix { collection: String, prefix: String },
+    Index { definition: IndexDefinition, terms: TermRange },
+}
+
+#[derive(Deserialize)]
+struct ProgressV1 {
+    selector: SelectorV1,
+    _index_version: Option<WritePosition>,
+    phase: Phase,
+}
+
+/// Text matching has changed. Without its `index_version`, an index subscription is loaded again at its next poll.
+impl From<ProgressV1> for Progress {
+    fn from(ProgressV1 { selector, phase, .. }: ProgressV1) -> Self {
+        let selector = match selector {
+            SelectorV1::Prefix { collection, prefix } => Selector::Prefix { collection, prefix },
+            SelectorV1::Index { definition, terms } => Selector::Index { definition, matcher: terms.into() },
+        };
+        Self { selector, index_version: None, phase }
+    }
+}

@@ -1,0 +1,163 @@
+//! Loading, storing and evicting the rows of the cache.
+
+use pallas_codec::entry::RecordKey;
+use pallas_codec::hash::Hash;
+
+use super::format::{FORMAT, load_entry_row};
+use super::{Cache, CacheEntry};
+use crate::storage::{Storage, StorageError, Table};
+
+const ROW_KEY_BYTES: usize = 16;
+
+/// A larger record is kept only for a subscription, because it would evict hundreds of others.
+const MAX_EVICTABLE_VALUE_BYTES: usize = 1 << 20;
+
+/// An eviction reads this many entries, and removes the older half.
+const EVICTION_SAMPLE_COUNT: usize = 16;
+
+impl Cache {
+    pub(super) fn load_stored_entry(
+        &mut self,
+        storage: &mut dyn Storage,
+        key: &RecordKey,
+    ) -> Result<Option<CacheEntry>, StorageError> {
+        let row_key = self.compute_row_key(key);
+        match self.load_table_row(storage, Table::Subscribed, &row_key)? {
+            None => self.load_table_row(storage, Table::Cache, &row_key),
+            entry => Ok(entry),
+        }
+    }
+
+    pub(super) fn visit_entries(
+        &mut self,
+        storage: &mut dyn Storage,
+        table: Table,
+        mut visit_entry: impl FnMut(&mut Self, &mut dyn Storage, CacheEntry) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        for row_key in storage.list_keys(table, &[], usize::MAX)? {
+            if row_key.len() == ROW_KEY_BYTES
+                && let Some(entry) = self.load_table_row(storage, table, &row_key)?
+            {
+                visit_entry(self, storage, entry)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn store_entry(
+        &mut self,
+        storage: &mut dyn Storage,
+        previous: &CacheEntry,
+        mut entry: CacheEntry,
+    ) -> Result<(), StorageError> {
+        let row_key = self.compute_row_key(&entry.key);
+        let is_held =
+            entry.subscription_mask != 0 && self.store_with_eviction(storage, Table::Subscribed, &row_key, &entry)?;
+        if is_held {
+            storage.delete(Table::Cache, &row_key)?;
+        } else {
+            if previous.subscription_mask != 0 {
+                storage.delete(Table::Subscribed, &row_key)?;
+            }
+            self.abandon_subscriptions(storage, std::mem::take(&mut entry.subscription_mask))?;
+            self.store_evictable_entry(storage, &row_key, &mut entry)?;
+        }
+        if let Some(row_index) = self.row_index.as_mut().filter(|_| entry.state != previous.state) {
+            row_index.remove_entry(previous);
+            row_index.insert_entry(&entry);
+        }
+        Ok(())
+    }
+
+    /// Returns whether `row` fits into `table` after evicting as many other entries as needed.
+    pub(super) fn store_with_eviction(
+        &mut self,
+        storage: &mut dyn Storage,
+        table: Table,
+        row_key: &[u8],
+        row: &impl serde::Serialize,
+    ) -> Result<bool, StorageError> {
+        let (encoded, mut sample_count) = (FORMAT.encode(row), EVICTION_SAMPLE_COUNT);
+        loop {
+            match storage.put(table, row_key, &encoded) {
+                Err(StorageError::Full) if self.evict_entries(storage, row_key, sample_count)? => sample_count *= 2,
+                Err(StorageError::Full) => return Ok(false),
+                result => return result.map(|()| true),
+            }
+        }
+    }
+
+    pub(super) fn compute_row_key(&self, key: &RecordKey) -> [u8; ROW_KEY_BYTES] {
+        let salted_key = postcard::to_stdvec(&(self.salt, key)).expect("postcard supports strings");
+        *Hash::compute(&salted_key).0.first_chunk().expect("a hash is longer than a row key")
+    }
+
+    /// A corrupt subscribed row restarts all subscriptions, because any of them would otherwise omit the record.
+    fn load_table_row(
+        &mut self,
+        storage: &mut dyn Storage,
+        table: Table,
+        row_key: &[u8],
+    ) -> Result<Option<CacheEntry>, StorageError> {
+        if table == Table::Subscribed && self.subscriptions.is_empty() {
+            return Ok(None);
+        }
+        let entry = load_entry_row(storage, table, row_key)?;
+        if table == Table::Subscribed && entry.is_none() && storage.get(table, row_key) != Ok(None) {
+            self.restart_subscriptions(storage)?;
+        }
+        Ok(entry)
+    }
+
+    /// Makes the state of `entry` unknown if it does not fit.
+    fn store_evictable_entry(
+        &mut self,
+        storage: &mut dyn Storage,
+        row_key: &[u8],
+        entry: &mut CacheEntry,
+    ) -> Result<(), StorageError> {
+        if entry.state.value().is_some_and(|value| value.len() > MAX_EVICTABLE_VALUE_BYTES) {
+            entry.forget_state();
+            self.evictions.record_eviction(entry);
+        }
+        if entry.is_empty() {
+            return storage.delete(Table::Cache, row_key);
+        }
+        if !self.store_with_eviction(storage, Table::Cache, row_key, &*entry)? {
+            entry.forget_state();
+            self.evictions.record_eviction(entry);
+            storage.delete(Table::Cache, row_key)?;
+        }
+        Ok(())
+    }
+
+    /// Approximates LRU without an index in memory: the rows after a hash are a random sample. Spares `start_key`, and
+    /// returns false if there is no other row.
+    fn evict_entries(
+        &mut self,
+        storage: &mut dyn Storage,
+        start_key: &[u8],
+        sample_count: usize,
+    ) -> Result<bool, StorageError> {
+        let mut row_keys = storage.list_keys(Table::Cache, start_key, sample_count)?;
+        if row_keys.len() < sample_count {
+            let first_keys = storage.list_keys(Table::Cache, &[], sample_count - row_keys.len())?;
+            row_keys.extend(first_keys.into_iter().filter(|row_key| &row_key[..] < start_key));
+        }
+        let mut sample = Vec::new();
+        for row_key in row_keys.into_iter().filter(|row_key| row_key != start_key) {
+            sample.push((load_entry_row(storage, Table::Cache, &row_key)?, row_key));
+        }
+        sample.sort_by_key(|(entry, _)| entry.as_ref().map(|entry| entry.snapshot.position));
+        let eviction_count = sample.len().div_ceil(2);
+        for (entry, row_key) in sample.into_iter().take(eviction_count) {
+            storage.delete(Table::Cache, &row_key)?;
+            if let Some(mut entry) = entry {
+                self.row_index.iter_mut().for_each(|row_index| row_index.remove_entry(&entry));
+                entry.forget_state();
+                self.evictions.record_eviction(&entry);
+            }
+        }
+        Ok(eviction_count > 0)
+    }
+}

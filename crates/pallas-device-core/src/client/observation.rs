@@ -1,0 +1,90 @@
+//! What a server's answer says about saved records, including those that it does not contain.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
+use pallas_wire::query::{Page, Query, QueryError, QueryResult, Record, RecordUpdate};
+
+use super::view::{FetchedEntries, PageQuery};
+use crate::Source;
+use crate::cache::{CacheEntry, PageRange, Selector, Snapshot, create_id_row};
+
+#[derive(Debug)]
+pub(super) struct Observation {
+    pub result: QueryResult,
+    pub snapshot: Snapshot,
+    pub source: Source,
+    /// The records whose whole state is in the answer, and those that were fetched to complete it.
+    pub entries: FetchedEntries,
+    pub evidence: Option<Evidence>,
+}
+
+/// Proves some copies outdated, without supplying their newer state.
+#[derive(Clone, Debug)]
+pub(super) enum Evidence {
+    /// At `position`, exactly `ids` were in `range`.
+    Page { range: Box<PageRange>, ids: BTreeSet<String>, position: WritePosition },
+    /// The position of the last entry of each record in a page of log entries.
+    Entries(BTreeMap<RecordKey, WritePosition>),
+}
+
+impl Evidence {
+    pub fn is_outdated(&self, entry: &CacheEntry) -> bool {
+        match self {
+            Self::Page { range, ids, position } => {
+                entry.snapshot.position < *position && !ids.contains(&entry.key.id) && range.find_row(entry).is_some()
+            }
+            Self::Entries(positions) => positions.get(&entry.key).is_some_and(|&last| entry.snapshot.position < last),
+        }
+    }
+
+    pub fn lists_id(&self, id: &str) -> bool {
+        matches!(self, Self::Page { ids, .. } if ids.contains(id))
+    }
+
+    fn from_entries<'a>(entries: impl Iterator<Item = &'a LogEntry>) -> Self {
+        Self::Entries(entries.map(|entry| (entry.key.clone(), entry.position)).collect())
+    }
+}
+
+impl Observation {
+    pub fn new(query: &Query, result: QueryResult, snapshot: Snapshot, source: Source) -> Result<Self, QueryError> {
+        let mut entries = FetchedEntries::new();
+        let mut add_entry = |key: RecordKey, record: Option<&Record>| {
+            entries.insert(key.clone(), CacheEntry::new(key, record.cloned().into(), snapshot));
+        };
+        let mut add_page = |records: &[Record], definition, last| {
+            let Some(PageQuery { selection, order, after, .. }) = PageQuery::from_query(query) else { return Ok(None) };
+            let range = PageRange { selector: Selector::new(selection, definition)?, order, after, last };
+            records.iter().for_each(|record| add_entry(range.selector.create_key(&record.id), Some(record)));
+            let ids = records.iter().map(|record| record.id.clone()).collect();
+            Ok::<_, QueryError>(Some(Evidence::Page { range: range.into(), ids, position: snapshot.position }))
+        };
+        let evidence = match (query, &result) {
+            (_, QueryResult::Records(Page { items, next })) => add_page(items, None, next.clone().map(create_id_row))?,
+            (_, QueryResult::Matches(Page { items, next }, index)) => {
+                add_page(items, Some(index.clone()), next.clone())?
+            }
+            (_, QueryResult::Entries(page)) => {
+                Some(Evidence::from_entries(page.items.iter().filter(|entry| entry.outcome.is_effective())))
+            }
+            (_, QueryResult::Conflicts(page)) => {
+                Some(Evidence::from_entries(page.items.iter().map(|item| &item.entry)))
+            }
+            (Query::Get { key }, QueryResult::Record(record)) => {
+                add_entry(key.clone(), record.as_ref());
+                None
+            }
+            (Query::Updates { selection, .. }, QueryResult::Updates(page, index)) => {
+                let selector = Selector::new(selection.clone(), index.clone())?;
+                page.items.iter().for_each(|update| match update {
+                    RecordUpdate::Changed(record) => add_entry(selector.create_key(&record.id), Some(record)),
+                    RecordUpdate::Deleted { id } => add_entry(selector.create_key(id), None),
+                });
+                None
+            }
+            _ => None,
+        };
+        Ok(Self { result, snapshot, source, entries, evidence })
+    }
+}

@@ -1,0 +1,173 @@
+//! Brings the cache in line with a server's answer, so that no later answer is older than this one (rule W5).
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use pallas_codec::entry::{LogEntry, Operation, RecordKey};
+use pallas_wire::query::{Page, Query, QueryResult};
+use pallas_wire::record::apply_operations;
+use pallas_wire::simulation::Mutation;
+
+use super::Client;
+use super::observation::{Evidence, Observation};
+use super::overlay::read_collection_writes;
+use crate::cache::{CacheEntry, CachedState, PageRange};
+use crate::storage::{Storage, StorageError};
+
+/// The records whose state at an answer's snapshot the device needs, and cannot derive from the answer.
+#[derive(Default)]
+pub(super) struct UnresolvedKeys {
+    /// The answer proves the device's copy outdated.
+    pub outdated: Vec<RecordKey>,
+    /// A later edit of the device may move the record into the answer's page.
+    pub entering: Vec<RecordKey>,
+}
+
+impl Client {
+    /// Returns the records of which an answer that overtook `observation` showed a newer state that the cache lacks.
+    pub(super) fn find_overtaken_keys(
+        &mut self,
+        storage: &mut dyn Storage,
+        observation: &Observation,
+    ) -> Result<BTreeSet<RecordKey>, StorageError> {
+        let Observation { entries, evidence, snapshot, .. } = observation;
+        let evicted = self.cache.evictions.list_newer(snapshot.position).filter(|(key, newer)| {
+            match (entries.get(key), evidence) {
+                (Some(entry), _) => entry.snapshot.position < newer.position,
+                (None, Some(Evidence::Page { range, .. })) => key.collection == range.selector.collection(),
+                (None, _) => false,
+            }
+        });
+        let mut keys = BTreeSet::from_iter(evicted.map(|(key, _)| key.clone()));
+        for entry in entries.values() {
+            if self.reads.is_outdated(entry) {
+                let mut newest = self.cache.load_entry(storage, &entry.key)?;
+                newest.adopt_newer_state(entry);
+                keys.extend(self.reads.is_outdated(&newest).then_some(newest.key));
+            }
+        }
+        Ok(keys)
+    }
+
+    /// Stores the records that `observation` contains.
+    pub(super) fn store_states(
+        &mut self,
+        storage: &mut dyn Storage,
+        observation: &Observation,
+    ) -> Result<(), StorageError> {
+        observation.entries.values().try_for_each(|entry| self.store_state(storage, entry))
+    }
+
+    /// Stores the states of other records that follow from `observation`, which answers `query`.
+    pub(super) fn reconcile_cache(
+        &mut self,
+        storage: &mut dyn Storage,
+        query: &Query,
+        observation: &Observation,
+    ) -> Result<UnresolvedKeys, StorageError> {
+        match (&observation.evidence, &observation.result) {
+            _ if Mutation::KeepOutdatedCopies.is_enabled() => Ok(UnresolvedKeys::default()),
+            (Some(evidence @ Evidence::Page { range, .. }), _) => {
+                self.reconcile_page(storage, observation, range, evidence)
+            }
+            (_, QueryResult::Entries(Page { items, next })) => {
+                let is_to_end = next.is_none();
+                self.reconcile_entries(storage, items.iter(), is_to_end.then_some(query), observation)
+            }
+            (_, QueryResult::Conflicts(page)) => {
+                self.reconcile_entries(storage, page.items.iter().map(|item| &item.entry), None, observation)
+            }
+            _ => Ok(UnresolvedKeys::default()),
+        }
+    }
+
+    fn store_state(&mut self, storage: &mut dyn Storage, newer: &CacheEntry) -> Result<(), StorageError> {
+        self.cache.update_entry(storage, &newer.key, |entry| entry.adopt_newer_state(newer)).map(drop)
+    }
+
+    /// Examines the records that the device would list in `range`, but the server did not.
+    fn reconcile_page(
+        &mut self,
+        storage: &mut dyn Storage,
+        &Observation { snapshot, ref entries, .. }: &Observation,
+        range: &PageRange,
+        evidence: &Evidence,
+    ) -> Result<UnresolvedKeys, StorageError> {
+        let own_writes = read_collection_writes(storage, &self.outbox, range.selector.collection())?;
+        let (mut keys, mut previous_row) = (BTreeSet::from_iter(own_writes.keys().cloned()), None);
+        while let Some(row) = self.cache.find_next_row(storage, range, previous_row.as_ref())? {
+            keys.insert(range.selector.create_key(&previous_row.insert(row).id));
+        }
+        let mut unresolved = UnresolvedKeys::default();
+        for key in keys.into_iter().filter(|key| !entries.contains_key(key) && !evidence.lists_id(&key.id)) {
+            let (included_writes, later_writes) =
+                snapshot.split_writes(own_writes.get(&key).map_or(&[], Vec::as_slice));
+            let mut entry = self.cache.load_entry(storage, &key)?;
+            let is_current = entry.snapshot.position >= snapshot.position && entry.state != CachedState::Unknown;
+            let mut is_outdated = evidence.is_outdated(&entry);
+            entry.overlay_writes(included_writes);
+            // Until its receipt arrives, the overlay only predicts what a write did.
+            let lacks_receipt = included_writes.last().is_some_and(|write| write.receipt.is_none());
+            is_outdated |= evidence.is_outdated(&entry)
+                || (!is_current && lacks_receipt && range.selector.may_select_by_writes(included_writes));
+            if is_outdated && range.covers_key(&key) {
+                self.store_state(storage, &CacheEntry::new(key, CachedState::Missing, snapshot))?;
+            } else if is_outdated && range.selector.index().is_some() {
+                unresolved.outdated.push(key);
+            } else if !is_current && range.selector.may_select_by_edits(later_writes) {
+                unresolved.entering.push(key);
+            }
+        }
+        Ok(unresolved)
+    }
+
+    /// `gapless_query` is the query of `log_entries` if they are all entries of their records up to `snapshot`.
+    fn reconcile_entries<'a>(
+        &mut self,
+        storage: &mut dyn Storage,
+        log_entries: impl Iterator<Item = &'a LogEntry>,
+        gapless_query: Option<&Query>,
+        &Observation { snapshot, ref entries, .. }: &Observation,
+    ) -> Result<UnresolvedKeys, StorageError> {
+        let log_entries = log_entries
+            .filter(|entry| !entries.contains_key(&entry.key))
+            .sorted_by_key(|entry| &entry.key)
+            .collect_vec();
+        let mut unresolved = UnresolvedKeys::default();
+        for record_entries in log_entries.chunk_by(|left, right| left.key == right.key) {
+            let entry = self.cache.load_entry(storage, &record_entries[0].key)?;
+            let has_local_answer = !entry.is_empty()
+                || self.outbox.keys.find_by_key(&entry.key, 0).next().is_some()
+                || record_entries.iter().any(|log_entry| self.cache.may_hold_after(log_entry));
+            if !has_local_answer || record_entries.iter().all(|log_entry| log_entry.position <= entry.snapshot.position)
+            {
+                continue;
+            }
+            match gapless_query.and_then(|query| self.replay_entries(&entry, query, record_entries)) {
+                Some(state) => self.store_state(storage, &CacheEntry::new(entry.key, state, snapshot))?,
+                None => unresolved.outdated.push(entry.key),
+            }
+        }
+        Ok(unresolved)
+    }
+
+    /// Returns the state after `log_entries`, if they replace the record or continue exactly where `entry` ends.
+    fn replay_entries(&self, entry: &CacheEntry, query: &Query, log_entries: &[&LogEntry]) -> Option<CachedState> {
+        let (Query::Changes { after, .. } | Query::History { after, .. }) = query else { return None };
+        let is_new = |new: &&&LogEntry| new.outcome.is_effective() && new.position > entry.snapshot.position;
+        let new_entries = log_entries.iter().filter(is_new).collect_vec();
+        let replacement =
+            new_entries.iter().rposition(|new| matches!(new.operation, Operation::Put | Operation::Delete));
+        // The release of an edit applies it to the cached copy, whose position stays the same.
+        let is_applied = |new: &&&LogEntry| {
+            self.outbox.producers.find_index(new.write_id).is_some_and(|index| index < entry.snapshot.outbox_end_index)
+        };
+        if replacement.is_none() && (entry.snapshot.position < *after || new_entries.iter().any(is_applied)) {
+            return None;
+        }
+        let version = Some(new_entries.last()?.position);
+        let operations = new_entries[replacement.unwrap_or(0)..].iter().map(|new| (new.operation, &new.value));
+        let value = apply_operations(entry.state.value(), operations).ok()?;
+        Some(value.map_or(CachedState::Missing, |value| CachedState::Present { value, version }))
+    }
+}

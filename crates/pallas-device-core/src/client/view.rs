@@ -1,0 +1,268 @@
+//! The one rule for a device's answers (rule W4), online and offline.
+//!
+//! A record is the newest saved state that the device knows of it, with the device's own later writes on top. A page
+//! is the records that, seen this way, lie in its range. A server's answer or a subscription only adds to what the
+//! device knows, and vouches that no other record lies in the range.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_wire::index::{IndexCursor, IndexDefinition};
+use pallas_wire::query::{Page, Query, Selection, SortOrder};
+use pallas_wire::record::INDEX_COLLECTION;
+use pallas_wire::simulation::Mutation;
+
+use super::Client;
+use super::overlay::read_collection_writes;
+use super::writes::is_page_full;
+use crate::cache::{CacheEntry, CachedState, PageRange, Selector, Snapshot, create_id_row};
+use crate::storage::{Storage, StorageError};
+use crate::{ClientError, ReadOutput, ReadValue, Source};
+
+/// The states that a server has supplied for one read. The cache may have had no room for them.
+pub(super) type FetchedEntries = BTreeMap<RecordKey, CacheEntry>;
+
+/// A list or index query of current records.
+pub(super) struct PageQuery {
+    pub selection: Selection,
+    pub order: SortOrder,
+    pub after: Option<IndexCursor>,
+    pub limit: u32,
+}
+
+impl PageQuery {
+    pub fn from_query(query: &Query) -> Option<Self> {
+        match query.clone() {
+            Query::List { collection, prefix, after, limit, order, as_of: None } => Some(Self {
+                selection: Selection::Prefix { collection, prefix },
+                order,
+                after: after.map(create_id_row),
+                limit,
+            }),
+            Query::Index { name, condition, after, limit, order } => {
+                Some(Self { selection: Selection::Index { name, condition }, order, after, limit })
+            }
+            _ => None,
+        }
+    }
+}
+
+/// What a page is computed from.
+pub(super) struct PageBasis<'a> {
+    pub range: &'a PageRange,
+    pub limit: u32,
+    /// Restricts the page to the records of a subscription.
+    pub scope: Option<&'a Selector>,
+    /// The device knows every record that was in the range at this snapshot. `None` for a partial page.
+    pub snapshot: Option<Snapshot>,
+    pub fetched: &'a FetchedEntries,
+    pub source: Source,
+}
+
+impl PageBasis<'_> {
+    fn find_row(&self, entry: &CacheEntry) -> Option<IndexCursor> {
+        self.range.find_row(entry).filter(|_| self.scope.is_none_or(|scope| scope.find_row(entry).is_some()))
+    }
+}
+
+/// The records of a collection that are fetched or have writes in the outbox.
+struct OverlaidRecords {
+    entries: BTreeMap<RecordKey, CacheEntry>,
+    /// Whether an edit may move a record into the page of which the device has no copy.
+    has_unknown_record: bool,
+    /// That of the page's snapshot, or of the oldest copy that an edit may move into the page.
+    position: WritePosition,
+}
+
+impl Client {
+    /// Answers `query` without a server. Returns `None` unless the device has the whole answer or `allows_partial`.
+    pub(super) fn read_locally(
+        &mut self,
+        storage: &mut dyn Storage,
+        query: &Query,
+        allows_partial: bool,
+    ) -> Result<Option<ReadOutput>, ClientError> {
+        if let Query::Get { key } = query {
+            self.access.check(|access| access.can_read_key(key))?;
+            return Ok(self.view_record(storage, key, &FetchedEntries::new(), Source::Local)?);
+        }
+        self.access.check(|_| true)?;
+        let Some(query) = PageQuery::from_query(query) else { return Ok(None) };
+        let Ok(range) = ClientError::split_storage_error(self.resolve_range(storage, &query))? else { return Ok(None) };
+        self.view_local_page(storage, &range, query.limit, None, allows_partial)
+    }
+
+    pub(super) fn query_subscription(
+        &mut self,
+        storage: &mut dyn Storage,
+        name: &str,
+        query: &Query,
+    ) -> Result<ReadOutput, ClientError> {
+        self.access.check(|_| true)?;
+        let slot = self.cache.find_slot(name);
+        let slot = slot.ok_or_else(|| ClientError::NotFound(format!("subscription {name:?} does not exist")))?;
+        let report_incomplete = || ClientError::IncompleteSubscription(name.into());
+        let scope = self.cache.subscriptions[&slot].get_complete_state().ok_or_else(report_incomplete)?.0.clone();
+        let query = PageQuery::from_query(query).ok_or_else(|| {
+            ClientError::InvalidRequest("a subscription answers only queries of current records".into())
+        })?;
+        let range = self.resolve_range(storage, &query)?;
+        let (expected, actual) = (scope.collection(), range.selector.collection());
+        if expected != actual {
+            let message = format!("subscription {name:?} holds collection {expected:?}, not {actual:?}");
+            return Err(ClientError::InvalidRequest(message));
+        }
+        self.view_local_page(storage, &range, query.limit, Some(&scope), false)?.ok_or_else(report_incomplete)
+    }
+
+    /// Looks up the index of `selection`, and returns its version too. `has_overlay` includes pending definitions.
+    pub(super) fn resolve_selection(
+        &mut self,
+        storage: &mut dyn Storage,
+        selection: Selection,
+        has_overlay: bool,
+    ) -> Result<(Selector, Option<WritePosition>), ClientError> {
+        let Selection::Index { name, .. } = &selection else { return Ok((Selector::new(selection, None)?, None)) };
+        let key = RecordKey { collection: INDEX_COLLECTION.into(), id: name.clone() };
+        let mut entry = self.cache.load_entry(storage, &key)?;
+        if has_overlay {
+            self.overlay.apply_outbox(storage, &self.outbox, &mut entry)?;
+        }
+        let definition = entry.state.value().map(|value| IndexDefinition::parse(value)).transpose()?;
+        Ok((Selector::new(selection, definition)?, entry.state.version()))
+    }
+
+    /// Returns `None` if the record's state is unknown.
+    pub(super) fn view_record(
+        &mut self,
+        storage: &mut dyn Storage,
+        key: &RecordKey,
+        fetched: &FetchedEntries,
+        source: Source,
+    ) -> Result<Option<ReadOutput>, StorageError> {
+        let mut entry = self.load_newest_entry(storage, key, fetched)?;
+        self.overlay.apply_outbox(storage, &self.outbox, &mut entry)?;
+        if entry.state == CachedState::Unknown {
+            return Ok(None);
+        }
+        self.cache.record_read(storage, &entry)?;
+        let position = fetched.get(key).unwrap_or(&entry).snapshot.position;
+        Ok(Some(ReadOutput { value: ReadValue::Record(entry.into_view()), source, position, is_complete: true }))
+    }
+
+    pub(super) fn view_page(
+        &mut self,
+        storage: &mut dyn Storage,
+        basis: &PageBasis<'_>,
+    ) -> Result<ReadOutput, StorageError> {
+        let PageBasis { range, limit, snapshot, source, .. } = *basis;
+        let OverlaidRecords { entries, has_unknown_record, mut position } = self.overlay_collection(storage, basis)?;
+        let rows = entries.values().filter_map(|entry| basis.find_row(entry));
+        let mut entry_rows = rows.sorted_by(|left, right| range.order.compare(left, right)).peekable();
+        let mut cached_row = self.cache.find_next_row(storage, range, None)?;
+        let (mut items, mut byte_count, mut last_row) = (Vec::new(), 0, None);
+        let next = loop {
+            let candidates = cached_row.iter().chain(entry_rows.peek());
+            let Some(row) = candidates.min_by(|left, right| range.order.compare(left, right)).cloned() else {
+                break range.last.clone();
+            };
+            let is_entry_row = entry_rows.next_if_eq(&row).is_some();
+            if cached_row.as_ref() == Some(&row) {
+                cached_row = self.cache.find_next_row(storage, range, Some(&row))?;
+            }
+            let key = range.selector.create_key(&row.id);
+            let entry = match entries.get(&key) {
+                Some(entry) => is_entry_row.then(|| entry.clone()),
+                None => Some(self.cache.load_entry(storage, &key)?)
+                    .filter(|entry| basis.find_row(entry).as_ref() == Some(&row)),
+            };
+            let Some(entry) = entry else { continue };
+            if is_page_full(items.len(), byte_count, limit) {
+                break last_row;
+            }
+            if !entry.overlay.is_replaced {
+                position = position.min(entry.snapshot.position);
+            }
+            byte_count += entry.state.value().map_or(0, |value| value.len());
+            items.push(entry);
+            last_row = Some(row);
+        };
+        items.iter().try_for_each(|entry| self.cache.record_read(storage, entry))?;
+        let items = items.into_iter().filter_map(CacheEntry::into_view).collect();
+        let value = ReadValue::Records(Page { items, next: next.map(|row| range.selector.format_cursor(row)) });
+        Ok(ReadOutput { value, source, position, is_complete: snapshot.is_some() && !has_unknown_record })
+    }
+
+    fn view_local_page(
+        &mut self,
+        storage: &mut dyn Storage,
+        range: &PageRange,
+        limit: u32,
+        scope: Option<&Selector>,
+        allows_partial: bool,
+    ) -> Result<Option<ReadOutput>, ClientError> {
+        self.access.check(|access| range.selector.is_readable(access))?;
+        let selector = scope.unwrap_or(&range.selector);
+        let snapshot = self.cache.find_covering_snapshot(selector);
+        if snapshot.is_none() && !allows_partial {
+            return Ok(None);
+        }
+        let basis = PageBasis { range, limit, scope, snapshot, fetched: &FetchedEntries::new(), source: Source::Local };
+        let output = self.view_page(storage, &basis)?;
+        // A corrupt row may have restarted the subscription meanwhile.
+        Ok((self.cache.find_covering_snapshot(selector) == snapshot).then_some(output))
+    }
+
+    fn resolve_range(&mut self, storage: &mut dyn Storage, query: &PageQuery) -> Result<PageRange, ClientError> {
+        let (selector, _) = self.resolve_selection(storage, query.selection.clone(), true)?;
+        Ok(PageRange { selector, order: query.order, after: query.after.clone(), last: None })
+    }
+
+    fn load_newest_entry(
+        &mut self,
+        storage: &mut dyn Storage,
+        key: &RecordKey,
+        fetched: &FetchedEntries,
+    ) -> Result<CacheEntry, StorageError> {
+        let mut entry = self.cache.load_entry(storage, key)?;
+        match fetched.get(key) {
+            Some(fetched) if entry.state == CachedState::Unknown => {
+                (entry.state, entry.snapshot) = (fetched.state.clone(), fetched.snapshot);
+            }
+            Some(fetched) => entry.adopt_newer_state(fetched),
+            None => {}
+        }
+        Ok(entry)
+    }
+
+    fn overlay_collection(
+        &mut self,
+        storage: &mut dyn Storage,
+        basis: &PageBasis<'_>,
+    ) -> Result<OverlaidRecords, StorageError> {
+        let mut own_writes = read_collection_writes(storage, &self.outbox, basis.range.selector.collection())?;
+        if basis.source != Source::Local && Mutation::NoOverlayOnServerPage.is_enabled() {
+            own_writes.clear();
+        }
+        let snapshot = basis.snapshot.unwrap_or_default();
+        let mut records =
+            OverlaidRecords { entries: BTreeMap::new(), has_unknown_record: false, position: snapshot.position };
+        for key in own_writes.keys().merge(basis.fetched.keys()).dedup() {
+            let writes = own_writes.get(key).map_or(&[][..], Vec::as_slice);
+            let mut entry = self.load_newest_entry(storage, key, basis.fetched)?;
+            entry.overlay_writes(writes);
+            let (selector, (included_writes, later_writes)) =
+                (basis.scope.unwrap_or(&basis.range.selector), snapshot.split_writes(writes));
+            // A write that only awaits its receipt may have been superseded.
+            entry.overlay.is_replaced &= included_writes.last().is_none_or(|write| write.receipt.is_some());
+            if entry.state == CachedState::Unknown {
+                records.has_unknown_record |= selector.may_select_by_writes(later_writes);
+            } else if !entry.overlay.is_replaced && selector.may_select_by_edits(later_writes) {
+                records.position = records.position.min(entry.snapshot.position);
+            }
+            records.entries.insert(key.clone(), entry);
+        }
+        Ok(records)
+    }
+}

@@ -1,0 +1,235 @@
+//! Checks one device's answers against a model (rules W4 and W5).
+//!
+//! The production client runs against a log in memory that another device edits too. Messages are delayed and
+//! reordered, and the device disconnects, restarts and evicts. Its app writes, subscribes and makes every kind of read.
+
+mod oracle;
+mod workload;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_codec::signing::SigningKey;
+use pallas_device_core::memory_storage::MemoryStorage;
+use pallas_device_core::{Client, ClientError, Event, Read, ReadId, ReadOutput, ReadValue, WriteRequest};
+use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRefusal, SiteNotice, SiteState};
+use pallas_wire::execution::{QuerySource, answer_from_log};
+use pallas_wire::identity::{Access, Peer, Role};
+use pallas_wire::ids::Epoch;
+use pallas_wire::query::Page;
+use pallas_wire::record::{LogReader, append_writes};
+use pallas_wire::time::Instant;
+use pallas_wire::write::{AdmittedWrite, Change, Receipt, Write};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use self::oracle::Oracle;
+use crate::checks::{Check, Violation};
+use crate::settings::choose_value;
+
+const STEP_COUNT: usize = 600;
+const CREDIT_BYTES: u32 = 4096;
+
+/// An error of the client, or a wrong answer.
+type Failure = Box<dyn std::error::Error>;
+
+struct Simulation {
+    rng: ChaCha8Rng,
+    now: Instant,
+    is_tracing: bool,
+    client: Client,
+    storage: MemoryStorage,
+    oracle: Oracle,
+    sealed_position: WritePosition,
+    notice_count: u64,
+    requests: Vec<ClientRequest>,
+    replies: Vec<ClientReply>,
+    reads: BTreeMap<ReadId, Read>,
+}
+
+pub(crate) fn check_answers(seed: u64, is_tracing: bool) -> Result<(), Violation> {
+    let (mut rng, mut storage) = (ChaCha8Rng::seed_from_u64(seed), MemoryStorage::default());
+    storage.cache_capacity_bytes = choose_value(&mut rng, &[None, None, Some(150), Some(300)]);
+    let mut simulation = Simulation {
+        client: load_client(&mut storage, &mut rng),
+        rng,
+        now: Instant::default(),
+        is_tracing,
+        storage,
+        oracle: Oracle::default(),
+        sealed_position: WritePosition(0),
+        notice_count: 0,
+        requests: Vec::new(),
+        replies: Vec::new(),
+        reads: BTreeMap::new(),
+    };
+    simulation.print_trace(format_args!("the cache holds {:?} bytes", simulation.storage.cache_capacity_bytes));
+    simulation.save_foreign_write(vec![workload::create_index_definition()]);
+    (0..STEP_COUNT).try_for_each(|_| simulation.run_step()).map_err(|failure| Violation {
+        check: Check::Rule("W5"),
+        time: simulation.now.0,
+        description: failure.to_string(),
+    })
+}
+
+fn load_client(storage: &mut MemoryStorage, rng: &mut ChaCha8Rng) -> Client {
+    let identity = Peer::new(SigningKey::from_seed(&[1; 32]).public_key(), "own", Role::Device);
+    Client::load(identity, storage, rng).expect("the storage has no faults")
+}
+
+impl Simulation {
+    fn run_step(&mut self) -> Result<(), Failure> {
+        match self.rng.random_range(0..100) {
+            0..7 => self.submit_own_write()?,
+            7..14 => {
+                let changes = workload::generate_changes(&mut self.rng);
+                self.save_foreign_write(changes);
+            }
+            14..32 => {
+                let read = workload::generate_read(&mut self.rng, self.oracle.log.get_last_position());
+                self.start_read(read)?;
+            }
+            32..34 => {
+                let (name, selection) = workload::generate_subscription(&mut self.rng);
+                self.print_trace(format_args!("subscription {name} becomes {selection:?}"));
+                self.client.set_subscription(&mut self.storage, &name, selection)?;
+            }
+            34..38 => self.change_connection()?,
+            38..43 => self.send_notice(),
+            43..48 => self.now = self.now + Duration::from_millis(choose_value(&mut self.rng, &[100, 100, 300, 5000])),
+            48..74 => self.handle_request(),
+            _ if self.replies.is_empty() => {}
+            _ => {
+                let reply = self.replies.swap_remove(self.rng.random_range(0..self.replies.len()));
+                self.print_trace(format_args!("the device receives {reply:?}"));
+                self.client.handle_reply(self.now, &mut self.storage, reply)?;
+            }
+        }
+        self.requests.extend(self.client.collect_requests(self.now, &mut self.storage)?);
+        while let Some(event) = self.client.events.pop_front() {
+            match event {
+                Event::Saved(receipt) => _ = self.oracle.known_receipts.insert(receipt.write_id),
+                Event::ReadFinished { read_id, result } => self.finish_read(read_id, result)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn submit_own_write(&mut self) -> Result<(), Failure> {
+        let changes = workload::generate_changes(&mut self.rng);
+        let request = WriteRequest { changes: changes.clone(), ..WriteRequest::default() };
+        let write_id = self.client.submit_write(&mut self.storage, request)?;
+        self.print_trace(format_args!("the app writes {write_id}: {changes:?}"));
+        self.oracle.own_writes.push((write_id, changes));
+        Ok(())
+    }
+
+    fn save_foreign_write(&mut self, changes: Vec<Change>) {
+        let id = WriteId { producer: Default::default(), sequence: self.oracle.log.len() as u64 + 1 };
+        self.save_write(Write { id, previous_producer_write: None, time_ms: 0, changes }, "other");
+    }
+
+    fn save_write(&mut self, write: Write, device: &str) -> Receipt {
+        self.find_receipt(write.id).unwrap_or_else(|| {
+            self.print_trace(format_args!(
+                "position {} gets {} {:?}",
+                self.oracle.log.len() + 1,
+                write.id,
+                write.changes
+            ));
+            append_writes(&mut self.oracle.log, &[AdmittedWrite::new(write, device.into())])[0]
+        })
+    }
+
+    fn find_receipt(&self, write_id: WriteId) -> Option<Receipt> {
+        self.oracle.log.find_receipt(write_id).ok()?
+    }
+
+    fn start_read(&mut self, read: Read) -> Result<(), Failure> {
+        self.reads.insert(self.client.start_read(self.now, &mut self.storage, read.clone())?, read);
+        Ok(())
+    }
+
+    fn finish_read(&mut self, read_id: ReadId, result: Result<ReadOutput, ClientError>) -> Result<(), Failure> {
+        let read = self.reads.remove(&read_id).ok_or("a read finishes twice")?;
+        self.print_trace(format_args!("the app gets {result:?} for {read:?}"));
+        let Ok(output) = result else {
+            let is_covered = workload::is_covered(&read, &self.client.list_subscriptions());
+            return if is_covered {
+                Err(format!("{read:?} fails within a complete subscription").into())
+            } else {
+                Ok(())
+            };
+        };
+        self.oracle.check_answer(&read, &output).map_err(|reason| format!("{reason}: {output:?} for {read:?}"))?;
+        self.print_trace(format_args!("the answers so far need positions {:?}", self.oracle.min_lengths));
+        match output.value {
+            ReadValue::Records(Page { next: Some(next), .. }) => self.start_read(workload::continue_read(read, next)?),
+            _ => Ok(()),
+        }
+    }
+
+    fn change_connection(&mut self) -> Result<(), Failure> {
+        let (is_restart, is_online) = (self.rng.random_bool(0.3), self.rng.random_bool(0.6));
+        self.print_trace(format_args!("the session ends; restart: {is_restart}, next session: {is_online}"));
+        (self.requests, self.replies) = Default::default();
+        if is_restart {
+            self.client = load_client(&mut self.storage, &mut self.rng);
+            self.reads.clear();
+        }
+        self.client.replace_session(&mut self.storage, is_online.then(Epoch::default))?;
+        self.send_notice();
+        Ok(())
+    }
+
+    fn send_notice(&mut self) {
+        let saved_position = self.oracle.log.get_last_position();
+        self.sealed_position =
+            choose_value(&mut self.rng, &[self.sealed_position, self.sealed_position, saved_position]);
+        self.notice_count += 1;
+        self.replies.push(ClientReply::Notice(SiteNotice {
+            number: self.notice_count,
+            space: Default::default(),
+            state: SiteState::Serving,
+            saved_position,
+            sealed_position: self.sealed_position,
+            credit_bytes: CREDIT_BYTES,
+        }));
+    }
+
+    fn handle_request(&mut self) {
+        if self.requests.is_empty() {
+            return;
+        }
+        let reply = match self.requests.swap_remove(self.rng.random_range(0..self.requests.len())) {
+            ref offer @ ClientRequest::Offer { ref writes, .. }
+                if writes[0].predecessor().is_some_and(|id| self.find_receipt(id).is_none()) =>
+            {
+                return self.requests.push(offer.clone());
+            }
+            ClientRequest::Offer { writes, .. } => {
+                let receipts = writes.into_iter().map(|write| self.save_write(write, "own")).collect();
+                ClientReply::Saved { receipts, credit_bytes: CREDIT_BYTES }
+            }
+            ClientRequest::Inquire(ids) => {
+                ClientReply::Logged { receipts: ids.into_iter().filter_map(|id| self.find_receipt(id)).collect() }
+            }
+            ClientRequest::Read(request) if self.rng.random_bool(0.03) => {
+                ClientReply::Read { read_id: request.read_id, result: Err(ReadRefusal::Overloaded) }
+            }
+            ClientRequest::Read(request) => {
+                let answer = answer_from_log(&self.oracle.log, &request.query, &request.producers, &Access::default());
+                ClientReply::Read { read_id: request.read_id, result: Ok(ReadAnswer { answer, is_confirmed: true }) }
+            }
+            _ => return,
+        };
+        self.replies.push(reply);
+    }
+
+    fn print_trace(&self, text: std::fmt::Arguments<'_>) {
+        if self.is_tracing {
+            println!("{:?} {text}", self.now.0);
+        }
+    }
+}

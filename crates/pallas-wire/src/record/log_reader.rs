@@ -1,0 +1,39 @@
+//! What the evaluation of a write reads from the log before it.
+
+use std::convert::Infallible;
+
+use pallas_codec::entry::{LogEntry, Outcome, RecordKey, WritePosition};
+
+use super::replay::{KeyState, RecordReplay};
+
+pub trait LogReader {
+    type Error;
+
+    fn get_last_position(&self) -> WritePosition;
+
+    /// Returns the state of `key` after the entry at `as_of`, which is in the log.
+    fn read_key_state(&self, key: &RecordKey, as_of: WritePosition) -> Result<KeyState, Self::Error>;
+
+    /// Returns the entry at `position`, unless there is none or its outcome is `applied`. It may omit a chunk of an
+    /// attachment, which is never listed as a conflict.
+    fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>, Self::Error>;
+}
+
+/// A log in memory, in commit order.
+impl LogReader for [LogEntry] {
+    type Error = Infallible;
+
+    fn get_last_position(&self) -> WritePosition {
+        self.last().map(|entry| entry.position).unwrap_or_default()
+    }
+
+    fn read_key_state(&self, key: &RecordKey, as_of: WritePosition) -> Result<KeyState, Infallible> {
+        let mut entries = self.iter().filter(|entry| entry.position <= as_of && entry.key == *key);
+        Ok(entries.try_fold(RecordReplay::default(), RecordReplay::apply_entry).unwrap_or_default().into_state())
+    }
+
+    fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>, Infallible> {
+        let entry = self.binary_search_by_key(&position, |entry| entry.position).ok().map(|index| &self[index]);
+        Ok(entry.filter(|entry| entry.outcome != Outcome::Applied).cloned())
+    }
+}

@@ -1,0 +1,206 @@
+//! One record while consecutive writes are evaluated on it.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition};
+
+use super::document::{Depth, Diff, Document, Object, edit_document};
+use super::log_reader::LogReader;
+use super::provenance::{Reader, has_changed_since};
+use super::replay::{KeyState, RecordReplay};
+use crate::panic_guard::catch_panic;
+use crate::write::Change;
+
+/// A `put` writes every member, even those that it leaves as they were. A patch looks behind this many unseen puts to
+/// find out whether they changed its members, and otherwise assumes that they did.
+const MAX_TRACED_PUTS: usize = 16;
+
+/// An increment adds at most this many bytes to a record for each of its own: a delta takes 5, and a sum up to 45.
+const INCREMENT_GROWTH_FACTOR: usize = 9;
+
+pub(super) struct OpenRecord {
+    replay: RecordReplay,
+    /// At least the size of the record. It is exact after [`Self::serialize`].
+    pub size_bound: usize,
+    /// `entries` lead from this state to `replay`, which allows a rollback.
+    base: KeyState,
+    entries: Vec<LogEntry>,
+    /// The position of the first entry that changed the record since it was opened.
+    first_change: Option<WritePosition>,
+    /// The record as it was before each recent `put` or `delete`, by the position of that entry.
+    replaced: BTreeMap<WritePosition, RecordReplay>,
+}
+
+impl OpenRecord {
+    pub fn new(base: KeyState) -> Self {
+        let (replay, size_bound) = (RecordReplay::new(base.clone()), base.get_value_size());
+        Self { replay, size_bound, base, entries: Vec::new(), first_change: None, replaced: BTreeMap::new() }
+    }
+
+    /// Returns `None` if no entry changed the record.
+    pub fn into_changed_state(self) -> Option<KeyState> {
+        self.first_change.map(|_| self.replay.into_state())
+    }
+
+    pub fn meets_precondition(&self, change: &Change, device: &str, has_legacy_rules: bool) -> bool {
+        let Some(expected) = change.if_version else { return true };
+        let writes = &self.replay.provenance.writes;
+        let has_only_own_writes =
+            expected <= writes.last_position && !writes.has_unseen_write(Reader { device, read_version: expected });
+        expected == self.replay.document.as_ref().map_or(WritePosition(0), |_| writes.last_position)
+            || (change.follows_own_writes() && has_only_own_writes && !has_legacy_rules)
+    }
+
+    /// Applies `entry`, which logs `change`, and returns its outcome. After a conflict, the caller must roll back.
+    pub fn apply_change<L: LogReader + ?Sized>(
+        &mut self,
+        log: &L,
+        change: &Change,
+        entry: &LogEntry,
+        has_legacy_rules: bool,
+    ) -> Result<Outcome, L::Error> {
+        let is_checked = change.if_version.is_none() && (!has_legacy_rules || change.operation == Operation::Put);
+        let read_version = change.read_version.filter(|_| is_checked);
+        let reader = read_version.map(|read_version| Reader { device: &entry.device, read_version });
+        let Some(Some((mut has_overwritten, diff))) = catch_panic(|| self.apply_entry(entry, reader, has_legacy_rules))
+        else {
+            return Ok(Outcome::Conflict);
+        };
+        if let Some(reader) = reader.filter(|_| !has_overwritten && !diff.is_empty()) {
+            has_overwritten = self.overwrites_unseen_put(log, &entry.key, diff, reader)?;
+        }
+        Ok(if has_overwritten { Outcome::Overwrote } else { Outcome::Applied })
+    }
+
+    /// Makes `size_bound` exact.
+    pub fn serialize(&mut self) {
+        let state = std::mem::take(&mut self.replay).into_state();
+        self.size_bound = state.get_value_size();
+        self.replay = RecordReplay::new(state);
+    }
+
+    pub fn commit_write(&mut self) {
+        while self.replaced.len() > MAX_TRACED_PUTS {
+            self.replaced.pop_first();
+        }
+    }
+
+    /// Undoes the entries from position `start` on. Returns `None` if that leaves the record as the log has it.
+    pub fn roll_back(mut self, start: WritePosition) -> Option<Self> {
+        let first_change = Some(self.first_change.filter(|&position| position < start)?);
+        let mut entries = self.entries.iter().filter(|entry| entry.position < start);
+        let replay = entries.try_fold(RecordReplay::new(self.base), RecordReplay::apply_entry);
+        self.replaced.retain(|&position, _| position < start);
+        let state = replay.expect("these entries were applied to this state before").into_state();
+        Some(Self { first_change, replaced: self.replaced, ..Self::new(state) })
+    }
+
+    /// Returns whether `entry` replaced a record or an edit that `reader` had not seen, and the members that it
+    /// replaced of an unseen `put`. Returns `None` if it conflicts.
+    fn apply_entry(
+        &mut self,
+        entry: &LogEntry,
+        reader: Option<Reader<'_>>,
+        has_legacy_rules: bool,
+    ) -> Option<(bool, Diff)> {
+        let mut has_overwritten = false;
+        match entry.operation {
+            Operation::Put | Operation::Delete => {
+                // Equal puts that follow a read may be two counts of which one is lost.
+                let follows_read =
+                    entry.operation == Operation::Put && reader.is_some_and(|reader| reader.read_version.0 > 0);
+                has_overwritten = reader.is_some_and(|reader| self.has_unseen_version(reader))
+                    && (has_legacy_rules || follows_read || !self.equals_result(entry));
+                self.start_version(entry);
+            }
+            Operation::Increment if has_legacy_rules && !self.has_integer_operands(entry)? => return None,
+            Operation::Increment => self.size_bound += entry.value.len() * INCREMENT_GROWTH_FACTOR,
+            Operation::Patch => self.size_bound += entry.value.len(),
+        }
+        let diff = edit_document(&mut self.replay.document, entry.operation, &entry.value).ok()?;
+        has_overwritten |= reader.is_some_and(|reader| self.replay.provenance.has_unseen_edit(&diff, reader));
+        let mut inherited = Diff::new();
+        if entry.operation == Operation::Patch
+            && reader.is_some_and(|reader| self.replay.provenance.origin.has_unseen_write(reader))
+        {
+            inherited = diff.clone();
+            self.replay.provenance.retain_inherited_members(&mut inherited);
+        }
+        self.replay.record_authorship(entry, &diff);
+        self.entries.push(entry.clone());
+        self.first_change.get_or_insert(entry.position);
+        Some((has_overwritten, inherited))
+    }
+
+    /// Sets the record aside for the `put` or `delete` in `entry`, unless the log can supply it again.
+    fn start_version(&mut self, entry: &LogEntry) {
+        let previous = std::mem::take(&mut self.replay);
+        match self.first_change {
+            Some(_) => _ = self.replaced.insert(entry.position, previous),
+            None => self.base = KeyState::default(),
+        }
+        self.size_bound = entry.value.len();
+    }
+
+    fn has_unseen_version(&self, reader: Reader<'_>) -> bool {
+        self.replay.provenance.writes.has_unseen_write(reader)
+            && (self.replay.document.is_some() || reader.may_have_missed_removal())
+    }
+
+    /// Returns whether the `put` or `delete` in `entry` leaves the record as it is.
+    fn equals_result(&mut self, entry: &LogEntry) -> bool {
+        match &mut self.replay.document {
+            Some(document) => {
+                entry.operation == Operation::Put && document.equals(&mut Document::Text(entry.value.clone()))
+            }
+            None => entry.operation == Operation::Delete,
+        }
+    }
+
+    fn has_integer_operands(&mut self, increment: &LogEntry) -> Option<bool> {
+        let record = self.replay.document.as_mut()?.expand_object(Depth::TopLevel).ok()?;
+        let is_integer = |value: &Document| {
+            value.get_text().is_some_and(|text| text.iter().all(|byte| matches!(byte, b'-' | b'0'..=b'9')))
+        };
+        let mut deltas = Object::parse(&increment.value, Depth::TopLevel).ok()?.into_members();
+        Some(
+            deltas
+                .all(|(name, delta)| is_integer(&delta) && record.get_mut(&name).is_none_or(|value| is_integer(value))),
+        )
+    }
+
+    /// Returns whether a `put` that `reader` has not seen changed a member in `diff`, or kept an unseen edit of one.
+    fn overwrites_unseen_put<L: LogReader + ?Sized>(
+        &mut self,
+        log: &L,
+        key: &RecordKey,
+        mut diff: Diff,
+        reader: Reader<'_>,
+    ) -> Result<bool, L::Error> {
+        let mut put = self.replay.provenance.origin.clone();
+        for _ in 0..MAX_TRACED_PUTS {
+            if !put.has_unseen_write(reader) {
+                break;
+            }
+            let earlier = match self.replaced.entry(put.last_position) {
+                Entry::Occupied(occupied) => occupied.into_mut(),
+                Entry::Vacant(vacant) => {
+                    let as_of = WritePosition(put.last_position.0 - 1).min(log.get_last_position());
+                    vacant.insert(RecordReplay::new(log.read_key_state(key, as_of)?))
+                }
+            };
+            let has_unseen_value = || {
+                has_changed_since(&mut diff, earlier.document.as_mut(), reader)
+                    || earlier.provenance.has_unseen_edit(&diff, reader)
+            };
+            let has_overwritten = catch_panic(has_unseen_value).unwrap_or(true);
+            earlier.provenance.retain_inherited_members(&mut diff);
+            if has_overwritten || diff.is_empty() || earlier.document.is_none() {
+                return Ok(has_overwritten);
+            }
+            put = earlier.provenance.origin.clone();
+        }
+        Ok(put.has_unseen_write(reader))
+    }
+}
