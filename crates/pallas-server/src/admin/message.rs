@@ -30,6 +30,7 @@ pub(super) enum AdminRequest {
     CreateRecoveryRequest,
     ForceRecovery(Box<RecoveryOrder>),
     BeginExport,
+    SummarizeHistories(Vec<RecordKey>),
     TakeCopySnapshot,
 }
 

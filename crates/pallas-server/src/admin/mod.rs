@@ -6,6 +6,7 @@ mod forced_recovery;
 mod import;
 mod message;
 mod reads;
+pub mod record_history;
 mod revocation;
 mod service;
 mod socket;

@@ -13,6 +13,7 @@ use super::forced_recovery::{apply_order, create_request};
 use super::import::{IDLE_TIMEOUT, Importer};
 use super::message::{AdminRequest, read_message, write_message};
 use super::reads::StoreReader;
+use super::record_history::summarize_histories;
 use super::revocation;
 use super::socket::bind_socket;
 use crate::archive::ArchiveExecutor;
@@ -88,6 +89,9 @@ impl AdminService {
                 }
                 AdminRequest::HashRecords(keys) => {
                     send_response(stream, self.reader.read_store(|store| store.hash_records(&keys)))
+                }
+                AdminRequest::SummarizeHistories(keys) => {
+                    send_response(stream, self.reader.read_store(|store| summarize_histories(store, &keys)))
                 }
                 AdminRequest::BeginExport => send_response(stream, self.reader.begin_export()),
                 AdminRequest::TakeCopySnapshot => send_response(stream, self.copy.take_snapshot().map_err(Into::into)),

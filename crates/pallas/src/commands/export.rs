@@ -97,6 +97,12 @@ impl ExportCommand {
     fn write_export(&self, snapshot: &mut Snapshot, output: &mut dyn Write) -> Result<u64> {
         let format = self.format.or_else(|| Format::from_path(self.output.as_ref()?)).unwrap_or(Format::Ndjson);
         let mut scopes = snapshot.list_scopes(&self.collections)?;
+        if !self.history {
+            scopes = snapshot.exclude_obsolete_chunks(scopes)?;
+        }
+        if format == Format::Csv && scopes.iter().any(|(collection, _)| collection == CHUNK_COLLECTION) {
+            eprintln!("warning: a CSV export has no attachments; use --format ndjson to include them");
+        }
         scopes.retain(|(collection, _)| format == Format::Ndjson || !is_reserved_collection(collection));
         let style = ProgressStyle::with_template("{spinner} {human_pos} rows in {elapsed}")?;
         let progress = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);

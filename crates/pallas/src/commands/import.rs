@@ -1,5 +1,6 @@
 //! `pallas import`: loading existing data into a running server.
 
+use std::collections::HashSet;
 use std::io::BufReader;
 use std::path::PathBuf;
 use std::sync::mpsc;
@@ -12,8 +13,10 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pallas_server::admin::{AdminClient, SegmentLayout};
 
 use crate::export::Format;
+use crate::import::checker::RowChecker;
 use crate::import::input::{Input, open_file};
-use crate::import::loader::{ExistingRecords, ImportSummary, Loader};
+use crate::import::loader::{ImportSummary, Loader};
+use crate::import::selection::{ExistingRecords, SkippedRows};
 use crate::import::trace::TraceSource;
 use crate::import::{RowOptions, Source};
 
@@ -25,8 +28,8 @@ const MAX_BAD_ROW_COUNT: u64 = 20;
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum InputFormat {
-    /// One JSON object per line: records, FHIR resources or an export
-    #[value(alias = "fhir")]
+    /// JSON objects, one per line, indented or in an array: records, FHIR resources, CouchDB's _all_docs or an export
+    #[value(aliases = ["json", "fhir"])]
     Ndjson,
     /// A table as spreadsheets save it, or an export
     Csv,
@@ -51,10 +54,10 @@ pub struct ImportCommand {
     /// Report the bad rows and import the others. Without this, a bad row prevents the whole import
     #[arg(long)]
     skip_bad_rows: bool,
-    /// Write only the records that do not exist
+    /// Write only the records that do not exist, deleted ones included
     #[arg(long)]
     only_missing: bool,
-    /// Also replace the records that were edited after an earlier import of the same rows
+    /// Also replace the records that a device has edited, and restore those that one has deleted
     #[arg(long, conflicts_with = "only_missing")]
     overwrite: bool,
     /// Size of the rows that are committed together. Live writes wait during each commit. Resume with the same size
@@ -89,12 +92,12 @@ impl ImportCommand {
         let existing_records = match (self.only_missing, self.overwrite) {
             (true, _) => ExistingRecords::Keep,
             (_, true) => ExistingRecords::Replace,
-            _ => ExistingRecords::ReplaceOnce,
+            _ => ExistingRecords::KeepEdited,
         };
         let mut loader = Loader::new(client, existing_records, self.chunk_size.0 as usize);
-        let result = visit_sources("importing", &sources, |source, progress| {
+        let result = visit_sources("importing", &sources, |source, checker, progress| {
             let is_skipped = |row: &Result<Result<_, _>>| self.skip_bad_rows && matches!(row, Ok(Err(_)));
-            loader.load_rows(source.read_rows(progress)?.filter(|row| !is_skipped(row)).map(|row| Ok(row??)))
+            loader.load_rows(source.read_rows(checker, progress)?.filter(|row| !is_skipped(row)).map(|row| Ok(row??)))
         });
         let summary = result.and_then(|()| loader.finish());
         let summary = summary.context("the import stopped; the same command resumes it without duplicates")?;
@@ -114,20 +117,22 @@ impl ImportCommand {
             children.sort();
             files.extend(children);
         }
+        let mut distinct_paths = HashSet::new();
+        files.retain(|path| distinct_paths.insert(path.canonicalize().unwrap_or_else(|_| path.clone())));
         Ok(files)
     }
 
     /// Reports the bad rows, and returns their count.
     fn check_sources(&self, sources: &[Source<'_>]) -> Result<u64> {
         let mut bad_row_count = 0;
-        visit_sources("checking", sources, |source, progress| {
+        visit_sources("checking", sources, |source, checker, progress| {
             let print_message =
                 |message: String| progress.suspend(|| eprintln!("{}: {message}", source.input.path.display()));
             let conversions = source.table.as_ref().map(|table| table.describe_conversions()).unwrap_or_default();
             if !conversions.is_empty() {
                 print_message(format!("reading {}; --text COLUMN keeps a column as text", conversions.join(", ")));
             }
-            for row in source.read_rows(progress)? {
+            for row in source.read_rows(checker, progress)? {
                 if bad_row_count == MAX_BAD_ROW_COUNT && !self.skip_bad_rows {
                     break;
                 }
@@ -150,13 +155,14 @@ impl ImportCommand {
             println!("{}", serde_json::to_string(summary)?);
             return Ok(());
         }
-        let ImportSummary { written, unchanged, kept, bad_rows, .. } = summary;
+        let ImportSummary { written, skipped: SkippedRows { unchanged, kept, kept_keys }, bad_rows, .. } = summary;
         println!("Imported {written} rows. {unchanged} were already in the site, and {bad_rows} were bad.");
         match kept {
             0 => {}
             _ if self.only_missing => println!("{kept} records exist with another value, and keep it."),
             _ => println!(
-                "{kept} records keep the edits made since these rows were first imported; --overwrite replaces them."
+                "{kept} rows were skipped, because their records were edited or deleted in the site; --overwrite writes \
+                 them too. The first are {kept_keys:?}."
             ),
         }
         Ok(())
@@ -182,22 +188,23 @@ impl ImportCommand {
 fn visit_sources(
     label: &'static str,
     sources: &[Source<'_>],
-    mut visit_source: impl FnMut(&Source<'_>, &ProgressBar) -> Result<()>,
+    mut visit_source: impl FnMut(&Source<'_>, &mut RowChecker, &ProgressBar) -> Result<()>,
 ) -> Result<()> {
     let progress = ProgressBar::new(sources.iter().map(|source| source.input.size_bytes).sum())
         .with_style(ProgressStyle::with_template("{msg} {wide_bar} {percent}% of {decimal_total_bytes}, {eta} left")?)
         .with_message(label)
         .with_finish(ProgressFinish::AndClear);
     progress.enable_steady_tick(Duration::from_millis(250));
-    sources
-        .iter()
-        .try_for_each(|source| visit_source(source, &progress).context(source.input.path.display().to_string()))
+    let mut checker = RowChecker::default();
+    sources.iter().try_for_each(|source| {
+        visit_source(source, &mut checker, &progress).context(source.input.path.display().to_string())
+    })
 }
 
 fn print_rows(sources: &[Source<'_>]) -> Result<()> {
-    let mut output = std::io::stdout().lock();
+    let (mut output, mut checker) = (std::io::stdout().lock(), RowChecker::default());
     for source in sources {
-        for row in source.read_rows(&ProgressBar::hidden())? {
+        for row in source.read_rows(&mut checker, &ProgressBar::hidden())? {
             if let Ok(row) = row? {
                 crate::export::line::ExportLine::from_change(&row.change).write_to(&mut output)?;
             }

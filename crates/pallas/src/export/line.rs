@@ -5,6 +5,7 @@ use std::io::Write;
 
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use indexmap::IndexMap;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, WritePosition};
 use pallas_wire::query::Record;
 use pallas_wire::record::CHUNK_COLLECTION;
@@ -60,20 +61,22 @@ impl<'a> ExportLine<'a> {
         }
     }
 
-    fn from_value(collection: &'a str, id: &'a str, bytes: &'a [u8]) -> Self {
+    pub(super) fn from_value(collection: &'a str, id: &'a str, bytes: &'a [u8]) -> Self {
         let value = serde_json::from_slice(bytes).ok().filter(|_| collection != CHUNK_COLLECTION);
         let value_base64 = (value.is_none() && !bytes.is_empty()).then(|| BASE64_STANDARD.encode(bytes));
         Self { collection: collection.into(), id: id.into(), value, value_base64, ..Self::default() }
     }
 
-    /// Returns whether an object with the distinct member `names` is such a line, and not a record itself.
-    pub fn matches_members<'n>(names: impl Iterator<Item = &'n String>) -> bool {
+    /// Returns whether the object of `members` is such a line, and not a record itself.
+    pub fn matches_members(members: &IndexMap<String, &RawValue>) -> bool {
         let (mut key_member_count, mut has_content) = (0, false);
-        for name in names {
+        for (name, json) in members {
             match name.as_str() {
-                "collection" | "id" => key_member_count += 1,
-                "value" | "value_base64" | "op" | "version" => has_content = true,
-                "position" | "write_id" | "device" | "time_ms" | "outcome" => {}
+                "collection" | "id" => key_member_count += usize::from(json.get().starts_with('"')),
+                "value" => has_content |= json.get().starts_with('{'),
+                "op" => has_content |= serde_json::from_str::<Operation>(json.get()).is_ok(),
+                "value_base64" => has_content = true,
+                "version" | "position" | "write_id" | "device" | "time_ms" | "outcome" => {}
                 _ => return false,
             }
         }

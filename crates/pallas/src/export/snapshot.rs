@@ -1,5 +1,7 @@
 //! Reads the records or the history of a site, as they were at one position.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail, ensure};
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Page, Query, QueryResult, Record};
@@ -67,6 +69,31 @@ impl Snapshot {
             scopes.extend(attachments.map(|name| (name.clone(), format!("{collection}\0"))));
         }
         Ok(scopes)
+    }
+
+    /// Replaces each scope of chunks by those of the current attachments. Chunks outlive their attachment.
+    pub fn exclude_obsolete_chunks(&mut self, scopes: Vec<Scope>) -> Result<Vec<Scope>> {
+        #[derive(serde::Deserialize)]
+        struct Descriptor {
+            collection: String,
+            upload_id: String,
+        }
+        let mut current_scopes = Vec::new();
+        for (collection, prefix) in scopes {
+            let mut prefixes = BTreeSet::new();
+            if collection == CHUNK_COLLECTION {
+                self.visit_records(&[(ATTACHMENT_COLLECTION.to_owned(), prefix)], |_, record| {
+                    let descriptor = serde_json::from_slice::<Descriptor>(&record.value);
+                    prefixes
+                        .extend(descriptor.map(|current| format!("{}\0{}/", current.collection, current.upload_id)));
+                    Ok(())
+                })?;
+            } else {
+                prefixes.insert(prefix);
+            }
+            current_scopes.extend(prefixes.into_iter().map(|prefix| (collection.clone(), prefix)));
+        }
+        Ok(current_scopes)
     }
 
     /// Visits the records of each scope in id order.

@@ -11,7 +11,10 @@ use indexmap::{IndexMap, IndexSet};
 use pallas_codec::entry::{LogEntry, RecordKey};
 use pallas_wire::query::Record;
 use serde::de::IgnoredAny;
+use serde_json::from_value;
 use serde_json::value::RawValue;
+
+use super::line::ExportLine;
 
 const KEY_COLUMNS: [&str; 2] = ["_collection", "_id"];
 const TEXT_COLUMN: &str = "_text";
@@ -61,8 +64,10 @@ impl Columns {
     }
 
     pub fn format_header(&self) -> Vec<String> {
-        let format_name = |name: &String| if is_own_column(name) { format!("_{name}") } else { guard_text(name) };
-        let names = KEY_COLUMNS.map(String::from).into_iter().chain(self.member_names.iter().map(format_name));
+        let names = KEY_COLUMNS
+            .map(String::from)
+            .into_iter()
+            .chain(self.member_names.iter().map(|name| format_column_name(name)));
         names.chain(self.has_text_column.then(|| TEXT_COLUMN.to_owned())).collect()
     }
 
@@ -93,6 +98,17 @@ pub fn format_history_row(entry: &LogEntry) -> [String; 9] {
     ]
 }
 
+/// The inverse of [`format_history_row`].
+pub fn parse_history_row(cells: &StringRecord) -> Result<ExportLine<'_>> {
+    let [_, _, device, time_ms, collection, id, operation, outcome, value] =
+        std::array::from_fn(|index| unguard_text(&cells[index]));
+    let mut line = ExportLine::from_value(collection, id, value.as_bytes());
+    line.device = Some(device.into());
+    line.time_ms = Some(time_ms.parse().with_context(|| format!("time_ms {time_ms:?} is not an integer"))?);
+    (line.op, line.outcome) = (from_value(operation.into())?, from_value(outcome.into())?);
+    Ok(line)
+}
+
 pub fn is_export_header(header: &[String]) -> bool {
     header.first_chunk::<2>().is_some_and(|names| *names == KEY_COLUMNS)
 }
@@ -104,8 +120,10 @@ pub fn parse_export_row(header: &[String], cells: &StringRecord) -> Result<(Reco
         None | Some((_, "")) => IndexSet::new(),
         Some((_, cell)) => serde_json::from_str(cell).context("column \"_text\" is not a JSON array of names")?,
     };
-    let members = named_cells().filter(|(name, _)| *name != TEXT_COLUMN).filter_map(|(name, cell)| {
-        let name = if is_own_column(name) { &name[1..] } else { unguard_text(name) };
+    let member_cells = named_cells().filter(|(name, _)| *name != TEXT_COLUMN);
+    let member_cells = Vec::from_iter(member_cells.map(|(name, cell)| (parse_column_name(name), cell)));
+    let members = member_cells.iter().filter_map(|(name, cell)| {
+        let (name, cell) = (&**name, *cell);
         match cell {
             "" if !text_members.contains(name) => None,
             _ if !text_members.contains(name) && is_json(cell) => Some((name, Cow::from(cell))),
@@ -114,6 +132,23 @@ pub fn parse_export_row(header: &[String], cells: &StringRecord) -> Result<(Reco
     });
     let key = RecordKey { collection: unguard_text(&cells[0]).to_owned(), id: unguard_text(&cells[1]).to_owned() };
     Ok((key, join_members(members)))
+}
+
+/// A reader trims the header, so a name that is empty or has white space around it is written as JSON.
+fn format_column_name(name: &str) -> String {
+    match name {
+        _ if is_own_column(name) => format!("_{name}"),
+        _ if name.is_empty() || name != name.trim() || name.starts_with('"') => quote_string(name),
+        _ => guard_text(name),
+    }
+}
+
+fn parse_column_name(cell: &str) -> Cow<'_, str> {
+    match cell {
+        _ if is_own_column(cell) => cell[1..].into(),
+        _ if cell.starts_with('"') => serde_json::from_str::<String>(cell).map_or(cell.into(), Cow::from),
+        _ => unguard_text(cell).into(),
+    }
 }
 
 /// A member with such a name gets one more underscore in the header.

@@ -68,9 +68,21 @@ impl Input {
         Ok(if matches!(first_byte, None | Some(b'{' | b'[')) { Format::Ndjson } else { Format::Csv })
     }
 
-    /// Returns the file's name up to its first dot.
+    /// Returns the file's name without the extensions of its format and compression. A pipe has none.
+    pub fn get_stem(&self) -> Option<&str> {
+        let mut name = Path::new(self.path.file_name().filter(|_| !self.is_pipe)?);
+        if name.extension().is_some_and(|extension| extension == "gz" || extension == "zst") {
+            name = Path::new(name.file_stem()?);
+        }
+        name.file_stem()?.to_str()
+    }
+
+    /// Returns the stem without its trailing numbers and dates, as in `Patient.000` or `stock.2026-01`.
     pub fn derive_collection(&self) -> Result<String> {
-        let prefix = self.path.file_prefix().and_then(|prefix| prefix.to_str()).filter(|_| !self.is_pipe);
-        super::parse_collection(prefix.context("the input names no collection; pass --collection NAME")?)
+        let mut name = self.get_stem().context("the input names no collection; pass --collection NAME")?;
+        while let Some((prefix, _)) = name.rsplit_once('.').filter(|(_, last)| !last.contains(char::is_alphabetic)) {
+            name = prefix;
+        }
+        super::parse_collection(name)
     }
 }

@@ -1,14 +1,15 @@
-//! Commits rows in chunks, and leaves out those that the site already has.
+//! Commits rows in chunks.
 //!
 //! A chunk lies in one segment, so it is in the log as a whole or not at all. Its producer id is a hash of the file's rows
 //! up to its end. The log itself therefore tells which chunks an earlier run committed, even after a rebuild.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::Result;
 use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_server::admin::record_history::{IMPORT_DEVICE_NAME, create_import_producer};
 use pallas_server::admin::{AdminClient, SegmentLayout};
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::write::{AdmittedWrite, Write};
@@ -16,65 +17,52 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::Row;
-
-/// The device name of imported writes.
-pub const AUTHOR: &str = "import";
+use super::selection::{ExistingRecords, QueuedRow, RowSelector, SkippedRows};
 
 const MESSAGE_BYTES: usize = 8 << 20;
-/// Even the longest keys then fit in a message.
-const KEYS_PER_MESSAGE: usize = 100_000;
 
 /// The memory of a row besides its key and value.
 const ROW_OVERHEAD_BYTES: usize = 256;
 
-/// What happens to a record that exists with another value than its row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ExistingRecords {
-    /// Replace it, unless an earlier run imported this row: then the record has been edited since.
-    ReplaceOnce,
-    Replace,
-    Keep,
-}
-
 #[derive(Debug, Default, Serialize)]
 pub struct ImportSummary {
     pub written: u64,
-    /// Rows whose record already has their value, and writes of a history that an earlier run imported.
-    pub unchanged: u64,
-    /// Rows whose record keeps another value.
-    pub kept: u64,
+    #[serde(flatten)]
+    pub skipped: SkippedRows,
     pub bad_rows: u64,
     /// The position of the last imported write.
     pub position: Option<WritePosition>,
 }
 
-/// A row that awaits the next commit.
-struct QueuedRow {
-    row: Row,
-    /// The producer of the row's chunk.
-    producer: ProducerId,
-}
-
 pub struct Loader {
     client: AdminClient,
-    existing_records: ExistingRecords,
+    selector: RowSelector,
     chunk_bytes: usize,
     /// Whole chunks. Those of small files share a commit, which takes over a second on a lossy link.
     queue: Vec<QueuedRow>,
     queued_bytes: usize,
-    /// The hashes of the keys that this run has written.
-    written_keys: HashSet<u128>,
+    file_count: usize,
     summary: ImportSummary,
 }
 
 impl Loader {
     pub fn new(client: AdminClient, existing_records: ExistingRecords, chunk_bytes: usize) -> Self {
-        let (queue, queued_bytes, written_keys, summary) = Default::default();
-        Self { client, existing_records, chunk_bytes: chunk_bytes.max(1), queue, queued_bytes, written_keys, summary }
+        let (queue, queued_bytes, file_count, summary) = Default::default();
+        Self {
+            client,
+            selector: RowSelector::new(existing_records),
+            chunk_bytes: chunk_bytes.max(1),
+            queue,
+            queued_bytes,
+            file_count,
+            summary,
+        }
     }
 
     /// Loads the `rows` of one file. Its last chunk may wait for [`Self::finish`].
     pub fn load_rows(&mut self, mut rows: impl Iterator<Item = Result<Row>>) -> Result<()> {
+        let file_index = self.file_count;
+        self.file_count += 1;
         let mut digest = Hash([0; 32]);
         loop {
             let measure_result = |row: &Result<Row>| row.as_ref().map_or(0, measure_row);
@@ -83,9 +71,9 @@ impl Loader {
                 return Ok(());
             }
             digest = extend_digest(digest, &chunk);
-            let producer = ProducerId(std::array::from_fn(|index| digest.0[index]));
+            let producer = create_import_producer(digest.0);
             self.queued_bytes += chunk.iter().map(measure_row).sum::<usize>();
-            self.queue.extend(chunk.into_iter().map(|row| QueuedRow { row, producer }));
+            self.queue.extend(chunk.into_iter().map(|row| QueuedRow { row, producer, file_index }));
             if self.queued_bytes >= self.chunk_bytes {
                 self.commit_queue()?;
             }
@@ -93,7 +81,7 @@ impl Loader {
     }
 
     pub fn finish(mut self) -> Result<ImportSummary> {
-        self.commit_queue().map(|()| self.summary)
+        self.commit_queue().map(|()| ImportSummary { skipped: self.selector.skipped, ..self.summary })
     }
 
     fn commit_queue(&mut self) -> Result<()> {
@@ -105,11 +93,14 @@ impl Loader {
         for chunk in queue.chunk_by(|left, right| left.producer == right.producer) {
             last_writes.insert(chunk[0].producer, self.choose_last_write(chunk[0].producer)?);
         }
-        let mut rows = self.select_rows(queue, |producer| last_writes[&producer].producer != producer)?.into_iter();
+        let mut rows = self
+            .selector
+            .select_rows(&mut self.client, queue, |producer| last_writes[&producer].producer != producer)?
+            .into_iter();
         let row_count = rows.len() as u64;
 
-        let default_origin = (Arc::from(AUTHOR), jiff::Timestamp::now().as_millisecond());
-        let mut create_write = |QueuedRow { row, producer }| {
+        let default_origin = (Arc::from(IMPORT_DEVICE_NAME), jiff::Timestamp::now().as_millisecond());
+        let mut create_write = |QueuedRow { row, producer, .. }| {
             let id = last_writes.get_mut(&producer).expect("every queued producer was inserted");
             id.sequence += 1;
             let (device, time_ms) = row.origin.unwrap_or_else(|| default_origin.clone());
@@ -130,44 +121,10 @@ impl Loader {
     fn choose_last_write(&mut self, producer: ProducerId) -> Result<WriteId> {
         let receipt = self.client.run_query(Query::Receipt(WriteId { producer, sequence: 1 }))?.result?;
         let is_repeated = receipt != QueryResult::Receipt(None);
-        Ok(WriteId { producer: if is_repeated { ProducerId(rand::random()) } else { producer }, sequence: 0 })
-    }
-
-    /// Returns the rows to write. `is_repeated` says whether an earlier run committed the chunk of a producer.
-    fn select_rows(
-        &mut self,
-        queue: Vec<QueuedRow>,
-        is_repeated: impl Fn(ProducerId) -> bool,
-    ) -> Result<Vec<QueuedRow>> {
-        let mut current_hashes = Vec::new();
-        for rows in queue.chunks(KEYS_PER_MESSAGE) {
-            let keys = rows.iter().map(|queued| queued.row.change.key.clone()).collect();
-            current_hashes.extend(self.client.hash_records(keys)?);
-        }
-        let hash_row = |QueuedRow { row, .. }: &QueuedRow| (row.hash_key(), Hash::compute(&row.change.value));
-        let hashes: Vec<_> = queue.par_iter().map(hash_row).collect();
-        let final_hashes: HashMap<u128, Hash> = hashes.iter().copied().collect();
-
-        let (mut selected_rows, mut selected_hashes) = (Vec::new(), HashMap::new());
-        for ((queued, (key, value_hash)), current_hash) in queue.into_iter().zip(hashes).zip(current_hashes) {
-            let is_done = self.existing_records == ExistingRecords::ReplaceOnce && is_repeated(queued.producer);
-            let keeps_existing = is_done || self.existing_records == ExistingRecords::Keep;
-            let is_unchanged = match (&queued.row.origin, selected_hashes.get(&key)) {
-                (Some(_), _) => is_done,
-                (None, Some(selected_hash)) => *selected_hash == value_hash,
-                (None, None) => current_hash == Some(final_hashes[&key]),
-            };
-            if is_unchanged {
-                self.summary.unchanged += 1;
-            } else if keeps_existing && current_hash.is_some() && !self.written_keys.contains(&key) {
-                self.summary.kept += 1;
-            } else {
-                selected_hashes.insert(key, value_hash);
-                selected_rows.push(queued);
-            }
-        }
-        self.written_keys.extend(selected_hashes.into_keys());
-        Ok(selected_rows)
+        Ok(WriteId {
+            producer: if is_repeated { create_import_producer(rand::random()) } else { producer },
+            sequence: 0,
+        })
     }
 }
 

@@ -1,26 +1,28 @@
 //! Reads the files that `pallas import` accepts, and loads their rows. docs/operations.md describes the rules.
 
+pub mod checker;
 pub mod csv;
+mod exported;
 pub mod input;
+mod json;
 pub mod loader;
-mod ndjson;
+pub mod selection;
 pub mod trace;
 
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use clap::Args;
 use indicatif::ProgressBar;
 use pallas_codec::entry::{Operation, RecordKey};
-use pallas_wire::record::{is_reserved_collection, validate_change, validate_collection};
+use pallas_wire::record::{is_reserved_collection, validate_collection};
 use pallas_wire::write::Change;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
+use self::checker::RowChecker;
 use self::csv::{CsvOptions, Table};
 use self::input::Input;
 use crate::export::Format;
@@ -34,7 +36,7 @@ pub struct RowOptions {
     /// Column or member that holds the record id. Repeat it to join several with ":" [default: id or _id]
     #[arg(long = "id", value_name = "NAME", aliases = ["id-column", "id-field"])]
     pub id_fields: Vec<String>,
-    /// Derive each id from the content of its row
+    /// Derive each id from the content of its row and the file's name
     #[arg(long, conflicts_with = "id_fields")]
     pub generate_ids: bool,
     /// Let a later row replace an earlier one with the same id
@@ -65,16 +67,24 @@ pub struct Row {
     pub exported_version: u64,
     /// The device and time of a write from an exported history.
     pub origin: Option<(Arc<str>, i64)>,
+    /// With --generate-ids, a hash of the row that depends on no other row.
+    content_hash: Option<u128>,
+    /// The id that release 0.1.0 generated for the row.
+    former_id: Option<String>,
 }
 
 impl Row {
-    fn create_put(key: RecordKey, value: impl Into<bytes::Bytes>) -> Self {
-        Self { change: Change::new(key, Operation::Put, value), exported_version: 0, origin: None }
+    fn new(change: Change) -> Self {
+        Self { change, exported_version: 0, origin: None, content_hash: None, former_id: None }
     }
 
-    fn hash_key(&self) -> u128 {
-        xxh3_128_with_seed(self.change.key.id.as_bytes(), xxh3_64(self.change.key.collection.as_bytes()))
+    fn create_put(key: RecordKey, value: impl Into<bytes::Bytes>) -> Self {
+        Self::new(Change::new(key, Operation::Put, value))
     }
+}
+
+fn hash_key(key: &RecordKey) -> u128 {
+    xxh3_128_with_seed(key.id.as_bytes(), xxh3_64(key.collection.as_bytes()))
 }
 
 /// A row that cannot be imported. The rows after it can still be read. The message names the line.
@@ -95,7 +105,7 @@ type NumberedRows<'a> = Box<dyn Iterator<Item = Result<Result<(u64, Row), BadRow
 pub struct Source<'a> {
     pub input: Input,
     options: &'a RowOptions,
-    /// `None` for NDJSON.
+    /// `None` for JSON.
     pub table: Option<Table>,
 }
 
@@ -107,61 +117,18 @@ impl<'a> Source<'a> {
         Ok(Self { input, options, table })
     }
 
-    pub fn read_rows(&self, progress: &ProgressBar) -> Result<impl Iterator<Item = Result<Result<Row, BadRow>>>> {
-        let text = self.input.open_text(progress)?;
+    pub fn read_rows(
+        &self,
+        checker: &mut RowChecker,
+        progress: &ProgressBar,
+    ) -> Result<impl Iterator<Item = Result<Result<Row, BadRow>>>> {
         let rows = match &self.table {
-            Some(table) => table.read_rows(text, self.options)?,
-            None => ndjson::read_rows(text, &self.input, self.options),
+            Some(table) => table.read_rows(self.input.open_text(progress)?, &self.input, self.options)?,
+            None => json::read_rows(&self.input, self.options, progress)?,
         };
-        let mut checker = RowChecker { options: self.options, earlier_rows: HashMap::new(), counts: HashMap::new() };
-        Ok(rows.map(move |row| {
-            Ok(row?.and_then(|(line, row)| checker.complete_row(line, row).map_err(|error| BadRow::new(line, error))))
-        }))
-    }
-}
-
-/// The checks that all formats share.
-struct RowChecker<'a> {
-    options: &'a RowOptions,
-    /// The line and the value hash of the first row of each key hash.
-    earlier_rows: HashMap<u128, (u64, u64)>,
-    /// The number of rows with each value hash, if ids are generated.
-    counts: HashMap<u128, u64>,
-}
-
-impl RowChecker<'_> {
-    fn complete_row(&mut self, line: u64, mut row: Row) -> Result<Row> {
-        if self.options.generate_ids && row.change.key.id.is_empty() {
-            row.change.key.id = self.generate_id(&row.change.value);
-        }
-        validate_change(&row.change.key, row.change.operation, &row.change.value)?;
-        if row.origin.is_none() && !self.options.allow_repeated_ids && !self.options.generate_ids {
-            self.check_repetition(line, &row)?;
-        }
-        Ok(row)
-    }
-
-    /// A row keeps its id when other rows are added or removed. Equal rows stay distinct records.
-    fn generate_id(&mut self, value: &[u8]) -> String {
-        const ID_BITS: u32 = 80;
-        let hash = xxh3_128(value) >> (u128::BITS - ID_BITS);
-        match self.counts.entry(hash).and_modify(|count| *count += 1).or_insert(1) {
-            1 => format!("{hash:020x}"),
-            count => format!("{hash:020x}-{count}"),
-        }
-    }
-
-    fn check_repetition(&mut self, line: u64, row: &Row) -> Result<()> {
-        let value_hash = xxh3_64(&row.change.value);
-        match self.earlier_rows.entry(row.hash_key()) {
-            Entry::Vacant(entry) => _ = entry.insert((line, value_hash)),
-            Entry::Occupied(entry) if entry.get().1 == value_hash => {}
-            Entry::Occupied(entry) => bail!(
-                "id {:?} is also that of line {}; choose a unique --id, or pass --allow-repeated-ids",
-                row.change.key.id,
-                entry.get().0
-            ),
-        }
-        Ok(())
+        checker.start_file(&self.input);
+        let mut complete_row =
+            move |(line, row)| checker.complete_row(line, row, self.options).map_err(|error| BadRow::new(line, error));
+        Ok(rows.map(move |row| Ok(row?.and_then(&mut complete_row))))
     }
 }

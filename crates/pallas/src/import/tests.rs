@@ -23,7 +23,7 @@ fn read_changes(file_name: &str, content: impl AsRef<[u8]>, arguments: &str) -> 
     std::fs::write(&path, content)?;
     let options = Arguments::try_parse_from(["import"].into_iter().chain(arguments.split_whitespace()))?.options;
     let source = Source::open(Input::open(&path)?, None, &options)?;
-    source.read_rows(&ProgressBar::hidden())?.map(|row| Ok(row??.change)).collect()
+    source.read_rows(&mut RowChecker::default(), &ProgressBar::hidden())?.map(|row| Ok(row??.change)).collect()
 }
 
 /// Returns `collection/id value` for each row.
@@ -111,9 +111,13 @@ fn reads_compressed_files_and_refuses_truncated_ones() {
 
 #[test]
 fn errors_name_the_line_and_the_cause() {
-    let cases: [(&[u8], &str); 16] = [
+    let cases: [(&[u8], &str); 20] = [
         (b"{\"id\":1}\n\n{\"id\":2,}\n", "line 3: invalid JSON: trailing comma at column 9"),
-        (b"[{\"id\":1}]", "line 1: expected one JSON object per line"),
+        (b"[{\"id\":1},\n\"x\"]", "line 2: expected a JSON object"),
+        (b"[{\"id\":1},\n{\"id\":2}", "line 2: invalid JSON: the file is truncated"),
+        (b"{\n\"id\":1,\n}", "line 3: invalid JSON"),
+        (b"{\"rows\":[{\"id\":\"a\",\"key\":\"a\"}]}", "include_docs=true"),
+        (b"id,item,quantity,unit\n1,ors,300,box\n2,zinc,3", "line 3 has fewer cells"),
         (b"{\"name\":1}", "line 1: member \"id\" is missing"),
         (b"{\"id\":\"\"}", "line 1: the record id has 0 bytes"),
         (b"{\"id\":\"\xe9\"}", "line 1: the text is not UTF-8"),
@@ -145,6 +149,7 @@ fn a_csv_export_keeps_every_type_and_contains_no_formula() {
         create_record("007", br#"{"a":"12","b":12,"c":"","d":null,"_id":"true","=e":{"f":[1.50]},"__text":-1}"#),
         create_record("=1+1", br#"{"a":"=cmd()","b":"'+1","c":"-5","d":"x\r\n\"y\",","_id":"\"z\"","=e":" @a"}"#),
         create_record(" ", b"{}"),
+        create_record("#a", br#"{"":1," a":2,"\"a\"":3,"z":"x\r"}"#),
     ];
     let mut columns = Columns::default();
     records.iter().for_each(|record| columns.add_record(record).unwrap());
@@ -164,4 +169,75 @@ fn an_ndjson_export_has_one_line_for_indented_and_binary_values() {
     ExportLine::from_record("stock", &create_record("a\nb", b"{\r\n\"n\": 1e3}")).write_to(&mut file).unwrap();
     ExportLine::from_record(CHUNK_COLLECTION, &create_record("c", b" 1\n")).write_to(&mut file).unwrap();
     assert_eq!(read_records("t", file, ""), ["stock/a\nb {  \"n\": 1e3}", "_attachment_chunks/c  1\n"]);
+}
+
+#[test]
+fn generated_ids_depend_on_the_file_name_but_not_on_column_types_or_order() {
+    let read_id = |file_name, text| read_changes(file_name, text, "--generate-ids").unwrap().remove(0).key.id;
+    let expected = read_id("january.csv", "item,quantity\nors,5.50\n");
+    assert_eq!(read_id("january.csv", "item,quantity\nors,5.50\ngauze,n/a\n"), expected);
+    assert_eq!(read_id("January.tsv", "Quantity\tnote\titem\n5,5\t\tors\n"), expected);
+    assert_ne!(read_id("february.csv", "item,quantity\nors,5.50\n"), expected);
+}
+
+#[test]
+fn the_collection_is_the_file_name_without_extensions_and_numbers() {
+    for (file_name, expected) in [("public.stock.csv", "public.stock"), ("stock.2026-01.001.CSV", "stock")] {
+        assert_eq!(read_changes(file_name, "id\n1\n", "").unwrap()[0].key.collection, expected);
+    }
+}
+
+#[test]
+fn the_header_is_neither_a_title_nor_data() {
+    let files = [
+        "item,lot,,\nors,a,urgent,call\nzinc,b,,\n",
+        "item,lot,,\nors,1,urgent,call\nzinc,2,late,call\n",
+        "Site:,North,Month:,March\nitem,lot,quantity,unit\nors,a,3,box\nzinc,b,4,box\n",
+        "Site: North,Month: March\nitem,lot\nors,a\nzinc,b\n",
+        "Stock report,March\nPrinted,2026-03-01\nitem,lot,quantity\nors,a,3\nzinc,b,4\n",
+        "Stock,2026-03-01\nitem,quantity\nors,3\nzinc,4\n",
+        "Stock\nNorth\nMarch\nitem,lot\nors,a\nzinc,b\n",
+        "item,2025,2026\nors,n/a,n/a\nzinc,3,4\n",
+        ",item\n0,ors\n1,zinc\n",
+        "item,quantity\n#item,#value\nors,3\nzinc,4\n",
+    ];
+    for file in files {
+        let records = read_records("t.csv", file, "--generate-ids");
+        let has_item = |index: usize, item| records[index].contains(&format!(r#""item":"{item}""#));
+        assert!(records.len() == 2 && has_item(0, "ors") && has_item(1, "zinc"), "{file:?}: {records:?}");
+    }
+    assert_eq!(read_records("t.csv", "id,bed\n#a1,#b2\n#a2,#b3\n", "").len(), 2);
+    assert_eq!(read_records("t.csv", "Site,North\nid,bed\na,b\n", ""), [r#"t/a {"id":"a","bed":"b"}"#]);
+}
+
+#[test]
+fn an_ambiguous_header_needs_its_line() {
+    let files = ["Site,North\nitem,quantity\nors,3\n", "ors,3\nzinc,4\nsoap,5\n", "name,,\nAna,urgent,call\nOmar,,\n"];
+    for file in files {
+        let message = read_changes("t.csv", file, "--generate-ids").unwrap_err().to_string();
+        assert!(message.contains("--header-line"), "{file:?}: {message}");
+        assert_eq!(read_records("t.csv", file, "--generate-ids --header-line 1").len(), 2);
+        assert_eq!(read_records("t.csv", file, "--generate-ids --header-line 2").len(), 1);
+    }
+}
+
+#[test]
+fn every_layout_of_json_gives_the_same_records() {
+    let [first, second] = [r#"{"_id":"a","n":1.50,"s":"x \" ]\\"}"#, r#"{"_id":"b"}"#];
+    let indented = first.replace(",\"", ",\n  \"");
+    let files = [
+        format!("[{first},{second}]"),
+        format!("[\n  {indented} ,\n  {second}\n]\n[]"),
+        format!("{indented}\n{second}"),
+        format!(r#"{{"docs":[{first},{second},{{"_id":"c","_deleted":true}}],"bookmark":"x"}}"#),
+        format!(
+            r#"{{"total_rows":4,"rows":[{{"doc":{first}}},{{"doc":null}},{{"doc":{{"_id":"_design/v"}}}},
+            {{"id":"b","doc":{second}}}],"offset":0}}"#
+        ),
+    ];
+    for file in files {
+        assert_eq!(read_records("t.json", &file, ""), [format!("t/a {first}"), format!("t/b {second}")], "{file}");
+    }
+    let sample = r#"{"id":"s1","collection":"venous","value":11.2}"#;
+    assert_eq!(read_records("t.json", sample, ""), [format!("t/s1 {sample}")]);
 }

@@ -112,3 +112,63 @@ fn a_server_that_is_not_serving_exports_nothing() {
     site.assert_command_fails("export --data-dir spare --output records.ndjson", "the server's state is \"electing\"");
     assert!(!site.get_path("records.ndjson").exists());
 }
+
+#[test]
+fn a_later_edition_of_a_file_reverts_no_edit_and_doubles_no_row() {
+    let (site, _primary, devices) = Site::start(7);
+    write_file(&site, "patients.csv", "id,allergy\np1,none\np2,none\np3,none\n");
+    assert_eq!(run_import(&site, "--data-dir primary patients.csv"), [3, 0, 0]);
+    devices[0].save_write("PATCH", "patients/p1", &json!({"allergy": "penicillin"}));
+    devices[0].save_write("DELETE", "patients/p2", &Value::Null);
+    write_file(&site, "patients.csv", "id,allergy\np1,none\np2,none\np3,latex\np4,none\n");
+    assert_eq!(run_import(&site, "--data-dir primary patients.csv"), [2, 0, 2]);
+    let allergies =
+        ["p1", "p2", "p3"].map(|id| devices[1].read_confirmed(&format!("patients/{id}"))["allergy"].clone());
+    assert_eq!(json!(allergies), json!(["penicillin", null, "latex"]));
+
+    write_file(&site, "other.csv", "id,allergy\np4,nuts\n");
+    let arguments = "import --data-dir primary --collection patients patients.csv other.csv";
+    site.assert_command_fails(arguments, "also that of line 5 of patients.csv");
+
+    // Release 0.1.0 generated the first 80 bits of the value's hash.
+    let former_id = xxhash_rust::xxh3::xxh3_128(br#"{"item":"ors"}"#) >> 48;
+    let line = json!({"collection": "ledger", "id": format!("{former_id:020x}"), "value": {"item": "ors"}});
+    write_file(&site, "former.ndjson", line.to_string());
+    write_file(&site, "ledger.csv", "item\nors\n");
+    assert_eq!(run_import(&site, "--data-dir primary former.ndjson"), [1, 0, 0]);
+    assert_eq!(run_import(&site, "--data-dir primary --generate-ids ledger.csv"), [0, 1, 0]);
+}
+
+#[test]
+fn an_extended_history_adds_only_its_new_writes_in_either_format() {
+    let (site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "stock/ors", &json!({"count": 0}));
+    let increment = json!({"collection": "stock", "id": "ors", "op": "increment", "value": {"count": 1}});
+    for (format, expected) in [("ndjson", [3, 0, 0]), ("csv", [2, 3, 0]), ("ndjson", [2, 5, 0])] {
+        let batch = json!({"writes": [increment, increment]});
+        assert_eq!(devices[0].send_request("POST", "/v1/batch?wait=saved&timeout_ms=120000", &batch).0, 200);
+        site.run_command(&format!("export --data-dir primary --history --collection stock --output history.{format}"));
+        assert_eq!(run_import(&site, &format!("--data-dir primary --collection copy history.{format}")), expected);
+    }
+    assert_eq!(run_import(&site, "--data-dir primary history.ndjson"), [0, 7, 0]);
+    assert_eq!(devices[1].read_confirmed("copy/ors"), json!({"count": 6}));
+}
+
+#[test]
+fn an_export_of_records_has_only_the_current_attachments() {
+    let (site, _primary, devices) = Site::start(7);
+    for (name, content) in [("scan", "old scan"), ("photo", "old photo"), ("photo", "new photo")] {
+        let request = devices[0].build_request("PUT", &format!("/v1/records/cards/1/attachments/{name}"));
+        request.body(content).send().unwrap().error_for_status().unwrap();
+    }
+    devices[0].save_write("DELETE", "cards/1/attachments/scan", &Value::Null);
+    for arguments in ["--data-dir primary", "--data-dir primary --collection cards"] {
+        devices[0].save_write("PUT", "cards/1", &json!({}));
+        let mut chunks = export_members(&site, arguments, &["value_base64"]);
+        chunks.retain(|chunk| !chunk[0].is_null());
+        assert_eq!(chunks, [json!(["bmV3IHBob3Rv"])]);
+    }
+    site.run_command("export --data-dir primary --output cards.ndjson");
+    run_import(&site, "--data-dir primary --collection copies cards.ndjson");
+    assert_eq!(devices[1].get_text("/v1/records/copies/1/attachments/photo"), "new photo");
+}

@@ -62,6 +62,21 @@ impl CellType {
     }
 }
 
+/// Returns one text for the spellings of a value that need no other cell to be understood, such as `1,50` and `1.5`.
+pub fn normalize_cell(cell: &str) -> Cow<'_, str> {
+    if !cell.contains(|character: char| character.is_ascii_digit()) {
+        return CellType::Boolean.convert_cell(cell).unwrap_or(cell.into());
+    }
+    let convert_date = |order| CellType::Date(order).convert_cell(cell);
+    match convert_number(cell, DecimalSeparator::Point).or_else(|| convert_number(cell, DecimalSeparator::Comma)) {
+        Some(number) if number.contains('.') && !number.contains(['e', 'E']) => {
+            number.trim_end_matches('0').trim_end_matches('.').to_owned().into()
+        }
+        Some(number) => number.into(),
+        None => convert_date(DateOrder::Dmy).or_else(|| convert_date(DateOrder::Mdy)).unwrap_or(cell.into()),
+    }
+}
+
 /// Keeps every digit. A leading zero or plus sign marks a code or a phone number, which is not a number.
 fn convert_number(cell: &str, separator: DecimalSeparator) -> Option<String> {
     let (decimal_mark, group_mark) = if separator == DecimalSeparator::Point { ('.', ',') } else { (',', '.') };

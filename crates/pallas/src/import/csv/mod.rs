@@ -3,16 +3,19 @@
 mod cell_type;
 mod inference;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
 use pallas_codec::entry::RecordKey;
+use pallas_wire::record::ATTACHMENT_COLLECTION;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use self::cell_type::{CellType, DateOrder, DecimalSeparator, is_scientific_notation};
+use self::cell_type::{CellType, DateOrder, DecimalSeparator, is_scientific_notation, normalize_cell};
 use self::inference::TypeInference;
+use super::exported::convert_export_line;
 use super::input::{Input, Text};
 use super::{BadRow, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions};
-use crate::export::table::{is_export_header, join_members, parse_export_row};
+use crate::export::table::{HISTORY_COLUMNS, is_export_header, join_members, parse_export_row, parse_history_row};
 use crate::spreadsheet::{SpreadsheetError, SpreadsheetReader};
 
 #[derive(Args, Debug, Default)]
@@ -26,12 +29,17 @@ pub struct CsvOptions {
     /// Settles whether 01/02/2026 is in February
     #[arg(long, value_name = "ORDER", help_heading = "CSV")]
     date_order: Option<DateOrder>,
+    /// Settles which line is the header. The first line is 1
+    #[arg(long, value_name = "NUMBER", help_heading = "CSV")]
+    header_line: Option<u64>,
 }
 
 /// How the rows of one file become records.
 pub enum Table {
     /// A file that `pallas export` wrote. It states its keys and types.
     Export,
+    /// A file that `pallas export --history` wrote.
+    History,
     Spreadsheet {
         collection: String,
         id_indexes: Vec<usize>,
@@ -41,7 +49,11 @@ pub enum Table {
 
 fn open_reader(text: Text, options: &RowOptions) -> Result<SpreadsheetReader<'static>> {
     let id_field = options.id_fields.first().map(|name| [name.as_str()]);
-    Ok(SpreadsheetReader::with_optional_key(text, id_field.as_ref().map_or(&DEFAULT_ID_FIELDS[..], |names| names))?)
+    Ok(SpreadsheetReader::with_optional_key(
+        text,
+        id_field.as_ref().map_or(&DEFAULT_ID_FIELDS[..], |names| names),
+        options.csv.header_line,
+    )?)
 }
 
 impl Table {
@@ -49,6 +61,9 @@ impl Table {
         let reader = open_reader(input.open_text(&ProgressBar::hidden())?, options)?;
         if is_export_header(reader.columns()) {
             return Ok(Self::Export);
+        }
+        if reader.columns() == HISTORY_COLUMNS && options.id_fields.is_empty() && !options.generate_ids {
+            return Ok(Self::History);
         }
         let collection = options.collection.clone().map_or_else(|| input.derive_collection(), Ok)?;
         let id_indexes = find_id_columns(&reader, options)?;
@@ -79,22 +94,35 @@ impl Table {
         converted.map(|(name, cell_type)| format!("{name:?} as {cell_type}")).collect()
     }
 
-    pub(super) fn read_rows<'a>(&'a self, text: Text, options: &'a RowOptions) -> Result<NumberedRows<'a>> {
+    pub(super) fn read_rows<'a>(
+        &'a self,
+        text: Text,
+        input: &'a Input,
+        options: &'a RowOptions,
+    ) -> Result<NumberedRows<'a>> {
         let reader = open_reader(text, options)?;
         let header = reader.columns().to_vec();
         let mut rows = reader.peekable();
         let rows = std::iter::from_fn(move || Some((rows.next()?, rows.peek().is_none())));
-        Ok(Box::new(rows.map(move |(row, is_last)| match row {
-            Ok(row) if is_last && !matches!(self, Self::Export) && is_footer(&row.cells) => {
-                Ok(Err(BadRow::new(row.line, "the last row looks like a total or a footer; delete it, or move it up")))
+        let convert_cells = move |cells: &csv::StringRecord, is_last: bool| match self {
+            Self::Spreadsheet { .. } if is_last && is_footer(cells) => {
+                bail!("the last row looks like a total or a footer; delete it, or move it up")
             }
+            Self::History => match parse_history_row(cells)? {
+                // The table lacks the chunks that the descriptor names.
+                line if line.collection == ATTACHMENT_COLLECTION => Ok(None),
+                line => convert_export_line(line, input, options),
+            },
+            _ => self.convert_row(&header, cells, options).map(Some),
+        };
+        Ok(Box::new(rows.filter_map(move |(row, is_last)| match row {
             Ok(row) => {
-                let result = self.convert_row(&header, &row.cells, options);
-                Ok(result.map(|converted| (row.line, converted)).map_err(|error| BadRow::new(row.line, error)))
+                let result = convert_cells(&row.cells, is_last).transpose()?;
+                Some(Ok(result.map(|converted| (row.line, converted)).map_err(|error| BadRow::new(row.line, error))))
             }
             // An unclosed quotation mark swallows all later rows, so skipping its row would lose them too.
-            Err(error @ (SpreadsheetError::Io(_) | SpreadsheetError::UnclosedQuote { .. })) => Err(error.into()),
-            Err(error) => Ok(Err(BadRow(error.to_string()))),
+            Err(error @ (SpreadsheetError::Io(_) | SpreadsheetError::UnclosedQuote { .. })) => Some(Err(error.into())),
+            Err(error) => Some(Ok(Err(BadRow(error.to_string())))),
         })))
     }
 
@@ -115,9 +143,16 @@ impl Table {
         };
         let id = id_indexes.iter().map(read_id_part).collect::<Result<Vec<_>>>()?.join(ID_SEPARATOR);
         let filled_cells = columns.iter().zip(cells.iter().map(str::trim)).filter(|(_, cell)| !cell.is_empty());
+        // The sum depends neither on the order of the columns nor on their types, which other rows decide.
+        let hash_cell = |((name, _), cell): (&(String, _), &str)| {
+            xxh3_128_with_seed(normalize_cell(cell).as_bytes(), xxh3_64(name.to_lowercase().as_bytes()))
+        };
+        let content_hash =
+            options.generate_ids.then(|| filled_cells.clone().map(hash_cell).fold(0, u128::wrapping_add));
         let members = filled_cells.map(|((name, cell_type), cell)| Some((&**name, cell_type.convert_cell(cell)?)));
         let members: Vec<_> = members.collect::<Option<_>>().context("the file changed while it was read")?;
-        Ok(Row::create_put(RecordKey { collection: collection.clone(), id }, join_members(members)))
+        let key = RecordKey { collection: collection.clone(), id };
+        Ok(Row { content_hash, ..Row::create_put(key, join_members(members)) })
     }
 }
 

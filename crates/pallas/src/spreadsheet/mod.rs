@@ -3,16 +3,21 @@
 //! The reader accepts any common separator and line ending, UTF-8 or UTF-16 with a byte-order mark, title rows above
 //! the header, an HXL tag row below it, repeated headers and empty rows. It streams, and never changes a cell's text.
 
+mod header;
+mod hxl;
+
 use std::collections::HashSet;
 use std::io::{self, Cursor, Read};
 
-use csv::{ByteRecord, ReaderBuilder, StringRecord, Terminator};
+use csv::{ByteRecord, StringRecord};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
-/// The first occurs in no text. It wins for a file of one column, whose cells may contain unquoted commas.
-const SEPARATORS: &[u8] = b"\x1f,;\t|";
+use self::header::{Dialect, HEADER_SEARCH_ROWS, find_column, find_header_by_key, find_header_by_shape};
+use self::hxl::is_tag_row;
+
 const HEADER_SEARCH_BYTES: u64 = 1 << 20;
-const HEADER_SEARCH_ROWS: usize = 50;
+/// Follows the last byte of the input, so it ends the last cell unless a line break does.
+const LAST_CELL_MARKER: &str = "\0end of text";
 /// A row that is appended to the input. If it ends up inside a cell, that cell's quotation mark was never closed.
 const END_MARKER: &str = "\0end of input";
 
@@ -34,6 +39,13 @@ pub enum SpreadsheetError {
         "line {line} has more cells than the header; put quotation marks around a cell that contains the separator"
     )]
     ExtraCell { line: u64 },
+    #[error(
+        "line {line} has fewer cells than the header and no line break, so the file looks truncated; copy it again, or \
+         add the line break"
+    )]
+    TruncatedRow { line: u64 },
+    #[error("line {line} could be the header, a title or data; name the header's line with --header-line NUMBER")]
+    AmbiguousHeader { line: u64 },
 }
 
 /// A data row, with one cell for each column.
@@ -50,31 +62,32 @@ pub struct SpreadsheetReader<'a> {
     separator: u8,
     columns: Vec<String>,
     is_first_row: bool,
+    /// Whether the last row ended with a carriage return, and whether the header did.
+    has_carriage_return: bool,
+    header_has_carriage_return: bool,
+    /// Whether the last row ended without a line break.
+    is_unterminated: bool,
 }
 
 impl<'a> SpreadsheetReader<'a> {
     /// Reads `input` up to its header, which is recognized by containing one of `key_column_names`.
     pub fn new(input: impl Read + Send + 'a, key_column_names: &[&str]) -> Result<Self, SpreadsheetError> {
-        Self::open(input, key_column_names[0], |text| find_header(text, key_column_names))
+        Self::open(input, key_column_names[0], |text| Ok(find_header_by_key(text, key_column_names)))
     }
 
-    /// As [`Self::new`], but the header is recognized by the shape of the table, so it need not contain a key column.
+    /// As [`Self::new`], but the header is at `header_line` or recognized by the shape of the table, so it needs no key column.
     pub fn with_optional_key(
         input: impl Read + Send + 'a,
         key_column_names: &[&str],
+        header_line: Option<u64>,
     ) -> Result<Self, SpreadsheetError> {
-        Self::open(input, key_column_names[0], |text| {
-            let headers =
-                list_dialects(text).filter_map(|dialect| Some((dialect, dialect.find_table(text, key_column_names)?)));
-            let (dialect, (_, header)) = headers.min_by_key(|(_, (score, _))| std::cmp::Reverse(*score))?;
-            Some((dialect, header))
-        })
+        Self::open(input, key_column_names[0], |text| find_header_by_shape(text, key_column_names, header_line))
     }
 
     fn open(
         input: impl Read + Send + 'a,
         key_column_name: &str,
-        find_header: impl FnOnce(&[u8]) -> Option<(Dialect, Vec<String>)>,
+        find_header: impl FnOnce(&[u8]) -> Result<Option<(Dialect, Vec<String>)>, SpreadsheetError>,
     ) -> Result<Self, SpreadsheetError> {
         let mut text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
         let mut prefix = Vec::new();
@@ -83,20 +96,24 @@ impl<'a> SpreadsheetReader<'a> {
             return Err(SpreadsheetError::Empty);
         }
         let report_missing_column = || SpreadsheetError::MissingColumn(key_column_name.to_owned());
-        let (dialect, header) = find_header(&prefix).ok_or_else(report_missing_column)?;
+        let (dialect, header) = find_header(&prefix)?.ok_or_else(report_missing_column)?;
 
-        let suffix = format!("{0}{END_MARKER}{0}", dialect.terminator as char);
+        let suffix = format!("{LAST_CELL_MARKER}{0}{END_MARKER}{0}", dialect.terminator as char);
         let text: Box<dyn Read + Send> = Box::new(Cursor::new(prefix).chain(text).chain(Cursor::new(suffix)));
         let mut reader = Self {
             reader: dialect.create_reader(text),
             separator: dialect.separator,
             columns: header,
             is_first_row: true,
+            has_carriage_return: false,
+            header_has_carriage_return: true,
+            is_unterminated: false,
         };
         loop {
             let row = reader.read_any_row()?.ok_or_else(report_missing_column)?;
             if reader.is_header(&row) {
                 reader.check_unique_columns(row.line)?;
+                reader.header_has_carriage_return = reader.has_carriage_return;
                 return Ok(reader);
             }
         }
@@ -133,17 +150,15 @@ impl<'a> SpreadsheetReader<'a> {
         if !self.reader.read_byte_record(&mut record).map_err(io::Error::from)? || record == [END_MARKER][..] {
             return Ok(None);
         }
-        // The record's own position is that of the empty lines before it, so count back from its end.
-        let end = self.reader.position();
-        let line_count = record.as_slice().split(|&byte| byte == b'\n').count() as u64;
-        let line = end.line().saturating_sub(line_count).max(end.record());
+        let line = compute_start_line(&record, self.reader.position());
         if record.as_slice().trim_ascii_end().ends_with(END_MARKER.as_bytes()) {
-            return Err(SpreadsheetError::UnclosedQuote { line: end.line() + 1 - line_count });
+            return Err(SpreadsheetError::UnclosedQuote {
+                line: self.reader.position().line() + 1 - count_lines(&record),
+            });
         }
-        if let Some(last_cell) = record.iter().next_back().and_then(|cell| cell.strip_suffix(b"\r")).map(Vec::from) {
-            record.truncate(record.len() - 1);
-            record.push_field(&last_cell);
-        }
+        self.is_unterminated = strip_suffix(&mut record, LAST_CELL_MARKER.as_bytes());
+        // In a file with plain line feeds, a carriage return at the end of a quoted cell is data.
+        self.has_carriage_return = self.header_has_carriage_return && strip_suffix(&mut record, b"\r");
         let cells = StringRecord::from_byte_record(record).map_err(|_| SpreadsheetError::NotUtf8 { line })?;
         Ok(Some(Row { line, cells }))
     }
@@ -153,12 +168,14 @@ impl<'a> SpreadsheetReader<'a> {
             if row.cells.iter().all(is_blank) || self.is_header(&row) {
                 continue;
             }
-            if std::mem::take(&mut self.is_first_row) && row.cells.iter().all(|cell| is_blank(cell) || is_hxl_tag(cell))
-            {
+            if std::mem::take(&mut self.is_first_row) && is_tag_row(&self.columns, &row.cells) {
                 continue;
             }
             if !row.cells.iter().skip(self.columns.len()).all(is_blank) {
                 return Err(SpreadsheetError::ExtraCell { line: row.line });
+            }
+            if self.is_unterminated && !self.columns.iter().skip(row.cells.len()).all(String::is_empty) {
+                return Err(SpreadsheetError::TruncatedRow { line: row.line });
             }
             row.cells.truncate(self.columns.len());
             row.cells.extend(std::iter::repeat_n("", self.columns.len() - row.cells.len()));
@@ -176,87 +193,26 @@ impl Iterator for SpreadsheetReader<'_> {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Dialect {
-    separator: u8,
-    terminator: u8,
+/// The record's own position is that of the empty lines before it, so this counts back from its `end`.
+fn compute_start_line(record: &ByteRecord, end: &csv::Position) -> u64 {
+    end.line().saturating_sub(count_lines(record)).max(end.record())
 }
 
-impl Dialect {
-    fn create_reader<Input: Read>(self, input: Input) -> csv::Reader<Input> {
-        let mut builder = ReaderBuilder::new();
-        builder.delimiter(self.separator).terminator(Terminator::Any(self.terminator));
-        builder.has_headers(false).flexible(true).from_reader(input)
-    }
-
-    /// Returns the first rows of `text` that are not empty.
-    fn read_first_rows(self, text: &[u8]) -> impl Iterator<Item = Vec<String>> {
-        let records = self.create_reader(text).into_byte_records().flatten();
-        let rows =
-            records.map(|record| record.iter().map(|cell| String::from_utf8_lossy(cell).trim().to_owned()).collect());
-        rows.filter(|cells: &Vec<_>| count_filled_cells(cells) > 0).take(HEADER_SEARCH_ROWS)
-    }
-
-    /// Returns the first row of `text` that contains one of `key_column_names`.
-    fn find_header(self, text: &[u8], key_column_names: &[&str]) -> Option<Vec<String>> {
-        self.read_first_rows(text).find(|cells| find_column(cells, key_column_names).is_some())
-    }
-
-    /// Returns how well `text` forms a table, and its header: the first row that contains one of `key_column_names`, or
-    /// has more than half as many filled cells as the fullest row.
-    fn find_table(self, text: &[u8], key_column_names: &[&str]) -> Option<((bool, usize, usize), Vec<String>)> {
-        let rows: Vec<_> = self.read_first_rows(text).collect();
-        let max_filled_count = rows.iter().map(|cells| count_filled_cells(cells)).max()?;
-        let has_key = |cells: &[String]| find_column(cells, key_column_names).is_some();
-        let wide_index = rows.iter().position(|cells| 2 * count_filled_cells(cells) > max_filled_count)?;
-        // A later row with a key column is data, such as the country code ID, unless the wide row is only a title.
-        let is_header = |&index: &usize| {
-            index <= wide_index || count_filled_cells(&rows[index]) > count_filled_cells(&rows[wide_index])
-        };
-        let index = rows.iter().position(|cells| has_key(cells)).filter(is_header).unwrap_or(wide_index);
-        let header = &rows[index];
-        let regular_row_count =
-            rows[index..].iter().filter(|cells| cells.len() == header.len() && cells.len() > 1).count();
-        Some(((has_key(header), regular_row_count, header.len()), header.clone()))
-    }
+fn count_lines(record: &ByteRecord) -> u64 {
+    record.as_slice().split(|&byte| byte == b'\n').count() as u64
 }
 
-fn count_filled_cells(cells: &[String]) -> usize {
-    cells.iter().filter(|cell| !cell.is_empty()).count()
-}
-
-fn list_dialects(text: &[u8]) -> impl Iterator<Item = Dialect> {
-    let terminator = if text.contains(&b'\n') { b'\n' } else { b'\r' };
-    SEPARATORS.iter().map(move |&separator| Dialect { separator, terminator })
-}
-
-/// Returns the dialect that gives the header with the most columns.
-fn find_header(text: &[u8], key_column_names: &[&str]) -> Option<(Dialect, Vec<String>)> {
-    list_dialects(text)
-        .filter_map(|dialect| Some((dialect, dialect.find_header(text, key_column_names)?)))
-        .min_by_key(|(_, header)| std::cmp::Reverse(header.len()))
-}
-
-fn find_column(columns: &[String], names: &[&str]) -> Option<usize> {
-    let normalize_name = |name: &str| name.to_lowercase().replace([' ', '\u{a0}', '-', '_'], "");
-    names.iter().find_map(|name| {
-        let exact_index = columns.iter().position(|column| column == name);
-        exact_index.or_else(|| columns.iter().position(|column| normalize_name(column) == normalize_name(name)))
-    })
+/// Removes `suffix` from the last cell of `record`, and returns whether it was there.
+fn strip_suffix(record: &mut ByteRecord, suffix: &[u8]) -> bool {
+    let last_cell = record.iter().next_back().and_then(|cell| cell.strip_suffix(suffix)).map(Vec::from);
+    let Some(last_cell) = last_cell else { return false };
+    record.truncate(record.len() - 1);
+    record.push_field(&last_cell);
+    true
 }
 
 fn is_blank(cell: &str) -> bool {
     cell.trim().is_empty()
-}
-
-/// Recognizes a tag of the Humanitarian Exchange Language, such as `#adm1+name`.
-fn is_hxl_tag(cell: &str) -> bool {
-    cell.trim().strip_prefix('#').is_some_and(|tag| {
-        tag.split('+').map(str::trim).all(|part| {
-            part.starts_with(|character: char| character.is_ascii_alphabetic())
-                && part.chars().all(|character| character.is_ascii_alphanumeric() || character == '_')
-        })
-    })
 }
 
 #[cfg(test)]

@@ -1,0 +1,57 @@
+//! Turns the records and writes of an export back into rows.
+
+use anyhow::{Result, ensure};
+use indexmap::IndexMap;
+use pallas_codec::entry::{Operation, Outcome, RecordKey};
+use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
+use pallas_wire::record::{
+    ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, RESOLVED_CONFLICT_COLLECTION,
+    is_portable_collection, is_reserved_collection,
+};
+use pallas_wire::write::Change;
+use serde_json::Value;
+
+use super::input::Input;
+use super::{Row, RowOptions};
+use crate::export::line::ExportLine;
+
+/// Returns `None` for a line that asks for no write.
+pub fn convert_export_line(line: ExportLine<'_>, input: &Input, options: &RowOptions) -> Result<Option<Row>> {
+    // Resolved conflicts and enrolments name positions and keys of the site that exported them.
+    let is_site_state = matches!(&*line.collection, RESOLVED_CONFLICT_COLLECTION | ENROLMENT_COLLECTION);
+    if !line.outcome.is_none_or(Outcome::is_effective) || is_site_state {
+        return Ok(None);
+    }
+    ensure!(is_portable_collection(&line.collection), "collection name {:?} is reserved", line.collection);
+    let value = line.decode_value()?;
+    let key = RecordKey { collection: line.collection.into(), id: line.id.into() };
+    let mut change = Change::new(key, line.op.unwrap_or(Operation::Put), value);
+    if let Some(collection) = &options.collection {
+        rename_collection(&mut change, collection)?;
+    }
+    let device = line.device.map(|device| device.as_str().map_or_else(|| format!("device-{device}"), str::to_owned));
+    let device = device.as_deref().unwrap_or(IMPORT_DEVICE_NAME);
+    let origin = line.op.map(|_| match line.time_ms {
+        Some(time_ms) => (device.into(), time_ms),
+        // Without a time, only the file's name distinguishes the write from an equal one of another file.
+        None => (format!("{device} ({})", input.get_stem().unwrap_or("-")).into(), 0),
+    });
+    Ok(Some(Row { exported_version: line.version.unwrap_or_default().0, origin, ..Row::new(change) }))
+}
+
+/// Moves a record, or a part of one of its attachments, to `collection`.
+fn rename_collection(Change { key, operation, value, .. }: &mut Change, collection: &str) -> Result<()> {
+    if !is_reserved_collection(&key.collection) {
+        key.collection = collection.to_owned();
+    } else if let (ATTACHMENT_COLLECTION | CHUNK_COLLECTION, Some((_, suffix))) =
+        (&*key.collection, key.id.split_once('\0'))
+    {
+        key.id = format!("{collection}\0{suffix}");
+        if key.collection == ATTACHMENT_COLLECTION && *operation == Operation::Put {
+            let mut descriptor: IndexMap<String, Value> = serde_json::from_slice(value)?;
+            descriptor.insert("collection".to_owned(), collection.into());
+            *value = serde_json::to_vec(&descriptor)?.into();
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,139 @@
+//! JSON: plain objects, FHIR resources, CouchDB's documents, and the lines of an export or a trace.
+
+mod documents;
+
+use std::io::{BufRead, Read};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use indexmap::IndexMap;
+use indicatif::ProgressBar;
+use pallas_codec::entry::RecordKey;
+use pallas_wire::write::MAX_WRITE_BYTES;
+use serde_json::value::RawValue;
+use xxhash_rust::xxh3::xxh3_128;
+
+use self::documents::{DocumentReader, Layout, remove_white_space};
+use super::exported::convert_export_line;
+use super::input::{Input, Text};
+use super::{BadRow, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions, parse_collection};
+use crate::export::line::ExportLine;
+
+/// Twice the largest write, so that a file without line breaks is refused quickly.
+const MAX_LINE_BYTES: usize = 2 * MAX_WRITE_BYTES;
+
+type Members<'a> = IndexMap<String, &'a RawValue>;
+
+pub fn read_rows<'a>(input: &'a Input, options: &'a RowOptions, progress: &ProgressBar) -> Result<NumberedRows<'a>> {
+    let Some(layout) = Layout::detect(input)? else {
+        return Ok(read_lines(input.open_text(progress)?, input, options));
+    };
+    let mut reader = DocumentReader::new(input.open_text(progress)?, layout);
+    let mut read_row = move || {
+        while let Some((line, text)) = reader.read_document()? {
+            let result = match layout {
+                Layout::Documents => parse_object(&text, &DEFAULT_ID_FIELDS, input, options),
+                Layout::CouchRows => parse_couch_row(&text, input, options),
+                Layout::CouchDocuments => parse_couch_document(&text, input, options),
+            };
+            if let Some(result) = result.transpose() {
+                return Ok(Some(result.map(|row| (line, row)).map_err(|error| BadRow::new(line, error))));
+            }
+        }
+        Ok(None)
+    };
+    Ok(Box::new(std::iter::from_fn(move || read_row().transpose())))
+}
+
+fn read_lines<'a>(mut text: Text, input: &'a Input, options: &'a RowOptions) -> NumberedRows<'a> {
+    let (mut line, mut bytes) = (0, Vec::new());
+    let mut read_row = move || loop {
+        line += 1;
+        bytes.clear();
+        if text.by_ref().take(MAX_LINE_BYTES as u64).read_until(b'\n', &mut bytes)? == 0 {
+            return Ok(None);
+        }
+        ensure!(bytes.len() < MAX_LINE_BYTES, "line {line} is too long; a record may have {MAX_WRITE_BYTES} bytes");
+        if let Some(result) = parse_line(bytes.trim_ascii(), input, options).transpose() {
+            return Ok(Some(result.map(|row| (line, row)).map_err(|error| BadRow::new(line, error))));
+        }
+    };
+    Box::new(std::iter::from_fn(move || read_row().transpose()))
+}
+
+/// Returns `None` for a line that asks for no write.
+fn parse_line(bytes: &[u8], input: &Input, options: &RowOptions) -> Result<Option<Row>> {
+    let text = std::str::from_utf8(bytes).map_err(|_| anyhow!("the text is not UTF-8; save the file as UTF-8"))?;
+    // Files that were concatenated have a byte-order mark at each of their starts.
+    let text = text.trim_start_matches('\u{feff}');
+    if text.is_empty() {
+        return Ok(None);
+    }
+    ensure!(!text.contains("}\r{"), "lines end with a carriage return only; save the file with line feeds");
+    parse_object(text, &DEFAULT_ID_FIELDS, input, options)
+}
+
+fn parse_members(text: &str) -> Result<Members<'_>> {
+    ensure!(text.starts_with('{'), "expected a JSON object");
+    serde_json::from_str(text).map_err(describe_json_error)
+}
+
+fn parse_couch_row(text: &str, input: &Input, options: &RowOptions) -> Result<Option<Row>> {
+    match parse_members(text)?.get("doc").map(|document| document.get()) {
+        None => bail!("the row has no member \"doc\"; request _all_docs with include_docs=true"),
+        Some("null") => Ok(None),
+        Some(document) => parse_couch_document(document, input, options),
+    }
+}
+
+/// Skips deleted documents, and design documents, which hold code.
+fn parse_couch_document(text: &str, input: &Input, options: &RowOptions) -> Result<Option<Row>> {
+    let members = parse_members(text)?;
+    let starts_with = |name: &str, prefix| members.get(name).is_some_and(|json| json.get().starts_with(prefix));
+    if starts_with("_id", "\"_design/") || starts_with("_deleted", "true") {
+        return Ok(None);
+    }
+    parse_object(text, &["_id", "id"], input, options)
+}
+
+fn parse_object(text: &str, default_id_fields: &[&str], input: &Input, options: &RowOptions) -> Result<Option<Row>> {
+    let members = parse_members(text)?;
+    if options.id_fields.is_empty() && ExportLine::matches_members(&members) {
+        return convert_export_line(serde_json::from_str(text).map_err(describe_json_error)?, input, options);
+    }
+    let collection = match (&options.collection, members.get("resourceType")) {
+        (Some(collection), _) => collection.clone(),
+        (None, Some(_)) => parse_collection(&read_text_member(&members, "resourceType")?)?,
+        (None, None) => input.derive_collection()?,
+    };
+    let key = RecordKey { collection, id: read_id(&members, default_id_fields, options)? };
+    let content_hash = options.generate_ids.then(|| xxh3_128(remove_white_space(text).as_bytes()));
+    Ok(Some(Row { content_hash, ..Row::create_put(key, text.to_owned()) }))
+}
+
+/// The parser sees one line at a time, so its own line number is always 1.
+fn describe_json_error(error: serde_json::Error) -> anyhow::Error {
+    anyhow!("invalid JSON: {}", error.to_string().replace("at line 1 column", "at column"))
+}
+
+fn read_id(members: &Members<'_>, default_id_fields: &[&str], options: &RowOptions) -> Result<String> {
+    if options.generate_ids {
+        return Ok(String::new());
+    }
+    if options.id_fields.is_empty() {
+        let name = default_id_fields.iter().copied().find(|name| members.contains_key(*name));
+        let name = name.context("member \"id\" is missing; name another with --id NAME, or pass --generate-ids")?;
+        return read_text_member(members, name);
+    }
+    let parts = options.id_fields.iter().map(|name| read_text_member(members, name));
+    Ok(parts.collect::<Result<Vec<_>>>()?.join(ID_SEPARATOR))
+}
+
+/// Returns a string, or the digits of a number as they were written.
+fn read_text_member(members: &Members<'_>, name: &str) -> Result<String> {
+    let json = members.get(name).with_context(|| format!("member {name:?} is missing"))?.get();
+    match json.as_bytes()[0] {
+        b'"' => serde_json::from_str(json).map_err(describe_json_error),
+        b'-' | b'0'..=b'9' => Ok(json.to_owned()),
+        _ => bail!("member {name:?} is neither a string nor a number"),
+    }
+}
