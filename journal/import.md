@@ -36,3 +36,19 @@ change long ids. A last column lists the few ambiguous strings instead.
 About 190 respelled variants of three sample files found three misreads, now fixed: a final row of totals became a record,
 spaces after separators stayed in the text, and `(3.50)` turned a column into text. Dates saved as serial numbers still
 arrive as numbers, and numbers with units as text; the list of converted columns shows both.
+
+## Later editions of a file
+
+Recognizing a chunk by its hash failed as soon as a file gained a row: edits were reverted, deleted records returned and
+the last chunk of a history was repeated.
+
+| Option | Result |
+|---|---|
+| A producer id for each row | Rejected: the server keeps the last sequence of every producer in memory. |
+| The exported position as the sequence | Rejected: importing a later part first would hide the earlier one, and a history could not return to its own site. |
+| Ask for the history of each record that differs from its row | Chosen. It shows who wrote last, and which writes exist, by device, time, operation and value. |
+
+Generated ids hashed the converted JSON, so one `n/a` changed a column's type and every id. They now hash each cell on its
+own, and the file's name. The price is that a renamed file is a new file. The header was the first wide row; it is now
+classified by the columns that later rows fill and by their types, and an undecidable case is refused. A full-width title
+without labels or numbers above a table of only text is still taken as the header.

@@ -198,6 +198,7 @@ fn the_header_is_neither_a_title_nor_data() {
         "Stock,2026-03-01\nitem,quantity\nors,3\nzinc,4\n",
         "Stock\nNorth\nMarch\nitem,lot\nors,a\nzinc,b\n",
         "item,2025,2026\nors,n/a,n/a\nzinc,3,4\n",
+        "item,language\nors,id\nzinc,en\n",
         ",item\n0,ors\n1,zinc\n",
         "item,quantity\n#item,#value\nors,3\nzinc,4\n",
     ];

@@ -81,7 +81,8 @@ impl<'a> SpreadsheetReader<'a> {
         key_column_names: &[&str],
         header_line: Option<u64>,
     ) -> Result<Self, SpreadsheetError> {
-        Self::open(input, key_column_names[0], |text| find_header_by_shape(text, key_column_names, header_line))
+        let key_column_name = key_column_names.first().unwrap_or(&"");
+        Self::open(input, key_column_name, |text| find_header_by_shape(text, key_column_names, header_line))
     }
 
     fn open(

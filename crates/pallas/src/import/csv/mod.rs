@@ -48,12 +48,12 @@ pub enum Table {
 }
 
 fn open_reader(text: Text, options: &RowOptions) -> Result<SpreadsheetReader<'static>> {
-    let id_field = options.id_fields.first().map(|name| [name.as_str()]);
-    Ok(SpreadsheetReader::with_optional_key(
-        text,
-        id_field.as_ref().map_or(&DEFAULT_ID_FIELDS[..], |names| names),
-        options.csv.header_line,
-    )?)
+    let key_names = match options.id_fields.first() {
+        Some(name) => vec![name.as_str()],
+        None if options.generate_ids => Vec::new(),
+        None => DEFAULT_ID_FIELDS.to_vec(),
+    };
+    Ok(SpreadsheetReader::with_optional_key(text, &key_names, options.csv.header_line)?)
 }
 
 impl Table {
