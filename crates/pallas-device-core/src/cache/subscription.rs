@@ -20,7 +20,7 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// How often a subscription whose records do not fit checks the free space. Each failed load doubles it.
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_INTERVAL_DOUBLINGS: u32 = 9;
+const MAX_INTERVAL_DOUBLINGS: u32 = 10;
 
 /// The number of a subscription within its store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -145,7 +145,9 @@ impl Subscription {
 
     /// Postpones the next read, and returns true, unless `available_bytes` has grown since the records did not fit.
     pub fn postpone_while_full(&mut self, now: Instant, available_bytes: u64) -> bool {
-        self.insufficient_bytes.take_if(|bytes| available_bytes > bytes.saturating_add(*bytes / 8));
+        // Evictions move the free space right after a failure, so no retry follows at once.
+        let has_waited = self.next_poll_time != Instant::default();
+        self.insufficient_bytes.take_if(|bytes| has_waited && available_bytes > bytes.saturating_add(*bytes / 8));
         if self.insufficient_bytes.is_some() {
             self.next_poll_time =
                 now + SPACE_CHECK_INTERVAL * (1 << self.failed_load_count.min(MAX_INTERVAL_DOUBLINGS));

@@ -178,12 +178,13 @@ impl Fixture {
 
     /// Runs until the client has neither a request nor a deadline, or has sent nothing for an hour.
     pub fn exchange_messages(&mut self) {
+        const MAX_IDLE_TIME: Duration = Duration::from_secs(3600);
         let mut last_request_time = self.now;
-        while self.now - last_request_time < Duration::from_secs(3600) {
+        while self.now - last_request_time < MAX_IDLE_TIME {
             let replies = self.take_replies();
             if replies.is_empty() {
                 let Some(deadline) = self.client.next_deadline else { return };
-                self.now = deadline;
+                self.now = deadline.min(last_request_time + MAX_IDLE_TIME);
             } else {
                 last_request_time = self.now;
             }

@@ -158,6 +158,7 @@ fn a_subscription_that_outgrows_the_cap_answers_nothing_until_space_returns() {
     fixture.exchange_messages();
     assert_eq!(fixture.client.list_subscriptions()[0].error, Some(ClientError::StorageFull));
     fixture.storage.capacity_bytes = None;
+    fixture.now = fixture.client.next_deadline.unwrap();
     fixture.exchange_messages();
     assert_eq!(fixture.client.list_subscriptions()[0].position, Some(fixture.server.get_position()));
 }
