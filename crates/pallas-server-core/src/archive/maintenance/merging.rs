@@ -155,6 +155,16 @@ fn choose_merge_data_count(
     inputs: &[Segment],
 ) -> Option<u8> {
     let input_stripes = inputs.iter().flat_map(|input| manifest.iter_segment_stripes(input));
+    // A new server that lacks the presence statistics would take the holders that it has not met yet for lost.
+    let mut locations = inputs
+        .iter()
+        .filter_map(|input| manifest.iter_segment_stripes(input).next())
+        .flat_map(|stripe| &stripe.locations);
+    if context.now < context.state.drained_at + context.config.presence_slot
+        && locations.any(|location| context.presence.get_device(location.holder).is_none())
+    {
+        return None;
+    }
     let data_count = input_stripes.map(|stripe| stripe.data_count).max()?.min(get_site_data_count(context, planner));
     let holder_count = planner.redundancy.get_target_count(data_count).min(planner.device_count());
     let min_online_count = (holder_count / 2).max(usize::from(data_count) + 2 * FAULT_BOUND);
