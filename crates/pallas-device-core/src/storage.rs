@@ -106,7 +106,9 @@ pub trait Storage {
 pub trait Transaction {
     /// Commits the open transaction and starts the next. It takes an fsync unless all changes are recomputable.
     ///
-    /// If it fails or is interrupted, the changes of the irreplaceable tables may take effect without the others, but
+    /// After [`StorageError::Full`], nothing has taken effect.
+    ///
+    /// If it fails otherwise or is interrupted, the changes of the irreplaceable tables may take effect without the others, but
     /// only if they delete no row, and if the others change neither [`Table::Cache`] nor [`Table::Subscribed`].
     fn commit(&mut self) -> Result<(), StorageError>;
 }

@@ -224,3 +224,19 @@ fn deleted_rows_leave_no_files_behind() {
     assert_eq!(file_bytes, store.get_statistics().file_bytes);
     assert!(file_bytes < 100_000 && files.len() < 16, "{files:?}");
 }
+
+#[test]
+fn a_commit_that_is_refused_because_only_the_mirror_is_full_has_no_effect() {
+    let disk = MemoryDisk::default();
+    let mut store = open_store(&disk);
+    for (table, length) in [(Table::Outbox, 6000), (Table::Tail, 3000)] {
+        store.put(table, b"first", &vec![1; length]).unwrap();
+        store.commit().unwrap();
+    }
+    store.run_maintenance(MAX_GARBAGE_BYTES, false).unwrap();
+    disk.set_full(true);
+    store.put(Table::Outbox, b"refused", &[2; 4000]).unwrap();
+    assert_eq!(store.commit(), Err(StorageError::Full));
+    let store = open_store(&disk);
+    assert_eq!((store.get(Table::Outbox, b"refused"), store.get_statistics().repair_count), (Ok(None), 0));
+}

@@ -18,7 +18,7 @@ use pallas_device_core::storage::Table;
 use self::checksum::{BlockState, CHECKSUM_BYTES, append_block, correct_block};
 use self::index::{Entry, Index, Location};
 pub use self::record::measure_row;
-use self::record::{Record, RecordBuffer, RecordKind, SyncedCommits, encode_synced_commits};
+use self::record::{Record, RecordBuffer, RecordKind, SyncedCommits, encode_synced_commits, measure_record};
 use self::segments::Segments;
 use crate::disk::{Disk, FileName, SegmentId, Side};
 use crate::row_key::{RowKey, SEGMENT_LIST_KEY, get_table, is_mirrored};
@@ -93,19 +93,32 @@ impl<D: Disk> Log<D> {
         self.commit_number += 1;
         self.write_commit(Side::Main, &changes)?;
         self.has_unsynced_commits = true;
+        // From here on the commit may take effect, so no failure may pass for a refusal for lack of space.
         if !needs_fsync(&changes) {
             return Ok(());
         }
         let has_mirrored_rows = changes.keys().any(|row_key| is_mirrored(row_key));
         if is_main_first || !has_mirrored_rows {
-            self.sync_main_log()?;
+            self.sync_main_log().map_err(io::Error::other)?;
         }
         if has_mirrored_rows {
-            self.write_commit(Side::Mirror, &changes)?;
-            self.disk.sync_files(&self.segments.active.map(FileName::from)[usize::from(is_main_first)..])?;
+            if let Err(error) = self.write_commit(Side::Mirror, &changes) {
+                return Err(self.cancel_main_commit().map_or_else(io::Error::other, |()| error));
+            }
+            self.disk
+                .sync_files(&self.segments.active.map(FileName::from)[usize::from(is_main_first)..])
+                .map_err(io::Error::other)?;
             (self.synced_commits, self.has_unsynced_commits) = ([self.commit_number; 2], false);
         }
-        self.write_marker()
+        self.write_marker().map_err(io::Error::other)
+    }
+
+    /// Erases the last commit record of the main log, which makes its transaction a torn one.
+    fn cancel_main_commit(&self) -> io::Result<()> {
+        let ((id, segment), length) =
+            (self.segments.get_active(Side::Main), measure_record(size_of::<SyncedCommits>(), None));
+        self.disk.write_range(id.into(), segment.end_offset - length, &vec![0; length as usize])?;
+        self.disk.sync_files(&[id.into()])
     }
 
     fn write_commit(&mut self, side: Side, changes: &Changes) -> io::Result<()> {

@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::{Arc, mpsc};
 
 use pallas_device_store::{Disk, FileName, SECTOR_BYTES};
 use pallas_net::files::remove_file_if_present;
@@ -22,7 +23,7 @@ pub struct DiskCounters {
 
 struct OpenFile {
     name: FileName,
-    file: File,
+    file: Arc<File>,
     /// The page in which the last write ended, unless it has been synced. Another write to it costs no more flash.
     dirty_page: Cell<Option<u64>>,
 }
@@ -32,11 +33,23 @@ pub struct DirectoryDisk {
     /// The most recently used first.
     open_files: RefCell<VecDeque<Rc<OpenFile>>>,
     counters: Rc<DiskCounters>,
+    /// The channels of a thread that syncs files, and ends when this value is dropped.
+    sync_requests: mpsc::Sender<Arc<File>>,
+    sync_results: mpsc::Receiver<io::Result<()>>,
 }
 
 impl DirectoryDisk {
-    pub fn new(directory: &Path, counters: Rc<DiskCounters>) -> Self {
-        Self { directory: directory.to_owned(), open_files: RefCell::default(), counters }
+    pub fn open(directory: &Path, counters: Rc<DiskCounters>) -> io::Result<Self> {
+        let ((sync_requests, files), (results, sync_results)) = (mpsc::channel::<Arc<File>>(), mpsc::channel());
+        let sync_files = move || files.iter().try_for_each(|file| results.send(file.sync_data()));
+        std::thread::Builder::new().name("pallas-fsync".into()).spawn(sync_files)?;
+        Ok(Self {
+            directory: directory.to_owned(),
+            open_files: RefCell::default(),
+            counters,
+            sync_requests,
+            sync_results,
+        })
     }
 
     fn get_path(&self, name: FileName) -> PathBuf {
@@ -49,7 +62,7 @@ impl DirectoryDisk {
             None => {
                 let mut options = File::options();
                 let file = options.read(true).write(true).create(may_create).mode(0o600).open(self.get_path(name))?;
-                Rc::new(OpenFile { name, file, dirty_page: Cell::default() })
+                Rc::new(OpenFile { name, file: file.into(), dirty_page: Cell::default() })
             }
         };
         let mut open_files = self.open_files.borrow_mut();
@@ -111,13 +124,9 @@ impl Disk for DirectoryDisk {
         open_files.iter().for_each(|open_file| open_file.dirty_page.set(None));
         self.counters.fsync_count.update(|count| count + names.len() as u64);
         let Some((first, others)) = open_files.split_first() else { return Ok(()) };
-        std::thread::scope(|scope| {
-            let files = others.iter().map(|open_file| &open_file.file);
-            let threads = files.map(|file| std::thread::Builder::new().spawn_scoped(scope, || file.sync_data()));
-            let threads: Vec<_> = threads.collect::<io::Result<_>>()?;
-            first.file.sync_data()?;
-            threads.into_iter().try_for_each(|thread| thread.join().expect("an fsync does not panic"))
-        })
+        others.iter().try_for_each(|other| self.sync_requests.send(other.file.clone())).map_err(io::Error::other)?;
+        let receive_result = || self.sync_results.recv().map_err(io::Error::other)?;
+        others.iter().map(|_| receive_result()).fold(first.file.sync_data(), Result::and)
     }
 
     fn rename_file(&self, source: FileName, destination: FileName) -> io::Result<()> {

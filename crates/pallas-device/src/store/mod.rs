@@ -32,7 +32,8 @@ pub struct Store {
 impl Store {
     fn open(files: &Rc<StoreFiles>) -> Result<Self, StorageError> {
         files.key.write_copies(&files.directory).map_err(|error| convert_io_error(error.cause))?;
-        let (disk, quota) = (DirectoryDisk::new(&files.directory, files.counters.clone()), Quota::new(files.cap_bytes));
+        let disk = DirectoryDisk::open(&files.directory, files.counters.clone()).map_err(convert_io_error)?;
+        let quota = Quota::new(files.cap_bytes);
         let mut log = LogStorage::open(disk, quota.create_log_config())?;
         let was_damaged = migration::migrate_version_1(&files.directory, &files.codec, &quota, &mut log)?;
         files.repair_count.update(|count| count + u64::from(was_damaged));
