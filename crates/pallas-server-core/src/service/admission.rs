@@ -306,3 +306,28 @@ fn is_within_limits(write: &Write) -> bool {
         && write.changes.iter().map(|change| change.value.len()).sum::<usize>() <= MAX_WRITE_BYTES
         && write.changes.iter().all(|change| validate_key(&change.key).is_ok())
 }
+
+#[cfg(test)]
+mod tests {
+    use pallas_codec::entry::{Operation, RecordKey};
+    use pallas_wire::write::Change;
+
+    use super::*;
+
+    #[test]
+    fn the_limits_of_a_write_are_exact() {
+        for (change_count, id_size, value_size, expected) in [
+            (MAX_BATCH_CHANGES, 512, 0, true),
+            (MAX_BATCH_CHANGES + 1, 1, 0, false),
+            (1, 513, 0, false),
+            (1, 0, 0, false),
+            (2, 1, MAX_WRITE_BYTES / 2, true),
+            (2, 1, MAX_WRITE_BYTES / 2 + 1, false),
+        ] {
+            let key = RecordKey { collection: "stock".into(), id: "a".repeat(id_size) };
+            let changes = vec![Change::new(key, Operation::Put, vec![0; value_size]); change_count];
+            let id = WriteId { producer: Default::default(), sequence: 1 };
+            assert_eq!(is_within_limits(&Write { id, previous_producer_write: None, time_ms: 0, changes }), expected);
+        }
+    }
+}

@@ -122,6 +122,8 @@ impl Replay {
             && changes.iter().all(|change| {
                 let actual = self.records.get(&change.key).and_then(|record| record.branch_version);
                 change.if_version.is_none_or(|expected| match actual {
+                    // This log has the version too, and decides whether only the author's writes follow it.
+                    _ if change.follows_own_writes() && expected <= self.fork_position => true,
                     Some(actual) => expected == actual,
                     None => expected <= self.fork_position,
                 })
@@ -156,7 +158,7 @@ impl Replay {
         for change in &mut admitted.write.changes {
             let version = if is_effective { self.find_unrivalled_version(run_query, change)? } else { None };
             let shared_precondition = change.if_version.filter(|&expected| expected <= fork_position);
-            change.read_version = None;
+            change.read_version = shared_precondition.filter(|_| change.follows_own_writes());
             change.if_version = match version {
                 Some(version) => shared_precondition.or(needs_precondition(change).then_some(version)),
                 None => Some(UNMATCHED_VERSION),
