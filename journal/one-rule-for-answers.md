@@ -19,7 +19,7 @@ and then maintained, so a device that never lists pays nothing.
 
 ## What the model found
 
-The first version failed 23 of 500 seeds. About half were the model's fault: without a copy, a device cannot predict that
+The first version failed 23 of 500 seeds. Some were the model's fault: without a copy, a device cannot predict that
 an edit before a `put` in one batch fails. The rest were real:
 
 - A delayed page restored a state whose newer copy had been evicted, even by storing that same page.

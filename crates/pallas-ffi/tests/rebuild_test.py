@@ -74,6 +74,10 @@ async def verify_rebuilt_site(device: pallas.Device) -> None:
     assert [item.value for item in page.items] == [PATIENT]
     assert len((await device.list_history("stock", "ors")).items) == 2
     [conflict] = (await device.list_conflicts(pallas.ChangeFilter())).items
+    assert conflict.previous == (await device.get(conflict.key.collection, conflict.key.id)).record
+    await device.put("patients", "p-2", "{}")
+    page = await device.list_records("patients", options=pallas.ListOptions(order=pallas.SortOrder.DESCENDING))
+    assert ([item.id for item in page.items], page.is_complete) == (["p-2", "p-1"], True)
     await wait_for_outcome(device, await device.resolve_conflict(conflict.position, []))
     assert (await device.list_conflicts(pallas.ChangeFilter())).items == []
     [attachment] = (await device.list_attachments("patients", "p-1")).items

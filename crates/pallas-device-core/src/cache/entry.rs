@@ -196,7 +196,10 @@ impl CacheEntry {
                 Some(receipt) => receipt.outcome.is_effective(),
                 None => write.list_changes().all(|change| self.may_meet_precondition(change)),
             };
-            for (change, position) in write.changes.iter().filter(|_| is_effective) {
+            let replacement_position = write.find_replacement_position();
+            for (change, position) in
+                write.changes.iter().filter(|(_, position)| is_effective && *position >= replacement_position)
+            {
                 // An edit keeps the version, because other devices may have written in between.
                 (self.overlay.has_pending_writes, self.overlay.is_past_version) = (position.is_none(), true);
                 match (change.operation, &self.state) {

@@ -186,11 +186,19 @@ impl Oracle {
             let changes = changes.iter().filter(|change| change.key.id == id);
             let is_rejected = self.log.iter().any(|entry| entry.write_id == *write_id && !entry.outcome.is_effective());
             let has_receipt = self.known_receipts.contains(write_id);
+            // With a receipt, the device knows that an edit before a `put` or `delete` did not fail.
+            let replacement =
+                changes.clone().next_back().and_then(|last| apply_operation(None, last.operation, &last.value).ok());
             let apply_write = |value: &Option<Bytes>| {
                 let apply_change = |value: Option<Bytes>, change: &Change| {
                     apply_operation(value.as_ref(), change.operation, &change.value)
                 };
-                changes.clone().try_fold(value.clone(), apply_change).unwrap_or(value.clone())
+                changes
+                    .clone()
+                    .try_fold(value.clone(), apply_change)
+                    .ok()
+                    .or(replacement.clone().filter(|_| has_receipt))
+                    .unwrap_or(value.clone())
             };
             let applied = Vec::from_iter(values.iter().filter(|_| !(is_rejected && has_receipt)).map(apply_write));
             let may_be_skipped =
@@ -198,8 +206,7 @@ impl Oracle {
             values.retain(|_| may_be_skipped);
             values.extend(applied);
             // Without a copy of the record, the device cannot know that an edit before a `put` or `delete` fails.
-            let last = changes.clone().next_back().filter(|_| !has_receipt);
-            values.extend(last.and_then(|change| apply_operation(None, change.operation, &change.value).ok()));
+            values.extend(replacement.filter(|_| !has_receipt));
         }
         values
     }
