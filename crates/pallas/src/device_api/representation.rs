@@ -124,8 +124,8 @@ pub struct SourcedBody<T> {
 
 #[derive(Serialize)]
 struct PageBody<Item, Cursor> {
-    items: Vec<Item>,
-    next: Option<Cursor>,
+    #[serde(flatten)]
+    page: SourcedBody<Page<Item, Cursor>>,
     complete: bool,
 }
 
@@ -134,6 +134,6 @@ pub fn respond_with_page<Item, Body: Serialize>(
     convert_item: fn(Item) -> Body,
 ) -> Response {
     let Answer { value: Page { items, next }, source, position, is_complete } = answer;
-    let body = PageBody { items: items.into_iter().map(convert_item).collect(), next, complete: is_complete };
-    Json(SourcedBody { body, source, position }).into_response()
+    let body = Page { items: items.into_iter().map(convert_item).collect(), next };
+    Json(PageBody { page: SourcedBody { body, source, position }, complete: is_complete }).into_response()
 }
