@@ -1,10 +1,14 @@
 //! zstd compression with a bound on the decompressed size.
 
 use std::cell::RefCell;
+use std::marker::PhantomData;
 
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
 const LEVEL: i32 = 3;
+const TABLE_LEVEL: i32 = 19;
 
 /// The input is not zstd data, or decompresses to more than the limit.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +33,22 @@ pub fn decompress(compressed: &[u8], max_size: usize) -> Result<Vec<u8>, Decompr
     DECOMPRESSOR
         .with_borrow_mut(|decompressor| decompressor.decompress(compressed, max_size))
         .map_err(|_| DecompressionError { max_size })
+}
+
+/// A small table in postcard, compressed at zstd's highest regular level.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Compressed<T>(bytes::Bytes, PhantomData<T>);
+
+impl<T: Serialize + DeserializeOwned> Compressed<T> {
+    pub(crate) fn new(table: &T) -> Self {
+        let serialized = postcard::to_stdvec(table).expect("postcard supports the table");
+        Self(zstd::bulk::compress(&serialized, TABLE_LEVEL).expect("TABLE_LEVEL is valid").into(), PhantomData)
+    }
+
+    /// Returns `None` if the table is corrupt or takes more than `max_size` bytes in postcard.
+    pub(crate) fn decode(&self, max_size: usize) -> Option<T> {
+        postcard::from_bytes(&decompress(&self.0, max_size).ok()?).ok()
+    }
 }
 
 #[cfg(test)]

@@ -3,36 +3,45 @@
 //! | Module | Job |
 //! |---|---|
 //! | `document`, `text` | the structure of JSON text and of its scalars |
-//! | `encoder`, `decoder`, `schema`, `timeline` | entries to and from integer cells in columns |
-//! | `dictionary` | what the blocks of a large segment share |
+//! | `encoder`, `decoder`, `schema`, `positions`, `references`, `timeline` | entries to and from integer cells in columns |
+//! | `dictionary`, `training` | what the blocks of a segment share |
+//! | `layout`, `stored_dictionary` | the stored forms, in both format versions |
 //! | `planner` | chooses how each column is predicted |
 //! | `columns`, `entropy` | cells to and from bits |
 
-mod columnar;
 mod columns;
 mod decoder;
 mod dictionary;
 mod document;
 mod encoder;
 mod entropy;
+mod layout;
+mod parallel;
 mod planner;
+mod positions;
+mod references;
+mod report;
 mod schema;
+mod stored_dictionary;
 #[cfg(test)]
 mod tests;
 mod text;
 mod timeline;
+mod training;
 
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
 
-pub use self::columnar::ColumnReport;
-use self::columnar::{Section, for_each_section};
-pub use self::dictionary::{Dictionary, DictionaryBuilder, MAX_DICTIONARY_SIZE, MIN_DICTIONARY_SEGMENT_SIZE};
+use self::decoder::{Decoder, open_section};
+pub use self::dictionary::Dictionary;
+use self::encoder::Encoder;
+use self::layout::{FORMAT, Layout, Section};
+pub use self::report::ColumnReport;
+pub use self::stored_dictionary::measure_dictionary_tables;
+pub use self::training::{DictionaryBuilder, MIN_DICTIONARY_SEGMENT_SIZE, MIN_SECTIONED_SEGMENT_SIZE};
 use crate::compression::{compress, decompress};
 use crate::entry::LogEntry;
 use crate::hash::Hash;
-use crate::versioned::{Corruption, DecodeError, Format};
-
-const FORMAT: Format = Format::new("segment block", 1);
+use crate::versioned::{Corruption, DecodeError};
 
 /// Close a block once the sum of [`get_raw_size`] over its entries reaches this size.
 pub const TARGET_BLOCK_RAW_SIZE: usize = 32 << 20;
@@ -41,16 +50,6 @@ pub const MAX_BLOCK_RAW_SIZE: usize = 128 << 20;
 
 /// The memory that a decoded entry takes beside its strings and value.
 const ENTRY_OVERHEAD: usize = 160;
-
-#[derive(Serialize, Deserialize)]
-enum Layout<'a> {
-    /// The entries in postcard, compressed with zstd.
-    Rows(&'a [u8]),
-    Columns {
-        dictionary_hash: Option<Hash>,
-        sections: Vec<Section>,
-    },
-}
 
 /// Returns how much `entry` counts toward the raw size of a block.
 pub fn get_raw_size(entry: &LogEntry) -> usize {
@@ -73,15 +72,23 @@ pub fn split_blocks(entries: &[LogEntry], block_size: usize) -> impl Iterator<It
 /// Encodes `entries` in the row layout, which any dictionary decodes.
 pub fn encode_rows(entries: &[LogEntry]) -> Vec<u8> {
     let rows = postcard::to_io(entries, Vec::with_capacity(sum_raw_size(entries)));
-    FORMAT.encode(&Layout::Rows(&compress(&rows.expect("postcard supports log entries"))))
+    FORMAT.encode(&Layout::Rows(compress(&rows.expect("postcard supports log entries")).into()))
 }
 
 /// Returns the hash of the encoded dictionary that `block` needs, if it needs one.
 pub fn read_dictionary_hash(block: &[u8]) -> Result<Option<Hash>, DecodeError> {
-    Ok(match FORMAT.decode(block)? {
+    Ok(match Layout::decode(block)? {
         Layout::Rows(_) => None,
-        Layout::Columns { dictionary_hash, .. } => dictionary_hash,
+        Layout::Adaptive { dictionary_hash, .. } | Layout::Static { dictionary_hash, .. } => dictionary_hash,
     })
+}
+
+/// Returns the sections of `block` in order, if they are small enough for a point read. Each is decoded by
+/// [`Dictionary::visit_section`] from its own bytes. A record with many versions may continue in the next section.
+pub fn split_sections(block: &[u8]) -> Result<Option<Vec<Bytes>>, DecodeError> {
+    let Layout::Static { sections, .. } = Layout::decode(block)? else { return Ok(None) };
+    check_total_size(&sections)?;
+    Ok(Some(sections.iter().map(|section| FORMAT.encode(section).into()).collect()))
 }
 
 impl Dictionary {
@@ -98,8 +105,13 @@ impl Dictionary {
 
     fn encode_columns(&self, entries: &[LogEntry]) -> Vec<u8> {
         let mut sections = Vec::new();
-        for_each_section(self, entries, |encoder, entries| sections.push(Section::encode(encoder, entries, None)));
-        FORMAT.encode(&Layout::Columns { dictionary_hash: self.hash, sections })
+        Encoder::new(self).for_each_section(entries, |encoder, entries| {
+            sections.push(encoder.finish_section(entries.len(), sum_raw_size(entries), None));
+        });
+        FORMAT.encode(&match self.sections.is_static() {
+            true => Layout::Static { dictionary_hash: self.hash, sections },
+            false => Layout::Adaptive { dictionary_hash: self.hash, sections },
+        })
     }
 
     /// Decodes a block that was encoded with this dictionary or with the empty one.
@@ -110,25 +122,44 @@ impl Dictionary {
 
     /// As [`Self::decode_block`], but yields each entry as it is decoded. After an error, none of them is valid.
     pub fn visit_entries(&self, block: &[u8], visit_entry: &mut dyn FnMut(LogEntry)) -> Result<(), DecodeError> {
-        match FORMAT.decode(block)? {
-            Layout::Rows(compressed) => decode_rows(compressed).map(|rows| rows.into_iter().for_each(visit_entry)),
-            Layout::Columns { dictionary_hash: None, sections } => {
-                Self::default().decode_sections(&sections, visit_entry)
+        match Layout::decode(block)? {
+            Layout::Rows(compressed) => decode_rows(&compressed).map(|rows| rows.into_iter().for_each(visit_entry)),
+            Layout::Adaptive { dictionary_hash, sections } | Layout::Static { dictionary_hash, sections } => {
+                let dictionary = if dictionary_hash.is_some() { self } else { &Self::default() };
+                if dictionary_hash != dictionary.hash {
+                    return Err(FORMAT.report_corruption(Corruption::WrongDictionary));
+                }
+                check_total_size(&sections)?;
+                (sections.iter()).try_for_each(|section| {
+                    dictionary.decode_section(section, |decoder| decoder.visit_entries(visit_entry))
+                })
             }
-            Layout::Columns { dictionary_hash, sections } if dictionary_hash == self.hash => {
-                self.decode_sections(&sections, visit_entry)
-            }
-            Layout::Columns { .. } => Err(FORMAT.report_corruption(Corruption::WrongDictionary)),
         }
     }
 
-    fn decode_sections(&self, sections: &[Section], visit_entry: &mut dyn FnMut(LogEntry)) -> Result<(), DecodeError> {
-        check_raw_size(sections.iter().fold(0, |sum, section| section.raw_size.saturating_add(sum)))?;
-        match sections.iter().try_for_each(|section| section.decode(self, visit_entry)) {
-            Some(()) => Ok(()),
-            None => Err(FORMAT.report_corruption("its cells do not describe entries of the declared size")),
-        }
+    /// Yields the entries of a `section` from [`split_sections`], whose block was encoded with this dictionary.
+    pub fn visit_section(&self, section: &[u8], visit_entry: &mut dyn FnMut(LogEntry)) -> Result<(), DecodeError> {
+        self.decode_section(&FORMAT.decode(section)?, |decoder| decoder.visit_entries(visit_entry))
     }
+
+    /// As [`Self::visit_section`], but decodes no values and leaves them empty, which is many times faster.
+    pub fn visit_section_headers(
+        &self,
+        section: &[u8],
+        visit_header: &mut dyn FnMut(&LogEntry),
+    ) -> Result<(), DecodeError> {
+        self.decode_section(&FORMAT.decode(section)?, |decoder| decoder.visit_headers(visit_header))
+    }
+
+    fn decode_section(&self, section: &Section, decode: impl FnOnce(Decoder) -> Option<()>) -> Result<(), DecodeError> {
+        check_raw_size(section.raw_size)?;
+        open_section(self, section, decode)
+            .ok_or_else(|| FORMAT.report_corruption("its cells do not describe entries of the declared size"))
+    }
+}
+
+fn check_total_size(sections: &[Section]) -> Result<(), DecodeError> {
+    check_raw_size(sections.iter().fold(0, |sum, section| section.raw_size.saturating_add(sum)))
 }
 
 fn decode_rows(compressed: &[u8]) -> Result<Vec<LogEntry>, DecodeError> {

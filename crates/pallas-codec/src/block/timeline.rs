@@ -1,32 +1,15 @@
-//! Codes the entries' times and sequences in order of position, where both are nearly linear.
+//! Codes the entries' times and sequences in order of position, where both are nearly linear. A section whose entries are
+//! in the dictionary's timeline table skips this.
+
+use foldhash::HashMap;
 
 use super::columns::CellCoder;
 use super::dictionary::{CurveCursor, Point};
-use super::schema::BlockColumn;
+use super::schema::{BlockColumn, Stamp};
 
 /// The share of its history that each rate estimate keeps per entry, as (2^shift − 1) / 2^shift.
 const RECENT_RATE_SHIFT: u32 = 1;
 const AVERAGE_RATE_SHIFT: u32 = 4;
-
-/// The numeric metadata of one entry.
-#[derive(Clone, Copy, Default)]
-pub struct Stamp {
-    pub position: i64,
-    /// The index of the pair of producer and device name.
-    pub author: usize,
-    pub time_ms: i64,
-    pub sequence: i64,
-}
-
-impl Stamp {
-    /// Makes the metadata available to the columns of the entry's id and value.
-    pub fn observe(self, cells: &mut impl CellCoder) {
-        cells.observe(BlockColumn::Position, self.position);
-        cells.observe(BlockColumn::Sequence, self.sequence);
-        cells.observe(BlockColumn::Author, self.author as i64);
-        cells.observe(BlockColumn::Time, self.time_ms);
-    }
-}
 
 /// Predicts a value from its position. Integer arithmetic keeps the result identical on every machine.
 #[derive(Clone, Copy, Default)]
@@ -68,28 +51,17 @@ fn subtract_points(end: Point, start: Point) -> Point {
     Point { position: end.position.wrapping_sub(start.position), value: end.value.wrapping_sub(start.value) }
 }
 
-/// Codes the position of a record's version, relative to that of the version before it.
-pub fn code_position(cells: &mut impl CellCoder, version_index: usize, previous: Option<i64>, position: i64) -> i64 {
-    cells.observe(BlockColumn::VersionIndex, version_index as i64);
-    let position = match previous {
-        None => cells.code(BlockColumn::FirstPosition, position),
-        Some(previous) => cells.code(BlockColumn::PositionGap, position.wrapping_sub(previous)).wrapping_add(previous),
-    };
-    cells.observe(BlockColumn::Position, position);
-    position
-}
-
-/// Writes, or reads and fills in, the `time_ms` and `sequence` of each stamp. `sequence_curves` is indexed by author.
-pub fn code_timeline(
+/// Writes, or reads and fills in, the `time_ms` and `sequence` of each stamp.
+pub fn code_timeline<'a>(
     cells: &mut impl CellCoder,
     stamps: &mut [Stamp],
     time_curve: &[Point],
-    sequence_curves: &[&[Point]],
+    get_sequence_curve: impl Fn(usize) -> &'a [Point],
 ) {
     let mut order: Vec<(i64, usize)> = stamps.iter().map(|stamp| stamp.position).zip(0..).collect();
     order.sort_by_key(|&(position, _)| position);
     let (mut time_trend, mut average_time_trend) = (Trend::new(time_curve), Trend::default());
-    let mut sequence_trends: Vec<Trend> = sequence_curves.iter().copied().map(Trend::new).collect();
+    let mut sequence_trends: HashMap<usize, Trend> = HashMap::default();
     for (position, index) in order {
         let stamp = &mut stamps[index];
         cells.observe(BlockColumn::SortedAuthor, stamp.author as i64);
@@ -102,7 +74,7 @@ pub fn code_timeline(
         time_trend.add_point(Point { position, value: stamp.time_ms }, RECENT_RATE_SHIFT);
         average_time_trend.add_point(Point { position, value: stamp.time_ms }, AVERAGE_RATE_SHIFT);
 
-        let trend = &mut sequence_trends[stamp.author];
+        let trend = sequence_trends.entry(stamp.author).or_insert_with(|| Trend::new(get_sequence_curve(stamp.author)));
         let (expected_sequence, distance_class) = trend.predict_value(position);
         cells.observe(BlockColumn::SequenceDistance, distance_class);
         cells.observe(BlockColumn::ExpectedSequence, expected_sequence);

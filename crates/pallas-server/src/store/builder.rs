@@ -110,6 +110,7 @@ fn train_dictionary(blocks: &[&Block], positions: &PositionRange, priority: Prio
     }
     release_free_memory();
     let (builder, limiter) = (DictionaryBuilder::new(raw_bytes), EncoderLimiter::default());
+    let builder = if cfg!(test) { builder.with_sections(true) } else { builder };
     map_in_parallel(blocks.iter().map(Ok), priority, |block| {
         let entries: Vec<_> = block.scan_all().filter_ok(|entry| positions.contains(&entry.position)).try_collect()?;
         limiter.run_encoder(&entries, || builder.add_entries(&entries));

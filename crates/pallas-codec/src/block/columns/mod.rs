@@ -3,12 +3,15 @@
 //! This layer knows nothing of JSON. The layer above writes a sequence of (column, value) cells, and later reads
 //! the same columns in the same order. Each column is coded by a [`plan::Plan`], which may use the latest value of
 //! any other column. An *observation* sets a column's latest value without coding anything.
+//!
+//! A column's model either adapts within the stream, which then holds its plan, or is static and in the dictionary.
 
 mod description;
 pub mod model;
 pub mod plan;
 mod reader;
 mod state;
+pub mod static_model;
 mod writer;
 
 use serde::{Deserialize, Serialize};
@@ -28,6 +31,8 @@ impl ColumnId {
 
 /// A cell writer or reader, for logic that is the same in both directions.
 pub trait CellCoder {
+    const IS_DECODER: bool;
+
     /// Writes and returns `value`, or ignores it and returns the cell that was read.
     fn code(&mut self, column: impl Into<ColumnId>, value: i64) -> i64;
 

@@ -51,13 +51,13 @@ impl Predictor {
 
 /// A predictor whose commonest case, a constant, takes no time and little space in the processor's cache.
 #[derive(Clone)]
-enum CompactPredictor {
+pub(super) enum CompactPredictor {
     Constant(i64),
     Variable(Box<Predictor>),
 }
 
 impl CompactPredictor {
-    fn new(prediction: &Prediction) -> Self {
+    pub(super) fn new(prediction: &Prediction) -> Self {
         match prediction.iterate_sources().next() {
             None => Self::Constant(prediction.offset),
             Some(_) => Self::Variable(Box::new(Predictor::new(prediction.clone()))),
@@ -65,7 +65,7 @@ impl CompactPredictor {
     }
 
     #[inline(always)]
-    fn predict(&self, get_source: &impl Fn(Source) -> i64) -> i64 {
+    pub(super) fn predict(&self, get_source: &impl Fn(Source) -> i64) -> i64 {
         match self {
             Self::Constant(value) => *value,
             Self::Variable(predictor) => predictor.predict(get_source),
@@ -73,7 +73,7 @@ impl CompactPredictor {
     }
 
     #[inline(always)]
-    fn update(&mut self, get_source: &impl Fn(Source) -> i64, budget: &mut SlotBudget, value: i64) {
+    pub(super) fn update(&mut self, get_source: &impl Fn(Source) -> i64, budget: &mut SlotBudget, value: i64) {
         if let Self::Variable(predictor) = self {
             predictor.update(get_source, budget, value);
         }
@@ -154,7 +154,7 @@ impl ColumnModel {
 
         let bucket = self.symbols.code(coder, budget, &contexts, literal_origin, quantizer.quantize(residual));
         let quotient = quantizer.code_within_bucket(coder, bucket, residual).wrapping_add(predicted);
-        let value = quotient.wrapping_mul(quantizer.divisor.map_or(1, |divisor| divisor.get().into()));
+        let value = quantizer.multiply(quotient);
         self.predictor.update(get_source, budget, value);
         value
     }
@@ -168,6 +168,9 @@ pub struct Quantizer {
 }
 
 impl Quantizer {
+    /// Its buckets are the sign and the bit length.
+    pub const MAGNITUDE: Self = Self { divisor: None, precision: 0 };
+
     pub fn new(plan: &ModelPlan) -> Self {
         Self { divisor: plan.divisor, precision: plan.precision }
     }
@@ -175,6 +178,11 @@ impl Quantizer {
     #[inline]
     pub fn divide(&self, value: i64) -> i64 {
         self.divisor.map_or(value, |divisor| value / i64::from(divisor.get()))
+    }
+
+    #[inline]
+    pub fn multiply(&self, quotient: i64) -> i64 {
+        quotient.wrapping_mul(self.divisor.map_or(1, |divisor| divisor.get().into()))
     }
 
     /// Returns the bucket of `residual`: like a floating-point number, its sign, exponent and leading bits.
@@ -190,7 +198,7 @@ impl Quantizer {
 
     /// Codes the bits of `residual` that its `bucket` omits, and returns the residual.
     #[inline]
-    fn code_within_bucket(&self, coder: &mut impl Coder, bucket: i64, residual: i64) -> i64 {
+    pub fn code_within_bucket(&self, coder: &mut impl Coder, bucket: i64, residual: i64) -> i64 {
         let exponent = bucket.unsigned_abs().unbounded_shr(self.precision.into());
         if exponent <= 1 {
             return bucket;

@@ -83,6 +83,14 @@ pub enum Source {
     Column(ColumnId),
 }
 
+impl Source {
+    /// Returns the column of the value, and the number of later values in that column.
+    #[inline(always)]
+    pub fn locate(self, own_column: ColumnId) -> (ColumnId, usize) {
+        (if let Self::Column(other) = self { other } else { own_column }, usize::from(self == Self::SecondPrevious))
+    }
+}
+
 /// The sum of `offset` and `terms`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Prediction {

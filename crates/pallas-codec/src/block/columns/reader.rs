@@ -1,19 +1,24 @@
 //! Decodes cells on demand.
 
 use super::state::ColumnStates;
+use super::static_model::StaticModels;
 use super::{CellCoder, ColumnId};
 use crate::block::entropy::RangeDecoder;
 
 /// Corrupt input yields arbitrary cells, so the caller validates each cell and bounds its own loops.
 pub struct CellReader<'a> {
     decoder: RangeDecoder<'a>,
-    states: ColumnStates,
+    states: ColumnStates<'a>,
     has_malformed_plan: bool,
 }
 
 impl<'a> CellReader<'a> {
-    pub fn new(encoded: &'a [u8]) -> Self {
-        Self { decoder: RangeDecoder::new(encoded), states: ColumnStates::default(), has_malformed_plan: false }
+    pub fn new(encoded: &'a [u8], static_models: Option<&'a StaticModels>) -> Self {
+        Self {
+            decoder: RangeDecoder::new(encoded),
+            states: ColumnStates::new(static_models),
+            has_malformed_plan: false,
+        }
     }
 
     #[inline(always)]
@@ -34,13 +39,16 @@ impl<'a> CellReader<'a> {
 
     #[cold]
     fn read_first_cell(&mut self, column: ColumnId) -> i64 {
-        self.has_malformed_plan =
-            self.has_malformed_plan || self.states.code_plan(&mut self.decoder, column, None).is_none();
+        if self.states.install_static_model(column).is_none() && !self.has_malformed_plan {
+            self.has_malformed_plan = self.states.code_plan(&mut self.decoder, column, None).is_none();
+        }
         self.states.code_cell(&mut self.decoder, column, 0).unwrap_or(-1)
     }
 }
 
 impl CellCoder for CellReader<'_> {
+    const IS_DECODER: bool = true;
+
     #[inline]
     fn code(&mut self, column: impl Into<ColumnId>, _value: i64) -> i64 {
         self.read(column)

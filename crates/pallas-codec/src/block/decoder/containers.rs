@@ -41,13 +41,17 @@ impl Decoder<'_> {
         node: OpenNode,
         output: &mut Document,
     ) -> Option<()> {
-        if style_index == self.styles.get_item_count() {
+        let shared_styles = &self.dictionary.sections.styles;
+        if style_index == shared_styles.len() + self.styles.get_item_count() {
             self.cells.observe(BlockColumn::KindCount, (ScalarKind::COUNT + style_index + 1) as i64);
             let text = self.decode_name()?;
             self.styles.bytes.extend(text);
             self.styles.finish_item()?;
         }
-        let style_text = SmallVec::<[u8; 16]>::from_slice(&self.styles.bytes[self.styles.get_range(style_index)?]);
+        let style_text = SmallVec::<[u8; 16]>::from_slice(match shared_styles.get(style_index) {
+            Some(text) => text,
+            None => &self.styles.bytes[self.styles.get_range(style_index - shared_styles.len())?],
+        });
         let mut container = Container { output, node, style: Style::parse(&style_text)? };
         match change {
             Change::Edit => self.read_edits(scope, base?, &mut container)?,
@@ -73,8 +77,8 @@ impl Decoder<'_> {
         let (first_column, next_column) = scope.select_member_columns();
         let mut member = self.read_count(scope.path, first_column);
         while member != END_OF_MEMBERS {
-            let key_start = object.begin_child();
-            let path = self.read_key(scope, member, &mut object.output.text)?;
+            let (index, key_start) = (object.node.child_count, object.begin_child());
+            let path = self.read_key(scope, member, index, &mut object.output.text)?;
             let member_base = base.and_then(|base| base.find_member(&object.output.text[key_start..]));
             self.decode_value(
                 scope.enter_child(path),
@@ -89,10 +93,9 @@ impl Decoder<'_> {
 
     /// Appends the key of the cell `member`, and returns the path of its value.
     #[inline]
-    fn read_key(&mut self, scope: Scope, member: usize, output: &mut Vec<u8>) -> Option<PathId> {
+    fn read_key(&mut self, scope: Scope, member: usize, index: usize, output: &mut Vec<u8>) -> Option<PathId> {
         if member == DYNAMIC_MEMBER {
-            let key_path = self.schema.get_or_add_child(&mut self.cells, scope.path, Role::Key);
-            self.decode_text(scope.enter_child(key_path), output)?;
+            self.read_dynamic_key(scope, index, output)?;
             return Some(self.schema.get_or_add_child(&mut self.cells, scope.path, Role::Item));
         }
         if member == self.schema.get_path_count() {
@@ -102,6 +105,17 @@ impl Decoder<'_> {
         let path = self.schema.get_member_at(member)?;
         output.extend_from_slice(self.schema.get_key(path));
         Some(path)
+    }
+
+    fn read_dynamic_key(&mut self, scope: Scope, index: usize, output: &mut Vec<u8>) -> Option<()> {
+        let mut path = self.schema.get_or_add_child(&mut self.cells, scope.path, Role::Key);
+        // Version 1 has the name and its suffix in one text.
+        if self.version_1.is_none() {
+            self.cells.observe(self.get_column(scope.path, PathColumn::ItemIndex), index as i64);
+            self.decode_text(scope.enter_child(path), output)?;
+            path = self.schema.get_or_add_child(&mut self.cells, path, Role::Key);
+        }
+        self.decode_text(scope.enter_child(path), output)
     }
 
     fn read_edits(&mut self, scope: Scope, base: Subtree, container: &mut Container) -> Option<()> {
@@ -144,7 +158,7 @@ impl Decoder<'_> {
         let path = match old {
             None if container.style.is_object() => {
                 let member = self.read_count(scope.path, PathColumn::InsertedMember);
-                self.read_key(scope, member, &mut container.output.text)?
+                self.read_key(scope, member, 0, &mut container.output.text)?
             }
             _ => member
                 .or_else(|| self.schema.find_member(scope.path, old?.get_key()))

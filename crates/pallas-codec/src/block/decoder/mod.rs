@@ -9,14 +9,17 @@ mod scalars;
 mod values;
 mod words;
 
-use super::columnar::Section;
-use super::columns::{CellReader, ColumnId};
+use super::columns::{CellCoder, CellReader, ColumnId};
 use super::dictionary::{Author, Dictionary, Point};
-use super::schema::{PathColumn, PathId, Schema};
+use super::entropy::RangeDecoder;
+use super::layout::Section;
+use super::references::IdentifierContext;
+use super::schema::{BlockColumn, PathColumn, PathId, ScalarKind, Schema};
+use crate::compression::decompress;
 
 /// The templates, words or styles of a section take at most this many times its raw size. A placeholder takes 4 bytes
 /// for a field of 1 or more.
-pub const MAX_TEXT_EXPANSION: usize = 8;
+const MAX_TEXT_EXPANSION: usize = 8;
 
 /// Byte strings in one allocation.
 struct TextList {
@@ -54,51 +57,84 @@ impl TextList {
 pub struct Decoder<'a> {
     dictionary: &'a Dictionary,
     cells: CellReader<'a>,
-    /// The unread text of each word stream.
-    class_texts: Vec<&'a [u8]>,
+    word_stream: RangeDecoder<'a>,
     raw_stream: &'a [u8],
+    version_1: Option<Version1State<'a>>,
+    entry_count: usize,
     /// What is left of the declared raw size after the entries that are complete.
     remaining_size: usize,
     schema: Schema,
-    collections: Vec<(String, PathId)>,
+    shared_authors: &'a [Author],
+    /// These lists hold the items that the dictionary lacks.
+    collections: Vec<String>,
+    collection_paths: Vec<PathId>,
     authors: Vec<Author>,
-    /// By author index.
-    sequence_curves: Vec<&'a [Point]>,
     styles: TextList,
     templates: TextList,
     words: TextList,
     identifiers: Vec<u128>,
     record_id: Vec<u8>,
+    identifier_context: IdentifierContext,
 }
 
-impl<'a> Decoder<'a> {
-    pub fn new(
-        dictionary: &'a Dictionary,
-        section: &'a Section,
-        raw_stream: &'a [u8],
-        class_texts: &'a [Vec<u8>],
-    ) -> Self {
-        let mut cells = CellReader::new(&section.cell_stream);
-        let create_list =
-            || TextList { bytes: Vec::new(), offsets: vec![0], max_size: MAX_TEXT_EXPANSION * section.raw_size };
-        Self {
-            schema: Schema::new(&mut cells),
-            cells,
-            raw_stream,
-            remaining_size: section.raw_size,
-            dictionary,
-            class_texts: class_texts.iter().map(Vec::as_slice).collect(),
-            sequence_curves: Vec::new(),
-            collections: Vec::new(),
-            authors: Vec::new(),
-            styles: create_list(),
-            templates: create_list(),
-            words: create_list(),
-            identifiers: Vec::new(),
-            record_id: Vec::new(),
-        }
-    }
+/// What only a section of format version 1 needs.
+struct Version1State<'a> {
+    /// The unread text of each word stream.
+    class_texts: Vec<&'a [u8]>,
+    /// By author index.
+    sequence_curves: Vec<&'a [Point]>,
+}
 
+/// Calls `decode` with a decoder at the start of `section`. The caller bounds the section's raw size.
+pub fn open_section<T>(
+    dictionary: &Dictionary,
+    section: &Section,
+    decode: impl FnOnce(Decoder) -> Option<T>,
+) -> Option<T> {
+    let max_size = MAX_TEXT_EXPANSION * section.raw_size;
+    let raw_stream = match &section.compressed_raw_stream[..] {
+        [] => Vec::new(),
+        compressed => decompress(compressed, section.raw_size).ok()?,
+    };
+    let class_texts =
+        dictionary.language.decode_streams(section.version_1_streams.as_deref().unwrap_or_default(), max_size)?;
+    let version_1 = section.version_1_streams.as_ref().map(|_| Version1State {
+        class_texts: class_texts.iter().map(Vec::as_slice).collect(),
+        sequence_curves: Vec::new(),
+    });
+    let mut cells = CellReader::new(&section.cell_stream, dictionary.sections.get_models());
+    let (schema, shared_authors) = match version_1 {
+        None => (dictionary.begin_section(&mut cells), &dictionary.authors[..]),
+        Some(_) if dictionary.sections.is_static() => return None,
+        Some(_) => {
+            cells.observe(BlockColumn::KindCount, <ScalarKind as strum::EnumCount>::COUNT as i64);
+            (Schema::new_for_version_1(&mut cells), &[][..])
+        }
+    };
+    let create_list = || TextList { bytes: Vec::new(), offsets: vec![0], max_size };
+    decode(Decoder {
+        dictionary,
+        cells,
+        word_stream: RangeDecoder::new(&section.word_stream),
+        raw_stream: &raw_stream,
+        version_1,
+        entry_count: section.entry_count,
+        remaining_size: section.raw_size,
+        schema,
+        shared_authors,
+        collections: Vec::new(),
+        collection_paths: Vec::new(),
+        authors: Vec::new(),
+        styles: create_list(),
+        templates: create_list(),
+        words: create_list(),
+        identifiers: Vec::new(),
+        record_id: Vec::new(),
+        identifier_context: IdentifierContext::default(),
+    })
+}
+
+impl Decoder<'_> {
     #[inline(always)]
     fn read_count(&mut self, path: PathId, column: PathColumn) -> usize {
         self.cells.read_usize(self.get_column(path, column))

@@ -2,6 +2,7 @@
 
 use super::Decoder;
 use crate::block::columns::CellCoder;
+use crate::block::dictionary::get_shared_or_local;
 use crate::block::schema::{
     BaseText, BlockColumn, ColumnGroup, IdentifierColumn, PathColumn, PathId, ScalarKind, Scope,
 };
@@ -50,18 +51,23 @@ impl<'a> Decoder<'a> {
         output: &mut Vec<u8>,
     ) -> Option<()> {
         let index = self.read_count(scope.path, column);
-        if index == self.templates.get_item_count() {
+        let shared_templates = &self.dictionary.sections.templates;
+        if index == shared_templates.len() + self.templates.get_item_count() {
             self.cells.observe(BlockColumn::TemplateCount, index as i64 + 1);
             self.read_words(scope.path)?;
         }
-        let mut remaining = self.templates.get_range(index)?;
-        // Skips the space that precedes every template.
-        remaining.next()?;
+        let shared = shared_templates.get(index);
+        let mut remaining = match shared {
+            Some(template) => 0..template.len(),
+            // A space precedes each of the section's templates.
+            None => self.templates.get_range(index - shared_templates.len()).map(|range| range.start + 1..range.end)?,
+        };
         let mut field_index = 0;
         loop {
-            let template = &self.templates.bytes[remaining.clone()];
+            let source = shared.unwrap_or(&self.templates.bytes);
+            let template = &source[remaining.clone()];
             let literal_length = find_placeholder(template).unwrap_or(template.len());
-            append_range(output, &self.templates.bytes, remaining.start..remaining.start + literal_length);
+            append_range(output, source, remaining.start..remaining.start + literal_length);
             if literal_length == template.len() {
                 return Some(());
             }
@@ -84,11 +90,17 @@ impl<'a> Decoder<'a> {
 
     fn read_identifier(&mut self, columns: ColumnGroup) -> Option<u128> {
         let index = self.cells.read_usize(columns.get_column(IdentifierColumn::Index as u32));
-        if index == self.identifiers.len() {
+        let (shared_identifiers, table) = (&self.dictionary.sections.identifiers, &self.dictionary.identifiers);
+        if index == shared_identifiers.len() + self.identifiers.len() {
             self.cells.observe(BlockColumn::IdentifierCount, index as i64 + 1);
-            self.identifiers.push(columns.code_new_identifier(&mut self.cells, &self.dictionary.identifiers, None)?);
+            self.identifiers.push(columns.code_new_identifier(
+                &mut self.cells,
+                table,
+                self.identifier_context,
+                None,
+            )?);
         }
-        self.identifiers.get(index).copied()
+        get_shared_or_local(shared_identifiers, &self.identifiers, index).copied()
     }
 
     fn read_raw(&mut self, path: PathId) -> Option<&'a [u8]> {

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::packed_integers::PackedIntegers;
 
+const MAX_SCANNED_POINTS: usize = 32;
+
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Point {
     pub position: i64,
@@ -42,9 +44,11 @@ impl CurveCursor<'_> {
     /// Skips the points before `position`. Returns the last point that it skipped, and the next point.
     #[inline]
     pub fn advance_to(&mut self, position: i64) -> (Option<Point>, Option<Point>) {
-        // The curve is not in the processor's cache, where a linear scan is faster than a binary search.
+        // The next point of a dense section is near. Only a sparse section needs a binary search.
+        let is_before = |point: &Point| point.position < position;
+        let near_count = self.0.iter().take(MAX_SCANNED_POINTS).position(|point| !is_before(point));
         let skipped;
-        (skipped, self.0) = self.0.split_at(self.0.iter().take_while(|point| point.position < position).count());
+        (skipped, self.0) = self.0.split_at(near_count.unwrap_or_else(|| self.0.partition_point(is_before)));
         (skipped.last().copied(), self.0.first().copied())
     }
 }

@@ -1,49 +1,37 @@
-//! What all blocks of one large segment share, so that it is stored once instead of in each block.
+//! What all blocks of one segment share, so that it is stored once instead of in each block.
 //!
 //! A dictionary affects only the size of a block. Any entries can be encoded with any dictionary.
 
-mod builder;
 mod curve;
 mod identifiers;
 pub mod language;
 mod packed_integers;
+mod passages;
+mod shared_list;
+mod timeline_table;
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use strum::EnumCount;
 
-pub use self::builder::DictionaryBuilder;
-use self::curve::StoredCurve;
-pub use self::curve::{CurveCursor, Point};
-pub use self::identifiers::IdentifierTable;
-use self::identifiers::StoredIdentifiers;
-use self::language::{LanguageModel, StoredLanguageModel};
+pub use self::curve::{CurveCursor, Point, StoredCurve};
+pub use self::identifiers::{IdentifierTable, MAX_SHARED_IDENTIFIER_COUNT, StoredGroup, StoredIdentifiers};
+use self::language::LanguageModel;
+pub use self::passages::Passages;
+pub use self::shared_list::{SharedList, get_shared_or_local};
+pub use self::timeline_table::{MAX_TIMELINE_LENGTH, StoredTimeline, TimelineSlot, TimelineTable};
+use super::columns::CellCoder;
+use super::columns::static_model::StaticModels;
 use super::planner::PlanCache;
+use super::schema::{BlockColumn, PathId, ScalarKind, Schema};
 use crate::entry::ProducerId;
 use crate::hash::Hash;
-use crate::versioned::{DecodeError, Format};
 
-const FORMAT: Format = Format::new("segment dictionary", 1);
-
-/// No encoded dictionary is larger.
-pub const MAX_DICTIONARY_SIZE: usize = 128 << 20;
-/// A segment of fewer raw bytes gains too little from a dictionary.
-pub const MIN_DICTIONARY_SEGMENT_SIZE: u64 = 128 << 20;
-
-const MAX_AUTHOR_COUNT: usize = 1 << 16;
 /// The limit on the points of the time curve, and on those of all sequence curves together.
-const MAX_POINT_COUNT: usize = 1 << 20;
+pub const MAX_POINT_COUNT: usize = 1 << 20;
 
 /// A producer and the name of its device.
 pub type Author = (ProducerId, Arc<str>);
-
-#[derive(Serialize, Deserialize)]
-struct StoredDictionary {
-    identifiers: StoredIdentifiers,
-    language: StoredLanguageModel,
-    time_curve: StoredCurve,
-    authors: Vec<(Author, StoredCurve)>,
-}
 
 /// A decoded dictionary. The default is empty, and suits small segments.
 #[derive(Default)]
@@ -51,43 +39,66 @@ pub struct Dictionary {
     pub(super) hash: Option<Hash>,
     pub(super) identifiers: IdentifierTable,
     pub(super) language: LanguageModel,
-    /// `time_ms` by position.
+    pub(super) passages: Passages,
+    pub(super) authors: SharedList<Author>,
+    pub(super) timeline: TimelineTable,
+    /// For a segment without `timeline`: `time_ms` by position, and each author's sequence by position.
     pub(super) time_curve: Vec<Point>,
-    /// In ascending order, each with its sequence by position.
-    pub(super) authors: Vec<(Author, Vec<Point>)>,
-    /// Not stored: the plans of the blocks that were encoded with this dictionary so far.
+    pub(super) sequence_curves: Vec<Vec<Point>>,
+    pub(super) sections: SectionTables,
+    /// Not stored: the plans of the adaptive sections that were encoded with this dictionary so far.
     pub(super) plan_cache: PlanCache,
 }
 
+/// What a static section starts with, and an adaptive section has to learn. All are empty for adaptive sections.
+#[derive(Default)]
+pub struct SectionTables {
+    pub schema: Option<Schema>,
+    pub collections: SharedList<String>,
+    pub collection_paths: Vec<PathId>,
+    pub styles: SharedList<Vec<u8>>,
+    pub templates: SharedList<Vec<u8>>,
+    /// Always empty: the language model holds the shared words.
+    pub words: SharedList<Vec<u8>>,
+    pub identifiers: SharedList<u128>,
+    pub models: StaticModels,
+}
+
+impl SectionTables {
+    pub fn is_static(&self) -> bool {
+        self.schema.is_some()
+    }
+
+    pub fn get_models(&self) -> Option<&StaticModels> {
+        self.is_static().then_some(&self.models)
+    }
+
+    pub fn set_schema(&mut self, (schema, collections): (Schema, Vec<(String, PathId)>)) {
+        self.schema = Some(schema);
+        self.collection_paths = collections.iter().map(|&(_, path)| path).collect();
+        self.collections = collections.into_iter().map(|(name, _)| name).collect();
+    }
+}
+
 impl Dictionary {
-    /// Decodes the output of [`DictionaryBuilder::finish`].
-    pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
-        Self::from_stored(Hash::compute(encoded), FORMAT.decode(encoded)?)
-            .ok_or_else(|| FORMAT.report_corruption("a table exceeds its size limit or has an invalid index"))
+    /// Observes the sizes of the shared lists, and returns the schema with which a section starts.
+    pub(super) fn begin_section(&self, cells: &mut impl CellCoder) -> Schema {
+        let tables = &self.sections;
+        let schema = tables.schema.clone().unwrap_or_else(|| Schema::new(cells));
+        for (column, size) in [
+            (BlockColumn::PathCount, schema.get_path_count()),
+            (BlockColumn::KindCount, ScalarKind::COUNT + tables.styles.len()),
+            (BlockColumn::TemplateCount, tables.templates.len()),
+            (BlockColumn::IdentifierCount, tables.identifiers.len()),
+            (BlockColumn::AuthorCount, self.authors.len()),
+            (BlockColumn::CollectionCount, tables.collections.len()),
+        ] {
+            cells.observe(column, size as i64);
+        }
+        schema
     }
 
-    fn from_stored(hash: Hash, stored: StoredDictionary) -> Option<Self> {
-        let mut remaining_point_count = MAX_POINT_COUNT;
-        let decode_author = |(author, curve): (Author, StoredCurve)| {
-            let points = curve.decode(remaining_point_count)?;
-            remaining_point_count -= points.len();
-            Some((author, points))
-        };
-        Some(Self {
-            hash: Some(hash),
-            plan_cache: PlanCache::default(),
-            identifiers: stored.identifiers.decode()?,
-            language: stored.language.decode()?,
-            time_curve: stored.time_curve.decode(MAX_POINT_COUNT)?,
-            authors: stored.authors.into_iter().map(decode_author).collect::<Option<_>>()?,
-        })
-    }
-
-    pub(super) fn find_author(&self, author: &Author) -> Option<usize> {
-        self.authors.binary_search_by(|(other, _)| other.cmp(author)).ok()
-    }
-
-    pub(super) fn get_sequence_curve(&self, author: &Author) -> &[Point] {
-        self.find_author(author).map_or(&[], |index| &self.authors[index].1)
+    pub(super) fn get_sequence_curve(&self, author_index: usize) -> &[Point] {
+        self.sequence_curves.get(author_index).map_or(&[], Vec::as_slice)
     }
 }

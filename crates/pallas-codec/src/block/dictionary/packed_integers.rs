@@ -20,6 +20,10 @@ impl PackedIntegers {
         Self { count: values.count(), shift: shift as u8, encoded: encoder.finish() }
     }
 
+    pub fn get_size(&self) -> usize {
+        self.encoded.len()
+    }
+
     /// Returns `None` if there are more than `max_count` values.
     pub fn unpack(&self, max_count: usize) -> Option<impl Iterator<Item = i64>> {
         let (mut decoder, mut model) = (RangeDecoder::new(&self.encoded), IntegerModel::default());

@@ -19,6 +19,8 @@ impl Encoder<'_> {
         if !style.separator.is_empty() || separator.len() > MAX_REUSED_SEPARATOR_LENGTH {
             style.separator.clone_into(separator);
         }
+        // Until the path has shown one, assume the commonest, so that a style does not depend on where a block starts.
+        let separator = if separator.is_empty() { b"," } else { &separator[..] };
         text.clear();
         Style { separator, ..style }.render(&mut text);
         if self.styles.write_index(&mut self.cells, self.schema.get_column(path, PathColumn::Kind), &text[..]).1 {
@@ -41,8 +43,8 @@ impl Encoder<'_> {
         let (first_column, next_column) = scope.select_member_columns();
         let mut column = self.schema.get_column(scope.path, first_column);
         self.get_hints(scope.path).keys.count_object(object.iterate_children().len());
-        for member in object.iterate_children() {
-            let path = self.write_key(scope, column, member.get_key());
+        for (index, member) in object.iterate_children().enumerate() {
+            let path = self.write_key(scope, column, index, member.get_key());
             let member_base = base.and_then(|base| base.find_member(member.get_key()));
             self.encode_value(scope.enter_child(path), member_base.map(|(_, member)| member), member);
             column = self.schema.get_column(path, next_column);
@@ -67,9 +69,12 @@ impl Encoder<'_> {
             self.cells.write(column, EditCell { action, addressing, address }.pack());
 
             let path = match (edit, member) {
-                (Edit::Insert { new, .. }, _) if base.has_members() => {
-                    self.write_key(scope, self.schema.get_column(scope.path, PathColumn::InsertedMember), new.get_key())
-                }
+                (Edit::Insert { new, .. }, _) if base.has_members() => self.write_key(
+                    scope,
+                    self.schema.get_column(scope.path, PathColumn::InsertedMember),
+                    0,
+                    new.get_key(),
+                ),
                 (_, Some(member)) => member,
                 (_, None) => self.schema.get_or_add_child(&mut self.cells, scope.path, Role::Item),
             };

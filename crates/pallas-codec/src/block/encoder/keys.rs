@@ -4,8 +4,8 @@ use foldhash::HashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Encoder;
-use crate::block::columns::ColumnId;
-use crate::block::schema::{BlockColumn, DYNAMIC_MEMBER, PathId, Role, Scope};
+use crate::block::columns::{CellCoder, ColumnId};
+use crate::block::schema::{BlockColumn, DYNAMIC_MEMBER, PathColumn, PathId, Role, Scope};
 
 const MAX_NAMED_MEMBERS: usize = 1024;
 /// A key with this many digits is an id or a date.
@@ -48,8 +48,8 @@ impl KeyStatistics {
 }
 
 impl Encoder<'_> {
-    /// Returns the path of the member's value.
-    pub(super) fn write_key(&mut self, scope: Scope, column: ColumnId, key: &[u8]) -> PathId {
+    /// Returns the path of the member's value. `index` is that of the member in a new object, and may predict its key.
+    pub(super) fn write_key(&mut self, scope: Scope, column: ColumnId, index: usize, key: &[u8]) -> PathId {
         if let Some(path) = self.schema.find_member(scope.path, key) {
             self.cells.write_index(column, BlockColumn::PathCount, path.to_index());
             self.inherit_irregularity(scope.path, path);
@@ -63,8 +63,12 @@ impl Encoder<'_> {
             self.schema.add_member(&mut self.cells, scope.path, key)
         } else {
             self.cells.write_index(column, BlockColumn::PathCount, DYNAMIC_MEMBER);
+            self.cells.observe(self.schema.get_column(scope.path, PathColumn::ItemIndex), index as i64);
             let key_path = self.schema.get_or_add_child(&mut self.cells, scope.path, Role::Key);
-            self.encode_text(scope.enter_child(key_path), key);
+            let (name, suffix) = key.split_at(memchr::memrchr(b'"', key).map_or(0, |quote| quote + 1));
+            self.encode_text(scope.enter_child(key_path), name);
+            let suffix_path = self.schema.get_or_add_child(&mut self.cells, key_path, Role::Key);
+            self.encode_text(scope.enter_child(suffix_path), suffix);
             self.schema.get_or_add_child(&mut self.cells, scope.path, Role::Item)
         };
         self.inherit_irregularity(scope.path, path);

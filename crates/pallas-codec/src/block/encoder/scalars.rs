@@ -1,5 +1,7 @@
 //! Writes the cells of scalars: a template, its words if it is new, and its fields.
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::Encoder;
 use crate::block::schema::{
     BaseText, BlockColumn, IdentifierColumn, MAX_TEMPLATE_LENGTH, PathColumn, PathId, ScalarKind, Scope,
@@ -10,6 +12,14 @@ use crate::block::text::words::split_words;
 
 /// A longer word is encoded data, for which the raw stream is as good and far faster.
 const MAX_WORD_LENGTH: usize = 256;
+/// The template of prose has at least this many bytes and words, and this many words for each number.
+const MIN_PROSE_LENGTH: usize = 64;
+const MIN_PROSE_WORDS: usize = 12;
+const MIN_WORDS_PER_NUMBER: usize = 5;
+const MAX_PROSE_TEMPLATE_COUNT: usize = 1 << 20;
+/// Spelling a word of the language model costs about as much as its index among the templates of a static section.
+const MAX_RESPELLED_BITS: f32 = 14.0;
+const MAX_RESPELLED_LENGTH: usize = 32;
 
 impl Encoder<'_> {
     pub(super) fn encode_name(&mut self, name: &[u8]) {
@@ -36,6 +46,10 @@ impl Encoder<'_> {
         }
         let mut split = std::mem::take(&mut self.split);
         self.get_hints(path).recognizer.split_text(content, MAX_TEMPLATE_LENGTH, &mut split);
+        if self.is_unique_prose(content, &split) {
+            split.fields.clear();
+            content.clone_into(&mut split.template);
+        }
         let has_long_word = || split_words(&split.template).any(|word| word.len() > MAX_WORD_LENGTH);
         let is_raw =
             split.template.len() > MAX_TEMPLATE_LENGTH || split.template.len() > MAX_WORD_LENGTH && has_long_word();
@@ -43,10 +57,30 @@ impl Encoder<'_> {
         if is_raw { ScalarKind::Raw } else { kind }
     }
 
+    /// Returns whether `text` is prose with a few numbers, which are cheaper as words because a copy then includes them.
+    /// A template that has occurred with other numbers is a form, and keeps its fields.
+    fn is_unique_prose(&mut self, text: &[u8], split: &SplitText) -> bool {
+        let min_word_count = MIN_PROSE_WORDS.max(MIN_WORDS_PER_NUMBER * split.fields.len());
+        if split.fields.is_empty()
+            || split.template.len() < MIN_PROSE_LENGTH
+            || !split.fields.iter().all(|field| matches!(field, Field::Number(..)))
+            || split_words(&split.template).nth(min_word_count).is_none()
+        {
+            return false;
+        }
+        if self.hints.prose_templates.len() >= MAX_PROSE_TEMPLATE_COUNT {
+            self.hints.prose_templates.clear();
+        }
+        let text_hash = Some(xxh3_64(text));
+        let first_hash = self.hints.prose_templates.entry(xxh3_64(&split.template)).or_insert(text_hash);
+        first_hash.take_if(|first_hash| Some(*first_hash) != text_hash);
+        first_hash.is_some() && self.templates.find_index(&split.template).is_none()
+    }
+
     /// Returns whether the scalar that was last classified has text that the block does not hold yet.
     pub(super) fn needs_spelling(&self, kind: ScalarKind) -> bool {
         match kind {
-            ScalarKind::String | ScalarKind::Bare => !self.templates.indexes.contains_key(&self.split.template),
+            ScalarKind::String | ScalarKind::Bare => self.templates.find_index(&self.split.template).is_none(),
             ScalarKind::Raw => true,
             ScalarKind::RecordId => false,
         }
@@ -74,6 +108,12 @@ impl Encoder<'_> {
         let column = self.schema.get_column(scope.path, column);
         if self.templates.write_index(&mut self.cells, column, &split.template[..]).1 {
             self.write_words(scope.path, &split.template);
+            if self.dictionary.sections.is_static()
+                && split.template.len() <= MAX_RESPELLED_LENGTH
+                && self.dictionary.language.estimate_template_bits(&split.template) <= MAX_RESPELLED_BITS
+            {
+                self.templates.forget_item(&split.template);
+            }
         }
         // Only the first field's offset is the same in the template and in the base.
         let mut base = base.and_then(|base| base.get(find_placeholder(&split.template)?..));
@@ -85,7 +125,8 @@ impl Encoder<'_> {
                 Field::Identifier(_, identifier) => {
                     let index_column = columns.get_column(IdentifierColumn::Index as u32);
                     if self.identifiers.write_index(&mut self.cells, index_column, identifier).1 {
-                        columns.code_new_identifier(&mut self.cells, &self.dictionary.identifiers, Some(*identifier));
+                        let (table, context) = (&self.dictionary.identifiers, self.identifier_context);
+                        columns.code_new_identifier(&mut self.cells, table, context, Some(*identifier));
                     }
                 }
                 Field::Bytes(_, bytes) => self.write_raw(scope.path, bytes),

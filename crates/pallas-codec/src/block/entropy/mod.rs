@@ -1,15 +1,19 @@
-//! Adaptive entropy coding of bits, integers and symbols.
+//! Adaptive and static entropy coding of bits, integers and symbols.
 //!
 //! Each model is written once against [`Coder`], so that encoding, decoding and cost estimation cannot diverge.
 
 mod bit_model;
 mod frequency_table;
 mod range_coder;
+mod static_table;
 mod symbol_model;
+
+use std::ops::Range;
 
 pub use self::bit_model::{BitModel, IntegerModel};
 use self::frequency_table::FrequencyTable;
 pub use self::range_coder::{RangeDecoder, RangeEncoder, STATIC_TOTAL_BITS};
+pub use self::static_table::{StaticTable, accumulate_shares};
 pub use self::symbol_model::{SlotBudget, SymbolModel};
 
 /// Probabilities are fractions of 2^`PROBABILITY_BITS`, never 0 or 1.
@@ -27,6 +31,19 @@ pub trait Coder {
 
     /// Codes a slot of `table`, with a probability proportional to its weight.
     fn code_slot(&mut self, table: &FrequencyTable, slot: usize) -> usize;
+
+    /// Codes the symbol of a static model that has `share` of 2^[`STATIC_TOTAL_BITS`].
+    fn code_share(&mut self, share: Range<u32>);
+
+    /// For decoders: returns a point within the share of the next symbol of a static model.
+    fn peek_share(&self) -> u32 {
+        0
+    }
+
+    /// For decoders: returns whether [`Self::peek_share`] is below `end`, without a division.
+    fn is_share_below(&self, _end: u32) -> bool {
+        false
+    }
 }
 
 /// Measures the bits that an encoder would write.
@@ -78,6 +95,11 @@ impl Coder for CostEstimator {
     fn code_slot(&mut self, table: &FrequencyTable, slot: usize) -> usize {
         self.add_choice(f64::from(table.get_total_weight()) / f64::from(table.get_weight(slot)));
         slot
+    }
+
+    #[inline]
+    fn code_share(&mut self, share: Range<u32>) {
+        self.add_choice(f64::from(1 << STATIC_TOTAL_BITS) / f64::from(share.end - share.start));
     }
 }
 

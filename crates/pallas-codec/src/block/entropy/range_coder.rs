@@ -31,17 +31,12 @@ impl RangeEncoder {
         (self.words.len() as f64 + 2.0) * f64::from(WORD_BITS) - (self.range as f64).log2()
     }
 
-    /// Encodes the symbol of a static model that has `share`.
-    #[inline]
-    pub fn encode_static(&mut self, share: Range<u32>) {
-        let unit = self.range >> STATIC_TOTAL_BITS;
-        self.narrow(unit * u64::from(share.start), unit * u64::from(share.end - share.start));
-    }
-
+    /// Writes the number in the range that has the most trailing zeros, and omits them: the decoder supplies them.
     pub fn finish(mut self) -> Vec<u8> {
-        // The decoder reads zeros past the end, so the high word of `low`, rounded up, lies within the range.
-        self.narrow(u64::from(u32::MAX), 1);
-        self.words.iter().flat_map(|word| word.to_be_bytes()).collect()
+        self.narrow(get_low_bits(self.low.wrapping_neg(), self.range.ilog2()), 1);
+        let mut bytes: Vec<u8> = self.words.iter().flat_map(|word| word.to_be_bytes()).collect();
+        bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+        bytes
     }
 
     #[inline]
@@ -63,6 +58,12 @@ impl RangeEncoder {
 
 impl Coder for RangeEncoder {
     const IS_DECODER: bool = false;
+
+    #[inline]
+    fn code_share(&mut self, share: Range<u32>) {
+        let unit = self.range >> STATIC_TOTAL_BITS;
+        self.narrow(unit * u64::from(share.start), unit * u64::from(share.end - share.start));
+    }
 
     #[inline]
     fn code_bit(&mut self, probability: u32, bit: bool) -> bool {
@@ -95,32 +96,24 @@ pub struct RangeDecoder<'a> {
     offset: u64,
     range: u64,
     words: std::slice::Iter<'a, [u8; 4]>,
+    /// The bytes after the whole words, padded with zeros.
+    last_word: [u8; 4],
 }
 
 impl<'a> RangeDecoder<'a> {
     pub fn new(encoded: &'a [u8]) -> Self {
-        let mut decoder = Self { offset: 0, range: u64::MAX, words: encoded.as_chunks().0.iter() };
+        let (words, remainder) = encoded.as_chunks();
+        let mut decoder = Self { offset: 0, range: u64::MAX, words: words.iter(), last_word: [0; 4] };
+        decoder.last_word[..remainder.len()].copy_from_slice(remainder);
         decoder.read_word();
         decoder.read_word();
         decoder
     }
 
-    /// Returns a point within the share of the next symbol of a static model.
-    #[inline]
-    pub fn peek_static(&self) -> u32 {
-        (self.offset / (self.range >> STATIC_TOTAL_BITS)).min((1 << STATIC_TOTAL_BITS) - 1) as u32
-    }
-
-    /// Consumes the symbol whose `share` contains the result of [`Self::peek_static`].
-    #[inline]
-    pub fn consume_static(&mut self, share: Range<u32>) {
-        let unit = self.range >> STATIC_TOTAL_BITS;
-        self.narrow(unit * u64::from(share.start), unit * u64::from(share.end - share.start));
-    }
-
     #[inline]
     fn read_word(&mut self) {
-        let word = self.words.next().map_or(0, |&word| u32::from_be_bytes(word));
+        let word = self.words.next().map_or_else(|| std::mem::take(&mut self.last_word), |&word| word);
+        let word = u32::from_be_bytes(word);
         self.offset = self.offset << WORD_BITS | u64::from(word);
     }
 
@@ -137,6 +130,22 @@ impl<'a> RangeDecoder<'a> {
 
 impl Coder for RangeDecoder<'_> {
     const IS_DECODER: bool = true;
+
+    #[inline]
+    fn code_share(&mut self, share: Range<u32>) {
+        let unit = self.range >> STATIC_TOTAL_BITS;
+        self.narrow(unit * u64::from(share.start), unit * u64::from(share.end - share.start));
+    }
+
+    #[inline]
+    fn peek_share(&self) -> u32 {
+        (self.offset / (self.range >> STATIC_TOTAL_BITS)).min((1 << STATIC_TOTAL_BITS) - 1) as u32
+    }
+
+    #[inline]
+    fn is_share_below(&self, end: u32) -> bool {
+        self.offset < (self.range >> STATIC_TOTAL_BITS) * u64::from(end)
+    }
 
     #[inline]
     fn code_bit(&mut self, probability: u32, _bit: bool) -> bool {

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-use super::search::Candidate;
+use super::trial::Candidate;
 use crate::block::columns::ColumnId;
 use crate::block::columns::plan::ModelPlan;
 use crate::block::schema::ColumnKey;

@@ -5,12 +5,18 @@ mod contexts;
 mod predictions;
 mod sample;
 mod search;
+mod trial;
+
+use foldhash::HashMap;
 
 pub use self::cache::{PlanCache, SectionCache};
+pub use self::sample::Sampling;
 use self::sample::{Sample, find_preceding_columns, select_rows};
-use self::search::{Search, run_trial};
+use self::search::Search;
+use self::trial::run_trial;
 use super::columns::plan::{ModelPlan, Plan, Source};
 use super::columns::{CellWriter, ColumnId, RecordedColumn};
+use super::parallel::map_in_parallel;
 
 /// The number of preceding columns that are considered as sources, beside those that always are.
 const MAX_PRECEDING_SOURCES: usize = 40;
@@ -26,6 +32,8 @@ const TRIAL_INTERVAL: usize = 4;
 const TRIAL_ROWS: (usize, usize) = (2_048, 65_536);
 /// A candidate that is estimated to save fewer bits gets no trial.
 const MIN_ESTIMATED_GAIN: f64 = 12.0;
+/// Fewer sampled cells may have a common divisor by chance.
+const MIN_STATIC_DIVISOR_CELLS: usize = 16;
 
 pub struct Planner<'a> {
     writer: &'a CellWriter,
@@ -34,6 +42,8 @@ pub struct Planner<'a> {
     varying_count: usize,
     /// The sources that are considered for every column.
     common_columns: Vec<ColumnId>,
+    /// Set if the plans are for static models.
+    sampling: Option<Sampling>,
 }
 
 impl<'a> Planner<'a> {
@@ -41,6 +51,7 @@ impl<'a> Planner<'a> {
         writer: &'a CellWriter,
         cache: SectionCache<'a>,
         common_columns: impl IntoIterator<Item = ColumnId>,
+        sampling: Option<Sampling>,
     ) -> Self {
         let is_varying = |column: &RecordedColumn| column.values.iter().any(|&value| value != column.values[0]);
         let is_varying: Vec<bool> = writer.get_columns().iter().map(is_varying).collect();
@@ -50,6 +61,7 @@ impl<'a> Planner<'a> {
             writer,
             cache,
             varying_count,
+            sampling,
             common_columns: common_columns.into_iter().filter(is_useful).collect(),
             is_varying,
         }
@@ -69,18 +81,37 @@ impl<'a> Planner<'a> {
             return Plan::Constant { origin, offset: first_value.wrapping_sub(origin_value) };
         }
 
+        let is_representative = self.sampling.is_none() || cells.clone().count() >= MIN_STATIC_DIVISOR_CELLS;
         let initial = ModelPlan {
             dictionary_size: recorded.dictionary_size,
-            divisor: recorded.dictionary_size.is_none().then(|| find_common_divisor(values)).flatten(),
+            divisor: (recorded.dictionary_size.is_none() && is_representative)
+                .then(|| find_common_divisor(values))
+                .flatten(),
             ..ModelPlan::default()
         };
         Plan::Modeled(self.choose_model_plan(column, &Vec::from_iter(cells), initial))
     }
 
+    /// Returns the plans of all columns whose cells vary.
+    pub fn choose_model_plans(&self) -> HashMap<ColumnId, ModelPlan> {
+        let columns = (0..).map(ColumnId).zip(self.writer.get_columns());
+        let columns = Vec::from_iter(columns.filter(|(_, recorded)| recorded.is_cell.contains(&true)));
+        let plans = map_in_parallel(&columns, |&(column, _)| match self.choose_plan(column) {
+            Plan::Modeled(plan) => Some((column, plan)),
+            Plan::Constant { .. } => None,
+        });
+        plans.into_iter().flatten().collect()
+    }
+
     fn choose_model_plan(&self, column: ColumnId, cells: &[u32], initial: ModelPlan) -> ModelPlan {
         let create_sample = |interval: usize, (min_rows, max_rows): (usize, usize), sources: &[Source]| {
-            let rows = select_rows(cells, (cells.len() / interval).clamp(min_rows, max_rows));
-            Sample::new(self.writer.get_columns(), column, rows, sources)
+            let served_count = (cells.len() as f64 / self.sampling.map_or(1.0, |sampling| sampling.share)) as usize;
+            let rows = select_rows(cells, (served_count / interval).clamp(min_rows, max_rows));
+            let row_share = rows.len() as f64 / cells.len() as f64;
+            let sampling = self.sampling.map(|sampling| Sampling { share: sampling.share * row_share, ..sampling });
+            let mut sample = Sample::new(self.writer.get_columns(), column, rows, sources);
+            sample.set_sections(self.writer.get_section_ends(), sampling);
+            sample
         };
         let mut cached_candidate = None;
         if let Some(cached) = self.cache.load_plan(column, cells.len()) {

@@ -44,20 +44,39 @@ pub fn rank_terms(sample: &Sample, sources: &[Source], base: &Prediction, count:
 pub fn find_keyed_prediction(sample: &Sample, sources: &[Source], base: &Prediction) -> Option<Prediction> {
     let errors = compute_residuals(sample, base);
     let base_bits = estimate_bits(&errors);
-    let table_size = (2 * errors.len()).next_power_of_two();
     let score_key = |&key: &Source| {
-        let keys = sample.get_source_values(key);
-        let mut last_rows = vec![0u32; table_size];
-        let measure_row = |row: usize| {
-            let last_row = &mut last_rows[to_table_index(combine_hash(0, keys[row]), table_size)];
-            let last_row = std::mem::replace(last_row, row as u32) as usize;
-            let reference_row = std::hint::select_unpredictable(keys[last_row] == keys[row], last_row, row - 1);
-            get_bit_length(errors[row].wrapping_sub(errors[reference_row]))
-        };
-        (base_bits - f64::from((1..errors.len()).map(measure_row).sum::<u32>()), key)
+        let rows = find_reference_rows(sample, key);
+        let bits = rows.map(|(row, reference_row)| get_bit_length(errors[row].wrapping_sub(errors[reference_row])));
+        (base_bits - f64::from(bits.sum::<u32>()), key)
     };
     let key = select_best(sources.iter().map(score_key).collect(), 1).next()?;
     Some(Prediction { terms: base.terms.clone(), key: Some(key), offset: 0 })
+}
+
+/// Returns the guess "the last cell with the same key" for the key under which it saves the most bits.
+pub fn find_keyed_guess(sample: &Sample, sources: &[Source], probabilities: &[f32]) -> Option<Prediction> {
+    let row_bits: Vec<f32> = probabilities.iter().map(|probability| -probability.log2()).collect();
+    let score_key = |&key: &Source| {
+        let rows = find_reference_rows(sample, key);
+        let hits = rows.filter(|&(row, reference_row)| sample.values[row] == sample.values[reference_row]);
+        (f64::from(hits.map(|(row, _)| row_bits[row]).sum::<f32>()), key)
+    };
+    let key = select_best(sources.iter().map(score_key).collect(), 1).next()?;
+    Some(Prediction { key: Some(key), ..Prediction::default() })
+}
+
+/// Yields each row but the first with the last row of its section that has the same `key`, or else the row before it.
+fn find_reference_rows(sample: &Sample, key: Source) -> impl Iterator<Item = (usize, usize)> {
+    let keys = sample.get_source_values(key);
+    let table_size = (2 * keys.len()).next_power_of_two();
+    let mut last_rows = vec![0u32; table_size];
+    let rows = sample.sections.iter().flat_map(|rows| rows.clone().map(|row| (row, rows.start)));
+    rows.skip(1).map(move |(row, section_start)| {
+        let last_row = &mut last_rows[to_table_index(combine_hash(0, keys[row]), table_size)];
+        let last_row = std::mem::replace(last_row, row as u32) as usize;
+        let is_match = keys[last_row] == keys[row] && last_row >= section_start;
+        (row, std::hint::select_unpredictable(is_match, last_row, row - 1))
+    })
 }
 
 /// Returns up to `count` sources that often equal the cell, weighted by the cell's `probabilities`.

@@ -1,6 +1,7 @@
 //! A sample of one column's cells, with the values that its candidate sources have at those cells.
 
 use std::cell::OnceCell;
+use std::ops::Range;
 
 use foldhash::HashMap;
 
@@ -46,12 +47,24 @@ pub fn find_preceding_columns(
     ranked.into_iter().map(|(_, other)| other).collect()
 }
 
+/// How the cells at hand relate to those that a static model will code.
+#[derive(Clone, Copy)]
+pub struct Sampling {
+    pub share: f64,
+    /// Whether the model will be fitted to all cells that it codes.
+    pub is_fit_complete: bool,
+}
+
 pub struct Sample<'a> {
     columns: &'a [RecordedColumn],
     column: &'a RecordedColumn,
     /// The index of each row among the events of `column`.
     rows: Vec<u32>,
     pub values: Vec<i64>,
+    /// The rows of each section. A keyed prediction remembers nothing from an earlier section.
+    pub sections: Vec<Range<usize>>,
+    /// Set for a static model.
+    pub sampling: Option<Sampling>,
     /// Each source's value at each row, computed on first use.
     sources: Vec<(Source, OnceCell<Vec<i64>>)>,
 }
@@ -61,7 +74,17 @@ impl<'a> Sample<'a> {
         let column = &columns[column.to_index()];
         let values = rows.iter().map(|&row| column.values[row as usize]).collect();
         let sources = sources.iter().copied().chain(column.dictionary_size.map(Source::Column));
-        Self { columns, column, rows, values, sources: sources.map(|source| (source, OnceCell::new())).collect() }
+        let sources = sources.map(|source| (source, OnceCell::new())).collect();
+        Self { columns, column, rows, values, sources, sections: Vec::new(), sampling: None }
+    }
+
+    /// `section_ends` are event indexes.
+    pub fn set_sections(&mut self, section_ends: &[u32], sampling: Option<Sampling>) {
+        let find_row = |&end: &u32| self.rows.partition_point(|&row| self.column.event_indexes[row as usize] < end);
+        let ends = section_ends.iter().map(find_row).chain([self.rows.len()]);
+        let sections = ends.scan(0, |start, end| Some(std::mem::replace(start, end)..end));
+        self.sections = sections.filter(|rows| !rows.is_empty()).collect();
+        self.sampling = sampling;
     }
 
     /// Returns the column of the size of the dictionary that `source` indexes, or `None` if it holds numbers.

@@ -3,31 +3,23 @@
 use std::num::NonZeroU8;
 
 use super::contexts::{ContextRanker, estimate_probabilities};
-use super::predictions::{center_prediction, compute_residuals, find_keyed_prediction, rank_guesses, rank_terms};
+use super::predictions::{
+    center_prediction, compute_residuals, find_keyed_guess, find_keyed_prediction, rank_guesses, rank_terms,
+};
 use super::sample::Sample;
-use crate::block::columns::model::{ColumnModel, Quantizer};
+use super::trial::{Candidate, run_trial};
+use crate::block::columns::model::Quantizer;
 use crate::block::columns::plan::{EXACT_PRECISION, MAX_CONTEXTS, ModelPlan, Prediction, Scale, Source, Summand};
-use crate::block::entropy::{CostEstimator, SlotBudget};
 
 /// The precision at which predictions are compared.
 const COARSE_PRECISION: u8 = 2;
-/// The bits that one source adds to a stored plan.
-const PLAN_BITS_PER_SOURCE: f64 = 24.0;
-/// The bits that a hash table lookup must save per cell to be worth its decoding time.
-const LOOKUP_PENALTY_BITS: f64 = 0.02;
-/// The same for a frequency table, against a guess.
+/// The bits that a frequency table must save per cell, against a guess, to be worth its decoding time.
 const TABLE_PENALTY_BITS: f64 = 0.01;
 /// The search ends once a column costs fewer bits.
 const NEGLIGIBLE_BITS: f64 = 96.0;
 /// The number of best contexts that get a trial, and the number that remain candidates for the next order.
 const CONTEXT_TRIAL_COUNT: usize = 2;
 const CONTEXT_SHORTLIST_SIZE: usize = 10;
-
-#[derive(Clone)]
-pub struct Candidate {
-    pub plan: ModelPlan,
-    pub bits: f64,
-}
 
 pub struct Search<'a> {
     ranking_sample: &'a Sample<'a>,
@@ -92,6 +84,7 @@ impl<'a> Search<'a> {
                 > sample.values.len()
         };
         if best.plan.guess.is_none()
+            && sample.sampling.is_none()
             && let guess @ Some(_) = guesses.into_iter().find(is_majority)
         {
             let candidate = self.run_trial(ModelPlan { guess, ..best.plan.clone() });
@@ -146,7 +139,11 @@ impl<'a> Search<'a> {
     }
 
     fn add_guess(&self, best: &mut Candidate, probabilities: &[f32]) {
-        let guesses = rank_guesses(self.ranking_sample, self.sources, probabilities, 2);
+        let mut guesses = rank_guesses(self.ranking_sample, self.sources, probabilities, 2);
+        // An adaptive context learns the same by itself.
+        if self.ranking_sample.sampling.is_some() {
+            guesses.extend(find_keyed_guess(self.ranking_sample, self.sources, probabilities));
+        }
         if self.try_options(best, guesses, |plan, guess| plan.guess = Some(guess)) {
             // The guess may explain what a context did.
             for index in (0..best.plan.contexts.len()).rev() {
@@ -158,7 +155,7 @@ impl<'a> Search<'a> {
     fn tune_initial_weight(&self, best: &mut Candidate) {
         /// Below this entropy, a column has too few symbols for their initial weight to matter.
         const MIN_BITS_PER_CELL: f64 = 3.0;
-        if best.bits > MIN_BITS_PER_CELL * self.cell_count as f64 {
+        if self.trial_sample.sampling.is_none() && best.bits > MIN_BITS_PER_CELL * self.cell_count as f64 {
             let set_weight = |plan: &mut ModelPlan, weight| plan.initial_weight = weight;
             let _ = self.try_options(best, NonZeroU8::new(1), set_weight)
                 || self.try_options(best, NonZeroU8::new(12), set_weight)
@@ -188,24 +185,4 @@ impl<'a> Search<'a> {
     fn run_trial(&self, plan: ModelPlan) -> Candidate {
         run_trial(self.trial_sample, self.cell_count, plan)
     }
-}
-
-/// Estimates the bits of the whole column. Cells outside the sample cost what its second half does, because
-/// the first half mostly pays for learning.
-pub fn run_trial(sample: &Sample, cell_count: usize, plan: ModelPlan) -> Candidate {
-    let (values, sources) = (&sample.values, sample.select_sources(plan.iterate_sources()));
-    let (mut model, mut budget) = (ColumnModel::new(&plan), SlotBudget::default());
-    let middle = values.len() / 2;
-    let [first_bits, second_bits] = [0..middle, middle..values.len()].map(|rows| {
-        let mut estimator = CostEstimator::default();
-        for row in rows {
-            model.code(&mut estimator, &mut budget, &|source| sources.get_value(source, row), values[row]);
-        }
-        estimator.get_bits()
-    });
-    let cell_bits = first_bits + second_bits * (cell_count - middle) as f64 / (values.len() - middle) as f64;
-    let lookup_count = plan.contexts.len() + usize::from(plan.prediction.key.is_some());
-    let offset_bits = (plan.prediction.offset.unsigned_abs() as f64 + 1.0).log2() * 1.5;
-    let plan_bits = PLAN_BITS_PER_SOURCE * plan.iterate_sources().count() as f64 + offset_bits;
-    Candidate { bits: cell_bits + plan_bits + LOOKUP_PENALTY_BITS * (lookup_count * cell_count) as f64, plan }
 }

@@ -1,9 +1,7 @@
 //! The meaning of structural cells, and the choice of a column where a value has several.
 
-use super::{BlockColumn, ColumnGroup, IdentifierColumn, NumberColumn, PathColumn, PathId, Role, Schema};
+use super::{BlockColumn, ColumnGroup, NumberColumn, PathColumn, PathId, Role, Schema};
 use crate::block::columns::{CellCoder, ColumnId};
-use crate::block::dictionary::IdentifierTable;
-use crate::block::text::identifier::{join_parts, split_parts};
 use crate::block::text::number::NumberFormat;
 use crate::entry::{Operation, Outcome};
 
@@ -14,15 +12,19 @@ pub const DYNAMIC_MEMBER: usize = 1;
 
 pub const END_OF_EDITS: i64 = -1;
 
-/// A run cell is the index of a class of the dictionary's language model, or one of these two.
+/// A run cell is the index of a class of the dictionary's language model, or one of these.
 pub const ADAPTIVE_RUN: i64 = -1;
 pub const END_OF_RUNS: i64 = -2;
+/// Bytes of the section's earlier templates.
+pub const COPY_RUN: i64 = -3;
+/// Bytes of the dictionary's passages.
+pub const PASSAGE_RUN: i64 = -4;
 
-/// A `SharedAuthor` cell is an index in the dictionary, or this.
+/// A `SharedAuthor` cell, which only version 1 has, is an index in the dictionary, or this.
 pub const UNSHARED_AUTHOR: i64 = -1;
 
 /// No template is longer.
-pub const MAX_TEMPLATE_LENGTH: usize = 1 << 16;
+pub const MAX_TEMPLATE_LENGTH: usize = 1 << 20;
 /// Templates with at least this many words are prose, whose statistics all paths share.
 const MIN_PROSE_WORDS: usize = 5;
 
@@ -177,25 +179,6 @@ impl ColumnGroup {
         }
         value
     }
-
-    /// Codes an identifier that is new in the block; a decoder passes none. Returns `None` if its index is invalid.
-    #[inline]
-    pub fn code_new_identifier(
-        self,
-        cells: &mut impl CellCoder,
-        table: &IdentifierTable,
-        identifier: Option<u128>,
-    ) -> Option<u128> {
-        let get_column = |column: IdentifierColumn, offset: usize| self.get_column(column as u32 + offset as u32);
-        let index = identifier.and_then(|identifier| table.find_index(identifier));
-        if cells.code(get_column(IdentifierColumn::IsShared, 0), index.is_some().into()) == 0 {
-            let parts = split_parts(identifier.unwrap_or(0));
-            let code_part = |offset| cells.code(get_column(IdentifierColumn::Head, offset), parts[offset]);
-            return Some(join_parts(std::array::from_fn(code_part)));
-        }
-        let index = cells.code(get_column(IdentifierColumn::SharedIndex, 0), index.unwrap_or(0) as i64);
-        table.get_identifier(index.try_into().ok()?)
-    }
 }
 
 /// An operation's or outcome's cell is its index here.
@@ -204,6 +187,12 @@ pub const OUTCOMES: [Outcome; 5] =
     [Outcome::Applied, Outcome::Overwrote, Outcome::Conflict, Outcome::Lost, Outcome::Refused];
 
 impl Schema {
+    /// Observes whether a record's metadata announced the identifier in its id, and returns the scope of the id.
+    pub fn begin_id(&mut self, cells: &mut impl CellCoder, collection: PathId, is_announced: bool) -> Scope {
+        cells.observe(BlockColumn::IdGroup, is_announced.into());
+        Scope::new(self.get_or_add_child(cells, collection, Role::RecordId))
+    }
+
     /// Observes what is known about a record's version, and returns the scope of its value.
     pub fn begin_value(
         &mut self,

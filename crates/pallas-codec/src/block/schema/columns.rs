@@ -2,7 +2,7 @@
 
 use crate::block::columns::ColumnId;
 
-/// The columns that exist once in a block. Those from `Position` on are observed before each entry's value.
+/// The columns that exist once in a block. `Position` to `VersionIndex` are observed before each value.
 #[derive(Clone, Copy, Debug, strum::EnumCount, strum::FromRepr)]
 #[repr(u32)]
 pub enum BlockColumn {
@@ -46,11 +46,24 @@ pub enum BlockColumn {
     Author,
     Operation,
     VersionIndex,
+
+    // Since version 2.
+    IsInTimeline,
+    GapUnit,
+    /// The expected bit length of a gap.
+    GapClass,
+    RankGap,
+    IdGroup,
+    IdIndex,
+    FirstPositionError,
+    /// The class of the latest run of the language model.
+    TextClass,
+    LastRun,
 }
 
 impl BlockColumn {
     /// The columns that describe the current entry, and may therefore predict any cell of its value.
-    pub const ENTRY_METADATA: [Self; 7] = [
+    pub const ENTRY_METADATA: [Self; 8] = [
         Self::Position,
         Self::Time,
         Self::Sequence,
@@ -58,6 +71,7 @@ impl BlockColumn {
         Self::Operation,
         Self::VersionIndex,
         Self::Collection,
+        Self::TextClass,
     ];
 
     /// Returns the columns of the author and of the operation of a record's version.
@@ -105,6 +119,11 @@ pub enum PathColumn {
     SpliceRemovedLength,
     SpliceSuffixLength,
     RawLength,
+
+    // Since version 2.
+    CopyDistance,
+    PassageOffset,
+    CopyLength,
 }
 
 /// The columns of each numeric field. They differ in what predicts the number.
@@ -126,9 +145,9 @@ pub enum NumberColumn {
 #[repr(u32)]
 pub enum IdentifierColumn {
     Index,
-    IsShared,
-    /// The index in the dictionary.
-    SharedIndex,
+    /// The group in the dictionary's table, and the rank by position within it.
+    Group,
+    Rank,
     // The parts of an identifier that is not shared.
     Head,
     Version,

@@ -1,17 +1,26 @@
 //! What the encoder and the decoder share: the paths seen so far, their columns, and the meaning of cells.
 //!
-//! The schema is not stored. Both sides grow it identically as values use new paths.
+//! In an adaptive section, both sides grow the schema identically as values use new paths. Static sections share the
+//! frozen schema of their dictionary.
 
 mod cells;
 mod columns;
 mod labels;
+mod stamp;
+mod stored;
+
+use std::sync::Arc;
 
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use strum::EnumCount;
 
 pub use self::cells::*;
 pub use self::columns::{BlockColumn, ColumnGroup, ColumnKey, IdentifierColumn, NumberColumn, PathColumn};
+pub use self::stamp::Stamp;
+use self::stored::Addition;
+pub use self::stored::StoredSchema;
 use super::columns::{CellCoder, ColumnId};
 use super::text::field::{FieldKind, PLACEHOLDER_SIZE};
 
@@ -23,8 +32,10 @@ const MAX_FIELDS_PER_PATH: usize = 32;
 const MAX_COLUMN_COUNT: usize = 1 << 17;
 /// Later fields of a template share this slot.
 const LAST_FIELD_SLOT: usize = 7;
+/// A number has fewer.
+const COLUMNS_PER_FIELD: usize = IdentifierColumn::COUNT;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PathId(u32);
 
 impl PathId {
@@ -39,11 +50,11 @@ impl PathId {
 }
 
 /// The children of a path that have no key.
-#[derive(Clone, Copy, Debug, strum::EnumCount, strum::FromRepr)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, strum::EnumCount, strum::FromRepr)]
 pub enum Role {
     /// The items of an array, and the members of an object whose keys are data.
     Item,
-    /// The keys of those members.
+    /// The keys of those members. Below a key: the colon and whitespace after it.
     Key,
     /// The text that a splice inserts.
     Splice,
@@ -70,26 +81,40 @@ struct Path {
     members: HashMap<Box<[u8]>, PathId>,
 }
 
-#[derive(Clone)]
+/// Cloning is cheap.
+#[derive(Clone, Default)]
 pub struct Schema {
-    paths: Vec<Path>,
+    paths: Arc<Vec<Path>>,
     /// By column index.
-    column_keys: Vec<ColumnKey>,
+    column_keys: Arc<Vec<ColumnKey>>,
+    /// What was added after the reserved paths, in order.
+    additions: Vec<Addition>,
+    columns_per_path: usize,
+    /// Set if the schema is frozen: the columns of all numbers, and of all identifiers, that have none of their own.
+    spare_fields: Option<[ColumnGroup; 2]>,
 }
 
 impl Schema {
     pub fn new(cells: &mut impl CellCoder) -> Self {
-        let mut schema = Self { paths: Vec::new(), column_keys: Vec::new() };
-        schema.allocate_columns(ColumnKey::default(), BlockColumn::COUNT);
+        Self::with_column_counts(cells, BlockColumn::COUNT, PathColumn::COUNT)
+    }
+
+    /// Plans refer to columns by number, so version 1 keeps its numbering.
+    pub fn new_for_version_1(cells: &mut impl CellCoder) -> Self {
+        Self::with_column_counts(cells, BlockColumn::IsInTimeline as usize, PathColumn::CopyDistance as usize)
+    }
+
+    fn with_column_counts(cells: &mut impl CellCoder, block_column_count: usize, columns_per_path: usize) -> Self {
+        let mut schema = Self { columns_per_path, ..Self::default() };
+        schema.allocate_columns(ColumnKey::default(), block_column_count);
         for reserved in [PathId::NAMES, PathId::OVERFLOW] {
             schema.add_path(cells, &[], ColumnKey::default().derive_child(&reserved.0.to_le_bytes()));
         }
-        cells.observe(BlockColumn::KindCount, ScalarKind::COUNT as i64);
         schema
     }
 
     pub fn is_full(&self) -> bool {
-        self.paths.len() >= MAX_PATH_COUNT
+        self.paths.len() >= MAX_PATH_COUNT || self.spare_fields.is_some()
     }
 
     /// Returns the path at `index` if it has a key.
@@ -121,20 +146,38 @@ impl Schema {
     }
 
     pub fn add_member(&mut self, cells: &mut impl CellCoder, parent: PathId, key: &[u8]) -> PathId {
+        if self.is_full() {
+            return PathId::OVERFLOW;
+        }
+        self.additions.push(Addition::Member(parent, key.to_vec()));
         let member = self.add_path(cells, key, self.derive_key(parent, key));
-        self.paths[parent.to_index()].members.insert(key.into(), member);
+        Arc::make_mut(&mut self.paths)[parent.to_index()].members.insert(key.into(), member);
         member
+    }
+
+    pub fn find_child(&self, parent: PathId, role: Role) -> Option<PathId> {
+        self.paths[parent.to_index()].roles[role as usize]
     }
 
     #[inline]
     pub fn get_or_add_child(&mut self, cells: &mut impl CellCoder, parent: PathId, role: Role) -> PathId {
-        self.paths[parent.to_index()].roles[role as usize].unwrap_or_else(|| {
-            let child = self.add_path(cells, &[], self.derive_key(parent, &[role as u8]));
-            *self.paths[parent.to_index()].roles[role as usize].insert(child)
-        })
+        self.find_child(parent, role).unwrap_or_else(|| self.add_child(cells, parent, role))
+    }
+
+    fn add_child(&mut self, cells: &mut impl CellCoder, parent: PathId, role: Role) -> PathId {
+        if self.is_full() {
+            return PathId::OVERFLOW;
+        }
+        self.additions.push(Addition::Child(parent, role));
+        let child = self.add_path(cells, &[], self.derive_key(parent, &[role as u8]));
+        *Arc::make_mut(&mut self.paths)[parent.to_index()].roles[role as usize].insert(child)
     }
 
     pub fn add_collection(&mut self, cells: &mut impl CellCoder, name: &str) -> PathId {
+        if self.is_full() {
+            return PathId::OVERFLOW;
+        }
+        self.additions.push(Addition::Collection(name.to_owned()));
         self.add_path(cells, &[], self.column_keys[BlockColumn::Collection as usize].derive_child(name.as_bytes()))
     }
 
@@ -148,12 +191,9 @@ impl Schema {
 
     #[cold]
     fn add_path(&mut self, cells: &mut impl CellCoder, key: &[u8], column_key: ColumnKey) -> PathId {
-        if self.is_full() {
-            return PathId::OVERFLOW;
-        }
-        let columns = self.allocate_columns(column_key, PathColumn::COUNT);
+        let columns = self.allocate_columns(column_key, self.columns_per_path);
         let (fields, roles, members) = Default::default();
-        self.paths.push(Path { columns, key: key.into(), fields, roles, members });
+        Arc::make_mut(&mut self.paths).push(Path { columns, key: key.into(), fields, roles, members });
         cells.observe(BlockColumn::PathCount, self.paths.len() as i64);
         PathId(self.paths.len() as u32 - 1)
     }
@@ -172,15 +212,24 @@ impl Schema {
         if let Some(field) = fields.iter().find(is_match).or_else(|| fields.last().filter(|_| is_full())) {
             return field.columns;
         }
+        match self.spare_fields {
+            Some(spare_fields) => spare_fields[usize::from(matches!(kind, FieldKind::Identifier(_)))],
+            None => self.add_field(path, slot, kind),
+        }
+    }
+
+    #[cold]
+    fn add_field(&mut self, path: PathId, slot: u8, kind: FieldKind) -> ColumnGroup {
+        self.additions.push(Addition::Field(path, slot, kind.to_placeholder()));
         let column_key = self.derive_key(path, &kind.to_placeholder()[..PLACEHOLDER_SIZE - 1]).derive_child(&[slot]);
-        let columns = self.allocate_columns(column_key, NumberColumn::COUNT.max(IdentifierColumn::COUNT));
-        self.paths[path.to_index()].fields.push(FieldColumns { slot, kind, columns });
+        let columns = self.allocate_columns(column_key, COLUMNS_PER_FIELD);
+        Arc::make_mut(&mut self.paths)[path.to_index()].fields.push(FieldColumns { slot, kind, columns });
         columns
     }
 
     fn allocate_columns(&mut self, group_key: ColumnKey, count: usize) -> ColumnGroup {
         let group = ColumnGroup(self.column_keys.len() as u32);
-        self.column_keys.extend((0..count as u8).map(|offset| group_key.derive_child(&[offset])));
+        Arc::make_mut(&mut self.column_keys).extend((0..count as u8).map(|offset| group_key.derive_child(&[offset])));
         group
     }
 }

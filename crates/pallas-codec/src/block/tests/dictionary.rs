@@ -6,7 +6,7 @@ use super::*;
 #[test]
 fn makes_a_segment_of_many_blocks_smaller() {
     let entries = create_referencing_records(1, 4_000);
-    let encoded = train_dictionary(&entries);
+    let encoded = train_dictionary(&entries, true);
     let sum_sizes = |dictionary| entries.chunks(100).map(|block| assert_round_trip(&dictionary, block)).sum::<usize>();
     let shared_size = encoded.len() + sum_sizes(Dictionary::decode(&encoded).unwrap());
     let separate_size = sum_sizes(Dictionary::default());
@@ -20,14 +20,19 @@ fn decodes_only_blocks_of_its_own_or_of_the_empty_dictionary() {
     assert_eq!(read_dictionary_hash(&dependent), Ok(Some(Hash::compute(&ENCODED_DICTIONARY))));
     assert_eq!(read_dictionary_hash(&independent), Ok(None));
     assert!(empty.decode_block(&dependent).is_err());
-    assert!(Dictionary::decode(&train_dictionary(&entries)).unwrap().decode_block(&dependent).is_err());
+    assert!(Dictionary::decode(&train_dictionary(&entries, false)).unwrap().decode_block(&dependent).is_err());
     assert_eq!(DICTIONARY.decode_block(&independent), Ok(entries));
 }
 
 #[test]
 fn trains_on_no_entries_and_on_entries_without_text() {
     for entries in [vec![], vec![create_entry(32, "", "")]] {
-        assert_round_trip(&Dictionary::decode(&train_dictionary(&entries)).unwrap(), &create_history(3, 50));
+        for has_sections in [false, true] {
+            assert_round_trip(
+                &Dictionary::decode(&train_dictionary(&entries, has_sections)).unwrap(),
+                &create_history(3, 50),
+            );
+        }
     }
 }
 
@@ -35,7 +40,7 @@ fn trains_on_no_entries_and_on_entries_without_text() {
 fn switches_language_within_a_text() {
     let text = "the patient has a fever since yesterday and mild pain depuis hier le malade a de la fièvre et toux";
     let text = format!(" {text}");
-    let words = DICTIONARY.language.classify_words(&Vec::from_iter(text::words::split_words(text.as_bytes())));
+    let words = DICTIONARY.language.classify_words(&Vec::from_iter(text::words::split_words(text.as_bytes())), None);
     let runs = words.chunk_by(|left, right| left.class_index == right.class_index);
     assert_eq!(Vec::from_iter(runs.map(<[_]>::len)), [10, 10]);
     assert!(words.iter().all(|word| word.class_index.is_some()));

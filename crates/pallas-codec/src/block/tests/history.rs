@@ -169,3 +169,18 @@ pub fn create_referencing_records(seed: u64, record_count: u64) -> Vec<LogEntry>
     entries.sort_by(|left, right| left.key.cmp(&right.key));
     entries
 }
+
+/// Returns records whose text joins two of 20 passages of 60 random words and numbers.
+pub fn create_notes(seed: u64, count: u64) -> Vec<LogEntry> {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut create_word = |index| match index % 20 {
+        19 => rng.random::<u16>().to_string(),
+        _ => String::from_iter((0..6).map(|_| rng.random_range('a'..='z'))),
+    };
+    let passages = Vec::from_iter((0..20).map(|_| Vec::from_iter((0..60).map(&mut create_word)).join(" ")));
+    let create_note = |position| {
+        let [first, second] = [(); 2].map(|()| &passages[rng.random_range(0..passages.len())]);
+        create_entry(position, format!("note-{position}"), format!(r#"{{"text":"{first} {second}"}}"#))
+    };
+    (1..=count).map(create_note).collect()
+}

@@ -10,6 +10,7 @@ use crate::property_testing::create_config;
 fn assert_round_trips(entries: &[LogEntry]) {
     assert_round_trip(&Dictionary::default(), entries);
     assert_round_trip(&DICTIONARY, entries);
+    assert_round_trip(&STATIC_DICTIONARY, entries);
 }
 
 fn create_versions<T: Into<bytes::Bytes>>(values: impl IntoIterator<Item = T>) -> Vec<LogEntry> {

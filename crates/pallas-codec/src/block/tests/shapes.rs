@@ -9,6 +9,7 @@ use super::*;
 
 /// Checks the round trip of the columnar layout, and returns its size and that of the row layout.
 fn measure_layouts(entries: &[LogEntry]) -> (usize, usize) {
+    assert_round_trip(&STATIC_DICTIONARY, entries);
     (assert_round_trip(&Dictionary::default(), entries), encode_rows(entries).len())
 }
 
@@ -85,14 +86,14 @@ fn splits_dense_data_into_sections() {
     let entries =
         create_records(16, |rng| format!("[{}]", join_items(100_000, |_| rng.random_range('0'..='1').into())));
     let block = Dictionary::default().encode_block(&entries);
-    assert!(matches!(FORMAT.decode(&block), Ok(Layout::Columns { sections, .. }) if sections.len() > 1));
+    assert!(matches!(FORMAT.decode(&block), Ok(Layout::Adaptive { sections, .. }) if sections.len() > 1));
     assert!(Dictionary::default().decode_block(&block) == Ok(entries));
 }
 
 #[test]
 fn round_trips_values_past_the_node_and_template_limits() {
     let long_array = format!("[{}0]", "0,".repeat(document::MAX_NODE_COUNT));
-    let create_text = |length| format!("\"{}\"", &"a word ".repeat(20_000)[..length]);
+    let create_text = |length: usize| format!("\"{}\"", &"a word ".repeat(length / 6)[..length]);
     let texts = (schema::MAX_TEMPLATE_LENGTH - 2..schema::MAX_TEMPLATE_LENGTH + 2).map(create_text);
     for value in texts.chain([long_array]) {
         measure_layouts(&[create_entry(1, "id", value)]);

@@ -106,14 +106,17 @@ pub fn parse_suffix(text: &[u8]) -> Option<u128> {
     Some(IdentifierFormat::parse(find_candidate_suffix(text)?)?.1)
 }
 
-/// Passes each end of a string in `json` that may be an identifier to `visit_candidate`, without parsing the JSON.
-pub fn find_identifiers<'a>(json: &'a [u8], mut visit_candidate: impl FnMut(&'a [u8])) {
-    let mut start = 0;
+/// Passes each end of a string in `json` that may be an identifier to `visit_candidate`, after the string before it,
+/// which is usually its member's name. It does not parse the JSON.
+pub fn find_identifiers<'a>(json: &'a [u8], mut visit_candidate: impl FnMut(&[u8], &'a [u8])) {
+    // The texts between the last quotes, the latest first.
+    let (mut start, mut texts) = (0, [&json[..0]; 3]);
     for end in memchr::memchr_iter(b'"', json) {
+        texts = [&json[start..end], texts[0], texts[1]];
         if end - start >= *HEX_LENGTHS.start()
-            && let Some(candidate) = find_candidate_suffix(&json[start..end])
+            && let Some(candidate) = find_candidate_suffix(texts[0])
         {
-            visit_candidate(candidate);
+            visit_candidate(texts[2], candidate);
         }
         start = end + 1;
     }

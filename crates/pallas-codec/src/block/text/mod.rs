@@ -5,6 +5,7 @@
 
 pub mod field;
 pub mod identifier;
+pub mod matching;
 pub mod number;
 pub mod recognizer;
 pub mod timestamp;

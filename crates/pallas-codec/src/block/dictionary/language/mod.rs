@@ -5,10 +5,12 @@
 //! rest it escapes to the next shorter context. Each slot links to the following context, so decoding hashes nothing.
 
 mod clustering;
+mod linking;
+mod runs;
 mod segmentation;
 mod stored;
-mod streams;
 mod training;
+mod version_1;
 
 use std::sync::OnceLock;
 
@@ -16,8 +18,8 @@ use foldhash::HashMap;
 
 use self::segmentation::WordIndex;
 pub use self::stored::StoredLanguageModel;
-pub use self::streams::{END_OF_RUN_MARKER, UNKNOWN_WORD_MARKER, WordRuns, WordStream};
 pub use self::training::train_model;
+pub use self::version_1::{END_OF_RUN_MARKER, UNKNOWN_WORD_MARKER, WordStream};
 
 const MAX_CLASS_COUNT: usize = 15;
 const MAX_WORD_LENGTH: usize = u8::MAX as usize;

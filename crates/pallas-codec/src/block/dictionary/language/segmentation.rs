@@ -4,7 +4,8 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use super::{LanguageModel, MAX_CLASS_COUNT, Word};
-use crate::block::entropy::STATIC_TOTAL_BITS;
+use crate::block::entropy::{CostEstimator, STATIC_TOTAL_BITS};
+use crate::block::text::words::{split_ending, split_words};
 
 /// The last state stands for the block's own adaptive model.
 const STATE_COUNT: usize = MAX_CLASS_COUNT + 1;
@@ -15,6 +16,9 @@ const COST_PER_BIT: f32 = 4.0;
 const ADAPTIVE_COST: u8 = 100;
 const UNKNOWN_COST: u8 = 128;
 const SWITCH_COST: u8 = 100;
+const FIRST_SWITCH_COST: u8 = 16;
+
+const UNKNOWN_BITS_PER_BYTE: f32 = 4.0;
 
 /// A word with its cost in each state.
 #[derive(Clone, Copy)]
@@ -44,10 +48,30 @@ pub struct ClassifiedWord<'a> {
 }
 
 impl LanguageModel {
-    pub fn classify_words<'a>(&self, texts: &[&'a [u8]]) -> Vec<ClassifiedWord<'a>> {
+    /// Returns what the words `texts` cost, or `None` if the model is empty.
+    pub fn estimate_bits(&self, texts: &[&[u8]]) -> Option<f32> {
+        self.classes.first()?;
+        let (words, mut estimator) = (self.classify_words(texts, None), CostEstimator::default());
+        for run in words.chunk_by(|left, right| left.class_index == right.class_index) {
+            if let Some(class_index) = run[0].class_index {
+                self.encode_run(&mut estimator, class_index, run.iter().map(|word| word.word));
+            }
+        }
+        let unknown_size: usize =
+            words.iter().filter(|word| word.word == Word::UNKNOWN).map(|word| word.text.len()).sum();
+        Some(estimator.get_bits() as f32 + UNKNOWN_BITS_PER_BYTE * unknown_size as f32)
+    }
+
+    /// Returns what the words of `template` cost, or infinity if the model is empty.
+    pub fn estimate_template_bits(&self, template: &[u8]) -> f32 {
+        self.estimate_bits(&Vec::from_iter(split_words(&split_ending(template).0))).unwrap_or(f32::INFINITY)
+    }
+
+    /// `previous_class` is that of the text before, and is preferred.
+    pub fn classify_words<'a>(&self, texts: &[&'a [u8]], previous_class: Option<usize>) -> Vec<ClassifiedWord<'a>> {
         let create_adaptive = |&text| ClassifiedWord { text, class_index: None, word: Word::UNKNOWN };
         let mut words: Vec<_> = texts.iter().map(create_adaptive).collect();
-        if self.classes.is_empty() {
+        if self.classes.is_empty() || texts.is_empty() {
             return words;
         }
         let index = &self.word_index.get_or_init(|| self.build_word_index()).0;
@@ -55,7 +79,8 @@ impl LanguageModel {
             texts.iter().map(|&text| index.get(text).copied().unwrap_or_default()).collect();
 
         // Each state's cost after each word, above that of the best state.
-        let mut excess = [0; STATE_COUNT];
+        let mut excess: [u8; STATE_COUNT] =
+            std::array::from_fn(|state| if Some(state) == previous_class { 0 } else { FIRST_SWITCH_COST });
         let add_word = |word: &WordCosts| {
             let totals: [u8; STATE_COUNT] =
                 std::array::from_fn(|state| excess[state].min(SWITCH_COST) + word.costs[state]);

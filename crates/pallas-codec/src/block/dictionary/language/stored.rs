@@ -1,38 +1,14 @@
-//! The stored form of a language model, and the linking of its contexts.
-
-use std::collections::VecDeque;
+//! The stored form of a language model.
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Class, ContextId, LanguageModel, MAX_CLASS_COUNT, MAX_ORDER, MAX_SLOT_COUNT, MAX_VOCABULARY_SIZE, ROOT_INDEX_BITS,
-    Slot, Word,
-};
+use super::linking::{ContextTree, Linker, Successor, WordNumbering};
+use super::{LanguageModel, MAX_CLASS_COUNT, MAX_SLOT_COUNT, MAX_VOCABULARY_SIZE, Word};
 use crate::block::dictionary::packed_integers::PackedIntegers;
-use crate::block::entropy::STATIC_TOTAL_BITS;
 use crate::compression::decompress;
 
 /// The vocabulary is compressed once per segment, so the highest regular level is affordable.
 const VOCABULARY_COMPRESSION_LEVEL: i32 = 19;
-
-/// One word of one context.
-#[derive(Clone, Copy, Default)]
-pub struct Successor {
-    /// 0 is the unknown word.
-    pub word_index: u32,
-    pub weight: u32,
-    /// The number of successors of the context that ends with this word, or 0 if the tree has no such context.
-    pub child_size: u32,
-}
-
-/// A class's contexts in breadth-first order.
-#[derive(Default)]
-pub struct ContextTree {
-    pub root_size: usize,
-    pub successors: Vec<Successor>,
-    /// One for each context but the root.
-    pub escape_weights: Vec<u32>,
-}
 
 #[derive(Serialize, Deserialize)]
 struct StoredTree {
@@ -51,14 +27,20 @@ pub struct StoredLanguageModel {
     suffix_lengths: PackedIntegers,
     compressed_suffixes: Vec<u8>,
     trees: Vec<StoredTree>,
+    /// Format version 1 numbers all words by the vocabulary.
+    #[serde(skip)]
+    pub is_version_1: bool,
 }
 
 impl StoredTree {
-    fn encode(tree: &ContextTree) -> Self {
-        let (root, others) = tree.successors.split_at(tree.root_size);
+    fn encode(tree: &ContextTree, word_count: usize) -> Self {
+        // Ranks do not depend on the text of the words.
+        let words = Vec::from_iter((0..=word_count as u32).map(Word));
+        let linker = Linker::link_tree(tree, &words, WordNumbering::Vocabulary, MAX_SLOT_COUNT);
+        let (root, ranks) = (&tree.successors[..tree.root_size], linker.expect("a trained tree is valid").ranks);
         Self {
             root_words: PackedIntegers::pack_deltas(root.iter().map(|successor| successor.word_index.into())),
-            other_words: PackedIntegers::pack(others.iter().map(|successor| successor.word_index.into())),
+            other_words: PackedIntegers::pack(ranks.into_iter()),
             weights: PackedIntegers::pack(tree.successors.iter().map(|successor| successor.weight.into())),
             child_sizes: PackedIntegers::pack(tree.successors.iter().map(|successor| successor.child_size.into())),
             escape_weights: PackedIntegers::pack(tree.escape_weights.iter().map(|&weight| weight.into())),
@@ -92,7 +74,8 @@ impl StoredLanguageModel {
             suffix_lengths: PackedIntegers::pack(parts.iter().map(|(_, suffix)| suffix.len() as i64)),
             compressed_suffixes: zstd::bulk::compress(&suffixes, VOCABULARY_COMPRESSION_LEVEL)
                 .expect("the compression level is valid"),
-            trees: trees.iter().map(StoredTree::encode).collect(),
+            trees: trees.iter().map(|tree| StoredTree::encode(tree, words.len())).collect(),
+            is_version_1: false,
         }
     }
 
@@ -102,8 +85,9 @@ impl StoredLanguageModel {
         (self.trees.len() <= MAX_CLASS_COUNT).then_some(())?;
         let mut remaining_slot_count = MAX_SLOT_COUNT;
         for tree in &self.trees {
-            let mut class = Class::default();
-            class.link_contexts(&tree.decode()?, &words, remaining_slot_count)?;
+            let numbering = if self.is_version_1 { WordNumbering::Vocabulary } else { WordNumbering::Rank };
+            let linker = Linker::link_tree(&tree.decode()?, &words, numbering, remaining_slot_count)?;
+            let class = linker.finish();
             remaining_slot_count -= class.slots.len();
             model.classes.push(class);
         }
@@ -125,71 +109,5 @@ impl StoredLanguageModel {
             (vocabulary.len() <= MAX_VOCABULARY_SIZE).then_some(())?;
         }
         Some(words)
-    }
-}
-
-/// A context whose slots are reserved but not filled.
-struct PendingContext {
-    size: usize,
-    order: usize,
-    /// A root is its own shorter context.
-    shorter: ContextId,
-}
-
-impl Class {
-    fn link_contexts(&mut self, tree: &ContextTree, words: &[Word], max_slot_count: usize) -> Option<()> {
-        let root = ContextId::ROOT;
-        let (mut remaining_successors, mut escape_weights) = (&tree.successors[..], tree.escape_weights.iter());
-        let mut queue = VecDeque::from([PendingContext { size: tree.root_size, order: 0, shorter: root }]);
-        let mut reserved_count = 1 + tree.root_size;
-        while let Some(PendingContext { size, order, shorter }) = queue.pop_front() {
-            (reserved_count <= max_slot_count && order <= MAX_ORDER).then_some(())?;
-            let mut link_successor = |successor: &Successor| {
-                let word = *words.get(successor.word_index as usize)?;
-                let mut next = if order == 0 { root } else { self.find_next_context(shorter, word)? };
-                if successor.child_size > 0 {
-                    let size = successor.child_size as usize;
-                    queue.push_back(PendingContext { size, order: order + 1, shorter: next });
-                    next = ContextId(reserved_count as u32);
-                    reserved_count = reserved_count.saturating_add(size).saturating_add(1);
-                }
-                Some((successor.weight.max(1), Slot { cumulative_end: 0, word, next }))
-            };
-            let escape_weight = if order == 0 { 0 } else { *escape_weights.next()?.max(&1) };
-            let mut weighted_slots =
-                vec![(escape_weight, Slot { cumulative_end: 0, word: Word::UNKNOWN, next: shorter })];
-            for successor in remaining_successors.split_off(..size)? {
-                weighted_slots.push(link_successor(successor)?);
-            }
-            self.add_context(weighted_slots);
-        }
-        self.start = self.find_next_context(root, Word::UNKNOWN)?;
-        let root_slots = &self.slots[..=tree.root_size];
-        let targets = (0..1 << ROOT_INDEX_BITS).map(|prefix| prefix << (STATIC_TOTAL_BITS - ROOT_INDEX_BITS));
-        let root_index = targets.map(|target| root_slots.partition_point(|slot| slot.cumulative_end <= target) as u32);
-        self.root_index = root_index.collect();
-        Some(())
-    }
-
-    /// Appends an escape slot and the slots after it. Each gets a share unless its weight is 0.
-    fn add_context(&mut self, mut weighted_slots: Vec<(u32, Slot)>) {
-        weighted_slots[1..].sort_by_key(|&(weight, _)| std::cmp::Reverse(weight));
-        let weights = weighted_slots.iter().map(|&(weight, _)| u128::from(weight)).filter(|&weight| weight > 0);
-        let spare_total = (1 << STATIC_TOTAL_BITS) - weights.clone().count() as u128;
-        let (context, total_weight) = (ContextId(self.slots.len() as u32), weights.sum::<u128>().max(1));
-        let (mut weight_sum, mut share_count) = (0, 0);
-        for ((weight, slot), index) in weighted_slots.into_iter().zip(context.0..) {
-            weight_sum += u128::from(weight);
-            share_count += u32::from(weight > 0);
-            self.slots
-                .push(Slot { cumulative_end: (weight_sum * spare_total / total_weight) as u32 + share_count, ..slot });
-            if index != context.0 {
-                self.slot_indexes.insert((context, slot.word), index);
-            }
-        }
-    }
-
-    fn find_next_context(&self, context: ContextId, word: Word) -> Option<ContextId> {
-        Some(self.trace_word(context, word).last()?.0.next)
     }
 }

@@ -3,30 +3,40 @@
 use foldhash::HashMap;
 
 use super::clustering::{Text, cluster_texts};
-use super::stored::{ContextTree, StoredLanguageModel, Successor};
+use super::linking::{ContextTree, Successor};
+use super::stored::StoredLanguageModel;
 use super::{MAX_CLASS_COUNT, MAX_ORDER, MAX_SLOT_COUNT, MAX_VOCABULARY_SIZE, MAX_WORD_LENGTH};
 use crate::block::text::words::split_words;
 
 /// Bounds the memory and the time of training.
-const MAX_TOKEN_COUNT: usize = 6 << 20;
+const MAX_TOKEN_COUNT: usize = 24 << 20;
+const MAX_CLASS_TOKEN_COUNT: usize = 5 << 20;
 const MAX_WORD_COUNT: usize = 1 << 19;
 /// Bounds the decoder's linear search.
 const MAX_CONTEXT_SIZE: usize = 255;
-/// The bits that a successor must save in the sample, apart from its first occurrence.
+/// The bits that a successor must save in the sample, apart from its first occurrence and its share of `SUCCESSOR_BITS`.
 const MIN_SUCCESSOR_GAIN: f32 = 9.0;
+/// The bits that storing a successor takes beyond those that its first occurrence saves.
+const SUCCESSOR_BITS: f32 = 6.0;
 const UNKNOWN_WORD_INDEX: u32 = 0;
 
-pub fn train_model(mut texts: Vec<Vec<u8>>) -> StoredLanguageModel {
+/// `texts` are `sampled_share` of those that the model will code.
+pub fn train_model(mut texts: Vec<Vec<u8>>, sampled_share: f64) -> StoredLanguageModel {
     // The order is independent of the threads that sampled the texts, and any prefix of it is a random sample.
     texts.sort_by_cached_key(|text| xxhash_rust::xxh3::xxh3_64(text));
     let (words, tokens, text_lengths) = tokenize_texts(&texts);
     let mut remaining_tokens = &tokens[..];
     let tokenized: Vec<Text> = text_lengths.iter().filter_map(|&length| remaining_tokens.split_off(..length)).collect();
-    let train_class = |class: Vec<Text>| {
+    let train_class = |mut class: Vec<Text>| {
         let share = class.iter().map(|text| text.len()).sum::<usize>() as f64 / tokens.len() as f64;
         // Each root also has an escape slot and the unknown word.
         let max_slot_count = (share * (MAX_SLOT_COUNT - 2 * MAX_CLASS_COUNT) as f64) as usize;
-        train_tree(&class, words.len() + 1, max_slot_count)
+        let mut token_count = 0;
+        class.retain(|text| {
+            token_count += text.len();
+            token_count <= MAX_CLASS_TOKEN_COUNT
+        });
+        train_tree(&class, words.len() + 1, max_slot_count, MIN_SUCCESSOR_GAIN + sampled_share as f32 * SUCCESSOR_BITS)
     };
     let trees: Vec<_> = cluster_texts(&tokenized, words.len() + 1).into_iter().map(train_class).collect();
     StoredLanguageModel::encode(&words, &trees)
@@ -52,7 +62,8 @@ fn tokenize_texts(texts: &[Vec<u8>]) -> (Vec<&[u8]>, Vec<u32>, Vec<usize>) {
     }
 
     let (mut final_indexes, mut vocabulary_size) = (vec![UNKNOWN_WORD_INDEX; statistics.len()], 0);
-    let mut words: Vec<_> = statistics.into_iter().filter(|(word, _)| word.len() <= MAX_WORD_LENGTH).collect();
+    let mut words: Vec<_> =
+        statistics.into_iter().filter(|(word, (_, count))| word.len() <= MAX_WORD_LENGTH && *count > 1).collect();
     words.sort_unstable_by_key(|&(_, (index, count))| (std::cmp::Reverse(count), index));
     words.retain(|(word, _)| {
         vocabulary_size += word.len();
@@ -93,14 +104,14 @@ struct TreeTrainer {
     first_successors: Vec<u32>,
 }
 
-fn train_tree(texts: &[Text], word_count: usize, max_slot_count: usize) -> ContextTree {
+fn train_tree(texts: &[Text], word_count: usize, max_slot_count: usize, min_gain: f32) -> ContextTree {
     let mut trainer = TreeTrainer::with_root(texts, word_count, max_slot_count);
     let mut order_start = 0;
     for _ in 0..MAX_ORDER {
         let occurrences = trainer.list_occurrences(order_start);
         order_start = trainer.tree.successors.len() as u32;
         for occurrences in occurrences.chunk_by(|left, right| left.parent_index == right.parent_index) {
-            trainer.add_context(occurrences);
+            trainer.add_context(occurrences, min_gain);
         }
     }
     trainer.count_weights()
@@ -154,7 +165,7 @@ impl TreeTrainer {
     }
 
     /// Lists the words that are much more frequent in the context of `occurrences` than shorter contexts predict.
-    fn add_context(&mut self, occurrences: &[Occurrence]) {
+    fn add_context(&mut self, occurrences: &[Occurrence], min_gain: f32) {
         let compute_probability = |group: &[Occurrence]| {
             let probabilities = group.iter().map(|occurrence| self.tokens[occurrence.token_index as usize].probability);
             probabilities.sum::<f32>() / group.len() as f32
@@ -169,7 +180,7 @@ impl TreeTrainer {
         groups.retain(|&(group, probability)| {
             let is_listed = self.tree.successors.len() < max_successor_count
                 && group.len() > 1
-                && estimate_gain(group.len(), remaining_count, probability) >= MIN_SUCCESSOR_GAIN;
+                && estimate_gain(group.len(), remaining_count, probability) >= min_gain;
             if is_listed {
                 remaining_count -= group.len();
                 self.add_successor(group, group.len() as f32 / (occurrences.len() + 1) as f32);
