@@ -50,7 +50,7 @@ pub struct ArchiveConfig {
 impl Default for ArchiveConfig {
     fn default() -> Self {
         Self {
-            format_version: 1,
+            format_version: 2,
             seal_interval: MINUTE,
             seal_raw_bytes: 16 << 20,
             merge_policy: MergePolicy::default(),

@@ -1,40 +1,48 @@
 //! Builds a segment from any range of a view. A seal, a merge and a bulk load differ only in the layers they read.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::iter::Peekable;
 
-use bytes::Bytes;
 use itertools::Itertools;
 use pallas_codec::block::{
     Dictionary, DictionaryBuilder, MIN_DICTIONARY_SEGMENT_SIZE, TARGET_BLOCK_RAW_SIZE, get_raw_size,
 };
-use pallas_codec::entry::LogEntry;
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_server_core::merge_policy::measure_raw_bytes;
+use pallas_wire::record::CHUNK_COLLECTION;
 use parking_lot::Mutex;
 
 use super::PositionRange;
-use super::block::{Block, is_entry_before, is_standalone_entry};
+use super::block::{Block, is_entry_before};
 use super::dictionary::write_dictionary;
 use super::error::Result;
-use super::files::{FileKind, FileName, FileSet};
-use super::index_run::SegmentIndexer;
+use super::external_value::{ExternalValue, may_have_external_value, select_external_values};
+use super::file_name::{FileKind, FileName};
+use super::files::FileSet;
+use super::indexer::SegmentIndexer;
 use super::layer::Layer;
 use super::rows::{Rows, merge_rows};
 use super::segment::Segment;
-use super::stripe::encode_stripe;
+use super::snapshots::SnapshotCollector;
+use super::stripe::{BlockMetadata, Snapshot, StripeSink, encode_block_stripe};
 use super::view::View;
 use super::workers::{Priority, map_in_parallel, release_free_memory};
 
-/// Tests cover dictionaries with small segments.
+/// Tests cover dictionaries and sections with small segments.
 const MIN_DICTIONARY_RAW_BYTES: u64 = if cfg!(test) { 1 << 20 } else { MIN_DICTIONARY_SEGMENT_SIZE };
 
-/// Receives each new stripe with its hash, in any order and from any thread.
-pub type StripeSink<'a> = &'a (dyn Fn(Hash, Bytes) -> std::io::Result<()> + Sync);
+/// A build of this size takes long enough for an operator to notice.
+const MIN_LOGGED_RAW_BYTES: u64 = 1 << 30;
+
+/// Returns the position up to which the entries of a key are erased, if any are.
+pub type ErasureFilter<'a> = &'a (dyn Fn(&RecordKey) -> Option<WritePosition> + Sync);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BuiltSegment {
     /// The size that the merge policy counts.
     pub raw_bytes: u64,
-    /// The parts of the dictionary, then the blocks.
+    /// The parts of the dictionary, the blocks, the external values of records, and then those of attachments.
     pub stripes: Vec<BuiltStripe>,
 }
 
@@ -44,86 +52,201 @@ pub struct BuiltStripe {
     pub size: u64,
     /// Whether a merged segment already had this stripe. The sink did not receive it.
     pub is_reused: bool,
+    /// Whether the stripe holds only the bytes of one attachment chunk.
+    pub is_attachment: bool,
 }
 
-pub(super) fn build_segment(
-    files: &FileSet,
-    view: &View,
-    positions: &PositionRange,
-    sink: StripeSink<'_>,
-) -> Result<(Segment, BuiltSegment)> {
-    let inputs = view.segments.iter().filter(|segment| segment.overlaps_positions(positions));
-    let input_blocks = || inputs.clone().flat_map(|segment| segment.list_blocks());
-    let input_stripes: HashSet<Hash> = input_blocks().map(|block| block.file.name.id).collect();
-    let is_seal = view.tail.overlaps_positions(positions);
-    let priority = if is_seal { Priority::Normal } else { Priority::Background };
+pub(super) struct SegmentBuilder<'a> {
+    files: &'a FileSet,
+    view: &'a View,
+    positions: &'a PositionRange,
+    find_erasure: ErasureFilter<'a>,
+    inputs: Vec<&'a Segment>,
+    input_values: HashMap<WritePosition, &'a ExternalValue>,
+    priority: Priority,
+    limiter: EncoderLimiter,
+}
 
-    // A merge that filled the disk would stop live writes.
-    files.check_space_for_copy(
-        input_blocks().map(|block| block.file.name).filter(|name| name.kind == FileKind::Block),
-    )?;
-
-    let sink = &|hash, stripe| if input_stripes.contains(&hash) { Ok(()) } else { sink(hash, stripe) };
-    let shared_blocks = input_blocks().filter(|block| !block.summary.is_standalone).collect_vec();
-    let (dictionary, dictionary_parts) = match train_dictionary(&shared_blocks, positions, priority)? {
-        Some(encoded) => (Dictionary::decode(&encoded)?, write_dictionary(files, &encoded, sink)?),
-        None => Default::default(),
-    };
-
-    let sources = inputs.clone().map(|segment| {
-        // The indexer may read the inputs again.
-        let is_last_use = view.indexes.is_empty() && segment.positions.end() <= positions.end();
-        scan_shared_blocks(files, segment, is_last_use)
-    });
-    let entries = merge_rows(sources.chain(is_seal.then(|| view.tail.scan_in_key_order())), is_entry_before);
-    let entries = entries.filter_ok(|entry| positions.contains(&entry.position));
-    let limiter = EncoderLimiter::default();
-    let mut blocks = map_in_parallel(BlockSplitter::new(Box::new(entries)), priority, |entries| {
-        let (hash, stripe) = limiter.run_encoder(&entries, || encode_stripe(&files.data_key, &dictionary, &entries))?;
-        let block = Block::create(files, FileName { kind: FileKind::Block, id: hash }, &entries, stripe.len())?;
-        sink(hash, stripe)?;
-        Ok(block)
-    })?;
-    drop(dictionary);
-    for block in input_blocks().filter(|block| block.summary.is_standalone) {
-        if positions.contains(block.summary.positions.start()) {
-            blocks.push(Block::open(files, block.file.name)?);
+impl<'a> SegmentBuilder<'a> {
+    pub fn new(
+        files: &'a FileSet,
+        view: &'a View,
+        positions: &'a PositionRange,
+        find_erasure: ErasureFilter<'a>,
+    ) -> Self {
+        let inputs = view.segments.iter().map(|segment| &**segment);
+        let inputs = inputs.filter(|segment| segment.overlaps_positions(positions)).collect_vec();
+        let values = inputs.iter().flat_map(|segment| segment.list_external_values());
+        let input_values = values.map(|value| (value.reference.position, value)).collect();
+        let priority = if view.tail.overlaps_positions(positions) { Priority::Normal } else { Priority::Background };
+        Self {
+            files,
+            view,
+            positions,
+            find_erasure,
+            inputs,
+            input_values,
+            priority,
+            limiter: EncoderLimiter::default(),
         }
     }
 
-    let has_gaps = inputs.clone().any(|segment| segment.has_gaps);
-    let segment = Segment::assemble(positions.clone(), has_gaps, blocks, dictionary_parts)?;
-    SegmentIndexer { files, view, segment: &segment, priority }.prepare_indexes()?;
-    let parts = segment.dictionary_parts.iter().map(|part| (part.file.name.id, part.summary.stripe_size));
-    let stripes = parts.chain(segment.list_blocks().map(|block| (block.file.name.id, block.summary.stripe_size)));
-    let stripes =
-        stripes.map(|(hash, size)| BuiltStripe { hash, size, is_reused: input_stripes.contains(&hash) }).collect();
-    let description = BuiltSegment { raw_bytes: segment.sum_raw_bytes(), stripes };
-    Ok((segment, description))
+    pub fn build_segment(&self, sink: StripeSink<'_>) -> Result<(Segment, BuiltSegment)> {
+        let Self { files, view, priority, .. } = *self;
+        // A merge that filled the disk would stop live writes.
+        files.check_free_space(self.list_input_blocks().map(Block::estimate_copy_size).sum())?;
+
+        let input_stripes = self.inputs.iter().flat_map(|segment| list_stripes(segment));
+        let input_stripes: HashSet<Hash> = input_stripes.map(|stripe| stripe.hash).collect();
+        let sink = &|hash, stripe| if input_stripes.contains(&hash) { Ok(()) } else { sink(hash, stripe) };
+        let raw_bytes = self.estimate_raw_bytes();
+        let is_logged = raw_bytes >= MIN_LOGGED_RAW_BYTES;
+        if is_logged {
+            tracing::info!(raw_bytes, "building a large segment");
+        }
+        let (dictionary, dictionary_parts) = match self.train_dictionary(raw_bytes)? {
+            Some(encoded) => (Dictionary::decode(&encoded)?, write_dictionary(files, &encoded, sink)?),
+            None => Default::default(),
+        };
+        let snapshot_collector = Some(SnapshotCollector::new(view, *self.positions.start()));
+        let contents = BlockSplitter { entries: self.scan_entries(true).peekable(), snapshot_collector };
+        let outputs =
+            map_in_parallel(contents, priority, |content| self.build_block(content, raw_bytes, &dictionary, sink))?;
+        drop(dictionary);
+
+        let (blocks, values): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
+        let has_gaps = self.inputs.iter().any(|segment| segment.has_gaps);
+        let segment = Segment::assemble(self.positions.clone(), has_gaps, blocks, dictionary_parts, values.concat())?;
+        SegmentIndexer { files, view, segment: &segment, priority }.prepare_indexes(&Default::default())?;
+        let mark_reuse =
+            |stripe: BuiltStripe| BuiltStripe { is_reused: input_stripes.contains(&stripe.hash), ..stripe };
+        let stripes = list_stripes(&segment).map(mark_reuse).sorted_by_key(|stripe| stripe.is_attachment).collect();
+        let description = BuiltSegment { raw_bytes: segment.sum_raw_bytes(), stripes };
+        if is_logged {
+            tracing::info!(stripe_count = description.stripes.len(), "built a large segment");
+        }
+        Ok((segment, description))
+    }
+
+    fn list_input_blocks(&self) -> impl Iterator<Item = &'a Block> {
+        self.inputs.iter().flat_map(|segment| segment.list_blocks())
+    }
+
+    /// Leaves out attachments and external values.
+    fn estimate_raw_bytes(&self) -> u64 {
+        let blocks = self.list_input_blocks().filter(|block| !block.summary.is_standalone);
+        let tail_entries = self.view.tail.list_entries_from(*self.positions.start());
+        let tail_entries = tail_entries.take_while(|entry| self.positions.contains(&entry.position));
+        let tail_sizes = tail_entries
+            .filter(|entry| entry.key.collection != CHUNK_COLLECTION)
+            .map(|entry| measure_raw_bytes(&entry.key, &entry.value));
+        blocks.map(|block| block.estimate_raw_bytes(self.positions)).chain(tail_sizes).sum()
+    }
+
+    /// Returns the encoded dictionary of the new segment, unless its entries are too few to gain from one.
+    fn train_dictionary(&self, raw_bytes: u64) -> Result<Option<Vec<u8>>> {
+        if raw_bytes < MIN_DICTIONARY_RAW_BYTES {
+            return Ok(None);
+        }
+        release_free_memory();
+        let builder = DictionaryBuilder::new(raw_bytes);
+        let builder = if cfg!(test) { builder.with_sections(true) } else { builder };
+        let contents = BlockSplitter { entries: self.scan_entries(false).peekable(), snapshot_collector: None };
+        map_in_parallel(contents, self.priority, |BlockContent { mut entries, .. }| {
+            let external_positions = select_external_values(&entries);
+            let external_entries = entries.iter_mut().filter(|entry| external_positions.contains(&entry.position));
+            external_entries.for_each(|entry| entry.value.clear());
+            self.limiter.run_encoder(&entries, || builder.add_entries(&entries));
+            Ok(())
+        })?;
+        let encoded = self.priority.run_on_new_thread(|| builder.finish());
+        release_free_memory();
+        Ok(Some(encoded))
+    }
+
+    /// Returns `entry` as the new segment holds it. An erased entry becomes a `delete`, so the log keeps every position.
+    fn filter_entry(&self, mut entry: LogEntry) -> Option<LogEntry> {
+        if (self.find_erasure)(&entry.key) >= Some(entry.position) {
+            (entry.operation, entry.value) = (Operation::Delete, Default::default());
+        }
+        self.positions.contains(&entry.position).then_some(entry)
+    }
+
+    /// Yields the new segment's entries in order of key and position. Only opaque external values are left empty.
+    fn scan_entries(&self, is_last_scan: bool) -> Rows<'_, LogEntry> {
+        let runs = self.inputs.iter().flat_map(|segment| {
+            // The indexer may read the inputs again.
+            let is_last_use =
+                is_last_scan && self.view.indexes.is_empty() && segment.positions.end() <= self.positions.end();
+            segment.list_runs().map(move |blocks| scan_blocks(self.files, blocks, is_last_use))
+        });
+        let tail = Some(&self.view.tail).filter(|tail| tail.overlaps_positions(self.positions));
+        let entries = merge_rows(runs.chain(tail.map(|tail| tail.scan_in_key_order())), is_entry_before);
+        Box::new(entries.filter_map_ok(|entry| self.filter_entry(entry)).fuse().map(|entry| {
+            let entry = entry?;
+            match self.find_missing_value(&entry).filter(|value| !value.is_opaque()) {
+                Some(external) => Ok(LogEntry { value: external.read_value()?, ..entry }),
+                None => Ok(entry),
+            }
+        }))
+    }
+
+    fn find_missing_value(&self, entry: &LogEntry) -> Option<&'a ExternalValue> {
+        may_have_external_value(entry).then(|| self.input_values.get(&entry.position).copied()).flatten()
+    }
+
+    fn build_block(
+        &self,
+        BlockContent { mut entries, snapshots }: BlockContent,
+        segment_raw_bytes: u64,
+        dictionary: &Dictionary,
+        sink: StripeSink<'_>,
+    ) -> Result<(Block, Vec<ExternalValue>)> {
+        let values = self.extract_external_values(&mut entries, sink)?;
+        let metadata = BlockMetadata {
+            value_bytes: entries.iter().map(|entry| entry.value.len() as u64).sum(),
+            segment_raw_bytes,
+            value_references: values.iter().map(|value| value.reference).collect(),
+            snapshots,
+            lost_entry_count: self.view.count_lost_entries(),
+        };
+        let encode = || encode_block_stripe(&self.files.data_key, dictionary, &entries, &metadata);
+        let (id, stripe) = self.limiter.run_encoder(&entries, encode)?;
+        let name = FileName { kind: FileKind::Block, id };
+        let block = Block::create(self.files, name, &entries, &metadata, stripe.len() as u64)?;
+        sink(id, stripe)?;
+        Ok((block, values))
+    }
+
+    /// Empties the values of `entries` that belong in stripes of their own, and returns them.
+    fn extract_external_values(&self, entries: &mut [LogEntry], sink: StripeSink<'_>) -> Result<Vec<ExternalValue>> {
+        let (selected_positions, mut values) = (select_external_values(entries), Vec::new());
+        for entry in entries {
+            if selected_positions.contains(&entry.position) || self.find_missing_value(entry).is_some() {
+                let create_value = || ExternalValue::create(self.files, entry, sink);
+                values.push(match self.input_values.get(&entry.position) {
+                    Some(&existing) => existing.clone(),
+                    None => self.limiter.run_encoder(std::slice::from_ref(entry), create_value)?,
+                });
+                entry.value = Default::default();
+            }
+        }
+        Ok(values)
+    }
 }
 
-/// Returns the encoded dictionary of the entries of `blocks` at `positions`, unless they are too few to gain from one.
-fn train_dictionary(blocks: &[&Block], positions: &PositionRange, priority: Priority) -> Result<Option<Vec<u8>>> {
-    let raw_bytes = blocks.iter().map(|block| block.estimate_raw_bytes(positions)).sum();
-    if raw_bytes < MIN_DICTIONARY_RAW_BYTES {
-        return Ok(None);
-    }
-    release_free_memory();
-    let (builder, limiter) = (DictionaryBuilder::new(raw_bytes), EncoderLimiter::default());
-    let builder = if cfg!(test) { builder.with_sections(true) } else { builder };
-    map_in_parallel(blocks.iter().map(Ok), priority, |block| {
-        let entries: Vec<_> = block.scan_all().filter_ok(|entry| positions.contains(&entry.position)).try_collect()?;
-        limiter.run_encoder(&entries, || builder.add_entries(&entries));
-        Ok(())
-    })?;
-    let encoded = builder.finish();
-    release_free_memory();
-    Ok(Some(encoded))
+fn list_stripes(segment: &Segment) -> impl Iterator<Item = BuiltStripe> {
+    let parts = segment.dictionary_parts.iter().map(|part| (part.file.name.id, part.summary.stripe_size, false));
+    let blocks = segment.list_blocks().map(|block| (block.file.name.id, block.summary.stripe_size, false));
+    let references = segment.list_external_values().filter(|value| !value.is_lost()).map(|value| value.reference);
+    let values = references.map(|value| (value.stripe_hash, value.stripe_size, value.is_attachment));
+    let describe_stripe = |(hash, size, is_attachment)| BuiltStripe { hash, size, is_reused: false, is_attachment };
+    parts.chain(blocks).chain(values).map(describe_stripe)
 }
 
 /// With `is_last_use`, deletes each staged block once it is read, so that a bulk load never holds its data twice.
-fn scan_shared_blocks<'a>(files: &'a FileSet, segment: &'a Segment, is_last_use: bool) -> Rows<'a, LogEntry> {
-    Box::new(segment.list_blocks().filter(|block| !block.summary.is_standalone).flat_map(move |block| {
+fn scan_blocks<'a>(files: &'a FileSet, blocks: &'a [Block], is_last_use: bool) -> Rows<'a, LogEntry> {
+    Box::new(blocks.iter().flat_map(move |block| {
         let consumed = Some(block.file.name).filter(|name| is_last_use && name.kind == FileKind::Staged);
         let removal_errors = consumed.into_iter().filter_map(|name| files.remove_file(name).err());
         block.scan_all().chain(removal_errors.map(|error| Err(error.into())))
@@ -147,35 +270,39 @@ impl EncoderLimiter {
     }
 }
 
-/// Groups sorted entries into blocks.
-struct BlockSplitter<'a> {
-    entries: std::iter::Fuse<Rows<'a, LogEntry>>,
-    open_block: Vec<LogEntry>,
-    open_block_size: usize,
+#[derive(Default)]
+struct BlockContent {
+    entries: Vec<LogEntry>,
+    snapshots: Vec<Snapshot>,
 }
 
-impl<'a> BlockSplitter<'a> {
-    fn new(entries: Rows<'a, LogEntry>) -> Self {
-        Self { entries: entries.fuse(), open_block: Vec::new(), open_block_size: 0 }
+/// Groups sorted entries into blocks.
+struct BlockSplitter<'a> {
+    entries: Peekable<Rows<'a, LogEntry>>,
+    snapshot_collector: Option<SnapshotCollector<'a>>,
+}
+
+impl BlockSplitter<'_> {
+    fn read_block(&mut self) -> Result<Option<BlockContent>> {
+        let (mut content, mut raw_size) = (BlockContent::default(), 0);
+        while raw_size < TARGET_BLOCK_RAW_SIZE
+            && let Some(entry) = self.entries.next().transpose()?
+        {
+            if let Some(collector) = &mut self.snapshot_collector {
+                let is_final = !matches!(self.entries.peek(), Some(Ok(next)) if next.key == entry.key);
+                content.snapshots.extend(collector.add_entry(&entry, is_final)?);
+            }
+            raw_size += get_raw_size(&entry);
+            content.entries.push(entry);
+        }
+        Ok((!content.entries.is_empty()).then_some(content))
     }
 }
 
 impl Iterator for BlockSplitter<'_> {
-    type Item = Result<Vec<LogEntry>>;
+    type Item = Result<BlockContent>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        while self.open_block_size < TARGET_BLOCK_RAW_SIZE {
-            match self.entries.next() {
-                None => break,
-                Some(Err(error)) => return Some(Err(error)),
-                Some(Ok(entry)) if is_standalone_entry(&entry) => return Some(Ok(vec![entry])),
-                Some(Ok(entry)) => {
-                    self.open_block_size += get_raw_size(&entry);
-                    self.open_block.push(entry);
-                }
-            }
-        }
-        self.open_block_size = 0;
-        (!self.open_block.is_empty()).then(|| Ok(std::mem::take(&mut self.open_block)))
+        self.read_block().transpose()
     }
 }

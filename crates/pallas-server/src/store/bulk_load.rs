@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::error::Result;
-use super::files::FileKind;
+use super::file_name::FileKind;
 use super::staging::Staging;
 use super::{PositionRange, RecordStore, get_next_position};
 

@@ -8,31 +8,26 @@ use pallas_codec::block::Dictionary;
 use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::builder::StripeSink;
 use super::error::Result;
-use super::files::{FileKind, FileName, FileSet};
+use super::file_name::{FileKind, FileName};
+use super::files::FileSet;
 use super::page::PageLocation;
-use super::page_file::{PageFile, PageFileWriter};
-use super::stripe::{StripePayload, encrypt_payload};
+use super::page_file::PageFile;
+use super::page_writer::PageFileWriter;
+use super::stripe::{PartHeader, StripePayload, StripeSink, encrypt_payload};
 
 /// About the size of a block's stripe, so that both are placed equally wide.
 const MAX_PART_BYTES: usize = if cfg!(test) { 256 } else { 1 << 20 };
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) struct PartHeader {
-    pub dictionary_hash: Hash,
-    part_index: usize,
-    part_count: usize,
-}
-
 /// The root page of a part's file.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct PartSummary {
     header: PartHeader,
     content: PageLocation,
     pub stripe_size: u64,
 }
 
+#[derive(Clone)]
 pub(super) struct DictionaryPart {
     pub file: Arc<PageFile>,
     pub summary: PartSummary,

@@ -2,10 +2,11 @@
 
 use pallas_codec::cipher::DecryptionError;
 use pallas_codec::entry::WritePosition;
+use pallas_codec::hash::Hash;
 use pallas_codec::versioned::DecodeError;
 use pallas_wire::record::OperationConflict;
 
-use super::files::FileName;
+use super::file_name::FileName;
 
 pub(super) type Result<T, E = StoreError> = std::result::Result<T, E>;
 
@@ -16,6 +17,9 @@ pub enum StoreError {
     /// The store has deleted the file. For a block file, the caller must ingest its stripe again.
     #[error("record store file {file} is missing or damaged")]
     Damaged { file: FileName },
+    /// The read can succeed once the stripe with `hash` is ingested.
+    #[error("the stripe {hash} of an attachment is not restored yet")]
+    StripePending { hash: Hash },
     #[error("a stripe cannot be read: {0}")]
     Decryption(#[from] DecryptionError),
     #[error("a stripe cannot be read: {0}")]
@@ -30,7 +34,7 @@ pub enum StoreError {
     UnexpectedPosition { expected: WritePosition, actual: WritePosition },
     #[error("the entry at position {} is logged as effective, but {source}", .position.0)]
     InconsistentLog { position: WritePosition, source: OperationConflict },
-    #[error("a merge needs {required_bytes} bytes of free disk space, but {free_bytes} are free")]
+    #[error("rewriting blocks needs {required_bytes} bytes of free disk space, but {free_bytes} are free")]
     NoSpaceToMerge { required_bytes: u64, free_bytes: u64 },
     #[error("live writes and a bulk load cannot be unsealed at the same time")]
     BulkLoadOverlap,

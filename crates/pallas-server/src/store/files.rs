@@ -12,55 +12,9 @@ use pallas_net::files::remove_file_if_present;
 use parking_lot::Mutex;
 
 use super::error::StoreError;
+use super::file_name::{FileKind, FileName};
 use super::page::PageCodec;
 use super::page_file::{PageCaches, PageFile};
-
-const TEMPORARY_DIRECTORY: &str = "temporary";
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum FileKind {
-    /// The entries of one stripe. The file's id is the stripe's hash.
-    Block,
-    /// One part of a segment's dictionary. The file's id is the stripe's hash.
-    Dictionary,
-    /// One sorted run of a secondary index.
-    Index,
-    /// Entries of a bulk load that no segment holds yet, or a block that waits for its dictionary.
-    Staged,
-}
-
-impl FileKind {
-    /// The kinds that are the local form of a stripe.
-    pub(super) const STRIPE_KINDS: [Self; 2] = [Self::Block, Self::Dictionary];
-
-    fn get_directory_name(self) -> &'static str {
-        match self {
-            Self::Block => "blocks",
-            Self::Dictionary => "dictionaries",
-            Self::Index => "indexes",
-            Self::Staged => TEMPORARY_DIRECTORY,
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct FileName {
-    pub kind: FileKind,
-    pub id: Hash,
-}
-
-impl FileName {
-    pub(super) fn create_temporary() -> Self {
-        Self { kind: FileKind::Staged, id: Hash(rand::random()) }
-    }
-}
-
-/// The path within the store's directory.
-impl std::fmt::Display for FileName {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{}/{}", self.kind.get_directory_name(), self.id)
-    }
-}
 
 pub(super) struct FileSet {
     directory: PathBuf,
@@ -73,7 +27,7 @@ pub(super) struct FileSet {
 impl FileSet {
     /// Creates the directories, and deletes what an earlier process left unfinished.
     pub fn open(directory: &Path, data_key: &DataKey) -> io::Result<Self> {
-        for kind in [FileKind::Block, FileKind::Dictionary, FileKind::Index, FileKind::Staged] {
+        for kind in FileKind::STRIPE_KINDS.into_iter().chain([FileKind::Index, FileKind::Staged]) {
             std::fs::create_dir_all(directory.join(kind.get_directory_name()))?;
         }
         let (directory, data_key) = (directory.to_owned(), data_key.clone());
@@ -87,7 +41,7 @@ impl FileSet {
         let path = self.get_path(name);
         let mut handles = self.handles.lock();
         handles.get(&path).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let codec = PageCodec::new(&self.data_key, name.id);
+            let codec = PageCodec::new(&self.data_key, name);
             let handle = Arc::new(PageFile::new(name, path.clone(), codec, self.caches.clone()));
             handles.insert(path, Arc::downgrade(&handle));
             handle
@@ -122,11 +76,8 @@ impl FileSet {
         remove_file_if_present(&self.get_path(name))
     }
 
-    /// Fails unless the disk has room for a copy of the files `names` and its stripes.
-    pub fn check_space_for_copy(&self, names: impl Iterator<Item = FileName>) -> Result<(), StoreError> {
-        let sizes = names.filter_map(|name| Some(self.get_path(name).metadata().ok()?.len()));
-        // Incompressible entries take their size again as stripes.
-        let required_bytes = sizes.sum::<u64>() * 2;
+    /// Fails unless the disk has `required_bytes` free.
+    pub fn check_free_space(&self, required_bytes: u64) -> Result<(), StoreError> {
         let statistics = rustix::fs::statvfs(&self.directory).map_err(io::Error::from)?;
         match statistics.f_bavail.saturating_mul(statistics.f_frsize) {
             free_bytes if free_bytes < required_bytes => Err(StoreError::NoSpaceToMerge { required_bytes, free_bytes }),

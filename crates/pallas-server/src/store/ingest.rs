@@ -1,27 +1,54 @@
 //! Turns stripes into local files, in whatever order they arrive.
 //!
 //! A block that arrives before its dictionary is *deferred*: it waits in a temporary file, and the call that completes
-//! the dictionary decodes it. No call waits for another stripe, so any number of threads makes progress.
+//! the dictionary ingests it. No call waits for another stripe, so any number of threads makes progress.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
-use pallas_codec::block::{Dictionary, read_dictionary_hash};
+use pallas_codec::block::{Dictionary, read_dictionary_hash, split_sections};
 use pallas_codec::hash::Hash;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
-use super::block::BlockWriter;
+use super::block::{Block, BlockWriter};
 use super::dictionary::{DictionaryPart, read_dictionary};
 use super::error::Result;
-use super::files::{FileKind, FileName, FileSet};
-use super::page_file::{PageFile, PageFileWriter};
-use super::stripe::{StripePayload, decrypt_payload};
-use super::workers::{Priority, map_in_parallel};
+use super::external_value::ingest_value;
+use super::file_name::{FileKind, FileName};
+use super::files::FileSet;
+use super::page_file::PageFile;
+use super::page_writer::PageFileWriter;
+use super::stripe::{BlockMetadata, StripePayload, decrypt_payload};
+use super::workers::{Priority, count_cores, map_in_parallel};
+
+/// Smaller segments are always decoded. That takes seconds, and they hold the records that most writes and reads touch.
+const MIN_COMPACT_SEGMENT_BYTES: u64 = if cfg!(test) { 1 << 20 } else { 384 << 20 };
+
+/// One less than the archive's ingest threads, so that a backlog always makes blocks stay compact.
+const MAX_DECODING_THREAD_COUNT: usize = if cfg!(test) { 0 } else { 3 };
+
+/// The local form that a block with sections gets.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum BlockForm {
+    Compact,
+    Decoded,
+    /// Decoded if its segment is small, or if cores are idle.
+    Automatic,
+}
+
+/// The content of a block's stripe, and the file that it is to become.
+#[derive(Serialize, Deserialize)]
+struct EncodedBlock {
+    stripe_hash: Hash,
+    stripe_size: u64,
+    block: bytes::Bytes,
+    metadata: BlockMetadata,
+    form: BlockForm,
+}
 
 struct DeferredBlock {
     dictionary_hash: Hash,
-    stripe_size: usize,
     file: Arc<PageFile>,
 }
 
@@ -42,62 +69,110 @@ impl IngestState {
 }
 
 #[derive(Default)]
-pub(super) struct Ingester(Mutex<IngestState>);
+pub(super) struct Ingester {
+    state: Mutex<IngestState>,
+    new_blocks: Mutex<Vec<Hash>>,
+    /// Each call that writes a block holds a clone.
+    writer_counter: Arc<()>,
+}
 
 impl Ingester {
-    pub fn ingest_stripe(&self, files: &FileSet, stripe: &[u8]) -> Result<()> {
-        let (id, stripe_size) = (Hash::compute(stripe), stripe.len());
-        match decrypt_payload(&files.data_key, stripe)? {
-            StripePayload::Block(block) => self.ingest_block(files, id, &block, stripe_size),
+    pub fn ingest_stripe(&self, files: &FileSet, stripe: &[u8], form: BlockForm) -> Result<()> {
+        let (stripe_hash, stripe_size) = (Hash::compute(stripe), stripe.len() as u64);
+        let (block, metadata, form) = match decrypt_payload(&files.data_key, stripe)? {
+            StripePayload::Block { block, metadata } => (block, BlockMetadata::decode(&metadata)?, form),
+            StripePayload::BlockWithoutMetadata(block) => (block, BlockMetadata::default(), BlockForm::Decoded),
+            StripePayload::Value(block) => return ingest_value(files, stripe_hash, &block),
             StripePayload::DictionaryPart(header, content) => {
-                let _part = DictionaryPart::create(files, id, header, &content, stripe_size)?;
-                self.decode_deferred_blocks(files, header.dictionary_hash)
+                let _part = DictionaryPart::create(files, stripe_hash, header, &content, stripe.len())?;
+                return self.ingest_deferred_blocks(files, header.dictionary_hash);
             }
-        }
+        };
+        self.ingest_block(files, &EncodedBlock { stripe_hash, stripe_size, block, metadata, form })
     }
 
-    /// Frees the decoded dictionaries. Only a repair needs one again.
+    /// Opens the decoded form of the block in the stripe `id`, or else its compact form.
+    pub fn open_block(&self, files: &FileSet, id: Hash) -> Result<Block> {
+        let find_dictionary = |hash| self.state.lock().find_dictionary(files, hash);
+        let open_form = |kind| Block::open(files, FileName { kind, id }, find_dictionary);
+        open_form(FileKind::Block).or_else(|_| open_form(FileKind::CompactBlock))
+    }
+
+    /// Returns the hashes of the blocks that were ingested since the last call.
+    pub fn take_new_blocks(&self) -> Vec<Hash> {
+        std::mem::take(&mut self.new_blocks.lock())
+    }
+
+    /// Frees the decoded dictionaries that no open compact block uses.
     pub fn release_dictionaries(&self) {
-        self.0.lock().dictionaries.clear();
+        self.state.lock().dictionaries.retain(|_, dictionary| Arc::strong_count(dictionary) > 1);
     }
 
     pub fn is_deferred(&self, stripe_hash: Hash) -> bool {
-        self.0.lock().deferred_blocks.contains_key(&stripe_hash)
+        self.state.lock().deferred_blocks.contains_key(&stripe_hash)
     }
 
     pub fn retain_deferred_blocks(&self, retained: &HashSet<Hash>) {
-        self.0.lock().deferred_blocks.retain(|id, _| retained.contains(id));
+        self.state.lock().deferred_blocks.retain(|id, _| retained.contains(id));
     }
 
-    fn ingest_block(&self, files: &FileSet, id: Hash, block: &Bytes, stripe_size: usize) -> Result<()> {
-        let Some(dictionary_hash) = read_dictionary_hash(block)? else {
-            return decode_block(files, id, &Dictionary::default(), block, stripe_size);
+    fn ingest_block(&self, files: &FileSet, encoded: &EncodedBlock) -> Result<()> {
+        let Some(dictionary_hash) = read_dictionary_hash(&encoded.block)? else {
+            return self.write_block(files, encoded, None);
         };
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if let Some(dictionary) = state.find_dictionary(files, dictionary_hash)? {
             drop(state);
-            return decode_block(files, id, &dictionary, block, stripe_size);
+            return self.write_block(files, encoded, Some((dictionary_hash, &dictionary)));
         }
-        let file = PageFileWriter::new(files, FileName::create_temporary()).finish(block)?;
-        state.deferred_blocks.insert(id, DeferredBlock { dictionary_hash, stripe_size, file });
+        let file = PageFileWriter::new(files, FileName::create_temporary()).finish_with_content(encoded)?;
+        state.deferred_blocks.insert(encoded.stripe_hash, DeferredBlock { dictionary_hash, file });
         Ok(())
     }
 
-    fn decode_deferred_blocks(&self, files: &FileSet, dictionary_hash: Hash) -> Result<()> {
-        let mut state = self.0.lock();
+    fn ingest_deferred_blocks(&self, files: &FileSet, dictionary_hash: Hash) -> Result<()> {
+        let mut state = self.state.lock();
         let Some(dictionary) = state.find_dictionary(files, dictionary_hash)? else { return Ok(()) };
         let blocks: Vec<_> =
             state.deferred_blocks.extract_if(|_, block| block.dictionary_hash == dictionary_hash).collect();
         drop(state);
-        let decode_deferred = |(id, block): (Hash, DeferredBlock)| {
-            decode_block(files, id, &dictionary, &block.file.read_root::<Bytes>()?, block.stripe_size)
+        let write_deferred = |(_, block): (Hash, DeferredBlock)| {
+            self.write_block(files, &block.file.read_content()?, Some((dictionary_hash, &dictionary)))
         };
-        map_in_parallel(blocks.into_iter().map(Ok), Priority::Normal, decode_deferred).map(drop)
+        map_in_parallel(blocks.into_iter().map(Ok), Priority::Normal, write_deferred).map(drop)
+    }
+
+    fn write_block(
+        &self,
+        files: &FileSet,
+        encoded: &EncodedBlock,
+        dictionary: Option<(Hash, &Dictionary)>,
+    ) -> Result<()> {
+        let EncodedBlock { stripe_hash: id, stripe_size, ref block, ref metadata, form } = *encoded;
+        let writer = self.writer_counter.clone();
+        let prefers_compact = || {
+            metadata.segment_raw_bytes >= MIN_COMPACT_SEGMENT_BYTES && !has_idle_core(Arc::strong_count(&writer) - 1)
+        };
+        if (form == BlockForm::Compact || (form == BlockForm::Automatic && prefers_compact()))
+            && let Some((dictionary_hash, dictionary)) = dictionary
+            && let Some(sections) = split_sections(block)?
+        {
+            let mut writer = BlockWriter::new(files, FileName { kind: FileKind::CompactBlock, id });
+            sections.iter().try_for_each(|section| writer.push_section(dictionary, section))?;
+            writer.finish(metadata, stripe_size, Some(dictionary_hash))?;
+        } else {
+            let mut writer = BlockWriter::new(files, FileName { kind: FileKind::Block, id });
+            let empty_dictionary = Dictionary::default();
+            let dictionary = dictionary.map_or(&empty_dictionary, |(_, dictionary)| dictionary);
+            dictionary.visit_entries(block, &mut |entry| writer.push_entry(&entry))?;
+            writer.finish(metadata, stripe_size, None)?;
+        }
+        self.new_blocks.lock().push(id);
+        Ok(())
     }
 }
 
-fn decode_block(files: &FileSet, id: Hash, dictionary: &Dictionary, block: &[u8], stripe_size: usize) -> Result<()> {
-    let mut writer = BlockWriter::new(files, FileName { kind: FileKind::Block, id });
-    dictionary.visit_entries(block, &mut |entry| writer.push_entry(entry))?;
-    writer.finish(stripe_size).map(drop)
+/// Returns whether `writer_count` threads can decode and leave a core to the network.
+fn has_idle_core(writer_count: usize) -> bool {
+    writer_count < count_cores().min(MAX_DECODING_THREAD_COUNT + 1)
 }

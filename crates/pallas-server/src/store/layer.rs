@@ -7,6 +7,8 @@ use pallas_wire::write::Receipt;
 
 use super::PositionRange;
 use super::block::Feed;
+use super::checkpoints::Checkpoint;
+use super::error::Result;
 use super::rows::Rows;
 
 #[derive(Clone, Copy)]
@@ -31,10 +33,21 @@ pub(super) trait Layer: Sync {
     /// Yields the entries of `key` within `positions`, which is not empty.
     fn scan_versions<'a>(&'a self, key: &'a RecordKey, positions: PositionRange, order: Order) -> Rows<'a, LogEntry>;
 
+    /// Returns the newest stored state of a key up to a position, if the log has lost no entry since it was stored.
+    fn find_snapshot(
+        &self,
+        _key: &RecordKey,
+        _as_of: WritePosition,
+        _lost_entry_count: u64,
+    ) -> Result<Option<Checkpoint>> {
+        Ok(None)
+    }
+
     /// Yields each key from `start` on that has an entry, in `order`.
     fn scan_keys(&self, start: RecordKey, order: SortOrder) -> Rows<'_, RecordKey>;
 
-    /// Yields the entries of `feed` from position `start` on. It may omit those that `filter` does not match.
+    /// Yields the entries of `feed` from position `start` on. It may omit those that `filter` does not match, or
+    /// their values.
     fn scan_changes(&self, feed: Feed, filter: &ChangeFilter, start: WritePosition) -> Rows<'_, LogEntry>;
 
     /// Yields the position and outcome of each entry of the write `write_id`, in any order.

@@ -1,15 +1,22 @@
-//! The background thread that builds missing secondary indexes and runs long replays ahead of reads.
+//! The background thread that builds missing secondary indexes, and decodes compact blocks.
 
 use std::sync::Arc;
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use pallas_codec::hash::Hash;
 
 use super::error::Result;
-use super::files::FileKind;
-use super::index_run::SegmentIndexer;
+use super::file_name::{FileKind, FileName};
+use super::index_prefetch::IndexPrefetcher;
+use super::indexer::SegmentIndexer;
 use super::shared::SharedState;
 use super::view::View;
 use super::workers::Priority;
+
+/// Compact blocks are decoded this long after their installation, so that the outboxes drain first.
+const DECODING_DELAY: Duration = Duration::from_secs(if cfg!(test) { 3600 } else { 20 });
 
 /// Dropping this handle waits for the thread, so that a closed store no longer touches its directory.
 pub(super) struct Maintenance {
@@ -30,14 +37,8 @@ impl Drop for JoinOnDrop {
 impl Maintenance {
     pub fn start(shared: Arc<SharedState>) -> std::io::Result<Self> {
         let (sender, requests) = sync_channel(1);
-        let thread = std::thread::Builder::new().name("store-maintenance".to_owned()).spawn(move || {
-            Priority::Background.apply_to_current_thread();
-            for () in requests {
-                if let Err(error) = shared.run_with_repair(|| run_pass(&shared)) {
-                    tracing::warn!(%error, "record store maintenance failed; it runs again after the next seal");
-                }
-            }
-        })?;
+        let thread = std::thread::Builder::new().name("store-maintenance".to_owned());
+        let thread = thread.spawn(move || serve_requests(&shared, &requests))?;
         Ok(Self { requests: sender, _thread: JoinOnDrop(Some(thread)) })
     }
 
@@ -47,26 +48,86 @@ impl Maintenance {
     }
 }
 
-fn run_pass(shared: &SharedState) -> Result<()> {
-    let view = &*shared.get_view();
-    warm_checkpoints(view)?;
-    for segment in view.segments.iter() {
-        segment.indexes.lock().retain(|definition, _| view.list_definitions().any(|current| current == definition));
-        SegmentIndexer { files: &shared.files, view, segment, priority: Priority::Background }.prepare_indexes()?;
-    }
-    shared.notify_index_built();
-    Ok(shared.files.remove_unused_files(FileKind::Index)?)
-}
-
-fn warm_checkpoints(view: &View) -> Result<()> {
-    let mut warmed_segments = view.checkpoints.warmed_segments.lock();
-    for segment in view.segments.iter().filter(|segment| !warmed_segments.contains(&segment.id)) {
-        for block in segment.list_blocks() {
-            for key in block.read_long_replay_keys()? {
-                view.read_state_at(&key, view.tail.sealed_position)?;
+/// Decodes one compact block at a time between the requests, so that an index never waits for more than one.
+fn serve_requests(shared: &SharedState, requests: &Receiver<()>) {
+    Priority::Background.apply_to_current_thread();
+    let (mut prefetcher, mut compact_blocks, mut decoding_start) =
+        (IndexPrefetcher::default(), Vec::new(), Instant::now());
+    loop {
+        let is_idle = compact_blocks.is_empty();
+        let timeout = if is_idle { Duration::MAX } else { decoding_start.saturating_duration_since(Instant::now()) };
+        let result = match requests.recv_timeout(timeout) {
+            Ok(()) => {
+                if is_idle {
+                    (compact_blocks, decoding_start) = (list_compact_blocks(shared), Instant::now() + DECODING_DELAY);
+                }
+                shared.run_with_repair(|| run_pass(shared, &mut prefetcher))
             }
+            Err(RecvTimeoutError::Timeout) => decode_next_block(shared, &mut compact_blocks),
+            Err(RecvTimeoutError::Disconnected) => return,
+        };
+        if let Err(error) = result {
+            tracing::warn!(%error, "record store maintenance failed; it runs again after the next seal");
+            compact_blocks.clear();
         }
     }
-    *warmed_segments = view.segments.iter().map(|segment| segment.id).collect();
+}
+
+fn run_pass(shared: &SharedState, prefetcher: &mut IndexPrefetcher) -> Result<()> {
+    let files = &shared.files;
+    prefetcher.prefetch_candidates(files, &shared.ingester)?;
+    let view = &*shared.get_view();
+    for segment in view.segments.iter() {
+        segment.indexes.lock().retain(|definition, _| view.list_definitions().any(|current| current == definition));
+        SegmentIndexer { files, view, segment, priority: Priority::Background }.prepare_indexes(prefetcher)?;
+        segment.list_blocks().for_each(|block| prefetcher.remove_block(block));
+    }
+    shared.notify_index_built();
+    // Before the first installation, the runs of an earlier process may still be of use.
+    if !view.segments.is_empty() {
+        files.remove_unused_files(FileKind::Index)?;
+        remove_replaced_compact_blocks(shared)?;
+    }
+    Ok(files.remove_unused_files(FileKind::Staged)?)
+}
+
+pub(super) fn list_compact_blocks(shared: &SharedState) -> Vec<Hash> {
+    let view = shared.get_view();
+    let blocks = view.segments.iter().flat_map(|segment| segment.list_compact_blocks());
+    blocks.map(|block| block.file.name.id).collect()
+}
+
+/// Writes the decoded form of one of `compact_blocks`. After the last, the view switches to the decoded forms.
+pub(super) fn decode_next_block(shared: &SharedState, compact_blocks: &mut Vec<Hash>) -> Result<()> {
+    let (view, id) = (shared.get_view(), compact_blocks.pop());
+    let mut blocks = view.segments.iter().flat_map(|segment| segment.list_compact_blocks());
+    if let Some(block) = blocks.find(|block| Some(block.file.name.id) == id) {
+        // The decoded form is optional, and must not take the space of live writes.
+        shared.files.check_free_space(block.estimate_copy_size() * (compact_blocks.len() as u64 + 1))?;
+        shared.run_with_repair(|| block.write_decoded_form(&shared.files))?;
+    }
+    if compact_blocks.is_empty() { reopen_compact_segments(shared) } else { Ok(()) }
+}
+
+fn reopen_compact_segments(shared: &SharedState) -> Result<()> {
+    let _install = shared.install_lock.lock();
+    let mut segments = shared.get_view().segments.to_vec();
+    for segment in segments.iter_mut().filter(|segment| segment.list_compact_blocks().next().is_some()) {
+        let reopen = || segment.reopen_blocks(|id| shared.ingester.open_block(&shared.files, id));
+        *segment = Arc::new(shared.run_with_repair(reopen)?);
+    }
+    let writer = shared.writer_lock.lock();
+    let previous = shared.publish_view(View { segments: segments.into(), ..View::clone(&shared.get_view()) });
+    drop((writer, previous));
+    tracing::info!("the record store has decoded its compact blocks");
+    Ok(())
+}
+
+fn remove_replaced_compact_blocks(shared: &SharedState) -> Result<()> {
+    for id in shared.files.list_ids(FileKind::CompactBlock)? {
+        if shared.files.get_handle(FileName { kind: FileKind::Block, id }).has_valid_root() {
+            shared.files.remove_unused_file(FileName { kind: FileKind::CompactBlock, id })?;
+        }
+    }
     Ok(())
 }

@@ -10,19 +10,25 @@ mod checkpoints;
 mod checksum;
 mod dictionary;
 mod error;
+mod external_value;
+mod file_name;
 mod files;
-mod index;
+mod index_candidates;
+mod index_prefetch;
 mod index_run;
+mod indexer;
 mod ingest;
 mod layer;
 mod maintenance;
 mod page;
 mod page_file;
+mod page_writer;
 mod query;
 mod rows;
 mod sealing;
 mod segment;
 mod shared;
+mod snapshots;
 mod staging;
 mod stripe;
 mod table;
@@ -37,6 +43,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use pallas_codec::cipher::DataKey;
@@ -47,17 +54,18 @@ use pallas_wire::query::{Query, QueryAnswer};
 use pallas_wire::write::{AdmittedWrite, Receipt};
 use parking_lot::Mutex;
 
-pub use builder::{BuiltSegment, BuiltStripe, StripeSink};
+pub use builder::{BuiltSegment, BuiltStripe, ErasureFilter};
 pub use bulk_load::SegmentLayout;
 use error::Result;
 pub use error::StoreError;
+pub use file_name::{FileKind, FileName};
 use files::FileSet;
-pub use files::{FileKind, FileName};
 use maintenance::Maintenance;
 pub use pallas_server_core::archive::SegmentListing;
 use segment::Segment;
 use shared::SharedState;
 use staging::Staging;
+pub use stripe::StripeSink;
 use view::View;
 pub(crate) use workers::Priority;
 
@@ -73,10 +81,7 @@ fn get_next_position(position: WritePosition) -> WritePosition {
 /// All methods block, and any thread may call them. Reads take no lock, and only `apply` waits for `apply`.
 pub struct RecordStore {
     shared: Arc<SharedState>,
-    /// Held from reading the current view to publishing its successor.
-    writer_lock: Mutex<()>,
-    /// Held while the list of segments changes. It is taken before `writer_lock`.
-    install_lock: Mutex<()>,
+    allows_pending_attachments: AtomicBool,
     /// The newest segments that are built but not installed. This keeps their files and indexes.
     built_segments: Mutex<VecDeque<Arc<Segment>>>,
     staging: Mutex<Option<Staging>>,
@@ -90,8 +95,7 @@ impl RecordStore {
         Ok(Self {
             maintenance: Maintenance::start(shared.clone())?,
             shared,
-            writer_lock: Mutex::default(),
-            install_lock: Mutex::default(),
+            allows_pending_attachments: AtomicBool::new(false),
             built_segments: Mutex::default(),
             staging: Mutex::default(),
         })
@@ -116,7 +120,7 @@ impl RecordStore {
         if !writes.is_empty() && self.staging.lock().is_some() {
             return Err(StoreError::BulkLoadOverlap);
         }
-        let _writer = self.writer_lock.lock();
+        let _writer = self.shared.writer_lock.lock();
         let current = self.shared.get_view();
         let expected = get_next_position(current.get_position());
         if first_position != expected {
@@ -137,7 +141,7 @@ impl RecordStore {
     /// Forgets every entry after the sealed position, staged writes included. A new epoch starts with this.
     pub fn discard_tail(&self) -> Result<()> {
         self.discard_staged()?;
-        let _locks = (self.install_lock.lock(), self.writer_lock.lock());
+        let _locks = (self.shared.install_lock.lock(), self.shared.writer_lock.lock());
         let segments = &self.shared.get_view().segments;
         self.shared.publish_view(self.shared.run_with_repair(|| View::new(segments.clone(), Arc::default()))?);
         self.maintenance.request_pass();

@@ -1,28 +1,25 @@
 //! An immutable file of pages, with a header that locates its root page.
 
 use std::any::Any;
-use std::cell::Cell;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use pallas_codec::hash::Hash;
 use pallas_codec::versioned::Format;
 use pallas_wire::transport::MAX_MESSAGE_BYTES;
 use rustix::io::Errno;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::cache::SizedCache;
 use super::error::{Result, StoreError};
-use super::files::{FileName, FileSet};
+use super::file_name::FileName;
 use super::page::{PageCodec, PageLocation};
 
-const FORMAT: Format = Format::new("page file", 2);
+pub(super) const FORMAT: Format = Format::new("page file", 3);
 
 /// Holds the version byte and the root's location, padded with zeros.
-const HEADER_SIZE: usize = 24;
+pub(super) const HEADER_SIZE: usize = 24;
 
 /// A root holds two keys. Those of refused writes are bounded only by the size of a message.
 const MAX_ROOT_SIZE: u32 = 2 * MAX_MESSAGE_BYTES as u32;
@@ -33,7 +30,7 @@ const ROW_CACHE_BYTES: u64 = 192 << 20;
 /// An upper estimate of the memory of a decoded page per serialized byte. Pages of short rows come close to it.
 const MEMORY_PER_RAW_BYTE: u64 = 4;
 
-type PageCache = SizedCache<(Hash, PageLocation), Arc<dyn Any + Send + Sync>>;
+type PageCache = SizedCache<(FileName, PageLocation), Arc<dyn Any + Send + Sync>>;
 
 /// Where a page is kept after it is read.
 #[derive(Clone, Copy)]
@@ -65,7 +62,7 @@ impl PageCaches {
 pub(super) struct PageFile {
     pub name: FileName,
     path: PathBuf,
-    codec: PageCodec,
+    pub codec: PageCodec,
     caches: Arc<PageCaches>,
 }
 
@@ -88,21 +85,47 @@ impl PageFile {
         self.codec.decode_page(location, &mut stored).ok_or_else(|| self.report_damage())
     }
 
+    /// Reads a file that consists of one value, of any size.
+    pub fn read_content<T: DeserializeOwned>(&self) -> Result<T> {
+        self.read_page(self.read_root()?)
+    }
+
+    pub fn has_valid_root(&self) -> bool {
+        self.read_root::<()>().is_ok()
+    }
+
+    /// Returns 0 for a missing file.
+    pub fn read_size(&self) -> u64 {
+        self.path.metadata().map_or(0, |metadata| metadata.len())
+    }
+
     pub fn load_page<T: DeserializeOwned + Any + Send + Sync>(
         &self,
         location: PageLocation,
         caching: Caching,
     ) -> Result<Arc<T>> {
+        let memory_bytes = u64::from(location.raw_size) * MEMORY_PER_RAW_BYTE;
+        self.load_page_with(location, caching, || Ok((self.read_page(location)?, memory_bytes)))
+    }
+
+    /// Returns the cached page at `location`, or else calls `read_page` for the page and its size in memory.
+    pub fn load_page_with<T: Any + Send + Sync>(
+        &self,
+        location: PageLocation,
+        caching: Caching,
+        read_page: impl FnOnce() -> Result<(T, u64)>,
+    ) -> Result<Arc<T>> {
         let cache = match caching {
             Caching::Metadata => &self.caches.metadata,
             Caching::Rows => &self.caches.rows,
         };
-        let cache_key = (self.name.id, location);
+        let cache_key = (self.name, location);
         if let Some(page) = cache.get(&cache_key).and_then(|page| page.downcast().ok()) {
             return Ok(page);
         }
-        let page = Arc::new(self.read_page::<T>(location)?);
-        cache.insert(cache_key, page.clone(), u64::from(location.raw_size) * MEMORY_PER_RAW_BYTE);
+        let (page, memory_bytes) = read_page()?;
+        let page = Arc::new(page);
+        cache.insert(cache_key, page.clone(), memory_bytes);
         Ok(page)
     }
 
@@ -124,41 +147,4 @@ impl PageFile {
 fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidInput)
         || Errno::from_io_error(error) == Some(Errno::IO)
-}
-
-thread_local! {
-    /// The buffer of the thread's last file. A new one would cost a page fault for each 4 KiB.
-    static CONTENT_BUFFER: Cell<Vec<u8>> = Cell::default();
-}
-
-/// Assembles a page file in memory.
-pub(super) struct PageFileWriter<'a> {
-    files: &'a FileSet,
-    file: Arc<PageFile>,
-    content: Vec<u8>,
-    /// Reused for the serialized form of each page.
-    raw_page: Vec<u8>,
-}
-
-impl<'a> PageFileWriter<'a> {
-    pub fn new(files: &'a FileSet, name: FileName) -> Self {
-        let mut content = CONTENT_BUFFER.take();
-        content.clear();
-        content.resize(HEADER_SIZE, 0);
-        Self { files, file: files.get_handle(name), content, raw_page: Vec::new() }
-    }
-
-    pub fn append_page<T: Serialize + ?Sized>(&mut self, value: &T) -> PageLocation {
-        self.raw_page.clear();
-        postcard::to_io(value, &mut self.raw_page).expect("postcard supports every page type");
-        self.file.codec.append_page(&self.raw_page, &mut self.content)
-    }
-
-    pub fn finish<T: Serialize>(mut self, root: &T) -> Result<Arc<PageFile>> {
-        let header = FORMAT.encode(&self.append_page(root));
-        self.content[..header.len()].copy_from_slice(&header);
-        self.files.write_file(self.file.name, &self.content)?;
-        CONTENT_BUFFER.set(self.content);
-        Ok(self.file)
-    }
 }

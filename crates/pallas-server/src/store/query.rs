@@ -7,13 +7,12 @@ use pallas_wire::query::{ChangeFilter, SortOrder};
 use pallas_wire::record::{KeyState, LogReader};
 use pallas_wire::write::Receipt;
 
-use super::block::Feed;
+use super::block::{Feed, get_decoded_bytes};
 use super::error::{Result, StoreError};
 use super::get_next_position;
-use super::index::Index;
 use super::layer::Order;
 use super::rows::{self, merge_distinct_rows};
-use super::view::View;
+use super::view::{Index, View};
 
 type Rows<'a, T> = execution::Rows<'a, T, StoreError>;
 
@@ -54,6 +53,10 @@ impl QuerySource for View {
 
     fn scan_conflicts<'a>(&'a self, filter: &'a ChangeFilter, after: WritePosition) -> Rows<'a, LogEntry> {
         View::scan_changes(self, Feed::Conflicts, filter, after)
+    }
+
+    fn get_decoded_bytes(&self) -> u64 {
+        get_decoded_bytes()
     }
 
     fn find_index(&self, name: &str) -> Result<Option<IndexDefinition>> {

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
@@ -9,12 +10,14 @@ use pallas_codec::hash::Hash;
 use pallas_server_core::archive::SegmentListing;
 use parking_lot::Mutex;
 
-use super::block::Block;
-use super::builder::{BuiltSegment, StripeSink, build_segment};
+use super::builder::{BuiltSegment, ErasureFilter, SegmentBuilder};
 use super::dictionary::DictionaryPart;
 use super::error::Result;
-use super::files::{FileKind, FileName};
+use super::external_value::ExternalValue;
+use super::file_name::{FileKind, FileName};
+use super::ingest::BlockForm;
 use super::segment::{Segment, compute_segment_id};
+use super::stripe::StripeSink;
 use super::view::View;
 use super::{PositionRange, RecordStore, get_next_position};
 
@@ -25,6 +28,17 @@ impl RecordStore {
     /// Encodes the entries at `positions` as the stripes of one segment, whether they are sealed, saved or staged.
     /// Reads use the segment only after [`Self::install_segments`] lists it.
     pub fn build_segment(&self, positions: PositionRange, sink: StripeSink<'_>) -> Result<BuiltSegment> {
+        self.build_erasing_segment(positions, sink, &|_| None)
+    }
+
+    /// As [`Self::build_segment`], but each entry that `find_erasure` selects becomes a `delete` without a value. No stripe
+    /// or index of the new segment derives from an erased value.
+    pub fn build_erasing_segment(
+        &self,
+        positions: PositionRange,
+        sink: StripeSink<'_>,
+        find_erasure: ErasureFilter<'_>,
+    ) -> Result<BuiltSegment> {
         let mut view = self.shared.get_view();
         if *positions.end() > view.get_position()
             && let Some(staging) = &*self.staging.lock()
@@ -36,11 +50,12 @@ impl RecordStore {
             new_stripes.lock().push(hash);
             sink(hash, stripe)
         };
-        let result = self.shared.run_with_repair(|| build_segment(&self.shared.files, &view, &positions, &sink));
+        let builder = SegmentBuilder::new(&self.shared.files, &view, &positions, find_erasure);
+        let result = self.shared.run_with_repair(|| builder.build_segment(&sink));
         if result.is_err() {
             // The server needs free space to commit, and only a commit leads to `retain_stripes`.
-            for id in new_stripes.into_inner() {
-                self.shared.files.remove_unused_file(FileName { kind: FileKind::Block, id })?;
+            for (id, kind) in itertools::iproduct!(new_stripes.into_inner(), FileKind::STRIPE_KINDS) {
+                self.shared.files.remove_unused_file(FileName { kind, id })?;
             }
         }
         let (segment, description) = result?;
@@ -52,13 +67,23 @@ impl RecordStore {
 
     /// Returns whether the stripe with `hash` was ingested or built here, by this process or an earlier one.
     pub fn has_stripe(&self, hash: Hash) -> bool {
-        self.open_block(hash).is_ok() || DictionaryPart::open(&self.shared.files, hash).is_ok()
+        let has_file = |kind| self.shared.files.get_handle(FileName { kind, id: hash }).has_valid_root();
+        FileKind::STRIPE_KINDS.into_iter().any(has_file)
     }
 
-    /// Decodes a segment's stripe into its local form. Stripes may arrive in any order, on any number of threads.
+    /// Turns a segment's stripe into its local form. Stripes may arrive in any order, on any number of threads.
     /// Those that come first in [`BuiltSegment::stripes`] should arrive first, because the others wait for them on disk.
     pub fn ingest_stripe(&self, stripe: &[u8]) -> Result<()> {
-        self.shared.run_with_repair(|| self.shared.ingest_stripe(stripe))
+        self.shared
+            .run_with_repair(|| self.shared.ingester.ingest_stripe(&self.shared.files, stripe, BlockForm::Automatic))?;
+        self.maintenance.request_pass();
+        Ok(())
+    }
+
+    /// Lets segments be installed before their stripes with [`super::BuiltStripe::is_attachment`] are ingested. Until then,
+    /// a read that needs one fails with [`super::StoreError::StripePending`].
+    pub fn allow_pending_attachments(&self) {
+        self.allows_pending_attachments.store(true, Ordering::Relaxed);
     }
 
     /// Sets where the store finds a stripe again when its local form is damaged.
@@ -68,13 +93,13 @@ impl RecordStore {
 
     /// Makes `listings`, oldest first, the sealed log, and drops the entries of the tail that they cover.
     pub fn install_segments(&self, listings: &[SegmentListing]) -> Result<()> {
-        let _install = self.install_lock.lock();
+        let _install = self.shared.install_lock.lock();
         self.shared.run_with_repair(|| {
             let current = self.shared.get_view();
             let mut view = View::new(self.resolve_segments(listings, &current)?, current.checkpoints.clone())?;
             // Most of the remaining tail is copied while `apply` continues; only the rest is copied under its lock.
             view.catch_up_with(&current.tail)?;
-            let _writer = self.writer_lock.lock();
+            let _writer = self.shared.writer_lock.lock();
             view.catch_up_with(&self.shared.get_view().tail)?;
             self.built_segments.lock().retain(|built| view.segments.iter().all(|segment| segment.id != built.id));
             Ok(self.shared.publish_view(view))
@@ -103,24 +128,42 @@ impl RecordStore {
             let positions = get_next_position(previous_end)..=listing.last_position;
             previous_end = listing.last_position;
             let id = compute_segment_id(listing.stripes.iter().copied());
-            if let Some(segment) = known.iter().find(|segment| segment.id == id && segment.positions == positions) {
-                return Ok(segment.clone());
+            match known.iter().find(|segment| segment.id == id && segment.positions == positions) {
+                Some(segment) => Ok(segment.clone()),
+                None => self.open_segment(listing, positions).map(Arc::new),
             }
-            let (mut blocks, mut dictionary_parts) = (Vec::new(), Vec::new());
-            for &hash in &listing.stripes {
-                match DictionaryPart::open(&self.shared.files, hash) {
-                    Ok(part) => dictionary_parts.push(part),
-                    // The block's dictionary was lost.
-                    Err(_) if listing.has_gaps && self.shared.ingester.is_deferred(hash) => {}
-                    Err(_) => blocks.push(self.open_block(hash)?),
-                }
-            }
-            Segment::assemble(positions, listing.has_gaps, blocks, dictionary_parts).map(Arc::new)
         };
         listings.iter().map(resolve_segment).collect()
     }
 
-    fn open_block(&self, hash: Hash) -> Result<Block> {
-        Block::open(&self.shared.files, FileName { kind: FileKind::Block, id: hash })
+    fn open_segment(&self, listing: &SegmentListing, positions: PositionRange) -> Result<Segment> {
+        let (files, ingester) = (&self.shared.files, &self.shared.ingester);
+        // Only a block tells which stripes are its values, so any other failure counts once all blocks are open.
+        let (mut blocks, mut dictionary_parts, mut failures) = (Vec::new(), Vec::new(), Vec::new());
+        for &hash in &listing.stripes {
+            match DictionaryPart::open(files, hash) {
+                Ok(part) => dictionary_parts.push(part),
+                // The block's dictionary was lost.
+                Err(_) if listing.has_gaps && ingester.is_deferred(hash) => {}
+                Err(_) if files.get_handle(FileName { kind: FileKind::Value, id: hash }).has_valid_root() => {}
+                Err(_) => match ingester.open_block(files, hash) {
+                    Ok(block) => blocks.push(block),
+                    Err(error) => failures.push((hash, error)),
+                },
+            }
+        }
+        let (listed_hashes, mut values): (HashSet<_>, Vec<_>) = (listing.stripes.iter().collect(), Vec::new());
+        for block in &blocks {
+            for reference in block.read_value_references()? {
+                values.push(ExternalValue::open(files, reference, listed_hashes.contains(&reference.stripe_hash)));
+            }
+        }
+        let allows_pending = self.allows_pending_attachments.load(Ordering::Relaxed);
+        let attachments = values.iter().map(|value| value.reference).filter(|reference| reference.is_attachment);
+        let attachment_hashes: HashSet<_> = attachments.map(|reference| reference.stripe_hash).collect();
+        match failures.into_iter().find(|(hash, _)| !(allows_pending && attachment_hashes.contains(hash))) {
+            Some((_, error)) => Err(error),
+            None => Segment::assemble(positions, listing.has_gaps, blocks, dictionary_parts, values),
+        }
     }
 }

@@ -13,8 +13,11 @@ use parking_lot::Mutex;
 
 use super::PositionRange;
 use super::block::{Block, EntryKey, Feed};
+use super::checkpoints::{Checkpoint, STATE_FORMAT};
 use super::dictionary::DictionaryPart;
 use super::error::{Result, StoreError};
+use super::external_value::ExternalValue;
+use super::file_name::FileKind;
 use super::index_run::IndexRun;
 use super::layer::{Layer, Order};
 use super::rows::{Rows, flatten_rows, merge_distinct_rows, merge_rows, take_rows_while};
@@ -28,6 +31,9 @@ pub(super) struct Segment {
     /// The blocks with many entries and the standalone blocks. Their keys interleave, so each kind is a run of its own.
     runs: Vec<BlockRun>,
     pub dictionary_parts: Vec<DictionaryPart>,
+    external_values: BTreeMap<WritePosition, ExternalValue>,
+    /// The number of positions whose entry or external value is missing.
+    pub lost_entry_count: u64,
     last_sequences: BTreeMap<ProducerId, u64>,
     /// The secondary indexes that are ready.
     pub indexes: Mutex<HashMap<IndexDefinition, Arc<[IndexRun]>>>,
@@ -46,6 +52,7 @@ impl Segment {
         has_gaps: bool,
         mut blocks: Vec<Block>,
         dictionary_parts: Vec<DictionaryPart>,
+        external_values: Vec<ExternalValue>,
     ) -> Result<Self> {
         let mut last_sequences = BTreeMap::new();
         for block in &blocks {
@@ -55,12 +62,26 @@ impl Segment {
             }
         }
         let files = blocks.iter().map(|block| &block.file).chain(dictionary_parts.iter().map(|part| &part.file));
-        let id = compute_segment_id(files.map(|file| file.name.id));
+        let value_files = external_values.iter().filter(|value| !value.is_lost()).map(|value| &value.file);
+        let id = compute_segment_id(files.chain(value_files).map(|file| file.name.id));
+        let entry_count: u64 = blocks.iter().map(|block| block.summary.entry_count).sum();
+        let lost_entry_count = (positions.end().0 + 1).saturating_sub(positions.start().0 + entry_count)
+            + external_values.iter().filter(|value| value.is_lost()).count() as u64;
+        let external_values = external_values.into_iter().map(|value| (value.reference.position, value)).collect();
         blocks.sort_by(|left, right| left.summary.first_key.cmp(&right.summary.first_key));
         let (standalone, shared): (Vec<_>, Vec<_>) = blocks.into_iter().partition(|block| block.summary.is_standalone);
         let runs = [shared, standalone].into_iter().filter(|blocks| !blocks.is_empty()).map(BlockRun).collect();
-        let segment =
-            Self { id, positions, has_gaps, runs, dictionary_parts, last_sequences, indexes: Mutex::default() };
+        let segment = Self {
+            id,
+            positions,
+            has_gaps,
+            runs,
+            dictionary_parts,
+            external_values,
+            lost_entry_count,
+            last_sequences,
+            indexes: Mutex::default(),
+        };
         if segment.is_complete() {
             Ok(segment)
         } else {
@@ -71,7 +92,8 @@ impl Segment {
     fn is_complete(&self) -> bool {
         let (first, last) = (self.positions.start(), self.positions.end());
         let summaries = || self.list_blocks().map(|block| &block.summary);
-        (self.has_gaps || first.0 + summaries().map(|summary| summary.entry_count).sum::<u64>() == last.0 + 1)
+        let entry_count: u64 = summaries().map(|summary| summary.entry_count).sum();
+        (self.has_gaps || (first.0 + entry_count == last.0 + 1 && self.lost_entry_count == 0))
             && summaries().all(|summary| first <= summary.positions.start() && summary.positions.end() <= last)
             && self
                 .runs
@@ -81,6 +103,48 @@ impl Segment {
 
     pub fn list_blocks(&self) -> impl Iterator<Item = &Block> {
         self.runs.iter().flat_map(|run| &run.0)
+    }
+
+    pub fn list_compact_blocks(&self) -> impl Iterator<Item = &Block> {
+        self.list_blocks().filter(|block| block.file.name.kind == FileKind::CompactBlock)
+    }
+
+    /// Yields lists of blocks in key order.
+    pub fn list_runs(&self) -> impl Iterator<Item = &[Block]> {
+        self.runs.iter().map(|run| &run.0[..])
+    }
+
+    pub fn list_external_values(&self) -> impl Iterator<Item = &ExternalValue> {
+        self.external_values.values()
+    }
+
+    /// Returns this segment with the blocks that `open_block` returns for the hashes of their stripes.
+    pub fn reopen_blocks(&self, open_block: impl Fn(Hash) -> Result<Block>) -> Result<Self> {
+        let blocks = self.list_blocks().map(|block| open_block(block.file.name.id)).try_collect()?;
+        let (parts, values) = (self.dictionary_parts.clone(), self.list_external_values().cloned().collect());
+        let segment = Self::assemble(self.positions.clone(), self.has_gaps, blocks, parts, values)?;
+        Ok(Self { indexes: Mutex::new(self.indexes.lock().clone()), ..segment })
+    }
+
+    /// Yields all entries of `block` with their values. It bypasses the caches.
+    pub fn scan_block<'a>(&'a self, block: &'a Block) -> Rows<'a, LogEntry> {
+        self.load_external_values(block.scan_all())
+    }
+
+    /// Completes `entries` of this segment's blocks, and omits those whose value is lost.
+    fn load_external_values<'a>(&'a self, entries: Rows<'a, LogEntry>) -> Rows<'a, LogEntry> {
+        if self.external_values.is_empty() {
+            return entries;
+        }
+        Box::new(entries.filter_map(|entry| entry.and_then(|entry| self.load_external_value(entry)).transpose()))
+    }
+
+    fn load_external_value(&self, entry: LogEntry) -> Result<Option<LogEntry>> {
+        Ok(match self.external_values.get(&entry.position) {
+            None => Some(entry),
+            Some(external) if external.is_lost() => None,
+            Some(external) => Some(LogEntry { value: external.read_value()?, ..entry }),
+        })
     }
 
     /// Returns the blocks whose key range may hold a key that `filter` matches.
@@ -107,10 +171,28 @@ impl Layer for Segment {
 
     fn scan_versions<'a>(&'a self, key: &'a RecordKey, positions: PositionRange, order: Order) -> Rows<'a, LogEntry> {
         let sources = self.runs.iter().map(|run| run.scan_versions(key, positions.clone(), order));
-        match order {
+        self.load_external_values(match order {
             Order::OldestFirst => merge_rows(sources, |left, right| left.position < right.position),
             Order::NewestFirst => merge_rows(sources, |left, right| left.position > right.position),
+        })
+    }
+
+    fn find_snapshot(
+        &self,
+        key: &RecordKey,
+        as_of: WritePosition,
+        lost_entry_count: u64,
+    ) -> Result<Option<Checkpoint>> {
+        for block in self.runs.iter().flat_map(|run| run.select_blocks(key, &(WritePosition(0)..=as_of)).iter().rev()) {
+            if let Some(snapshot) = block.find_snapshot(key, as_of, lost_entry_count)? {
+                let position = if snapshot.is_final { as_of.min(*self.positions.end()) } else { snapshot.position };
+                return Ok(STATE_FORMAT
+                    .decode(&snapshot.encoded_state)
+                    .ok()
+                    .map(|state| Checkpoint { position, state }));
+            }
         }
+        Ok(None)
     }
 
     fn scan_keys(&self, start: RecordKey, order: SortOrder) -> Rows<'_, RecordKey> {
@@ -123,11 +205,18 @@ impl Layer for Segment {
             Box::new(block.scan_pointers(feed, start).map_ok(move |pointer| (pointer, block)))
         });
         let pointers = merge_rows(sources, |(left, _), (right, _)| left.position < right.position);
-        Box::new(pointers.map(|row| row.and_then(|(pointer, block)| block.read_entry(pointer))))
+        let filter = filter.clone();
+        let read_entry = move |(pointer, block): (_, &Block)| {
+            let entry = block.read_entry(pointer)?;
+            if filter.matches_key(&entry.key) { self.load_external_value(entry) } else { Ok(Some(entry)) }
+        };
+        Box::new(pointers.filter_map(move |row| row.and_then(&read_entry).transpose()))
     }
 
     fn scan_receipts(&self, write_id: WriteId) -> Rows<'_, Receipt> {
-        Box::new(self.list_blocks().flat_map(move |block| block.scan_receipts(write_id)))
+        let is_lost = |position| self.external_values.get(&position).is_some_and(ExternalValue::is_lost);
+        let receipts = self.list_blocks().flat_map(move |block| block.scan_receipts(write_id));
+        Box::new(receipts.filter_ok(move |receipt| !is_lost(receipt.position)))
     }
 
     fn get_last_sequence(&self, producer: ProducerId) -> Option<u64> {
@@ -143,13 +232,18 @@ impl Layer for Segment {
 struct BlockRun(Vec<Block>);
 
 impl BlockRun {
-    fn scan_versions<'a>(&'a self, key: &'a RecordKey, positions: PositionRange, order: Order) -> Rows<'a, LogEntry> {
+    /// Returns the blocks whose range may hold an entry of `key` within `positions`.
+    fn select_blocks(&self, key: &RecordKey, positions: &PositionRange) -> &[Block] {
         let (first, last) = positions.clone().into_inner();
         let compare =
             |(block_key, block_position): &EntryKey, position| (block_key, *block_position).cmp(&(key, position));
         let blocks = &self.0[self.0.partition_point(|block| compare(&block.summary.last_key, first).is_lt())..];
-        let blocks = &blocks[..blocks.partition_point(|block| compare(&block.summary.first_key, last).is_le())];
-        let entries = order.arrange(blocks.iter()).flat_map(move |block| {
+        &blocks[..blocks.partition_point(|block| compare(&block.summary.first_key, last).is_le())]
+    }
+
+    fn scan_versions<'a>(&'a self, key: &'a RecordKey, positions: PositionRange, order: Order) -> Rows<'a, LogEntry> {
+        let (first, last) = positions.clone().into_inner();
+        let entries = order.arrange(self.select_blocks(key, &positions).iter()).flat_map(move |block| {
             flatten_rows(block.may_contain_key(key).map(|may_contain| match order {
                 _ if !may_contain => Box::new(std::iter::empty()),
                 Order::OldestFirst => block.scan_forward((key.clone(), first)),

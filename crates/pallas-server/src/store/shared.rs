@@ -9,8 +9,9 @@ use parking_lot::{Condvar, Mutex, RwLock};
 
 use super::dictionary::DictionaryPart;
 use super::error::{Result, StoreError};
-use super::files::{FileKind, FileName, FileSet};
-use super::ingest::Ingester;
+use super::file_name::{FileKind, FileName};
+use super::files::FileSet;
+use super::ingest::{BlockForm, Ingester};
 use super::view::View;
 
 pub(super) type StripeSource = Box<dyn Fn(Hash) -> Option<Bytes> + Send + Sync>;
@@ -18,6 +19,10 @@ pub(super) type StripeSource = Box<dyn Fn(Hash) -> Option<Bytes> + Send + Sync>;
 pub(super) struct SharedState {
     pub files: FileSet,
     pub ingester: Ingester,
+    /// Held from reading the current view to publishing its successor.
+    pub writer_lock: Mutex<()>,
+    /// Held while the list of segments changes. It is taken before `writer_lock`.
+    pub install_lock: Mutex<()>,
     view: Mutex<Arc<View>>,
     /// Signals that the view has changed, or that one of its segments has a new index.
     view_changed: Condvar,
@@ -29,6 +34,8 @@ impl SharedState {
         Self {
             files,
             ingester: Ingester::default(),
+            writer_lock: Mutex::default(),
+            install_lock: Mutex::default(),
             view: Mutex::default(),
             view_changed: Condvar::new(),
             stripe_source: RwLock::default(),
@@ -58,10 +65,6 @@ impl SharedState {
         view.clone()
     }
 
-    pub fn ingest_stripe(&self, stripe: &[u8]) -> Result<()> {
-        self.ingester.ingest_stripe(&self.files, stripe)
-    }
-
     /// Runs `operation`, and again after each damaged file that could be repaired.
     pub fn run_with_repair<T>(&self, mut operation: impl FnMut() -> Result<T>) -> Result<T> {
         self.retry_after_repairs(&mut HashSet::new(), &mut operation)
@@ -89,7 +92,8 @@ impl SharedState {
         for part in owners.flat_map(|segment| &segment.dictionary_parts) {
             DictionaryPart::open(&self.files, part.file.name.id)?;
         }
-        self.ingest_stripe(stripe)
+        let form = if file.kind == FileKind::CompactBlock { BlockForm::Compact } else { BlockForm::Decoded };
+        self.ingester.ingest_stripe(&self.files, stripe, form)
     }
 
     /// Deletes `file`, and returns whether it is or will be recomputed.

@@ -15,7 +15,7 @@ use rayon::prelude::*;
 
 use super::block::Block;
 use super::error::{Result, StoreError};
-use super::files::{FileName, FileSet};
+use super::files::FileSet;
 use super::segment::Segment;
 use super::shared::SharedState;
 use super::view::View;
@@ -161,10 +161,10 @@ fn append_run(files: &FileSet, view: &View, writes: &mut [PositionedWrite]) -> R
     let blocks = records.par_chunks(records.len().div_ceil(BLOCKS_PER_RUN)).map(|records| {
         let mut entries = Vec::new();
         records.iter().try_for_each(|writes| evaluate_record(view, writes, &mut entries))?;
-        Block::create(files, FileName::create_temporary(), &entries, 0)
+        Block::create_staged(files, &entries)
     });
     let positions = get_next_position(view.get_position())..=WritePosition(view.get_position().0 + writes.len() as u64);
-    let run = Segment::assemble(positions, false, blocks.collect::<Result<_>>()?, Vec::new())?;
+    let run = Segment::assemble(positions, false, blocks.collect::<Result<_>>()?, Vec::new(), Vec::new())?;
     View::new(view.segments.iter().cloned().chain([Arc::new(run)]).collect(), view.checkpoints.clone())
 }
 
@@ -182,9 +182,9 @@ fn copy_run_from(files: &FileSet, run: &Segment, start: WritePosition) -> Result
     let mut blocks = Vec::new();
     for block in run.list_blocks().filter(|block| start <= *block.summary.positions.end()) {
         let entries: Vec<_> = block.scan_all().filter_ok(|entry| start <= entry.position).try_collect()?;
-        blocks.push(Block::create(files, FileName::create_temporary(), &entries, 0)?);
+        blocks.push(Block::create_staged(files, &entries)?);
     }
-    Segment::assemble(start..=*run.positions.end(), false, blocks, Vec::new())
+    Segment::assemble(start..=*run.positions.end(), false, blocks, Vec::new(), Vec::new())
 }
 
 fn get_key((_, admitted): &PositionedWrite) -> &RecordKey {

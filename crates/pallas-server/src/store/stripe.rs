@@ -1,40 +1,124 @@
-//! A stripe is one encrypted block, or one encrypted part of a segment's dictionary (rule I1).
+//! A stripe is one encrypted block, part of a dictionary, or external value (rule I1). Its format is permanent.
 
 use bytes::Bytes;
-use pallas_codec::block::{Dictionary, encode_rows};
+use pallas_codec::block::{Dictionary, MAX_BLOCK_RAW_SIZE, encode_rows};
 use pallas_codec::cipher::DataKey;
-use pallas_codec::entry::LogEntry;
+use pallas_codec::compression::{compress, decompress};
+use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_codec::versioned::Format;
+use pallas_codec::versioned::{Format, migrate};
 use serde::{Deserialize, Serialize};
 
-use super::dictionary::PartHeader;
 use super::error::{Result, StoreError};
 
-const FORMAT: Format = Format::new("segment stripe", 1);
+const FORMAT: Format = Format::new("segment stripe", 2);
 const CIPHER_DOMAIN: &str = "pallas segment stripe";
 
+/// Receives each new stripe with its hash, in any order and from any thread.
+pub type StripeSink<'a> = &'a (dyn Fn(Hash, Bytes) -> std::io::Result<()> + Sync);
+
+/// Version 1 has only the first two variants.
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) enum StripePayload {
-    Block(Bytes),
+    BlockWithoutMetadata(Bytes),
     DictionaryPart(PartHeader, Bytes),
+    Block {
+        block: Bytes,
+        /// The output of [`BlockMetadata::encode`].
+        metadata: Bytes,
+    },
+    /// A block of the one entry that a [`ValueReference`] names.
+    Value(Bytes),
 }
 
-/// Encodes `entries`, and checks that the result decodes to them (rule T5).
-pub(super) fn encode_stripe(
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct PartHeader {
+    pub dictionary_hash: Hash,
+    pub part_index: usize,
+    pub part_count: usize,
+}
+
+/// What a block's stripe holds beside the entries.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct BlockMetadata {
+    /// The total size of the values in the block, which the entries' headers do not show.
+    pub value_bytes: u64,
+    /// The approximate raw size of the block's segment.
+    pub segment_raw_bytes: u64,
+    pub value_references: Vec<ValueReference>,
+    /// In order of key and position.
+    pub snapshots: Vec<Snapshot>,
+    /// How many entries the log had lost to forced recoveries. `snapshots` are void once it has lost more.
+    pub lost_entry_count: u64,
+}
+
+/// Names the stripe with the value of the entry at `position`. In its block, that entry has an empty value.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct ValueReference {
+    pub position: WritePosition,
+    pub stripe_hash: Hash,
+    pub stripe_size: u64,
+    pub value_size: u64,
+    /// Whether the value is a chunk of an attachment.
+    pub is_attachment: bool,
+}
+
+/// The state of the record `key` after its entry at `position`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Snapshot {
+    pub key: RecordKey,
+    pub position: WritePosition,
+    /// Whether the segment has no later entry of `key`.
+    pub is_final: bool,
+    pub encoded_state: Bytes,
+}
+
+impl BlockMetadata {
+    fn encode(&self) -> Bytes {
+        compress(&postcard::to_stdvec(self).expect("postcard supports block metadata")).into()
+    }
+
+    pub fn decode(encoded: &[u8]) -> Result<Self> {
+        let serialized = decompress(encoded, MAX_BLOCK_RAW_SIZE).map_err(|error| FORMAT.report_corruption(error))?;
+        Ok(postcard::from_bytes(&serialized).map_err(|error| FORMAT.report_corruption(error))?)
+    }
+}
+
+pub(super) fn encode_block_stripe(
     data_key: &DataKey,
     dictionary: &Dictionary,
     entries: &[LogEntry],
+    metadata: &BlockMetadata,
 ) -> Result<(Hash, Bytes)> {
-    let encrypt_block = |block: Vec<u8>| {
-        encrypt_payload(data_key, &StripePayload::Block(block.into()), |actual| {
-            holds_entries(actual, dictionary, entries)
-        })
+    let encoded_metadata = metadata.encode();
+    if !BlockMetadata::decode(&encoded_metadata).is_ok_and(|actual| actual == *metadata) {
+        return Err(StoreError::VerificationFailed);
+    }
+    encode_stripe(data_key, dictionary, entries, |block| StripePayload::Block {
+        block,
+        metadata: encoded_metadata.clone(),
+    })
+}
+
+pub(super) fn encode_value_stripe(data_key: &DataKey, entry: &LogEntry) -> Result<(Hash, Bytes)> {
+    encode_stripe(data_key, &Dictionary::default(), std::slice::from_ref(entry), StripePayload::Value)
+}
+
+/// Encodes `entries`, and checks that the result decodes to them (rule T5).
+fn encode_stripe(
+    data_key: &DataKey,
+    dictionary: &Dictionary,
+    entries: &[LogEntry],
+    create_payload: impl Fn(Bytes) -> StripePayload,
+) -> Result<(Hash, Bytes)> {
+    let encrypt_block = |block: Bytes| {
+        let payload = create_payload(block.clone());
+        encrypt_payload(data_key, &payload, |actual| *actual == payload && holds_entries(&block, dictionary, entries))
     };
-    encrypt_block(dictionary.encode_block(entries)).or_else(|error| {
+    encrypt_block(dictionary.encode_block(entries).into()).or_else(|error| {
         // A defect of the columnar encoder must not stop sealing.
         tracing::error!(%error, "storing a block in the row layout instead");
-        encrypt_block(encode_rows(entries))
+        encrypt_block(encode_rows(entries).into())
     })
 }
 
@@ -52,15 +136,15 @@ pub(super) fn encrypt_payload(
 }
 
 pub(super) fn decrypt_payload(data_key: &DataKey, stripe: &[u8]) -> Result<StripePayload> {
-    Ok(FORMAT.decode(&data_key.decrypt(CIPHER_DOMAIN, stripe)?)?)
+    Ok(FORMAT.decode_migrating(&data_key.decrypt(CIPHER_DOMAIN, stripe)?, &[migrate::<StripePayload, _>])?)
 }
 
 fn verify_stripe(data_key: &DataKey, stripe: &[u8], is_expected: impl FnOnce(&StripePayload) -> bool) -> Result<()> {
     decrypt_payload(data_key, stripe).ok().filter(is_expected).map(drop).ok_or(StoreError::VerificationFailed)
 }
 
-fn holds_entries(payload: &StripePayload, dictionary: &Dictionary, expected: &[LogEntry]) -> bool {
-    matches!(payload, StripePayload::Block(block) if dictionary.decode_block(block).is_ok_and(|actual| actual == expected))
+fn holds_entries(block: &[u8], dictionary: &Dictionary, expected: &[LogEntry]) -> bool {
+    dictionary.decode_block(block).is_ok_and(|actual| actual == expected)
 }
 
 #[cfg(test)]
@@ -78,11 +162,16 @@ mod tests {
             bytes
         };
         let dictionary = Dictionary::default();
-        let is_expected = |payload: &StripePayload| holds_entries(payload, &dictionary, &fixture.log);
-        let damaged_block = StripePayload::Block(flip_bit(dictionary.encode_block(&fixture.log)).into());
+        let is_expected = |payload: &StripePayload| match payload {
+            StripePayload::Value(block) => holds_entries(block, &dictionary, &fixture.log),
+            _ => false,
+        };
+        let damaged_block = StripePayload::Value(flip_bit(dictionary.encode_block(&fixture.log)).into());
         assert!(matches!(encrypt_payload(&DATA_KEY, &damaged_block, is_expected), Err(StoreError::VerificationFailed)));
 
-        let damaged_stripe = flip_bit(encode_stripe(&DATA_KEY, &dictionary, &fixture.log).unwrap().1.into());
+        let (_, stripe) = encode_stripe(&DATA_KEY, &dictionary, &fixture.log, StripePayload::Value).unwrap();
+        assert!(verify_stripe(&DATA_KEY, &stripe, is_expected).is_ok());
+        let damaged_stripe = flip_bit(stripe.into());
         assert!(matches!(verify_stripe(&DATA_KEY, &damaged_stripe, is_expected), Err(StoreError::VerificationFailed)));
     }
 }

@@ -8,7 +8,7 @@ use pallas_wire::write::Receipt;
 use rpds::{HashTrieMapSync, RedBlackTreeMapSync};
 
 use super::block::{EntryKey, Feed, create_entry_receipt};
-use super::checkpoints::Checkpoint;
+use super::checkpoints::{Checkpoint, get_value_size};
 use super::layer::{Layer, Order};
 use super::rows::Rows;
 use super::table::Row;
@@ -58,7 +58,7 @@ impl Tail {
 
     /// Records the current state of `key`, or that it is unknown.
     pub fn set_state(&mut self, key: RecordKey, current: Option<Checkpoint>) {
-        match current.filter(|current| current.get_value_size() <= MAX_STATE_BYTES) {
+        match current.filter(fits_in_tail) {
             Some(current) => self.states.insert_mut(key, current),
             None => _ = self.states.remove_mut(&key),
         }
@@ -115,6 +115,10 @@ impl Layer for Tail {
     fn list_producers(&self) -> Vec<ProducerId> {
         self.last_sequences.keys().copied().collect()
     }
+}
+
+pub(super) fn fits_in_tail(checkpoint: &Checkpoint) -> bool {
+    get_value_size(&checkpoint.state) <= MAX_STATE_BYTES
 }
 
 fn clone_entries<'a>(entries: impl Iterator<Item = &'a Arc<LogEntry>> + Send + 'a) -> Rows<'a, LogEntry> {

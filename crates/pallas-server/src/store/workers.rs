@@ -24,6 +24,17 @@ impl Priority {
         builder.start_handler(move |_| self.apply_to_current_thread()).build().map_err(std::io::Error::other)
     }
 
+    /// The threads that `work` starts inherit this priority.
+    pub fn run_on_new_thread<T: Send>(self, work: impl FnOnce() -> T + Send) -> T {
+        let run_work = || {
+            self.apply_to_current_thread();
+            work()
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(run_work).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    }
+
     pub fn apply_to_current_thread(self) {
         // Only Linux keeps a niceness per thread.
         if self == Self::Background
@@ -35,6 +46,10 @@ impl Priority {
     }
 }
 
+pub(super) fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 /// Applies `work` to each of `jobs`, and returns the results in any order. It takes a job only when a worker is idle,
 /// and none after the first error.
 pub(super) fn map_in_parallel<Job, Output: Send>(
@@ -42,8 +57,7 @@ pub(super) fn map_in_parallel<Job, Output: Send>(
     priority: Priority,
     work: impl Fn(Job) -> Result<Output> + Sync,
 ) -> Result<Vec<Output>> {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let worker_count = core_count.min(MAX_WORKER_COUNT).min(jobs.size_hint().1.unwrap_or(usize::MAX));
+    let worker_count = count_cores().min(MAX_WORKER_COUNT).min(jobs.size_hint().1.unwrap_or(usize::MAX));
     let jobs = Mutex::new(Some(jobs.fuse()));
     let run_worker = || {
         priority.apply_to_current_thread();

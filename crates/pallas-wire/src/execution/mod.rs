@@ -35,6 +35,11 @@ pub trait QuerySource: LogReader {
     /// As [`Self::scan_changes`], for the entries whose outcome is not `applied`.
     fn scan_conflicts<'a>(&'a self, filter: &'a ChangeFilter, after: WritePosition) -> Rows<'a, LogEntry, Self::Error>;
 
+    /// Returns a running total of the compressed data that this thread's reads have decoded, in raw bytes.
+    fn get_decoded_bytes(&self) -> u64 {
+        0
+    }
+
     fn find_index(&self, name: &str) -> Result<Option<IndexDefinition>, Self::Error> {
         let record = read_current(self, &create_key(INDEX_COLLECTION, name))?;
         Ok(record.and_then(|record| IndexDefinition::parse(&record.value).ok()))
@@ -69,18 +74,18 @@ pub fn execute_query<S: QuerySource + ?Sized>(
             }
             let keys = scan_prefix(source, collection, prefix, after.as_deref(), order);
             let read_row = |key: RecordKey| read_record(source, &key, as_of).map(|record| (key.id, record));
-            QueryResult::Records(collect_page(keys, limit, read_row)?)
+            QueryResult::Records(collect_page(source, keys, limit, read_row)?)
         }
         Query::History { ref key, after, limit } => {
             let entries = source.scan_history(key, after);
-            QueryResult::Entries(collect_page(entries, limit, |entry| Ok((entry.position, Some(entry))))?)
+            QueryResult::Entries(collect_page(source, entries, limit, |entry| Ok((entry.position, Some(entry))))?)
         }
         Query::Changes { ref filter, after, limit } => {
             let read_row = |entry: LogEntry| Ok((entry.position, is_visible(filter, &entry.key).then_some(entry)));
-            QueryResult::Entries(collect_page(source.scan_changes(filter, after), limit, read_row)?)
+            QueryResult::Entries(collect_page(source, source.scan_changes(filter, after), limit, read_row)?)
         }
         Query::Conflicts { ref filter, after, limit } => {
-            QueryResult::Conflicts(collect_page(source.scan_conflicts(filter, after), limit, |entry| {
+            QueryResult::Conflicts(collect_page(source, source.scan_conflicts(filter, after), limit, |entry| {
                 Ok((entry.position, if is_visible(filter, &entry.key) { read_conflict(source, entry)? } else { None }))
             })?)
         }
@@ -102,7 +107,7 @@ pub fn execute_query<S: QuerySource + ?Sized>(
         Query::Collections { ref after, limit } => {
             let names = scan_collections(source, after.as_deref().unwrap_or_default());
             let readable = names.filter(|name| name.as_ref().map_or(true, |name| access.can_read(name)));
-            QueryResult::Collections(collect_page(readable, limit, |name| Ok((name.clone(), Some(name))))?)
+            QueryResult::Collections(collect_page(source, readable, limit, |name| Ok((name.clone(), Some(name))))?)
         }
     }))
 }
@@ -200,7 +205,7 @@ fn list_matches<S: QuerySource + ?Sized>(
     }
     // A record has a row for each of its terms, but is read only for the first and for the one that lists it.
     let mut listed_terms = HashMap::new();
-    let page = collect_page(scans.into_iter().flatten(), limit, |row| {
+    let page = collect_page(source, scans.into_iter().flatten(), limit, |row| {
         if listed_terms.get(&row.id).is_some_and(|term: &Option<_>| term.as_ref() != Some(&row.term)) {
             return Ok((row, None));
         }
@@ -224,7 +229,7 @@ fn list_updates<S: QuerySource + ?Sized>(
     let filter = ChangeFilter { collection: Some(collection.to_owned()), id_prefix: id_prefix.to_owned() };
     // Whether each record so far is in the page.
     let mut reported_ids = HashMap::new();
-    let page = collect_page(source.scan_changes(&filter, after), limit, |entry| {
+    let page = collect_page(source, source.scan_changes(&filter, after), limit, |entry| {
         let was_reported = reported_ids.get(&entry.key.id).copied();
         if !filter.matches_key(&entry.key) || !entry.outcome.is_effective() || was_reported == Some(true) {
             return Ok((entry.position, None));

@@ -2,10 +2,14 @@
 
 use pallas_codec::entry::LogEntry;
 
+use super::QuerySource;
 use crate::query::{Conflict, MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page, Record, RecordUpdate};
 
 /// How many rows one query may examine without adding them to its page.
 const MAX_SKIPPED_ROWS: usize = 10_000;
+
+/// The limit of one query on [`QuerySource::get_decoded_bytes`]. Decoding this size takes about a second.
+const MAX_DECODED_BYTES: u64 = 256 << 20;
 
 pub(super) trait PageItem {
     fn get_size(&self) -> usize;
@@ -48,6 +52,7 @@ impl PageItem for String {
 ///
 /// A full page is followed by a look-ahead for one more item, so that the last page has no `next`.
 pub(super) fn collect_page<Row, Item: PageItem, Cursor, E>(
+    source: &(impl QuerySource + ?Sized),
     rows: impl Iterator<Item = Result<Row, E>>,
     limit: u32,
     mut resolve_row: impl FnMut(Row) -> Result<(Cursor, Option<Item>), E>,
@@ -55,8 +60,11 @@ pub(super) fn collect_page<Row, Item: PageItem, Cursor, E>(
     let limit = limit.clamp(1, MAX_PAGE_ITEMS) as usize;
     let mut page = Page { items: Vec::new(), next: None };
     let (mut page_bytes, mut skipped_count) = (0, 0);
+    let decoded_bytes_limit = source.get_decoded_bytes() + MAX_DECODED_BYTES;
     for row in rows {
-        if skipped_count == MAX_SKIPPED_ROWS {
+        if skipped_count == MAX_SKIPPED_ROWS
+            || (page.next.is_some() && source.get_decoded_bytes() > decoded_bytes_limit)
+        {
             return Ok(page);
         }
         let (cursor, item) = resolve_row(row?)?;

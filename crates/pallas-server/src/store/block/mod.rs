@@ -1,5 +1,9 @@
-//! The local form of one stripe: its entries in small pages, and the tables that find them.
+//! The local form of one block: its entries in pages, and the tables that find them.
+//!
+//! The pages of a *compact* block are the sections of its stripe, which a read decodes in about a millisecond. Those of a
+//! *decoded* block are serialized entries, which are larger on disk and faster to read.
 
+mod sections;
 mod writer;
 
 use std::cmp::Ordering;
@@ -7,35 +11,33 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fastbloom::BloomFilter;
+use pallas_codec::block::Dictionary;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
-use pallas_wire::record::CHUNK_COLLECTION;
+use pallas_codec::hash::Hash;
 use pallas_wire::write::Receipt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub(super) use self::sections::get_decoded_bytes;
 pub(super) use self::writer::BlockWriter;
 use super::PositionRange;
 use super::error::Result;
-use super::files::{FileName, FileSet};
+use super::file_name::{FileKind, FileName};
+use super::files::FileSet;
 use super::page::PageLocation;
 use super::page_file::{Caching, PageFile};
 use super::rows::{Rows, take_rows_while};
+use super::stripe::{BlockMetadata, Snapshot, ValueReference};
 use super::table::{Row, Table};
 
-/// An attachment chunk of this size gains nothing from its neighbours in a block. Large JSON values do, from their other
-/// versions.
-const STANDALONE_CHUNK_BYTES: usize = 128 << 10;
+/// A decoded block takes about this fraction of its raw size on disk.
+const DECODED_SIZE_DIVISOR: u64 = 4;
 
 /// The order of entries in a segment.
 pub(super) type EntryKey = (RecordKey, WritePosition);
 
 pub(super) fn is_entry_before(left: &LogEntry, right: &LogEntry) -> bool {
     (&left.key, left.position) < (&right.key, right.position)
-}
-
-/// Returns whether `entry` gets a stripe of its own, which merges take over unchanged.
-pub(super) fn is_standalone_entry(entry: &LogEntry) -> bool {
-    entry.value.len() >= STANDALONE_CHUNK_BYTES && entry.key.collection == CHUNK_COLLECTION
 }
 
 /// Returns whether the record's state after `entry` is independent of all earlier entries.
@@ -52,6 +54,14 @@ impl Row for LogEntry {
 
     fn compare_key(&self, (key, position): &EntryKey) -> Ordering {
         (&self.key, &self.position).cmp(&(key, position))
+    }
+}
+
+impl Row for Snapshot {
+    type Key = EntryKey;
+
+    fn get_key(&self) -> EntryKey {
+        (self.key.clone(), self.position)
     }
 }
 
@@ -99,17 +109,23 @@ pub(super) struct BlockSummary {
     pub last_key: EntryKey,
     pub positions: PositionRange,
     pub entry_count: u64,
+    /// Without the external values.
     pub raw_bytes: u64,
     /// 0 for a staged block, which has no stripe.
     pub stripe_size: u64,
+    /// Whether this is an attachment chunk in a segment of version 1, whose key may lie within another block's range.
     pub is_standalone: bool,
+    /// The dictionary of a compact block.
+    section_dictionary: Option<Hash>,
     entries: Table<LogEntry>,
     all_pointers: Table<EntryPointer>,
     conflict_pointers: Table<EntryPointer>,
     receipts: Table<Receipt>,
+    snapshots: Option<Table<Snapshot>>,
+    lost_entry_count: u64,
     key_filter: PageLocation,
     last_sequences: PageLocation,
-    long_replay_keys: PageLocation,
+    value_references: PageLocation,
 }
 
 pub(super) struct Block {
@@ -118,16 +134,69 @@ pub(super) struct Block {
 }
 
 impl Block {
-    pub fn open(files: &FileSet, name: FileName) -> Result<Self> {
+    /// Calls `find_dictionary` only for a compact block, which counts as damaged without its dictionary.
+    pub fn open(
+        files: &FileSet,
+        name: FileName,
+        find_dictionary: impl FnOnce(Hash) -> Result<Option<Arc<Dictionary>>>,
+    ) -> Result<Self> {
         let file = files.get_handle(name);
-        Ok(Self { summary: file.read_root()?, file })
+        let mut summary: BlockSummary = file.read_root()?;
+        if let Some(hash) = summary.section_dictionary {
+            let dictionary = find_dictionary(hash)?.ok_or_else(|| file.report_damage())?;
+            summary.entries.page_decoder = Some(sections::create_section_decoder(dictionary));
+        }
+        Ok(Self { summary, file })
     }
 
     /// Writes the file of `entries`, which must be sorted by key and position.
-    pub fn create(files: &FileSet, name: FileName, entries: &[LogEntry], stripe_size: usize) -> Result<Self> {
+    pub fn create(
+        files: &FileSet,
+        name: FileName,
+        entries: &[LogEntry],
+        metadata: &BlockMetadata,
+        stripe_size: u64,
+    ) -> Result<Self> {
         let mut writer = BlockWriter::new(files, name);
         entries.iter().for_each(|entry| writer.push_entry(entry));
-        writer.finish(stripe_size)
+        writer.finish(metadata, stripe_size, None)
+    }
+
+    pub fn create_staged(files: &FileSet, entries: &[LogEntry]) -> Result<Self> {
+        Self::create(files, FileName::create_temporary(), entries, &BlockMetadata::default(), 0)
+    }
+
+    /// Writes the decoded form of this compact block, unless it exists.
+    pub fn write_decoded_form(&self, files: &FileSet) -> Result<()> {
+        let name = FileName { kind: FileKind::Block, ..self.file.name };
+        if files.get_handle(name).has_valid_root() {
+            return Ok(());
+        }
+        let metadata = BlockMetadata {
+            value_references: self.read_value_references()?,
+            snapshots: self
+                .summary
+                .snapshots
+                .iter()
+                .flat_map(|table| table.scan_all(&self.file))
+                .collect::<Result<_>>()?,
+            lost_entry_count: self.summary.lost_entry_count,
+            ..BlockMetadata::default()
+        };
+        let mut writer = BlockWriter::new(files, name);
+        self.scan_all().try_for_each(|entry| entry.map(|entry| writer.push_entry(&entry)))?;
+        writer.finish(&metadata, self.summary.stripe_size, None).map(drop)
+    }
+
+    /// Returns the disk space that a decoded copy of the entries and its stripe may take.
+    pub fn estimate_copy_size(&self) -> u64 {
+        // Incompressible entries take their size again as stripes.
+        2 * match self.file.name.kind {
+            FileKind::Block => self.file.read_size(),
+            FileKind::CompactBlock => self.file.read_size().max(self.summary.raw_bytes / DECODED_SIZE_DIVISOR),
+            // A staged block is deleted once it is copied.
+            _ => 0,
+        }
     }
 
     /// Returns the raw size of the entries at `positions`, assuming that entries are spread evenly over the block's.
@@ -177,9 +246,24 @@ impl Block {
         self.file.read_page(self.summary.last_sequences)
     }
 
-    /// Returns the keys whose state takes a long replay of this block's entries.
-    pub fn read_long_replay_keys(&self) -> Result<Vec<RecordKey>> {
-        self.file.read_page(self.summary.long_replay_keys)
+    pub fn read_value_references(&self) -> Result<Vec<ValueReference>> {
+        self.file.read_page(self.summary.value_references)
+    }
+
+    /// Returns the newest snapshot of `key` up to `as_of` that is valid in a log with `lost_entry_count` lost entries.
+    pub fn find_snapshot(
+        &self,
+        key: &RecordKey,
+        as_of: WritePosition,
+        lost_entry_count: u64,
+    ) -> Result<Option<Snapshot>> {
+        match &self.summary.snapshots {
+            Some(table) if self.summary.lost_entry_count == lost_entry_count && self.may_contain_key(key)? => {
+                let newest = table.scan_backward(&*self.file, (key.clone(), as_of)).next().transpose()?;
+                Ok(newest.filter(|snapshot| snapshot.key == *key))
+            }
+            _ => Ok(None),
+        }
     }
 }
 

@@ -1,134 +1,156 @@
-//! Writes a block file from a stream of entries, so that each is serialized while it is still in the CPU's cache.
+//! Writes a block file from a stream of entries or of sections.
 
-use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use fastbloom::BloomFilter;
-use pallas_codec::entry::{LogEntry, ProducerId, RecordKey};
+use pallas_codec::block::Dictionary;
+use pallas_codec::entry::{LogEntry, ProducerId};
+use pallas_codec::hash::Hash;
 use pallas_server_core::merge_policy::measure_raw_bytes;
+use pallas_wire::record::CHUNK_COLLECTION;
 use pallas_wire::write::Receipt;
-use serde::Serialize;
 
-use super::{
-    Block, BlockSummary, EntryPointer, Feed, create_entry_receipt, hash_key, is_entry_before, is_standalone_entry,
-    replaces_record,
-};
-use crate::store::checkpoints::LONG_REPLAY_LENGTH;
+use super::{Block, BlockSummary, EntryKey, EntryPointer, Feed, create_entry_receipt, hash_key};
 use crate::store::error::{Result, StoreError};
-use crate::store::files::{FileKind, FileName, FileSet};
-use crate::store::page_file::PageFileWriter;
-use crate::store::table::{Directory, MAX_PAGE_ROWS, Row, Table};
+use crate::store::file_name::FileName;
+use crate::store::files::FileSet;
+use crate::store::page::PageLocation;
+use crate::store::page_writer::PageFileWriter;
+use crate::store::stripe::BlockMetadata;
+use crate::store::table::{MAX_PAGE_ROWS, Row, Table};
 
-/// A point read decodes one page of this raw size.
-const ENTRY_PAGE_BYTES: u64 = 32 << 10;
+/// A point read decodes one page of this serialized size.
+const ENTRY_PAGE_BYTES: usize = 32 << 10;
 
 const FILTER_FALSE_POSITIVE_RATE: f64 = 0.002;
 
-/// `Entry` is a [`LogEntry`] or a reference to one.
-pub struct BlockWriter<'a, Entry> {
+/// In a segment of version 1, an attachment chunk of this size is a block of its own.
+const STANDALONE_CHUNK_BYTES: u64 = 128 << 10;
+
+/// Takes either entries or sections, in order of key and position.
+pub struct BlockWriter<'a> {
     file: PageFileWriter<'a>,
-    kind: FileKind,
-    /// The entries of the last page. It is empty only before the first entry.
-    open_page: Vec<Entry>,
-    open_page_bytes: u64,
-    directory: Directory<LogEntry>,
-    is_sorted: bool,
-    raw_bytes: u64,
-    /// The number of entries of the last key since one that replaced its record.
-    replay_length: usize,
+    /// The serialized entries that no page holds yet.
+    open_page: Vec<u8>,
+    open_page_length: usize,
+    page_locations: Vec<PageLocation>,
     rows: LookupRows,
 }
 
 /// The contents of the parts that follow the entries.
 #[derive(Default)]
 struct LookupRows {
+    first_page_keys: Vec<EntryKey>,
+    last_key: EntryKey,
+    is_unsorted: bool,
+    raw_bytes: u64,
     all_pointers: Vec<EntryPointer>,
     conflict_pointers: Vec<EntryPointer>,
     receipts: Vec<Receipt>,
     key_hashes: Vec<u64>,
-    long_replay_keys: Vec<RecordKey>,
 }
 
-impl<'a, Entry: Borrow<LogEntry> + Serialize> BlockWriter<'a, Entry> {
+impl LookupRows {
+    fn add_entry(&mut self, entry: &LogEntry, page_index: usize) {
+        let (last_key, last_position) = &mut self.last_key;
+        if self.key_hashes.is_empty() || *last_key != entry.key {
+            self.is_unsorted |= entry.key < *last_key;
+            last_key.collection.clone_from(&entry.key.collection);
+            last_key.id.clone_from(&entry.key.id);
+            self.key_hashes.push(hash_key(&entry.key));
+        } else {
+            self.is_unsorted |= entry.position <= *last_position;
+        }
+        *last_position = entry.position;
+        if self.first_page_keys.len() == page_index {
+            self.first_page_keys.push(entry.get_key());
+        }
+        let pointer = EntryPointer { position: entry.position, page_index: page_index as u32 };
+        self.all_pointers.push(pointer);
+        self.conflict_pointers.extend(Feed::Conflicts.includes_entry(entry).then_some(pointer));
+        self.receipts.push(create_entry_receipt(entry));
+        self.raw_bytes += measure_raw_bytes(&entry.key, &entry.value);
+    }
+}
+
+impl<'a> BlockWriter<'a> {
     pub fn new(files: &'a FileSet, name: FileName) -> Self {
         Self {
             file: PageFileWriter::new(files, name),
-            kind: name.kind,
             open_page: Vec::new(),
-            open_page_bytes: 0,
-            directory: Vec::new(),
-            is_sorted: true,
-            raw_bytes: 0,
-            replay_length: 0,
+            open_page_length: 0,
+            page_locations: Vec::new(),
             rows: LookupRows::default(),
         }
     }
 
-    /// Entries must come in order of key and position.
-    pub fn push_entry(&mut self, next: Entry) {
-        let entry = next.borrow();
-        let previous = self.open_page.last().map(Entry::borrow);
-        self.is_sorted &= previous.is_none_or(|previous| is_entry_before(previous, entry));
-        if previous.is_some_and(|previous| previous.key != entry.key) {
-            self.close_record();
-        }
+    pub fn push_entry(&mut self, entry: &LogEntry) {
         // An entry that exceeds the page size gets a page of its own, so that reads of its neighbours never decode it.
-        let entry_bytes = measure_raw_bytes(&entry.key, &entry.value);
-        if self.open_page_bytes + entry_bytes > ENTRY_PAGE_BYTES || self.open_page.len() == MAX_PAGE_ROWS {
+        if self.open_page.len() + entry.value.len() > ENTRY_PAGE_BYTES || self.open_page_length == MAX_PAGE_ROWS {
             self.close_page();
         }
-        let pointer = EntryPointer { position: entry.position, page_index: self.directory.len() as u32 };
-        self.rows.all_pointers.push(pointer);
-        self.rows.conflict_pointers.extend(Feed::Conflicts.includes_entry(entry).then_some(pointer));
-        self.rows.receipts.push(create_entry_receipt(entry));
-        self.replay_length = if replaces_record(entry) { 0 } else { self.replay_length + 1 };
-        self.raw_bytes += entry_bytes;
-        self.open_page_bytes += entry_bytes;
-        self.open_page.push(next);
+        self.rows.add_entry(entry, self.page_locations.len());
+        postcard::to_io(entry, &mut self.open_page).expect("postcard supports log entries");
+        self.open_page_length += 1;
     }
 
-    /// `stripe_size` is 0 for a staged block.
-    pub fn finish(mut self, stripe_size: usize) -> Result<Block> {
-        let last_entry = self.open_page.last().filter(|_| self.is_sorted).ok_or(StoreError::InvalidBlock)?.borrow();
-        let (last_key, entry_count) = (last_entry.get_key(), self.rows.receipts.len());
-        let is_standalone = self.kind == FileKind::Block && entry_count == 1 && is_standalone_entry(last_entry);
-        self.close_record();
-        self.close_page();
+    /// Makes `section` a page as it is, and decodes only the headers of its entries.
+    pub fn push_section(&mut self, dictionary: &Dictionary, section: &Bytes) -> Result<()> {
+        dictionary
+            .visit_section_headers(section, &mut |header| self.rows.add_entry(header, self.page_locations.len()))?;
+        self.page_locations.push(self.file.append_page(section));
+        Ok(())
+    }
 
-        let Self { mut file, mut rows, directory, raw_bytes, .. } = self;
-        rows.all_pointers.sort_unstable_by_key(Row::get_key);
-        rows.conflict_pointers.sort_unstable_by_key(Row::get_key);
+    /// `stripe_size` is 0 for a staged block. `section_dictionary` is set if the pages are sections.
+    pub fn finish(
+        mut self,
+        metadata: &BlockMetadata,
+        stripe_size: u64,
+        section_dictionary: Option<Hash>,
+    ) -> Result<Block> {
+        self.close_page();
+        let Self { mut file, mut rows, page_locations, .. } = self;
+        let entry_count = rows.receipts.len();
+        if entry_count == 0 || rows.is_unsorted || rows.first_page_keys.len() != page_locations.len() {
+            return Err(StoreError::InvalidBlock);
+        }
+        // The versions of a record are already in order, which the stable sort exploits.
+        rows.all_pointers.sort_by_key(Row::get_key);
+        rows.conflict_pointers.sort_by_key(Row::get_key);
         rows.receipts.sort_unstable_by_key(Row::get_key);
         let summary = BlockSummary {
-            first_key: directory[0].0.clone(),
-            last_key,
+            first_key: rows.first_page_keys[0].clone(),
             positions: rows.all_pointers[0].position..=rows.all_pointers[entry_count - 1].position,
             entry_count: entry_count as u64,
-            raw_bytes,
-            stripe_size: stripe_size as u64,
-            is_standalone,
-            entries: Table::write_directory(&mut file, &directory),
+            raw_bytes: rows.raw_bytes + section_dictionary.map_or(0, |_| metadata.value_bytes),
+            stripe_size,
+            is_standalone: entry_count == 1
+                && rows.raw_bytes >= STANDALONE_CHUNK_BYTES
+                && rows.last_key.0.collection == CHUNK_COLLECTION,
+            last_key: rows.last_key,
+            section_dictionary,
+            entries: Table::write_directory(&mut file, &rows.first_page_keys.into_iter().zip(page_locations).collect()),
             all_pointers: Table::write_rows(&mut file, &rows.all_pointers),
             conflict_pointers: Table::write_rows(&mut file, &rows.conflict_pointers),
             receipts: Table::write_rows(&mut file, &rows.receipts),
+            snapshots: (!metadata.snapshots.is_empty()).then(|| Table::write_rows(&mut file, &metadata.snapshots)),
+            lost_entry_count: metadata.lost_entry_count,
             key_filter: file.append_page(&build_key_filter(&rows.key_hashes)),
             last_sequences: file.append_page(&find_last_sequences(&rows.receipts)),
-            long_replay_keys: file.append_page(&rows.long_replay_keys),
+            value_references: file.append_page(&metadata.value_references),
         };
         Ok(Block { file: file.finish(&summary)?, summary })
     }
 
-    fn close_record(&mut self) {
-        let Some(LogEntry { key, .. }) = self.open_page.last().map(Entry::borrow) else { return };
-        self.rows.key_hashes.push(hash_key(key));
-        self.rows.long_replay_keys.extend((self.replay_length >= LONG_REPLAY_LENGTH).then(|| key.clone()));
-    }
-
     fn close_page(&mut self) {
-        let Some(first_entry) = self.open_page.first() else { return };
-        self.directory.push((first_entry.borrow().get_key(), self.file.append_page(&self.open_page)));
-        self.open_page.clear();
-        self.open_page_bytes = 0;
+        if self.open_page_length > 0 {
+            // postcard encodes a vector as its length and its elements.
+            self.page_locations.push(self.file.append_page_with_suffix(&self.open_page_length, &self.open_page));
+            self.open_page.clear();
+            self.open_page_length = 0;
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use rand::seq::{IndexedMutRandom, IndexedRandom};
 use super::fixture::{DATA_KEY, Fixture};
 use super::writes::create_change;
 use crate::store::SegmentListing;
-use crate::store::stripe::encode_stripe;
+use crate::store::stripe::encode_block_stripe;
 
 fn create_indexed_fixture() -> Fixture {
     let mut fixture = Fixture::new(0);
@@ -75,7 +75,8 @@ fn inconsistent_entries_in_a_stripe_cause_errors_and_no_panic() {
             }
         }
         entries.sort_by_key(|entry| (entry.key.clone(), entry.position));
-        let (hash, stripe) = encode_stripe(&DATA_KEY, &Default::default(), &entries).unwrap();
+        let (hash, stripe) =
+            encode_block_stripe(&DATA_KEY, &Default::default(), &entries, &Default::default()).unwrap();
         let listing =
             SegmentListing { last_position: WritePosition(log.len() as u64), stripes: vec![hash], has_gaps: false };
         let fixture = Fixture::new(0);

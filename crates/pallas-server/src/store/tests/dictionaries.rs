@@ -4,7 +4,7 @@ use rand::seq::SliceRandom;
 
 use super::fixture::Fixture;
 
-fn create_large_segment() -> Fixture {
+pub fn create_large_segment() -> Fixture {
     let mut fixture = Fixture::new(0);
     fixture.apply_random_writes(1300);
     fixture.seal_tail();
@@ -45,7 +45,7 @@ fn repairs_a_block_whose_dictionary_is_damaged_too() {
     let mut content = std::fs::read(&parts[1]).unwrap();
     content[50] ^= 1;
     std::fs::write(&parts[1], content).unwrap();
-    fixture.list_files("blocks").into_iter().try_for_each(std::fs::remove_file).unwrap();
+    fixture.list_files("compact-blocks").into_iter().try_for_each(std::fs::remove_file).unwrap();
     fixture.assert_store_matches_model();
 }
 
@@ -55,11 +55,7 @@ fn only_a_segment_with_gaps_is_installed_and_merged_without_a_part_of_its_dictio
     fixture.apply_random_writes(100);
     fixture.seal_tail();
     fixture.listings[0].stripes.remove(0);
-    let Fixture { store, directory, .. } = Fixture::new(0);
-    (fixture.store, fixture.directory) = (store, directory);
-    for hash in fixture.listings.iter().flat_map(|listing| &listing.stripes) {
-        fixture.store.ingest_stripe(&fixture.stripes.lock()[hash]).unwrap();
-    }
+    fixture.ingest_into_empty_store(|_| true);
     assert!(fixture.store.install_segments(&fixture.listings).is_err());
 
     fixture.listings[0].has_gaps = true;

@@ -11,6 +11,7 @@ use itertools::Itertools;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{Query, QueryError, QueryResult};
 use pallas_wire::record::{Evaluator, KeyState, LogReader};
 use pallas_wire::write::{AdmittedWrite, Change, Receipt, Write};
@@ -20,7 +21,7 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 use super::writes::generate_change;
-use crate::store::{BuiltSegment, PositionRange, RecordStore, SegmentListing, get_next_position};
+use crate::store::{BuiltSegment, ErasureFilter, PositionRange, RecordStore, SegmentListing, get_next_position};
 
 pub const DATA_KEY: DataKey = DataKey([7; 32]);
 
@@ -134,14 +135,24 @@ impl Fixture {
     }
 
     pub fn commit_segment(&mut self, positions: PositionRange) -> BuiltSegment {
+        self.commit_erasing_segment(positions, &|_| None)
+    }
+
+    pub fn commit_erasing_segment(
+        &mut self,
+        positions: PositionRange,
+        find_erasure: ErasureFilter<'_>,
+    ) -> BuiltSegment {
+        let has_gaps =
+            self.listings.iter().any(|listing| listing.has_gaps && positions.contains(&listing.last_position));
         let sink = |hash, stripe| {
             self.stripes.lock().insert(hash, stripe);
             Ok(())
         };
-        let built = self.store.build_segment(positions.clone(), &sink).unwrap();
+        let built = self.store.build_erasing_segment(positions.clone(), &sink, find_erasure).unwrap();
         let stripes = built.stripes.iter().map(|stripe| stripe.hash).collect();
         self.listings.retain(|listing| !positions.contains(&listing.last_position));
-        self.listings.push(SegmentListing { last_position: *positions.end(), stripes, has_gaps: false });
+        self.listings.push(SegmentListing { last_position: *positions.end(), stripes, has_gaps });
         self.listings.sort_by_key(|listing| listing.last_position);
         self.store.install_segments(&self.listings).unwrap();
         self.store.retain_stripes(&Default::default()).unwrap();
@@ -153,13 +164,18 @@ impl Fixture {
         if self.store.get_sealed_position() < self.get_position() {
             self.seal_tail();
         }
+        self.ingest_into_empty_store(|_| true);
+        self.store.install_segments(&self.listings).unwrap();
+    }
+
+    /// Replaces the store by one that has ingested the listed stripes that `is_included` accepts, and installed none.
+    pub fn ingest_into_empty_store(&mut self, is_included: impl Fn(Hash) -> bool) {
         let Self { store, directory, .. } = Self::new(0);
         (self.store, self.directory) = (store, directory);
-        for hash in self.listings.iter().flat_map(|listing| &listing.stripes).rev() {
+        for hash in self.listings.iter().flat_map(|listing| &listing.stripes).rev().filter(|hash| is_included(**hash)) {
             assert!(!self.store.has_stripe(*hash));
             self.store.ingest_stripe(&self.stripes.lock()[hash]).unwrap();
         }
-        self.store.install_segments(&self.listings).unwrap();
     }
 
     /// Opens the same directory again, without installing any segment.
@@ -179,6 +195,22 @@ impl Fixture {
                 Err(QueryError::IndexBuilding(_)) => {}
                 result => return result,
             }
+        }
+    }
+
+    pub fn read_value(&self, collection: &str, id: &str) -> Option<Bytes> {
+        match self.run_query(Query::Get { key: super::writes::create_key(collection, id) }) {
+            Ok(QueryResult::Record(record)) => record.map(|record| record.value),
+            other => panic!("unexpected result {other:?}"),
+        }
+    }
+
+    pub fn search_ids(&self, name: &str, condition: IndexCondition) -> Vec<String> {
+        let query =
+            Query::Index { name: name.to_owned(), condition, after: None, limit: 1000, order: Default::default() };
+        match self.run_query(query) {
+            Ok(QueryResult::Matches(page, ..)) => page.items.into_iter().map(|record| record.id).collect(),
+            other => panic!("unexpected result {other:?}"),
         }
     }
 

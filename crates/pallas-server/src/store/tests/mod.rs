@@ -1,12 +1,15 @@
 //! Compares the store with a model that keeps the whole log in a vector.
 
 mod bulk_load;
+mod compact_blocks;
 mod damage;
 mod dictionaries;
+mod external_values;
 pub(super) mod fixture;
 mod indexes;
 mod queries;
 mod recovery;
 mod roles;
 mod segments;
+mod snapshots;
 mod writes;

@@ -4,31 +4,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use pallas_codec::entry::{Operation, Outcome, WritePosition};
 use pallas_wire::query::{Query, QueryResult};
-use pallas_wire::record::CHUNK_COLLECTION;
 use pallas_wire::write::{Change, MAX_WRITE_BYTES};
-use rand::Rng;
 use rand::distr::{Alphanumeric, SampleString};
 
 use super::fixture::Fixture;
 use super::writes::{create_change, create_key};
 use crate::store::{StoreError, get_next_position};
-
-#[test]
-fn merges_reuse_the_stripes_of_large_attachment_chunks() {
-    let mut fixture = Fixture::new(0);
-    for id in ["b", "a", "b"] {
-        let mut chunk = vec![0_u8; 200_000];
-        fixture.rng.fill(&mut chunk[..]);
-        fixture.apply_write([create_change(CHUNK_COLLECTION, id, Operation::Put, "short")]);
-        fixture.apply_write([create_change(CHUNK_COLLECTION, id, Operation::Put, chunk)]);
-        fixture.apply_random_writes(20);
-        assert_eq!(fixture.seal_tail().stripes.len(), 2);
-    }
-    let merged = fixture.merge_segments(0..3);
-    assert_eq!((merged.stripes.len(), merged.stripes.iter().filter(|stripe| stripe.is_reused).count()), (4, 3));
-    fixture.rebuild_store();
-    fixture.assert_store_matches_model();
-}
 
 #[test]
 fn loses_no_write_that_is_applied_while_segments_are_installed() {

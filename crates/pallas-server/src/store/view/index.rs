@@ -6,17 +6,18 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
+use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_wire::index::{IndexCursor, IndexDefinition, IndexTerm};
 use pallas_wire::record::INDEX_COLLECTION;
 use rpds::RedBlackTreeSetSync;
 
-use super::error::Result;
-use super::index_run::IndexRun;
-use super::view::View;
+use super::View;
+use crate::store::error::Result;
+use crate::store::index_candidates::find_entry_terms;
+use crate::store::index_run::IndexRun;
 
 #[derive(Clone)]
-pub(super) struct Index {
+pub struct Index {
     pub definition: Arc<IndexDefinition>,
     pub tail_candidates: RedBlackTreeSetSync<IndexCursor>,
 }
@@ -56,36 +57,25 @@ impl View {
         // All increments of one record yield its final terms, so it is read for one of them.
         let mut incremented_keys = HashSet::new();
         for entry in self.tail.list_entries_from(start) {
-            let is_increment = entry.operation == Operation::Increment;
-            if is_increment && incremented_keys.contains(&entry.key) {
-                continue;
-            }
-            for term in self.find_candidate_terms(&index.definition, entry, self.get_position())? {
+            let terms = match find_entry_terms(&index.definition, entry) {
+                Some(terms) => terms,
+                None if !incremented_keys.insert(&entry.key) => continue,
+                None => self.read_record_terms(&index.definition, &entry.key, self.get_position())?,
+            };
+            for term in terms {
                 index.tail_candidates.insert_mut(IndexCursor { term, id: entry.key.id.clone() });
-                incremented_keys.extend(is_increment.then_some(&entry.key));
             }
         }
         Ok(())
     }
 
-    /// Returns the terms that `entry` gave its record, in a layer that ends at `layer_end`.
-    ///
-    /// A `put` or `patch` holds the field's whole new value. Only an `increment` of the field needs the record.
-    pub fn find_candidate_terms(
+    pub fn read_record_terms(
         &self,
         definition: &IndexDefinition,
-        entry: &LogEntry,
-        layer_end: WritePosition,
+        key: &RecordKey,
+        as_of: WritePosition,
     ) -> Result<Vec<IndexTerm>> {
-        if entry.key.collection != definition.collection || !entry.outcome.is_effective() {
-            return Ok(Vec::new());
-        }
-        let terms = definition.extract_terms(&entry.value);
-        if entry.operation != Operation::Increment || terms.is_empty() {
-            return Ok(terms);
-        }
-        let state = self.read_state_at(&entry.key, layer_end)?;
-        Ok(state.map(|state| definition.extract_terms(&state.value)).unwrap_or_default())
+        Ok(self.read_state_at(key, as_of)?.map(|state| definition.extract_terms(&state.value)).unwrap_or_default())
     }
 
     /// Returns the runs of each segment, or `None` while a segment is not indexed.

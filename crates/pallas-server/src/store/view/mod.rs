@@ -1,26 +1,26 @@
 //! An immutable snapshot of the whole log. Readers hold one without any lock; a writer edits a clone and publishes it.
 
+mod index;
+mod replay;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_wire::query::{ChangeFilter, SortOrder};
-use pallas_wire::record::{Evaluator, KeyState, RecordReplay, RecordState};
+use pallas_wire::record::Evaluator;
 use pallas_wire::write::{AdmittedWrite, Receipt};
 
-use super::block::{Feed, replaces_record};
+pub(super) use self::index::Index;
+use super::block::Feed;
 use super::checkpoints::{Checkpoint, Checkpoints};
-use super::error::{Result, StoreError};
-use super::index::Index;
+use super::error::Result;
 use super::layer::{Layer, Order};
 use super::rows::{Rows, merge_distinct_rows, take_rows_while};
 use super::segment::Segment;
 use super::tail::Tail;
 use super::{PositionRange, get_next_position};
-
-/// A replay of more entries reads them a second time instead of keeping them in memory.
-const MAX_BUFFERED_REPLAY_LENGTH: usize = 16;
 
 #[derive(Clone, Default)]
 pub(super) struct View {
@@ -51,6 +51,7 @@ impl View {
 
     pub fn apply_writes(&mut self, writes: &[AdmittedWrite]) -> Result<Vec<Receipt>> {
         let start = get_next_position(self.get_position());
+        self.prefetch_states(writes)?;
         let mut receipts = Vec::with_capacity(writes.len());
         while receipts.len() < writes.len() {
             let (mut evaluator, mut position) = (Evaluator::new(&*self), self.get_position());
@@ -80,57 +81,6 @@ impl View {
             self.tail.set_state(entry.key.clone(), source.get_state(&entry.key).cloned());
         }
         self.update_indexes(start)
-    }
-
-    pub fn read_state(&self, key: &RecordKey) -> Result<Option<RecordState>> {
-        self.read_state_at(key, self.get_position())
-    }
-
-    /// Returns the record as it was after the entry at `as_of`, which must not exceed the view's position.
-    pub fn read_state_at(&self, key: &RecordKey, as_of: WritePosition) -> Result<Option<RecordState>> {
-        Ok(self.read_key_state(key, as_of)?.to_record())
-    }
-
-    pub fn read_key_state(&self, key: &RecordKey, as_of: WritePosition) -> Result<KeyState> {
-        if let Some(current) = self.tail.get_state(key).filter(|current| current.position <= as_of) {
-            return Ok(current.state.clone());
-        }
-        let Checkpoint { position, state } = self.checkpoints.find_newest(key, as_of);
-        let mut replay = RecordReplay::new(state);
-        let mut replay_length = 0;
-        let has_gaps = self.segments.iter().any(|segment| segment.has_gaps);
-        for entry in self.scan_replay(key, get_next_position(position)..=as_of)? {
-            let entry = entry?;
-            // After a forced recovery, an entry may depend on one that was lost. It then has no effect.
-            let fallback = has_gaps.then(|| replay.clone());
-            let report_conflict = |source| StoreError::InconsistentLog { position: entry.position, source };
-            replay = replay.apply_entry(&entry).or_else(|source| fallback.ok_or_else(|| report_conflict(source)))?;
-            replay_length += 1;
-        }
-        let checkpoint = Checkpoint { position: as_of, state: replay.into_state() };
-        self.checkpoints.record_replay(key, &checkpoint, replay_length);
-        Ok(checkpoint.state)
-    }
-
-    /// Yields the entries of `key` within `positions`, from the last one that replaces the record.
-    fn scan_replay<'a>(&'a self, key: &'a RecordKey, positions: PositionRange) -> Result<Rows<'a, LogEntry>> {
-        let (mut start, end) = positions.clone().into_inner();
-        let mut newest_entries = Vec::new();
-        for entry in self.scan_versions(key, positions, Order::NewestFirst) {
-            let entry = entry?;
-            let is_first = replaces_record(&entry);
-            start = entry.position;
-            if newest_entries.len() <= MAX_BUFFERED_REPLAY_LENGTH {
-                newest_entries.push(entry);
-            }
-            if is_first {
-                break;
-            }
-        }
-        if newest_entries.len() > MAX_BUFFERED_REPLAY_LENGTH {
-            return Ok(self.scan_versions(key, start..=end, Order::OldestFirst));
-        }
-        Ok(Box::new(newest_entries.into_iter().rev().map(Ok)))
     }
 
     pub fn scan_versions<'a>(

@@ -1,0 +1,71 @@
+//! Reads from the sections of stripes, and the switch to decoded blocks.
+
+use std::time::{Duration, Instant};
+
+use pallas_codec::entry::Operation;
+use pallas_wire::index::{IndexCondition, IndexDefinition};
+use pallas_wire::record::INDEX_COLLECTION;
+
+use super::dictionaries::create_large_segment;
+use super::fixture::{DATA_KEY, Fixture};
+use super::writes::create_change;
+use crate::store::files::FileSet;
+use crate::store::index_prefetch::IndexPrefetcher;
+use crate::store::ingest::{BlockForm, Ingester};
+use crate::store::maintenance::{decode_next_block, list_compact_blocks};
+
+const DEFINITION: &str = r#"{"collection":"stock","field":"count"}"#;
+
+fn search_all_ids(fixture: &Fixture) -> Vec<String> {
+    fixture.search_ids("count", IndexCondition::Range { min: None, max: None })
+}
+
+fn create_indexed_fixture() -> Fixture {
+    let mut fixture = create_large_segment();
+    fixture.apply_write([create_change(INDEX_COLLECTION, "count", Operation::Put, DEFINITION)]);
+    fixture.seal_tail();
+    fixture
+}
+
+#[test]
+fn answers_are_the_same_before_and_after_compact_blocks_are_decoded() {
+    let mut fixture = create_indexed_fixture();
+    let expected_ids = search_all_ids(&fixture);
+    fixture.rebuild_store();
+    assert_eq!(search_all_ids(&fixture), expected_ids);
+    fixture.apply_random_writes(100);
+    fixture.assert_store_matches_model();
+    let expected_ids = search_all_ids(&fixture);
+
+    let mut compact_blocks = list_compact_blocks(&fixture.store.shared);
+    assert_eq!(compact_blocks.len(), 1);
+    decode_next_block(&fixture.store.shared, &mut compact_blocks).unwrap();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !fixture.list_files("compact-blocks").is_empty() {
+        assert!(Instant::now() < deadline, "the compact block was not deleted");
+        fixture.store.maintenance.request_pass();
+    }
+    fixture.connect_stripe_source();
+    fixture.list_files("blocks").into_iter().try_for_each(std::fs::remove_file).unwrap();
+    assert_eq!(search_all_ids(&fixture), expected_ids);
+    fixture.assert_store_matches_model();
+}
+
+#[test]
+fn prefetches_the_candidates_of_blocks_that_arrived_before_the_definition() {
+    let fixture = create_indexed_fixture();
+    let directory = tempfile::tempdir().unwrap();
+    let files = FileSet::open(directory.path(), &DATA_KEY).unwrap();
+    let (ingester, mut prefetcher) = (Ingester::default(), IndexPrefetcher::default());
+    for hash in fixture.listings.iter().flat_map(|listing| &listing.stripes) {
+        ingester.ingest_stripe(&files, &fixture.stripes.lock()[hash], BlockForm::Compact).unwrap();
+        prefetcher.prefetch_candidates(&files, &ingester).unwrap();
+    }
+    let block = ingester.open_block(&files, *fixture.listings[0].stripes.last().unwrap()).unwrap();
+    let definition = IndexDefinition::parse(DEFINITION.as_bytes()).unwrap();
+    let candidates = prefetcher.read_candidates(&block, &[&definition]).unwrap().remove(0);
+    let candidate_ids =
+        Vec::from_iter(candidates.cursors.into_iter().map(|cursor| cursor.id).chain(candidates.unresolved_ids));
+    let expected_ids = search_all_ids(&fixture);
+    assert!(!expected_ids.is_empty() && expected_ids.iter().all(|id| candidate_ids.contains(id)));
+}
