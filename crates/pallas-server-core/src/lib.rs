@@ -16,6 +16,7 @@ pub mod local_copy;
 pub mod membership;
 pub mod merge_policy;
 mod roster;
+mod saved_log;
 mod server;
 mod service;
 mod status;
@@ -24,6 +25,7 @@ mod tail;
 
 pub use self::config::{GenesisState, ServerConfig};
 pub use self::effect::{Effect, Event, ReceiptLookup, StopReason, StoreEffect, StoreEvent};
+pub use self::saved_log::{SavedLog, run_store_effect};
 pub use self::server::{AdministrationError, Server};
 pub use self::status::{
     BranchStatus, ForcedRecoveryStatus, MemberStatus, NeededDevices, ServerFault, ServerState, ServerStatus,

@@ -6,11 +6,13 @@
 use std::sync::{Arc, mpsc};
 
 use anyhow::Result;
-use pallas_codec::entry::WritePosition;
-use pallas_server_core::{Event, StoreEffect, StoreEvent};
-use pallas_wire::client_message::ReadAnswer;
+use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_server_core::{Event, SavedLog, StoreEffect, run_store_effect};
+use pallas_wire::client_message::ReadRequest;
+use pallas_wire::identity::Access;
 use pallas_wire::ids::Epoch;
-use pallas_wire::query::Query;
+use pallas_wire::query::{Query, QueryAnswer};
+use pallas_wire::write::{AdmittedWrite, Receipt};
 use rayon::ThreadPool;
 
 use super::CompletionSender;
@@ -83,7 +85,7 @@ struct Executor {
 impl Executor {
     /// Runs `effect`, reports its result to the state machine, and returns whether it succeeded.
     fn complete_effect(&self, epoch: Epoch, effect: StoreEffect) -> bool {
-        let result = self.run_effect(effect);
+        let result = run_store_effect(&mut &*self.store, effect);
         let is_success = result.is_ok();
         self.completions.send(match result {
             Ok(event) => Event::Store { epoch, event },
@@ -91,27 +93,33 @@ impl Executor {
         });
         is_success
     }
+}
 
-    fn run_effect(&self, effect: StoreEffect) -> Result<StoreEvent, StoreError> {
-        let store = &self.store;
-        Ok(match effect {
-            StoreEffect::RestoreTail { sealed, writes } => {
-                store.discard_tail()?;
-                store.apply(WritePosition(sealed.0 + 1), &writes)?;
-                StoreEvent::TailRestored { last_writes: store.list_last_writes() }
-            }
-            StoreEffect::Apply { first_position, writes } => StoreEvent::Applied(store.apply(first_position, &writes)?),
-            StoreEffect::FindReceipts(lookup) => {
-                StoreEvent::ReceiptsFound { receipts: store.find_receipts(&lookup.write_ids)?, lookup }
-            }
-            StoreEffect::Answer { connection, request, is_confirmed, access } => {
-                let answer = store.run_restricted_query(&request.query, &request.producers, &access)?;
-                StoreEvent::Answered {
-                    connection,
-                    read_id: request.read_id,
-                    answer: ReadAnswer { answer, is_confirmed },
-                }
-            }
-        })
+impl SavedLog for &RecordStore {
+    type Error = StoreError;
+
+    /// If the store's sealed position differs, the call of `apply_writes` that follows fails.
+    fn discard_tail(&mut self, _sealed_position: WritePosition) -> Result<(), StoreError> {
+        RecordStore::discard_tail(self)
+    }
+
+    fn apply_writes(
+        &mut self,
+        first_position: WritePosition,
+        writes: &[AdmittedWrite],
+    ) -> Result<Vec<Receipt>, StoreError> {
+        self.apply(first_position, writes)
+    }
+
+    fn list_last_writes(&self) -> Vec<WriteId> {
+        RecordStore::list_last_writes(self)
+    }
+
+    fn find_receipts(&self, write_ids: &[WriteId]) -> Result<Vec<Receipt>, StoreError> {
+        RecordStore::find_receipts(self, write_ids)
+    }
+
+    fn answer_read(&self, request: &ReadRequest, access: &Access) -> Result<QueryAnswer, StoreError> {
+        self.run_restricted_query(&request.query, &request.producers, access)
     }
 }

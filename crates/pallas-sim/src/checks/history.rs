@@ -10,12 +10,13 @@ use pallas_device_core::{ClientError, Consistency, Read, ReadOutput, ReadValue, 
 use pallas_wire::client_message::ReadRefusal;
 use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::query::Query;
+use pallas_wire::record::LogReader;
 use pallas_wire::register::RegisterValue;
 use pallas_wire::write::{Change, Receipt};
 
 use super::Check;
 use crate::environment::{Environment, Situation};
-use crate::world::{Summary, replay_record};
+use crate::world::Summary;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Obligation {
@@ -287,7 +288,8 @@ impl History {
                 return self.check_counter(environment, epoch.branch(), read, key, record);
             }
             (Query::Get { key }, ReadValue::Record(record)) => prefix.is_some_and(|prefix| {
-                let expected = replay_record(prefix, key).to_record().map(|state| (state.value, Some(state.version)));
+                let Ok(state) = prefix.read_key_state(key, prefix.get_last_position());
+                let expected = state.to_record().map(|state| (state.value, Some(state.version)));
                 record.map(|record| (record.value, record.version)) == expected
             }),
             (Query::Changes { .. }, ReadValue::Entries(page)) => prefix == Some(&page.items),

@@ -18,7 +18,7 @@ use rand::Rng;
 pub(crate) use self::device::{DeviceNode, DeviceTask, SimulatedStorage};
 pub(crate) use self::network::{Cut, Network, NetworkAction, Side};
 pub use self::server::Phase;
-pub(crate) use self::server::{ServerDisk, ServerNode, ServerTask, replay_record};
+pub(crate) use self::server::{ServerDisk, ServerNode, ServerTask};
 pub(crate) use self::trace::Summary;
 use crate::checks::{Check, History, Monitor, Violation};
 use crate::environment::{Environment, Situation};

@@ -254,7 +254,7 @@ impl Cluster {
     }
 
     pub fn get_log(&self, server: usize) -> Vec<WriteId> {
-        self.servers[server].workspace.log.iter().map(|admitted| admitted.write.id).collect()
+        self.servers[server].workspace.log.iter().map(|entry| entry.write_id).collect()
     }
 
     pub fn list_voters(&self, server: usize) -> Vec<usize> {

@@ -19,6 +19,12 @@ fn create_random_write(cluster: &mut Cluster, device: usize, size: usize) -> Wri
     write
 }
 
+fn is_entry_of_write(entry: &pallas_codec::entry::LogEntry, write: &Write) -> bool {
+    let [change] = &write.changes[..] else { return false };
+    (entry.write_id, entry.time_ms, &entry.key, entry.operation, &entry.value)
+        == (write.id, write.time_ms, &change.key, change.operation, &change.value)
+}
+
 fn offer_large_write(cluster: &mut Cluster, device: usize, write: &Write) {
     cluster.devices[device].send_request(ClientRequest::RequestCredit { bytes: write.size_bytes() as u32 });
     cluster.devices[device].offer_write(write);
@@ -111,7 +117,7 @@ fn a_large_write_delays_only_its_authors_later_writes() {
     let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
     cluster.wait_for_state(spare, Serving);
     assert_eq!(cluster.get_log(spare), [other.id, large.id, successor.id]);
-    assert!(cluster.servers[spare].workspace.log[1].write == large);
+    assert!(is_entry_of_write(&cluster.servers[spare].workspace.log[1], &large));
 }
 
 #[test]
@@ -128,7 +134,7 @@ fn a_large_write_that_a_succession_interrupts_is_saved_whole_when_offered_again(
     offer_large_write(&mut cluster, 0, &large);
 
     cluster.wait_until_saved(0, &large);
-    assert!(cluster.servers[spare].workspace.log[3].write == large);
+    assert!(is_entry_of_write(&cluster.servers[spare].workspace.log[3], &large));
 }
 
 #[test]
@@ -197,5 +203,5 @@ fn a_placeholder_for_a_large_write_in_progress_is_a_duplicate() {
     cluster.run_for_seconds(10);
 
     assert_eq!(cluster.get_log(0), [other.id, large.id]);
-    assert!(cluster.servers[0].workspace.log[1].write == large);
+    assert!(is_entry_of_write(&cluster.servers[0].workspace.log[1], &large));
 }

@@ -12,12 +12,12 @@ use pallas_server_core::archive::{
     ArchiveEffect, ArchiveEvent, JobId, QueryFailure, Work, WorkError, WorkOutput, Workspace,
 };
 use pallas_server_core::local_copy::{LocalValue, list_retained_stripes};
-use pallas_server_core::{Effect, Event, GenesisState, StoreEffect};
+use pallas_server_core::{Effect, Event, GenesisState, StoreEffect, run_store_effect};
+use pallas_wire::execution::answer_from_log;
 use pallas_wire::ids::{BatchPosition, BranchId, Epoch};
 use rand::Rng;
 
 use super::ServerTask;
-use super::record_store::{run_query, run_store_effect};
 use crate::checks::{Check, History};
 use crate::environment::{Environment, Situation};
 use crate::world::trace::Abbreviated;
@@ -115,7 +115,11 @@ pub(super) struct Workers {
 impl Workers {
     pub fn new(entries_per_stripe: usize) -> Self {
         let mut live = MemoryWorkspace::new(MemoryFiles::default(), entries_per_stripe);
-        live.run_query = |log, query| run_query(log, query).map_err(|error| QueryFailure(error.to_string()));
+        live.run_query = |log, query| {
+            answer_from_log(log, &query, &[], &Default::default())
+                .result
+                .map_err(|error| QueryFailure(error.to_string()))
+        };
         Self {
             scratch: live.clone(),
             salvage: live.clone(),
@@ -177,7 +181,7 @@ impl Workers {
             environment.require(Check::NoPartialData, log.len() as u64 >= sealed.0, description);
             self.published_length = 0;
         }
-        let event = run_store_effect(log, effect)?;
+        let event = run_store_effect(log, effect).ok()?;
         history.publish_log(environment, epoch, log, std::mem::replace(&mut self.published_length, log.len()));
         Some(Event::Store { epoch, event })
     }

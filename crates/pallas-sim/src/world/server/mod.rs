@@ -3,7 +3,6 @@
 mod administration;
 mod disk;
 mod phase;
-mod record_store;
 
 use std::time::Duration;
 
@@ -16,7 +15,6 @@ use rand::Rng;
 pub(crate) use self::disk::ServerDisk;
 use self::disk::Workers;
 pub use self::phase::Phase;
-pub(crate) use self::record_store::replay_record;
 use super::process::ProcessClock;
 use super::{Action, Credential, DATA_KEY, Side, World};
 use crate::checks::{Check, StallMonitor};

@@ -1,0 +1,108 @@
+//! The one interpreter of [`StoreEffect`], for the record store and for simulated logs alike.
+
+use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_wire::client_message::{ReadAnswer, ReadRequest};
+use pallas_wire::identity::Access;
+use pallas_wire::query::QueryAnswer;
+use pallas_wire::write::{AdmittedWrite, Receipt};
+
+use crate::effect::{StoreEffect, StoreEvent};
+
+/// A server's log of saved writes.
+pub trait SavedLog {
+    type Error;
+
+    /// Forgets every entry after `sealed_position`, the end of the installed segments.
+    fn discard_tail(&mut self, sealed_position: WritePosition) -> Result<(), Self::Error>;
+
+    /// Appends `writes` and decides their outcomes. Fails unless `first_position` follows the last entry.
+    fn apply_writes(
+        &mut self,
+        first_position: WritePosition,
+        writes: &[AdmittedWrite],
+    ) -> Result<Vec<Receipt>, Self::Error>;
+
+    /// Returns the last write of every producer (rule W2).
+    fn list_last_writes(&self) -> Vec<WriteId>;
+
+    /// Returns the receipts of those of `write_ids` that are in the log.
+    fn find_receipts(&self, write_ids: &[WriteId]) -> Result<Vec<Receipt>, Self::Error>;
+
+    fn answer_read(&self, request: &ReadRequest, access: &Access) -> Result<QueryAnswer, Self::Error>;
+}
+
+/// Runs `effect` on `log`, and returns the event that completes it.
+pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Result<StoreEvent, Log::Error> {
+    Ok(match effect {
+        StoreEffect::RestoreTail { sealed, writes } => {
+            log.discard_tail(sealed)?;
+            log.apply_writes(WritePosition(sealed.0 + 1), &writes)?;
+            StoreEvent::TailRestored { last_writes: log.list_last_writes() }
+        }
+        StoreEffect::Apply { first_position, writes } => {
+            StoreEvent::Applied(log.apply_writes(first_position, &writes)?)
+        }
+        StoreEffect::FindReceipts(lookup) => {
+            StoreEvent::ReceiptsFound { receipts: log.find_receipts(&lookup.write_ids)?, lookup }
+        }
+        StoreEffect::Answer { connection, request, is_confirmed, access } => {
+            let answer = ReadAnswer { answer: log.answer_read(&request, &access)?, is_confirmed };
+            StoreEvent::Answered { connection, read_id: request.read_id, answer }
+        }
+    })
+}
+
+/// A log in memory, which every read replays.
+#[cfg(any(test, feature = "simulation"))]
+mod memory {
+    use std::collections::BTreeMap;
+
+    use pallas_codec::entry::LogEntry;
+    use pallas_wire::execution::{QuerySource, answer_from_log};
+    use pallas_wire::record::append_writes;
+
+    use super::*;
+
+    #[derive(Debug, thiserror::Error)]
+    #[error("position {} does not follow the log's {entry_count} entries", .first_position.0)]
+    pub struct UnexpectedPosition {
+        first_position: WritePosition,
+        entry_count: usize,
+    }
+
+    impl SavedLog for Vec<LogEntry> {
+        type Error = UnexpectedPosition;
+
+        fn discard_tail(&mut self, sealed_position: WritePosition) -> Result<(), Self::Error> {
+            self.truncate(sealed_position.0 as usize);
+            Ok(())
+        }
+
+        fn apply_writes(
+            &mut self,
+            first_position: WritePosition,
+            writes: &[AdmittedWrite],
+        ) -> Result<Vec<Receipt>, Self::Error> {
+            match self.len() {
+                entry_count if first_position.0 == entry_count as u64 + 1 => Ok(append_writes(self, writes)),
+                entry_count => Err(UnexpectedPosition { first_position, entry_count }),
+            }
+        }
+
+        fn list_last_writes(&self) -> Vec<WriteId> {
+            let mut last_writes = BTreeMap::new();
+            for id in self.iter().map(|entry| entry.write_id) {
+                last_writes.entry(id.producer).and_modify(|last| *last = id.max(*last)).or_insert(id);
+            }
+            last_writes.into_values().collect()
+        }
+
+        fn find_receipts(&self, write_ids: &[WriteId]) -> Result<Vec<Receipt>, Self::Error> {
+            Ok(write_ids.iter().filter_map(|&write_id| self.find_receipt(write_id).ok()?).collect())
+        }
+
+        fn answer_read(&self, request: &ReadRequest, access: &Access) -> Result<QueryAnswer, Self::Error> {
+            Ok(answer_from_log(self, &request.query, &request.producers, access))
+        }
+    }
+}
