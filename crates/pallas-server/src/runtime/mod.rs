@@ -2,6 +2,7 @@
 
 mod event_loop;
 mod genesis_file;
+mod read_pool;
 mod store_worker;
 
 use std::net::SocketAddr;

@@ -13,16 +13,17 @@ use pallas_wire::identity::Access;
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::{Query, QueryAnswer};
 use pallas_wire::write::{AdmittedWrite, Receipt};
-use rayon::ThreadPool;
 
 use super::CompletionSender;
-use crate::store::{Priority, RecordStore, StoreError};
+use super::read_pool::ReadPool;
+use crate::store::{RecordStore, StoreError};
 use crate::timing::run_timed_step;
 
 /// Point reads mostly wait for the disk, so they have more threads than a small server has cores.
 const POINT_READ_THREAD_COUNT: usize = 4;
 /// Scans have a pool of their own, so that devices which read the whole history delay no point read.
 const SCAN_THREAD_COUNT: usize = 2;
+const RECEIPT_THREAD_COUNT: usize = 2;
 
 pub(super) struct StoreWorker(mpsc::Sender<(Epoch, StoreEffect)>);
 
@@ -30,8 +31,9 @@ impl StoreWorker {
     pub fn start(store: Arc<RecordStore>, completions: CompletionSender) -> Result<Self> {
         let mut dispatcher = Dispatcher {
             executor: Executor { store, completions },
-            point_read_pool: Priority::Normal.create_pool("point-read", POINT_READ_THREAD_COUNT)?,
-            scan_pool: Priority::Normal.create_pool("scan", SCAN_THREAD_COUNT)?,
+            point_read_pool: ReadPool::new("point-read", POINT_READ_THREAD_COUNT)?,
+            scan_pool: ReadPool::new("scan", SCAN_THREAD_COUNT)?,
+            receipt_pool: ReadPool::new("receipt", RECEIPT_THREAD_COUNT)?,
             failed_epoch: None,
         };
         let (sender, receiver) = mpsc::channel();
@@ -48,8 +50,10 @@ impl StoreWorker {
 
 struct Dispatcher {
     executor: Executor,
-    point_read_pool: ThreadPool,
-    scan_pool: ThreadPool,
+    point_read_pool: ReadPool,
+    scan_pool: ReadPool,
+    /// Writes wait for these lookups, so no read may delay them.
+    receipt_pool: ReadPool,
     /// The store lacks saved writes of this epoch, so it must not answer that epoch's later effects.
     failed_epoch: Option<Epoch>,
 }
@@ -67,10 +71,11 @@ impl Dispatcher {
                 return;
             }
             StoreEffect::Answer { request, .. } if !matches!(request.query, Query::Get { .. }) => &self.scan_pool,
-            StoreEffect::Answer { .. } | StoreEffect::FindReceipts(_) => &self.point_read_pool,
+            StoreEffect::Answer { .. } => &self.point_read_pool,
+            StoreEffect::FindReceipts(_) => &self.receipt_pool,
         };
         let executor = self.executor.clone();
-        pool.spawn_fifo(move || {
+        pool.spawn_read(move || {
             executor.complete_effect(epoch, effect);
         });
     }
