@@ -67,7 +67,8 @@ pub enum Effect {
     StoreValue(Box<LocalValue>),
     /// Read every batch of the local batch log.
     LoadBatches,
-    /// Run `effect` on the record store. It must observe all earlier store effects.
+    /// Run `effect` on the record store. It must observe all earlier store effects. [`StoreEffect::Answer`] need observe
+    /// only the completed ones, because no client learns of a write before [`StoreEvent::Applied`].
     Store {
         epoch: Epoch,
         effect: StoreEffect,

@@ -26,6 +26,8 @@ use crate::membership::presence::Presence;
 const MAX_NAMED_STRIPES: usize = 8;
 /// A segment lists the stripes of its dictionary first. They are rarely more than one in this many.
 const STRIPES_PER_DICTIONARY_STRIPE: usize = 8;
+/// The record store decodes a small segment in full, so its stripes come first too, while the transfer hides that time.
+const SMALL_SEGMENT_STRIPE_COUNT: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum StripeKind {
@@ -293,8 +295,9 @@ impl Restore {
             }
             Some((_, StripeKind::Page)) => {
                 let stripes = self.manifest.load_page(hash, payload)?;
-                let dictionary_stripes = &stripes[..stripes.len().div_ceil(STRIPES_PER_DICTIONARY_STRIPE)];
-                self.puller.prioritize_stripes(dictionary_stripes.iter().map(|stripe| stripe.hash()));
+                let urgent_count =
+                    stripes.len().div_ceil(STRIPES_PER_DICTIONARY_STRIPE).max(SMALL_SEGMENT_STRIPE_COUNT);
+                self.puller.prioritize_stripes(stripes.iter().take(urgent_count).map(|stripe| stripe.hash()));
                 for stripe in stripes {
                     self.acquire_stripe(context, stripe, StripeKind::Data);
                 }

@@ -1,7 +1,7 @@
 //! Runs the state machine's effects on the record store.
 //!
-//! One thread takes the effects in order. It applies writes itself and hands reads to thread pools, so every read
-//! observes all earlier writes, and no read delays a write.
+//! One thread applies writes in order. Reads run on thread pools and see the writes that are applied by then, which
+//! include all acknowledged ones. Neither waits for the other.
 
 use std::sync::{Arc, mpsc};
 
@@ -25,59 +25,52 @@ const POINT_READ_THREAD_COUNT: usize = 4;
 const SCAN_THREAD_COUNT: usize = 2;
 const RECEIPT_THREAD_COUNT: usize = 2;
 
-pub(super) struct StoreWorker(mpsc::Sender<(Epoch, StoreEffect)>);
+pub(super) struct StoreWorker {
+    executor: Executor,
+    ordered_effects: mpsc::Sender<(Epoch, StoreEffect)>,
+    point_read_pool: ReadPool,
+    scan_pool: ReadPool,
+}
 
 impl StoreWorker {
     pub fn start(store: Arc<RecordStore>, completions: CompletionSender) -> Result<Self> {
-        let mut dispatcher = Dispatcher {
-            executor: Executor { store, completions },
+        let executor = Executor { store, completions };
+        let (ordered_executor, receipt_pool) = (executor.clone(), ReadPool::new("receipt", RECEIPT_THREAD_COUNT)?);
+        let (ordered_effects, receiver) = mpsc::channel();
+        let thread = std::thread::Builder::new().name("apply".into());
+        thread.spawn(move || run_ordered_effects(&ordered_executor, &receipt_pool, receiver))?;
+        Ok(Self {
+            executor,
+            ordered_effects,
             point_read_pool: ReadPool::new("point-read", POINT_READ_THREAD_COUNT)?,
             scan_pool: ReadPool::new("scan", SCAN_THREAD_COUNT)?,
-            receipt_pool: ReadPool::new("receipt", RECEIPT_THREAD_COUNT)?,
-            failed_epoch: None,
-        };
-        let (sender, receiver) = mpsc::channel();
-        std::thread::Builder::new()
-            .name("apply".into())
-            .spawn(move || receiver.iter().for_each(|(epoch, effect)| dispatcher.dispatch_effect(epoch, effect)))?;
-        Ok(Self(sender))
+        })
     }
 
     pub fn submit(&self, epoch: Epoch, effect: StoreEffect) {
-        self.0.send((epoch, effect)).expect("the store worker's thread runs until its sender is dropped");
+        let pool = match &effect {
+            StoreEffect::Answer { request, .. } if matches!(request.query, Query::Get { .. }) => &self.point_read_pool,
+            StoreEffect::Answer { .. } => &self.scan_pool,
+            _ => {
+                return self.ordered_effects.send((epoch, effect)).expect("the thread runs until its sender is dropped");
+            }
+        };
+        self.executor.spawn_effect(pool, epoch, effect);
     }
 }
 
-struct Dispatcher {
-    executor: Executor,
-    point_read_pool: ReadPool,
-    scan_pool: ReadPool,
-    /// Writes wait for these lookups, so no read may delay them.
-    receipt_pool: ReadPool,
-    /// The store lacks saved writes of this epoch, so it must not answer that epoch's later effects.
-    failed_epoch: Option<Epoch>,
-}
-
-impl Dispatcher {
-    fn dispatch_effect(&mut self, epoch: Epoch, effect: StoreEffect) {
-        if self.failed_epoch == Some(epoch) {
-            return;
+fn run_ordered_effects(executor: &Executor, receipt_pool: &ReadPool, effects: mpsc::Receiver<(Epoch, StoreEffect)>) {
+    // The store lacks saved writes of this epoch, so it must not run that epoch's later effects.
+    let mut failed_epoch = None;
+    for (epoch, effect) in effects {
+        if failed_epoch == Some(epoch) {
+            continue;
         }
-        let pool = match &effect {
-            StoreEffect::RestoreTail { .. } | StoreEffect::Apply { .. } => {
-                if !run_timed_step("record store", || self.executor.complete_effect(epoch, effect)) {
-                    self.failed_epoch = Some(epoch);
-                }
-                return;
-            }
-            StoreEffect::Answer { request, .. } if !matches!(request.query, Query::Get { .. }) => &self.scan_pool,
-            StoreEffect::Answer { .. } => &self.point_read_pool,
-            StoreEffect::FindReceipts(_) => &self.receipt_pool,
-        };
-        let executor = self.executor.clone();
-        pool.spawn_read(move || {
-            executor.complete_effect(epoch, effect);
-        });
+        if matches!(effect, StoreEffect::FindReceipts(_)) {
+            executor.spawn_effect(receipt_pool, epoch, effect);
+        } else if !run_timed_step("record store", || executor.complete_effect(epoch, effect)) {
+            failed_epoch = Some(epoch);
+        }
     }
 }
 
@@ -88,6 +81,11 @@ struct Executor {
 }
 
 impl Executor {
+    fn spawn_effect(&self, pool: &ReadPool, epoch: Epoch, effect: StoreEffect) {
+        let executor = self.clone();
+        pool.spawn_read(move || _ = executor.complete_effect(epoch, effect));
+    }
+
     /// Runs `effect`, reports its result to the state machine, and returns whether it succeeded.
     fn complete_effect(&self, epoch: Epoch, effect: StoreEffect) -> bool {
         let result = run_store_effect(&mut &*self.store, effect);

@@ -208,8 +208,12 @@ impl World {
             end_time = end_time.max(process.workers.queue_end_times[Queue::BatchLog as usize]);
         }
         if let Some(queue) = queue {
-            end_time = end_time.max(process.workers.queue_end_times[queue as usize]);
-            process.workers.queue_end_times[queue as usize] = end_time;
+            let queue_end_time = &mut process.workers.queue_end_times[queue as usize];
+            *queue_end_time = end_time.max(*queue_end_time);
+            // A read may overtake the writes that are still being applied.
+            if !matches!(effect, Effect::Store { effect: StoreEffect::Answer { .. }, .. }) {
+                end_time = *queue_end_time;
+            }
         }
         self.schedule_server_task(index, end_time - self.environment.now, ServerTask::Execute(effect));
     }
