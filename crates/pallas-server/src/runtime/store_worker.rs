@@ -52,7 +52,10 @@ impl StoreWorker {
             StoreEffect::Answer { request, .. } if matches!(request.query, Query::Get { .. }) => &self.point_read_pool,
             StoreEffect::Answer { .. } => &self.scan_pool,
             _ => {
-                return self.ordered_effects.send((epoch, effect)).expect("the thread runs until its sender is dropped");
+                return self
+                    .ordered_effects
+                    .send((epoch, effect))
+                    .expect("the thread runs until its sender is dropped");
             }
         };
         self.executor.spawn_effect(pool, epoch, effect);
