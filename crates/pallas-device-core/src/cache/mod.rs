@@ -88,11 +88,7 @@ impl Cache {
 
     /// Returns what the stored entry and the subscriptions together say about `key`. Its state may be unknown.
     pub fn load_entry(&mut self, storage: &mut dyn Storage, key: &RecordKey) -> Result<CacheEntry, StorageError> {
-        let mut entry = self.load_stored_entry(storage, key)?.unwrap_or_else(|| {
-            CacheEntry::new(key.clone(), CachedState::Unknown, self.evictions.find_snapshot(key).unwrap_or_default())
-        });
-        self.subscriptions.iter().for_each(|(&slot, subscription)| subscription.advance_entry(slot, &mut entry));
-        Ok(entry)
+        self.load_own_entry(storage, key).map(|entry| self.infer_state(entry))
     }
 
     /// Applies `update` to the entry of `key`, and returns the result even if it does not fit.
@@ -102,8 +98,8 @@ impl Cache {
         key: &RecordKey,
         update: impl FnOnce(&mut CacheEntry),
     ) -> Result<CacheEntry, StorageError> {
-        let previous = self.load_entry(storage, key)?;
-        let mut entry = previous.clone();
+        let previous = self.load_own_entry(storage, key)?;
+        let mut entry = self.infer_state(previous.clone());
         update(&mut entry);
         let holders = self.subscriptions.iter().filter(|&(&slot, subscription)| subscription.holds_entry(slot, &entry));
         entry.subscription_mask = holders.map(|(slot, _)| slot.mask()).sum();
@@ -135,6 +131,18 @@ impl Cache {
                 .inspect(|entry| row_index.insert_entry(entry));
         }
         Ok(self.row_index.insert(row_index).find_next_row(range, previous))
+    }
+
+    /// Returns what remains known of `key` without any subscription.
+    fn load_own_entry(&mut self, storage: &mut dyn Storage, key: &RecordKey) -> Result<CacheEntry, StorageError> {
+        Ok(self.load_stored_entry(storage, key)?.unwrap_or_else(|| {
+            CacheEntry::new(key.clone(), CachedState::Unknown, self.evictions.find_snapshot(key).unwrap_or_default())
+        }))
+    }
+
+    fn infer_state(&self, mut entry: CacheEntry) -> CacheEntry {
+        self.subscriptions.iter().for_each(|(&slot, subscription)| subscription.infer_state(slot, &mut entry));
+        entry
     }
 
     fn build_row_index(&mut self, storage: &mut dyn Storage) -> Result<RowIndex, StorageError> {

@@ -118,7 +118,7 @@ impl Subscription {
 
     /// Adds what the subscription knows to an older `entry`. A record that it holds was current at its snapshot. Any other
     /// was outside its selection, which proves it missing only under a prefix.
-    pub fn advance_entry(&self, slot: Slot, entry: &mut CacheEntry) {
+    pub fn infer_state(&self, slot: Slot, entry: &mut CacheEntry) {
         let Some((selector, mut snapshot)) = self.get_complete_state() else { return };
         if entry.snapshot.position >= snapshot.position {
             // The subscription would hold a newer record if it existed.
@@ -130,7 +130,7 @@ impl Subscription {
         if slot.is_in_mask(entry.subscription_mask) {
             snapshot.outbox_end_index = snapshot.outbox_end_index.max(entry.snapshot.outbox_end_index);
             entry.snapshot = snapshot;
-        } else if selector.covers_key(&entry.key) {
+        } else if entry.subscription_mask == 0 && selector.covers_key(&entry.key) {
             (entry.state, entry.snapshot) = (CachedState::Missing, snapshot);
         } else if entry.subscription_mask == 0 && selector.find_row(entry).is_some() {
             (entry.state, entry.snapshot) = (CachedState::Unknown, snapshot);

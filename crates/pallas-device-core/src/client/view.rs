@@ -257,7 +257,8 @@ impl Client {
             // A write that only awaits its receipt may have been superseded.
             entry.overlay.is_replaced &= included_writes.last().is_none_or(|write| write.receipt.is_some());
             if entry.state == CachedState::Unknown {
-                records.has_unknown_record |= selector.may_select_by_writes(later_writes);
+                records.has_unknown_record |= selector.may_select_by_writes(later_writes)
+                    && (basis.range.selector.index().is_some() || basis.range.covers_key(key));
             } else if !entry.overlay.is_replaced && selector.may_select_by_edits(later_writes) {
                 records.position = records.position.min(entry.snapshot.position);
             }

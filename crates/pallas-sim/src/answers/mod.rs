@@ -45,7 +45,8 @@ struct Simulation {
     notice_count: u64,
     requests: Vec<ClientRequest>,
     replies: Vec<ClientReply>,
-    reads: BTreeMap<ReadId, Read>,
+    /// Each unfinished read, with the oracle's `known_lengths` at its start.
+    reads: BTreeMap<ReadId, (Read, BTreeMap<String, usize>)>,
 }
 
 pub(crate) fn check_answers(seed: u64, is_tracing: bool) -> Result<(), Violation> {
@@ -65,6 +66,7 @@ pub(crate) fn check_answers(seed: u64, is_tracing: bool) -> Result<(), Violation
         reads: BTreeMap::new(),
     };
     simulation.print_trace(format_args!("the cache holds {:?} bytes", simulation.storage.cache_capacity_bytes));
+    simulation.oracle.has_evictions = simulation.storage.cache_capacity_bytes.is_some();
     simulation.save_foreign_write(vec![workload::create_index_definition()]);
     (0..STEP_COUNT).try_for_each(|_| simulation.run_step()).map_err(|failure| Violation {
         check: Check::Rule("W5"),
@@ -147,12 +149,15 @@ impl Simulation {
     }
 
     fn start_read(&mut self, read: Read) -> Result<(), Failure> {
-        self.reads.insert(self.client.start_read(self.now, &mut self.storage, read.clone())?, read);
+        self.reads.insert(
+            self.client.start_read(self.now, &mut self.storage, read.clone())?,
+            (read, self.oracle.known_lengths.clone()),
+        );
         Ok(())
     }
 
     fn finish_read(&mut self, read_id: ReadId, result: Result<ReadOutput, ClientError>) -> Result<(), Failure> {
-        let read = self.reads.remove(&read_id).ok_or("a read finishes twice")?;
+        let (read, start_lengths) = self.reads.remove(&read_id).ok_or("a read finishes twice")?;
         self.print_trace(format_args!("the app gets {result:?} for {read:?}"));
         let Ok(output) = result else {
             let is_covered = workload::is_covered(&read, &self.client.list_subscriptions());
@@ -162,7 +167,9 @@ impl Simulation {
                 Ok(())
             };
         };
-        self.oracle.check_answer(&read, &output).map_err(|reason| format!("{reason}: {output:?} for {read:?}"))?;
+        self.oracle
+            .check_answer(&read, &start_lengths, &output)
+            .map_err(|reason| format!("{reason}: {output:?} for {read:?}"))?;
         self.print_trace(format_args!("the answers so far need positions {:?}", self.oracle.min_lengths));
         match output.value {
             ReadValue::Records(Page { next: Some(next), .. }) => self.start_read(workload::continue_read(read, next)?),

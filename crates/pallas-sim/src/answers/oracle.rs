@@ -27,15 +27,28 @@ pub struct Oracle {
     pub known_receipts: BTreeSet<WriteId>,
     /// For each id, the shortest log that explains all answers so far.
     pub min_lengths: BTreeMap<String, usize>,
+    /// The same without the omissions of records that the device may have no copy of, from which it can learn nothing.
+    pub known_lengths: BTreeMap<String, usize>,
+    pub has_evictions: bool,
+    /// The records that the device has shown, and cannot have evicted.
+    cached_ids: BTreeSet<String>,
 }
 
 impl Oracle {
-    pub fn check_answer(&mut self, read: &Read, output: &ReadOutput) -> Result<(), String> {
+    /// `start_lengths` is [`Self::known_lengths`] at the start of `read`.
+    pub fn check_answer(
+        &mut self,
+        read: &Read,
+        start_lengths: &BTreeMap<String, usize>,
+        output: &ReadOutput,
+    ) -> Result<(), String> {
         match (&read.query, &output.value) {
             (Query::Get { key }, ReadValue::Record(record)) => {
-                self.check_record(read, output, &key.id, |value| value == record.as_ref().map(|record| &record.value))?;
+                self.check_record(read, output, &key.id, None, |value| {
+                    value == record.as_ref().map(|record| &record.value)
+                })?;
             }
-            (_, ReadValue::Records(page)) => self.check_page(read, output, page)?,
+            (_, ReadValue::Records(page)) => self.check_page(read, start_lengths, output, page)?,
             (_, ReadValue::Entries(page)) => {
                 page.items
                     .iter()
@@ -51,15 +64,23 @@ impl Oracle {
     }
 
     fn record_entry(&mut self, entry: &LogEntry) {
-        self.raise_min_length(&entry.key.id, entry.position.0 as usize);
+        self.raise_min_length(&entry.key.id, entry.position.0 as usize, true);
     }
 
-    fn raise_min_length(&mut self, id: &str, length: usize) {
-        let min_length = self.min_lengths.entry(id.to_owned()).or_default();
-        *min_length = length.max(*min_length);
+    fn raise_min_length(&mut self, id: &str, length: usize, is_known: bool) {
+        for lengths in [&mut self.min_lengths].into_iter().chain(is_known.then_some(&mut self.known_lengths)) {
+            let min_length = lengths.entry(id.to_owned()).or_default();
+            *min_length = length.max(*min_length);
+        }
     }
 
-    fn check_page(&mut self, read: &Read, output: &ReadOutput, page: &Page<RecordView, String>) -> Result<(), String> {
+    fn check_page(
+        &mut self,
+        read: &Read,
+        start_lengths: &BTreeMap<String, usize>,
+        output: &ReadOutput,
+        page: &Page<RecordView, String>,
+    ) -> Result<(), String> {
         let convert_id = |id| (String::new(), id);
         let convert_cursor =
             |cursor: IndexCursor| (String::from_utf8_lossy(&cursor.term.0[1..]).into_owned(), cursor.id);
@@ -96,7 +117,7 @@ impl Oracle {
         if !rows.is_some_and(|rows| rows.len() <= limit as usize && rows.is_sorted_by(precedes)) {
             return Err("the page is too long, unsorted, or has a record outside its range".into());
         }
-        if !output.is_complete && output.source != Source::Local {
+        if !output.is_complete && output.source != Source::Local && !self.has_evictions {
             return Err("a server's page is incomplete".into());
         }
         for id in IDS {
@@ -109,10 +130,13 @@ impl Oracle {
                 .iter()
                 .flat_map(|(_, changes)| changes)
                 .any(is_entering);
+            // A server's page cannot contain a record that a concurrent answer showed for the first time.
+            let known_lengths = if output.source == Source::Local { &self.known_lengths } else { start_lengths };
+            let known_length = known_lengths.get(id).copied().unwrap_or(0);
             match page.items.iter().find(|item| item.id == id) {
-                Some(item) => self.check_record(read, output, id, |value| value == Some(&item.value))?,
+                Some(item) => self.check_record(read, output, id, None, |value| value == Some(&item.value))?,
                 None if !output.is_complete && (read.partial_pages == PartialPages::Allowed || has_entered) => {}
-                None => self.check_record(read, output, id, |value| {
+                None => self.check_record(read, output, id, Some(known_length), |value| {
                     value.is_none_or(|value| find_page_row(id, value).is_none())
                 })?,
             }
@@ -120,12 +144,14 @@ impl Oracle {
         Ok(())
     }
 
-    /// Requires a permitted position at which the record `id` satisfies `is_as_answered`.
+    /// Requires a permitted position at which the record `id` satisfies `is_as_answered`. For a record that a page omits,
+    /// `omission_length` is the shortest permitted log.
     fn check_record(
         &mut self,
         read: &Read,
         output: &ReadOutput,
         id: &str,
+        omission_length: Option<usize>,
         is_as_answered: impl Fn(Option<&Bytes>) -> bool,
     ) -> Result<(), String> {
         let (stated_length, is_confirmed) = (output.position.0 as usize, read.consistency == Consistency::Confirmed);
@@ -135,8 +161,10 @@ impl Oracle {
             true => is_as_answered(value.as_ref()),
             false => self.list_overlays(id, *length, value).iter().any(|value| is_as_answered(value.as_ref())),
         };
-        let (oldest, stated) =
-            (find_version(self.min_lengths.get(id).copied().unwrap_or(0)), find_version(stated_length));
+        let (oldest, stated) = (
+            find_version(omission_length.or(self.min_lengths.get(id).copied()).unwrap_or(0)),
+            find_version(stated_length),
+        );
         // A confirmed read may finish after a concurrent one that was newer.
         let permitted = if is_confirmed { &versions[stated..=stated] } else { &versions[oldest.max(stated)..] };
         if !permitted.iter().any(|version| explains_answer(&version)) {
@@ -146,7 +174,12 @@ impl Oracle {
             .iter()
             .find(explains_answer)
             .filter(|(length, _)| !is_confirmed || *length <= stated_length);
-        self.raise_min_length(id, shortest.map_or(0, |(length, _)| *length));
+        let length = shortest.map_or(0, |(length, _)| *length);
+        self.cached_ids.extend(
+            (omission_length.is_none() && length > 0 && !self.has_evictions && output.source != Source::Local)
+                .then(|| id.to_owned()),
+        );
+        self.raise_min_length(id, length, omission_length.is_none() || self.cached_ids.contains(id));
         Ok(())
     }
 
