@@ -67,12 +67,12 @@ impl Selector {
 
     /// Returns whether `writes` can move their record into the selection, with a result that depends on its state.
     pub fn may_select_by_edits(&self, writes: &[RecordWrite]) -> bool {
-        let mut changes = writes.iter().flat_map(RecordWrite::list_changes);
+        // A `put` after an edit in the same batch fails with it.
+        let mut changes = writes
+            .iter()
+            .flat_map(|write| write.list_changes().skip_while(|change| change.operation == Operation::Put));
         !writes.iter().any(RecordWrite::replaces_any_state)
-            && changes.any(|change| {
-                change.operation != Operation::Put
-                    && self.may_select_after(&change.key, change.operation, &change.value)
-            })
+            && changes.any(|change| self.may_select_after(&change.key, change.operation, &change.value))
     }
 
     /// Returns whether any of `writes` can move their record into the selection.

@@ -7,7 +7,7 @@ use pallas_wire::time::Instant;
 
 use super::format::load_progress_row;
 use super::subscription::{Phase, Progress};
-use super::{Cache, CacheEntry, Selector, Slot, Snapshot, Subscription, create_id_row};
+use super::{Cache, CacheEntry, PageRange, Selector, Slot, Snapshot, Subscription, create_id_row};
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
 use crate::{ClientError, SubscriptionStatus};
@@ -180,6 +180,7 @@ impl Cache {
                 (subscription.error, subscription.next_poll_time, subscription.insufficient_bytes) = Default::default();
                 return Ok(());
             }
+            self.store_inferred_states(storage)?;
             self.release_entries(storage, slot)?;
             self.subscriptions.remove(&slot);
         }
@@ -188,6 +189,32 @@ impl Cache {
             ClientError::InvalidRequest(format!("a device has at most {} subscriptions; remove one", Slot::COUNT - 1))
         })?;
         self.subscriptions.insert(slot, Subscription::new(name.into(), selection));
+        Ok(())
+    }
+
+    /// Overwrites the copies that only a subscription shows to be outdated, before that subscription ends.
+    fn store_inferred_states(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        self.visit_entries(storage, Table::Cache, |cache, storage, entry| {
+            let inferred = cache.infer_state(entry.clone());
+            if inferred.state == entry.state { Ok(()) } else { cache.store_entry(storage, &entry, inferred) }
+        })
+    }
+
+    /// Makes a subscription hold the cached records that are newer than its first page, at `position`.
+    pub fn hold_newer_entries(
+        &mut self,
+        storage: &mut dyn Storage,
+        selector: &Selector,
+        position: WritePosition,
+    ) -> Result<(), StorageError> {
+        let range = PageRange { selector: selector.clone(), order: Default::default(), after: None, last: None };
+        let mut previous_row = None;
+        while let Some(row) = self.find_next_row(storage, &range, previous_row.as_ref())? {
+            let key = selector.create_key(&previous_row.insert(row).id);
+            if self.load_entry(storage, &key)?.snapshot.position > position {
+                self.update_entry(storage, &key, |_| ())?;
+            }
+        }
         Ok(())
     }
 

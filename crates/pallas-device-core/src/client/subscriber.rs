@@ -5,7 +5,7 @@ use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::time::Instant;
 
 use super::Client;
-use super::observation::Observation;
+use super::observation::{Evidence, Observation};
 use super::reads::Purpose;
 use crate::cache::Slot;
 use crate::storage::{Storage, StorageError, Table};
@@ -111,6 +111,11 @@ impl Client {
             return Ok(());
         }
         self.cache.advance_subscription(now, slot, &observation.result, observation.snapshot);
+        if let Some(Evidence::Page { range, position, .. }) = &observation.evidence
+            && range.after.is_none()
+        {
+            self.cache.hold_newer_entries(storage, &range.selector, *position)?;
+        }
         self.store_states(storage, observation)?;
         self.cache.store_progress(storage, slot, !observation.entries.is_empty())
     }

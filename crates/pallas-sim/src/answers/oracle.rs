@@ -11,7 +11,7 @@ use pallas_codec::entry::{LogEntry, WriteId};
 use pallas_device_core::{Consistency, PartialPages, Read, ReadOutput, ReadValue, RecordView, Source};
 use pallas_wire::index::{IndexCondition, IndexCursor};
 use pallas_wire::query::{Page, Query, Selection, SortOrder};
-use pallas_wire::record::apply_operation;
+use pallas_wire::record::{OperationConflict, apply_operation};
 use pallas_wire::write::Change;
 use serde_json::Value;
 
@@ -170,9 +170,17 @@ impl Oracle {
         if !permitted.iter().any(|version| explains_answer(&version)) {
             return Err(format!("no state of {id} from position {} on explains the answer", permitted[0].0));
         }
+        // The device's copy may be an older version with its own saved edits, which a confirmed answer need not refute.
+        let explains_with_saved_writes = |(length, value): &(usize, Option<Bytes>)| {
+            let later_entries = self.log.get(*length..stated_length).unwrap_or_default().iter();
+            let mut own_entries = later_entries
+                .filter(|entry| entry.key.id == id && &*entry.device == "own" && entry.outcome.is_effective());
+            omission_length.is_some()
+                && own_entries.try_fold(value.clone(), apply_entry).is_ok_and(|value| is_as_answered(value.as_ref()))
+        };
         let shortest = versions[oldest..]
             .iter()
-            .find(explains_answer)
+            .find(|version| explains_answer(version) || (is_confirmed && explains_with_saved_writes(version)))
             .filter(|(length, _)| !is_confirmed || *length <= stated_length);
         let length = shortest.map_or(0, |(length, _)| *length);
         self.cached_ids.extend(
@@ -190,9 +198,6 @@ impl Oracle {
             let mut entries =
                 write.iter().filter(|entry| entry.key.id == id && entry.outcome.is_effective()).peekable();
             if let Some(length) = entries.peek().map(|entry| entry.position.0 as usize) {
-                let apply_entry = |value: Option<Bytes>, entry: &LogEntry| {
-                    apply_operation(value.as_ref(), entry.operation, &entry.value)
-                };
                 let value = entries.try_fold(versions[versions.len() - 1].1.clone(), apply_entry);
                 versions.push((length, value.expect("an effective entry applies")));
             }
@@ -243,6 +248,10 @@ impl Oracle {
         }
         values
     }
+}
+
+fn apply_entry(value: Option<Bytes>, entry: &LogEntry) -> Result<Option<Bytes>, OperationConflict> {
+    apply_operation(value.as_ref(), entry.operation, &entry.value)
 }
 
 fn find_row(selection: &Selection, id: &str, value: &[u8]) -> Option<Row> {
