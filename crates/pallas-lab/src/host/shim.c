@@ -3,6 +3,7 @@
  * PALLAS_SHIM_DIRECTORY       Holds one undo log per written file, named by its inode number. While it contains a file
  *                             named "disk-full", no file can grow; "fsync-fails" and "fsync-stalls" do as they
  *                             say. Each disk operation shortens "kill-countdown"; at length 0 the process is killed.
+ *                             "fsync-countdown" does the same, but counts only fsyncs.
  *                             The length of "network-id" becomes the mark of each new UDP socket, as on Android.
  * PALLAS_SHIM_FSYNC_US        "MIN MAX": each fsync takes a random time in this range, in microseconds, longer.
  * PALLAS_SHIM_CLOCK_OFFSET_S  Seconds that are added to the wall clock.
@@ -82,11 +83,11 @@ static bool has_fault(const char *name) {
     return shim_directory && snprintf(path, sizeof path, "%s/%s", shim_directory, name) > 0 && access(path, F_OK) == 0;
 }
 
-static void count_disk_operation(void) {
+static void count_disk_operation(const char *countdown_name) {
     char path[PATH_MAX];
     struct stat64 status;
     if (!shim_directory) return;
-    snprintf(path, sizeof path, "%s/kill-countdown", shim_directory);
+    snprintf(path, sizeof path, "%s/%s", shim_directory, countdown_name);
     if (stat64(path, &status) != 0) return;
     if (status.st_size == 0) raise(SIGKILL);
     require_success(truncate64(path, status.st_size - 1) == 0);
@@ -143,7 +144,7 @@ static void append_records(const struct locked_file *file, int log, struct undo_
 /* Logs how to undo a change of the bytes in start..end. Returns false, with errno set, if the change must fail. */
 static bool prepare_change(const struct locked_file *file, uint64_t start, uint64_t end) {
     if (!file->lock) return true;
-    count_disk_operation();
+    count_disk_operation("kill-countdown");
     uint64_t size = file->status.st_size;
     if (end > size && has_fault("disk-full")) {
         errno = ENOSPC;
@@ -182,7 +183,8 @@ static bool prepare_write(const struct locked_file *file, off64_t offset, size_t
 }
 
 static int sync_file(int descriptor, int (*real_sync)(int)) {
-    count_disk_operation();
+    count_disk_operation("kill-countdown");
+    count_disk_operation("fsync-countdown");
     if (max_fsync_us > 0) usleep(min_fsync_us + random() % (max_fsync_us - min_fsync_us + 1));
     while (has_fault("fsync-stalls")) usleep(10000);
     if (has_fault("fsync-fails")) {

@@ -54,6 +54,11 @@ impl Shim {
         Ok(fs::write(self.directory.join("kill-countdown"), vec![0; operation_count])?)
     }
 
+    /// Makes the node kill itself at the start of the fsync that follows `fsync_count` others.
+    pub fn schedule_kill_at_fsync(&self, fsync_count: usize) -> Result<()> {
+        Ok(fs::write(self.directory.join("fsync-countdown"), vec![0; fsync_count])?)
+    }
+
     /// Makes `network_id` the mark of the UDP sockets that the node creates from now on.
     pub fn set_network_id(&self, network_id: usize) -> Result<()> {
         Ok(fs::write(self.directory.join("network-id"), vec![0; network_id])?)

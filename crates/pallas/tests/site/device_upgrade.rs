@@ -41,11 +41,12 @@ fn a_full_store_stays_within_its_cap_and_survives_a_power_loss_at_each_step() {
     let (mut device, snapshot) = (extract_device(&mut site), site.get_path("snapshot"));
     fill_version_1_store(&device.data_directory);
     copy_directory(&device.data_directory, &snapshot);
-    for operation_count in 0.. {
+    // A power loss discards all unsynced writes, and the files are largest just before an fsync.
+    for fsync_count in 0.. {
         install_shim(&site, &mut device, 0).clear_state().unwrap();
         copy_directory(&snapshot, &device.data_directory);
         let shim = install_shim(&site, &mut device, 0);
-        shim.schedule_kill(operation_count).unwrap();
+        shim.schedule_kill_at_fsync(fsync_count).unwrap();
         device.process = Some(device.command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
         let has_finished = wait_for_value("the device starts or is killed", || {
             let is_killed = device.process.as_mut().unwrap().try_wait().unwrap().is_some();
@@ -54,17 +55,17 @@ fn a_full_store_stays_within_its_cap_and_survives_a_power_loss_at_each_step() {
         device.kill();
         let entries = fs::read_dir(&device.data_directory).unwrap();
         let directory_bytes: u64 = entries.map(|entry| entry.unwrap().metadata().unwrap().len()).sum();
-        assert!(directory_bytes <= CAP_BYTES, "{directory_bytes} bytes after {operation_count} operations");
+        assert!(directory_bytes <= CAP_BYTES, "{directory_bytes} bytes after {fsync_count} fsyncs");
         shim.discard_unsynced_writes(&device.data_directory).unwrap();
 
         restart_under_shim(&site, &mut device, 0);
         let status = device.get_status();
         let actual = ["pending_writes", "unreadable_writes", "is_voter"].map(|name| &status[name]);
-        assert_eq!(json!(actual), json!([1, 0, true]), "after {operation_count} operations");
-        assert_eq!(status["storage"]["repair_count"], 0, "after {operation_count} operations");
+        assert_eq!(json!(actual), json!([1, 0, true]), "after {fsync_count} fsyncs");
+        assert_eq!(status["storage"]["repair_count"], 0, "after {fsync_count} fsyncs");
         assert!(status["storage"]["fragment_bytes"].as_u64() > Some(u64::from(CHUNK_COUNT) * CHUNK_BYTES as u64));
         if has_finished {
-            assert!(operation_count > 100 && !device.data_directory.join("store.sqlite").exists());
+            assert!(fsync_count > 100 && !device.data_directory.join("store.sqlite").exists());
             break;
         }
     }
