@@ -1,16 +1,23 @@
 //! Writes, their states, and the resolution of conflicts.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, WriteId, WritePosition};
 use pallas_device_core::{ClientError, Consistency, ReadValue, WriteFilter, WriteRequest, WriteState, WriteSummary};
 use pallas_wire::query::{Page, Query};
-use pallas_wire::record::{RESOLVED_CONFLICT_COLLECTION, is_reserved_collection};
+use pallas_wire::record::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, is_reserved_collection};
 use pallas_wire::write::{Change, Receipt};
 
 use super::reads::report_unexpected_answer;
 use super::{Device, create_key};
+use crate::Status;
+
+/// How long a write that does not fit waits for a seal to release saved writes from the outbox.
+const RECORD_SEAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Exceeds the seal interval, so that an attachment may be larger than the outbox.
+const CHUNK_SEAL_TIMEOUT: Duration = Duration::from_secs(90);
+const SEAL_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Device {
     /// Replaces or creates a record. `value` is the text of a JSON object.
@@ -106,8 +113,20 @@ impl Device {
         idempotency_key: Option<String>,
     ) -> Result<WriteId, ClientError> {
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
-        let request = WriteRequest { changes, time_ms, idempotency_key };
-        self.call_engine(|engine| engine.machine.submit_write(&mut engine.store, request)).await
+        let is_chunk = changes.first().is_some_and(|change| change.key.collection == CHUNK_COLLECTION);
+        let deadline = Instant::now() + if is_chunk { CHUNK_SEAL_TIMEOUT } else { RECORD_SEAL_TIMEOUT };
+        loop {
+            let request = WriteRequest { changes: changes.clone(), time_ms, idempotency_key: idempotency_key.clone() };
+            let result = self.call_engine(|engine| engine.machine.submit_write(&mut engine.store, request)).await;
+            let awaits_seal = |status: &Status| status.has_quorum && status.outbox_writes > status.pending_writes;
+            if result != Err(ClientError::StorageFull)
+                || !awaits_seal(&self.status.borrow())
+                || Instant::now() >= deadline
+            {
+                return result;
+            }
+            tokio::time::sleep(SEAL_POLL_INTERVAL).await;
+        }
     }
 
     async fn fetch_receipt(&self, write_id: WriteId) -> Result<Receipt, ClientError> {

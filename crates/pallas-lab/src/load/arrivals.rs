@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use super::latency::RequestClass;
 use super::{Load, LoadSettings};
 use crate::checker::Consistency;
+use crate::scenario::PowerState;
 use crate::site::Device;
 use crate::statistics::draw_exponential;
 
@@ -90,7 +91,11 @@ impl Load {
         is_eligible: fn(&Device) -> bool,
         rng: &mut SmallRng,
     ) -> Option<Arc<Device>> {
-        let numbers = self.settings.borrow().devices.clone();
+        let mut numbers = self.settings.borrow().devices.clone();
+        if self.site.spec.scenario.devices.iter().any(|group| group.power == Some(PowerState::Asleep)) {
+            // Otherwise the first device after a sleeping group would stand in for all of it.
+            numbers = numbers.iter().copied().filter(|&number| is_eligible(&self.site.get_device(number))).collect();
+        }
         let preferred = numbers[(trace_device as usize).checked_rem(numbers.len())?];
         let (before, after) = numbers.split_at(rng.random_range(0..numbers.len()));
         let get_device = |number| self.site.get_device(number);
