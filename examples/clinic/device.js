@@ -10,8 +10,10 @@
 
 /**
  * @template Value
- * @typedef {{id: string, value: Value, pending: boolean}} StoredRecord
+ * @typedef {{id: string, value: Value, version: number | null, pending: boolean}} StoredRecord
  */
+
+const REQUEST_TIMEOUT_MS = 30_000;
 
 // The fragment of a URL is never sent to a web server.
 const settings = new URLSearchParams(location.hash.slice(1));
@@ -23,31 +25,40 @@ const deviceUrl = `http://127.0.0.1:${Number(settings.get("port") ?? 7481)}/v1`;
  * @param {string} method
  * @param {string} path
  * @param {object} [body]
+ * @param {string} [idempotencyKey] Requests with the same key make one write.
  * @returns {Promise<Result>}
  */
-export async function sendRequest(method, path, body) {
-  const headers = { Authorization: `Bearer ${settings.get("token")}` };
-  const response = await fetch(deviceUrl + path, { method, headers, body: JSON.stringify(body) });
+export async function sendRequest(method, path, body, idempotencyKey) {
+  const headers = new Headers({ Authorization: `Bearer ${settings.get("token")}` });
+  if (idempotencyKey) headers.set("Idempotency-Key", idempotencyKey);
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const response = await fetch(deviceUrl + path, { method, headers, body: JSON.stringify(body), signal }).catch(() => {
+    throw new Error("The device does not answer.");
+  });
   const result = await response.json();
   if (!response.ok) throw new Error(result.message);
   return result;
 }
 
 /**
- * Waits until a write is saved, however long the site is offline, and returns its outcome.
- * @param {string} writeId
+ * Follows `next` until it has `limit` items, because a page may be short.
+ * @template Item
+ * @param {string} path
+ * @param {Record<string, string>} parameters
+ * @param {number} limit
  */
-export async function waitForOutcome(writeId) {
-  for (;;) {
-    /** @type {{outcome?: string}} */
-    const write = await sendRequest("GET", `/writes/${writeId}`);
-    if (write.outcome) return write.outcome;
-    // A long poll for each pending write would use up the browser's six connections.
-    await sleep(2000);
+export async function listItems(path, parameters, limit) {
+  /** @type {Item[]} */
+  const items = [];
+  const query = new URLSearchParams(parameters);
+  for (let isComplete = true; ;) {
+    query.set("limit", String(Math.min(limit + 1 - items.length, 1000)));
+    /** @type {{items: Item[], next: string | null, complete?: boolean}} */
+    const page = await sendRequest("GET", `${path}?${query}`);
+    items.push(...page.items);
+    isComplete &&= page.complete !== false;
+    const hasMore = items.length > limit;
+    if (hasMore || page.next === null) return { items: items.slice(0, limit), hasMore, isComplete };
+    query.set("after", page.next);
   }
-}
-
-/** @param {number} milliseconds */
-export function sleep(milliseconds) {
-  return new Promise((resolve) => setTimeout(resolve, milliseconds));
 }

@@ -2,69 +2,173 @@
 
 use std::process::{Command, Stdio};
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::browser::Browser;
-use crate::harness::{Site, wait_until};
+use crate::harness::{Node, Site, wait_until};
 
-fn fill_input(browser: &Browser, selector: &str, text: &str) {
-    let input = format!("Object.assign(document.querySelector({}), {{value: {}}})", json!(selector), json!(text));
-    browser.evaluate_expression(&format!("{input}.dispatchEvent(new Event('input'))"));
+/// A device, and a browser that shows the app on it.
+struct Tablet {
+    browser: Browser,
+    device: Node,
+    url: String,
+    _web_server: Node,
 }
 
-fn click_element(browser: &Browser, selector: &str) {
-    browser.evaluate_expression(&format!("document.querySelector({}).click()", json!(selector)));
-}
+impl Tablet {
+    fn start(site: &mut Site) -> Self {
+        let mut web_server = site.create_device("web-server", "");
+        let mut command = Command::new("python3");
+        command.args(["-m", "http.server", "--bind", "127.0.0.1", &web_server.http_address.port().to_string()]);
+        command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/clinic"));
+        web_server.process = Some(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        wait_until("the web server answers", || web_server.build_request("GET", "/").send().is_ok());
+        let origin = format!("http://{}", web_server.http_address);
+        let device = site.start_device(&format!("--allow-origin {origin}"));
+        let token = std::fs::read_to_string(device.data_directory.join("http-token")).unwrap();
+        let url = format!("{origin}/#port={}&token={}", device.http_address.port(), token.trim());
+        let browser = Browser::start(site);
+        browser.open_url(&url);
+        Self { browser, device, url, _web_server: web_server }
+    }
 
-#[track_caller]
-fn wait_for_rows(browser: &Browser, expected: &[&str]) {
-    let rows = "[...document.querySelectorAll('li')]\
-                .map(({children}) => `${children[0].textContent} (${children[1].textContent})`)";
-    wait_until(&format!("the rows are {expected:?}"), || browser.evaluate_expression(rows) == json!(expected));
+    fn reload_page(&self) {
+        self.browser.open_url("about:blank");
+        self.browser.open_url(&self.url);
+    }
+
+    fn evaluate_on_element(&self, selector: &str, expression: &str) -> Value {
+        self.browser
+            .evaluate_expression(&format!("(element => ({expression}))(document.querySelector({}))", json!(selector)))
+    }
+
+    fn fill_input(&self, selector: &str, text: &str) {
+        self.evaluate_on_element(
+            selector,
+            &format!("element.value = {}, element.dispatchEvent(new Event('input'))", json!(text)),
+        );
+    }
+
+    fn click_element(&self, selector: &str) {
+        self.evaluate_on_element(selector, "element.click()");
+    }
+
+    /// Fills the form, and taps its first button twice.
+    fn submit_form(&self, id: &str, inputs: &[(&str, &str)]) {
+        inputs.iter().for_each(|(name, text)| self.fill_input(&format!("#{id} [name={name}]"), text));
+        self.evaluate_on_element(&format!("#{id} button"), "element.click(), element.click()");
+    }
+
+    fn is_on_screen(&self, selector: &str) -> bool {
+        let expression = "(({top, bottom, right}) => top >= 0 && top < bottom && bottom <= innerHeight && right <= innerWidth)(element.getBoundingClientRect())";
+        self.evaluate_on_element(selector, expression) == true
+    }
+
+    #[track_caller]
+    fn wait_for_rows(&self, list: &str, expected: &[&str]) {
+        let rows =
+            "[...element.children].map(({children}) => `${children[0].textContent} (${children[1].textContent})`)";
+        wait_until(&format!("{list} has the rows {expected:?}"), || {
+            self.evaluate_on_element(list, rows) == json!(expected)
+        });
+    }
 }
 
 #[test]
 #[ignore = "needs Python, chromium and chromedriver"]
-fn offline_edits_are_pending_until_a_spare_has_rebuilt_the_site() {
-    let (mut site, mut primary, devices) = Site::start(7);
-    let mut web_server = site.create_device("web-server", "");
-    let mut command = Command::new("python3");
-    command.args(["-m", "http.server", "--bind", "127.0.0.1", &web_server.http_address.port().to_string()]);
-    command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/clinic"));
-    web_server.process = Some(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
-    wait_until("the web server answers", || web_server.build_request("GET", "/").send().is_ok());
-    let origin = format!("http://{}", web_server.http_address);
-    let tablet = site.start_device(&format!("--allow-origin {origin}"));
-    let token = std::fs::read_to_string(tablet.data_directory.join("http-token")).unwrap();
-    let url = format!("{origin}/#port={}&token={}", tablet.http_address.port(), token.trim());
-    let browser = Browser::start(&mut site);
-    browser.open_url(&url);
-    browser.wait_for_text("Online. 0 pending");
-
-    for (name, text) in [("patient", "<b>Ana</b> Ríos"), ("note", "fever"), ("product", "ORS 1/2 l"), ("count", "10")]
-    {
-        fill_input(&browser, &format!("[name={name}]"), text);
-    }
-    click_element(&browser, "#patient-form button");
-    click_element(&browser, "#stock-form button");
-    wait_for_rows(&browser, &["<b>Ana</b> Ríos: fever (saved)", "ORS 1/2 l: 10 (saved)"]);
+fn offline_work_of_two_tablets_is_pending_until_a_spare_has_rebuilt_the_site() {
+    let (mut site, mut primary, _devices) = Site::start(7);
+    let first = Tablet::start(&mut site);
+    first.browser.wait_for_text("Online. 0 pending");
+    first.submit_form("new-patient", &[("name", "<b>Ana</b> Ríos"), ("note", "fever")]);
+    first.submit_form("new-item", &[("product", "ORS 1/2 l"), ("count", "10")]);
+    first.wait_for_rows("#patients", &["<b>Ana</b> Ríos: fever (saved)"]);
+    first.wait_for_rows("#stock", &["ORS 1/2 l: 10 (saved)"]);
 
     primary.kill();
-    browser.wait_for_text("Offline");
-    click_element(&browser, "#patients button");
-    fill_input(&browser, "[name=note]", "recovered");
-    click_element(&browser, "#patient-form button");
-    click_element(&browser, "#stock button");
-    devices[0].enqueue_write("POST", "stock/ORS%201%2F2%20l/increment", &json!({"count": -2}));
-    browser.wait_for_text("2 pending");
-    browser.open_url("about:blank");
-    browser.open_url(&url);
-    fill_input(&browser, "#search", "nobody");
-    wait_for_rows(&browser, &["ORS 1/2 l: 9 (pending)"]);
-    fill_input(&browser, "#search", "rios");
-    wait_for_rows(&browser, &["<b>Ana</b> Ríos: recovered (pending)", "ORS 1/2 l: 9 (pending)"]);
+    first.browser.wait_for_text("Offline");
+    first.evaluate_on_element("#stock button", "window.firstButton = element, element.click()");
+    first.click_element("#stock button + button");
+    first.submit_form("count-item", &[("quantity", "200")]);
+    first.wait_for_rows("#stock", &["ORS 1/2 l: 209 (pending)"]);
+    assert_eq!(first.browser.evaluate_expression("window.firstButton.isConnected"), true);
+    first.reload_page();
+    first.wait_for_rows("#patients", &["<b>Ana</b> Ríos: fever (saved)"]);
+    first.fill_input("#search", "nobody");
+    first.wait_for_rows("#patients", &[]);
+    first.fill_input("#search", "rios ana");
+    first.wait_for_rows("#patients", &["<b>Ana</b> Ríos: fever (saved)"]);
+
+    // This tablet has never reached a server, and its page first loads while its device is down.
+    let mut second = Tablet::start(&mut site);
+    second.device.kill();
+    second.reload_page();
+    second.browser.wait_for_text("The device does not answer.");
+    second.device.start();
+    second.submit_form("new-patient", &[("name", "Bo")]);
+    second.wait_for_rows("#patients", &["Bo (pending)"]);
+    second.browser.wait_for_text("Only the entries on this device are shown.");
 
     let _spare = site.start_spare("spare");
-    wait_for_rows(&browser, &["<b>Ana</b> Ríos: recovered (saved)", "ORS 1/2 l: 7 (saved)"]);
-    browser.wait_for_text("Online. 0 pending");
+    second.wait_for_rows("#stock", &["ORS 1/2 l: 209 (saved)"]);
+    first.fill_input("#search", "bo");
+    first.wait_for_rows("#patients", &["Bo (saved)"]);
+}
+
+#[test]
+#[ignore = "needs Python, chromium and chromedriver"]
+fn concurrent_edits_merge_or_are_listed_with_both_values() {
+    let (mut site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({"name": "Ana"}));
+    devices[0].save_write("PUT", "stock/ORS", &json!({"count": 5}));
+    let tablets = [Tablet::start(&mut site), Tablet::start(&mut site)];
+    let open_cards = |expected: &str| {
+        for tablet in &tablets {
+            tablet.wait_for_rows("#patients", &[expected]);
+            tablet.click_element("#patients button");
+        }
+    };
+    let [first, second] = &tablets;
+
+    open_cards("Ana (saved)");
+    first.submit_form("edit-patient", &[("note", "fever")]);
+    second.wait_for_rows("#patients", &["Ana: fever (saved)"]);
+    second.submit_form("edit-patient", &[("name", "Ana Ríos")]);
+
+    open_cards("Ana Ríos: fever (saved)");
+    first.submit_form("edit-patient", &[("note", "penicillin")]);
+    second.wait_for_rows("#patients", &["Ana Ríos: penicillin (saved)"]);
+    second.submit_form("edit-patient", &[("note", "none")]);
+    let overwritten = r#"Ana Ríos: device-8 wrote note "none", replacing note "penicillin" (overwrote)"#;
+    first.wait_for_rows("#conflicts", &[overwritten]);
+
+    second.submit_form("new-item", &[("product", "ORS"), ("count", "9")]);
+    first.click_element("#conflicts button");
+    second.wait_for_rows("#conflicts", &["ORS: device-8 wrote count 9, with no effect (rejected)"]);
+}
+
+#[test]
+#[ignore = "needs Python, chromium and chromedriver"]
+fn a_long_list_is_paged_and_keeps_forms_and_errors_on_screen() {
+    let (mut site, _primary, devices) = Site::start(7);
+    for index in 100..250 {
+        devices[0].enqueue_write("PUT", &format!("patients/{index}"), &json!({"name": format!("Patient {index}")}));
+    }
+    let mut tablet = Tablet::start(&mut site);
+    tablet.browser.wait_for_text("Show more");
+    assert_eq!(tablet.evaluate_on_element("#patients", "element.children.length"), 100);
+    tablet.click_element("#patients-more");
+    tablet.browser.wait_for_text("Patient 249");
+
+    tablet.evaluate_on_element("#patients li:last-child button", "element.scrollIntoView(), element.click()");
+    assert!(tablet.is_on_screen("#edit-patient"));
+    tablet.click_element("#edit-patient .cancel");
+    tablet.submit_form("new-patient", &[("name", "Newcomer")]);
+    tablet.browser.wait_for_text("Newcomer");
+    assert_eq!(tablet.evaluate_on_element("#patients", "element.children.length"), 151);
+
+    tablet.device.kill();
+    tablet.submit_form("new-item", &[("product", "ORS")]);
+    wait_until("the error is on screen", || tablet.is_on_screen("#error"));
+    assert_eq!(tablet.evaluate_on_element("[name=product]", "element.value"), "ORS");
 }

@@ -1,0 +1,93 @@
+// A paged list whose rows keep their elements, so that a refresh takes no click or focus from them.
+
+import { listItems } from "./device.js";
+import { describeError, getElement, requestRefresh, showError } from "./forms.js";
+
+const PAGE_ROW_COUNT = 100;
+
+/**
+ * @template Item
+ * @typedef {object} ListOptions
+ * @property {string} id The id of the list element. Its note and its button have the suffixes `-note` and `-more`.
+ * @property {() => [string, Record<string, string>]} getQuery
+ * @property {(item: Item) => {key: string, label: string, mark: string}} describeItem
+ * @property {Record<string, (item: Item) => unknown>} actions
+ */
+
+/** @template Item */
+export class ListView {
+  /** @type {Map<string, {element: HTMLElement, item: Item}>} */
+  #rows = new Map();
+  #rowLimit = PAGE_ROW_COUNT;
+  #startedRefreshCount = 0;
+  #renderedRefreshNumber = 0;
+  #options;
+
+  /** @param {ListOptions<Item>} options */
+  constructor(options) {
+    this.#options = options;
+    getElement(`${options.id}-more`).onclick = () => {
+      this.#rowLimit += PAGE_ROW_COUNT;
+      this.refreshRows();
+    };
+  }
+
+  async refreshRows() {
+    const { id, getQuery } = this.#options;
+    const refreshNumber = ++this.#startedRefreshCount;
+    const result = await listItems(...getQuery(), this.#rowLimit).catch(describeError);
+    if (refreshNumber < this.#renderedRefreshNumber) return;
+    this.#renderedRefreshNumber = refreshNumber;
+    const note = getElement(`${id}-note`);
+    if (typeof result === "string") {
+      note.textContent = `This list cannot be updated now: ${result}`;
+      return;
+    }
+    note.textContent = result.isComplete ? "" : "Only the entries on this device are shown. There may be more.";
+    getElement(`${id}-more`).hidden = !result.hasMore;
+    this.#renderRows(/** @type {Item[]} */ (result.items));
+  }
+
+  /** @param {Item[]} items */
+  #renderRows(items) {
+    const { id, describeItem } = this.#options;
+    const list = getElement(id);
+    const keys = new Set(items.map((item) => describeItem(item).key));
+    for (const [key, { element }] of this.#rows) {
+      if (keys.has(key)) continue;
+      element.remove();
+      this.#rows.delete(key);
+    }
+    let nextElement = list.firstElementChild;
+    for (const item of items) {
+      const { key, label, mark } = describeItem(item);
+      const row = this.#rows.get(key) ?? this.#createRow(item);
+      this.#rows.set(key, Object.assign(row, { item }));
+      const [labelElement, markElement] = row.element.children;
+      if (labelElement.textContent !== label) labelElement.textContent = label;
+      if (markElement.className !== mark) Object.assign(markElement, { className: mark, textContent: mark });
+      if (row.element === nextElement) nextElement = nextElement.nextElementSibling;
+      else list.insertBefore(row.element, nextElement);
+    }
+  }
+
+  /** @param {Item} item */
+  #createRow(item) {
+    const row = { element: document.createElement("li"), item };
+    const label = Object.assign(document.createElement("span"), { className: "label" });
+    const buttons = Object.entries(this.#options.actions).map(([textContent, runAction]) => {
+      const onclick = () => Promise.resolve(row.item).then(runAction).then(requestRefresh, showError);
+      return Object.assign(document.createElement("button"), { textContent, onclick });
+    });
+    row.element.append(label, document.createElement("span"), ...buttons);
+    return row;
+  }
+}
+
+/**
+ * @param {import("./device.js").StoredRecord<unknown>} record
+ * @param {string} label
+ */
+export function describeRecord({ id, pending }, label) {
+  return { key: id, label, mark: pending ? "pending" : "saved" };
+}
