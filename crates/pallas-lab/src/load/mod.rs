@@ -91,7 +91,7 @@ impl Load {
             rng: Mutex::new(SmallRng::seed_from_u64(site.spec.seed)),
         });
         site.load_start.set(Instant::now()).expect("a site has one load");
-        site.spawn_fallible_task(load.clone().generate_writes());
+        site.tasks.spawn_fallible_task(load.clone().generate_writes());
         site.spawn_task(load.clone().generate_reads());
         load
     }

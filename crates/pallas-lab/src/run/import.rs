@@ -125,7 +125,7 @@ impl Importer {
         let directories = &self.site.directories;
         let expected_bytes = expected_bytes.to_string();
         let mut command =
-            self.site.create_command(&["import", "--format", "trace", "--expected-bytes", &expected_bytes]);
+            self.site.fleet.create_command(&["import", "--format", "trace", "--expected-bytes", &expected_bytes]);
         command.arg("--data-dir").arg(directories.get_data_directory(PRIMARY_NAME)).arg("-");
         let log = File::create(directories.get_log_path(LOG_NAME))?;
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);

@@ -86,7 +86,7 @@ impl LiveRun {
                 self.load.latencies.lock().begin_phase(time, &event.description);
             }
             let action = self.actions.track_future(self.clone().apply_action(event.action.clone()));
-            let _ = tokio::time::timeout(ACTION_TIMEOUT, self.site.spawn_fallible_task(action)).await;
+            let _ = tokio::time::timeout(ACTION_TIMEOUT, self.site.tasks.spawn_fallible_task(action)).await;
         }
         self.actions.close();
         self.actions.wait().await;
@@ -157,7 +157,7 @@ impl LiveRun {
 
     fn defer_action(self: &Arc<Self>, device: Arc<Device>, action: DeviceAction, delay: Duration) {
         let run = self.clone();
-        self.site.spawn_fallible_task(self.actions.track_future(async move {
+        self.site.tasks.spawn_fallible_task(self.actions.track_future(async move {
             tokio::time::sleep(delay).await;
             let has_ended = run.site.get_live_time() >= run.site.spec.scenario.duration.0;
             if has_ended { Ok(()) } else { run.apply_device_action(&device, action).await }

@@ -1,16 +1,36 @@
 //! Creates a site's fleet and credentials with the product's set-up commands.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 
-use super::Site;
 use crate::files;
-use crate::host::process::run_command;
+use crate::host::SiteDirectories;
+use crate::host::process::{ProcessGroup, run_command};
 use crate::scenario::PRIMARY_NAME;
 
-impl Site {
+pub struct Fleet {
+    site_name: String,
+    directories: SiteDirectories,
+    binary: PathBuf,
+    process_group: Arc<ProcessGroup>,
+    foreign_sites: Mutex<HashSet<String>>,
+}
+
+impl Fleet {
+    pub(super) fn new(
+        site_name: String,
+        directories: SiteDirectories,
+        binary: PathBuf,
+        process_group: Arc<ProcessGroup>,
+    ) -> Self {
+        Self { site_name, directories, binary, process_group, foreign_sites: Mutex::default() }
+    }
+
     /// Returns a `pallas` command that cannot outlive the lab.
     pub fn create_command(&self, arguments: &[&str]) -> Command {
         let mut command = self.process_group.create_command(&self.binary);
@@ -34,12 +54,12 @@ impl Site {
     }
 
     /// Creates the fleet, the site, the credentials of the primary and all devices, and the primary's data directory.
-    pub fn initialize_fleet(&self) -> Result<()> {
+    pub fn initialize_site(&self, device_names: impl IntoIterator<Item = String>) -> Result<()> {
         files::create_directory(&self.directories.get_issued_directory())?;
         self.run_fleet_command(self.create_command(&["fleet", "init"]))?;
-        self.run_fleet_command(self.create_command(&["site", "create", &self.spec.name]))?;
+        self.run_fleet_command(self.create_command(&["site", "create", &self.site_name]))?;
         self.ensure_server_credential(PRIMARY_NAME, None)?;
-        self.list_devices().iter().try_for_each(|device| self.issue_device_credential(&device.node.name))?;
+        device_names.into_iter().try_for_each(|name| self.issue_device_credential(&name))?;
 
         let mut command = self.create_command(&["site", "init", "--credential"]);
         command.arg(self.get_issued_path(PRIMARY_NAME));
@@ -50,7 +70,7 @@ impl Site {
     pub(super) fn issue_device_credential(&self, name: &str) -> Result<()> {
         let path = self.get_issued_path(name);
         let new_path = path.with_extension("new");
-        self.issue_credential(&self.spec.name, "device", name, &new_path)?;
+        self.issue_credential(&self.site_name, "device", name, &new_path)?;
         Ok(std::fs::rename(new_path, path)?)
     }
 
@@ -60,8 +80,8 @@ impl Site {
         if path.exists() {
             return Ok(());
         }
-        let site_name = site_name.unwrap_or(&self.spec.name);
-        if site_name != self.spec.name && self.foreign_sites.lock().insert(site_name.to_owned()) {
+        let site_name = site_name.unwrap_or(&self.site_name);
+        if site_name != self.site_name && self.foreign_sites.lock().insert(site_name.to_owned()) {
             self.run_fleet_command(self.create_command(&["site", "create", site_name]))?;
         }
         self.issue_credential(site_name, "server", name, &path)

@@ -102,7 +102,7 @@ impl Site {
         self.link.add_device();
         self.update_radio(&device);
         self.spawn_task(self.clone().monitor_device(device.clone()));
-        self.spawn_fallible_task(self.clone().run_host_app(device.clone()));
+        self.tasks.spawn_fallible_task(self.clone().run_host_app(device.clone()));
         self.spawn_task(self.clone().follow_cycle_settings(device.clone()));
         device
     }
@@ -207,7 +207,7 @@ impl Site {
             }
             DeviceAction::Wipe => self.alter_store(device, Fault::Wipe, NodeAction::Erase).await?,
             DeviceAction::Replace => {
-                self.issue_device_credential(&node.credential_name)?;
+                self.fleet.issue_device_credential(&node.credential_name)?;
                 self.alter_store(device, Fault::Wipe, NodeAction::Erase).await?;
             }
             DeviceAction::Rollback => self.alter_store(device, Fault::Rollback, NodeAction::Rollback).await?,

@@ -42,7 +42,11 @@ impl Site {
         node.process.lock().is_running = false;
         self.detach_node(node);
         let message = format!("{} {reason}", node.name);
-        if self.load_start.initialized() { self.record_failure(message) } else { self.abort_run(anyhow!(message)) }
+        if self.load_start.initialized() {
+            self.record_failure(message)
+        } else {
+            self.tasks.abort_run(anyhow!(message))
+        }
     }
 
     fn record_storage_use(&self, number: usize, used_bytes: u64) {
@@ -70,7 +74,7 @@ impl Site {
                 self.forget_snapshot(number);
             }
             let site = self.clone();
-            self.spawn_fallible_task(async move {
+            self.tasks.spawn_fallible_task(async move {
                 let _guard = node.action_lock.lock().await;
                 let should_run = std::mem::take(&mut node.process.lock().is_running);
                 if should_run { site.start_node(&node).await } else { Ok(()) }

@@ -7,22 +7,22 @@ mod host_events;
 mod node;
 mod selection;
 mod server;
+mod tasks;
 
-use std::collections::HashSet;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Error, Result};
+use futures_util::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::SetOnce;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
 
 use crate::checker::{Event, Fault, Recorder};
 use crate::host::process::ProcessGroup;
@@ -34,9 +34,11 @@ use crate::report::HostUsage;
 use crate::scenario::SiteSpec;
 use crate::shard::SiteLayout;
 use crate::shard::coordinator::Hosts;
+use credentials::Fleet;
 pub use device::{Device, DeviceSettings};
 pub use node::{Node, Request, RequestError};
 pub use server::{EpochStart, Member, Server};
+use tasks::TaskGroup;
 
 /// Later failures are dropped: they are almost always repetitions.
 const MAX_RECORDED_FAILURES: usize = 100;
@@ -56,6 +58,8 @@ pub struct Site {
     pub spec: SiteSpec,
     pub directories: SiteDirectories,
     pub link: Link,
+    pub fleet: Fleet,
+    pub tasks: TaskGroup,
     pub recorder: Recorder,
     pub observer: Arc<dyn Observer>,
     pub servers: Vec<Arc<Server>>,
@@ -70,18 +74,12 @@ pub struct Site {
     devices: RwLock<Vec<Arc<Device>>>,
     layout: SiteLayout,
     hosts: Arc<Hosts>,
-    binary: PathBuf,
-    process_group: Arc<ProcessGroup>,
     http_client: reqwest::Client,
-    foreign_sites: Mutex<HashSet<String>>,
     last_serving_observation: Mutex<Option<Arc<server::Observation>>>,
     is_live: AtomicBool,
     failure_count: AtomicUsize,
-    fatal_error: Mutex<Option<Error>>,
-    tasks: TaskTracker,
     /// Cancelled when the phones stop sleeping.
     sleep_end: CancellationToken,
-    shutdown: CancellationToken,
 }
 
 impl Site {
@@ -122,26 +120,22 @@ impl Site {
             host_usage: Mutex::new(vec![HostUsage::default(); layout.host_count]),
             rng: Mutex::new(ChaCha8Rng::seed_from_u64(spec.seed)),
             http_client: crate::http::create_client()?,
+            fleet: Fleet::new(spec.name.clone(), directories.clone(), binary, process_group),
             spec,
             directories,
             link,
             observer,
             layout,
             hosts,
-            binary,
-            process_group,
             epochs: Mutex::default(),
             warnings: Mutex::default(),
             load_start: SetOnce::new(),
             devices: RwLock::default(),
-            foreign_sites: Mutex::default(),
             last_serving_observation: Mutex::default(),
             is_live: AtomicBool::new(false),
             failure_count: AtomicUsize::new(0),
-            fatal_error: Mutex::default(),
-            tasks: TaskTracker::new(),
             sleep_end: CancellationToken::new(),
-            shutdown: CancellationToken::new(),
+            tasks: TaskGroup::default(),
         });
         site.spawn_task(site.clone().process_host_events(host_events));
         for server in &site.servers {
@@ -241,26 +235,12 @@ impl Site {
 
     /// Spawns a task that ends at [`Self::shut_down`] at the latest.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<Option<()>> {
-        self.tasks.spawn(self.shutdown.clone().run_until_cancelled_owned(task))
-    }
-
-    /// Spawns a task whose error aborts the run.
-    pub fn spawn_fallible_task(
-        self: &Arc<Self>,
-        task: impl Future<Output = Result<()>> + Send + 'static,
-    ) -> JoinHandle<Option<()>> {
-        let site = self.clone();
-        self.spawn_task(async move { task.await.unwrap_or_else(|error| site.abort_run(error)) })
-    }
-
-    /// Reports an error after which the run cannot continue.
-    pub fn abort_run(&self, error: Error) {
-        self.fatal_error.lock().get_or_insert(error);
+        self.tasks.spawn_fallible_task(task.map(Ok))
     }
 
     pub async fn wait_for_fatal_error(&self) -> Error {
         loop {
-            if let Some(error) = self.link.check_health().err().or_else(|| self.fatal_error.lock().take()) {
+            if let Some(error) = self.link.check_health().err().or_else(|| self.tasks.take_error()) {
                 return error;
             }
             tokio::time::sleep(4 * POLL_PERIOD).await;
@@ -269,9 +249,7 @@ impl Site {
 
     /// Ends all tasks and processes.
     pub async fn shut_down(&self) {
-        self.shutdown.cancel();
-        self.tasks.close();
-        self.tasks.wait().await;
+        self.tasks.cancel_tasks().await;
         self.hosts.stop_nodes().await;
     }
 }

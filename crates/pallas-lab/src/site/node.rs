@@ -158,7 +158,7 @@ impl Site {
             };
             launch
         };
-        let credential = self.read_credential(&node.credential_name)?;
+        let credential = self.fleet.read_credential(&node.credential_name)?;
         self.record_fault(node, Fault::Start);
         self.execute_step(node, NodeAction::Start { launch, credential }).await
     }

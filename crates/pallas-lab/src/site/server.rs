@@ -191,7 +191,7 @@ impl Site {
                 if node.get_process().is_running {
                     self.stop_node(node, Fault::Kill, None).await?;
                 }
-                self.ensure_server_credential(&node.name, site.as_deref())?;
+                self.fleet.ensure_server_credential(&node.name, site.as_deref())?;
                 self.link.lock_topology().segments.extend(segment.clone().map(|segment| (node.id, segment)));
                 node.process.lock().launch.clock_offset_s = clock_offset.map_or(0, |offset| offset.0 / 1000);
                 server.peak_rss_bytes.store(0, Ordering::Relaxed);
