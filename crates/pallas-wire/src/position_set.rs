@@ -2,13 +2,16 @@
 
 use std::ops::RangeInclusive;
 
+use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::BatchPosition;
 
-/// Ascending, disjoint runs of positions. A decoded set may break that order; no method then panics.
+type Runs = Vec<RangeInclusive<u64>>;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PositionSet(Vec<RangeInclusive<u64>>);
+#[serde(from = "Runs", into = "Runs")]
+pub struct PositionSet(RangeInclusiveSet<u64>);
 
 impl PositionSet {
     pub fn is_empty(&self) -> bool {
@@ -20,25 +23,16 @@ impl PositionSet {
     }
 
     pub fn contains(&self, BatchPosition(position): BatchPosition) -> bool {
-        self.0.get(self.find_run(position)).is_some_and(|run| run.contains(&position))
+        self.0.contains(&position)
     }
 
     pub fn insert(&mut self, BatchPosition(position): BatchPosition) {
-        let index = self.find_run(position.saturating_sub(1));
-        let (mut start, mut end) = (position, position);
-        while self.0.get(index).is_some_and(|run| *run.start() <= position.saturating_add(1)) {
-            let adjacent = self.0.remove(index);
-            (start, end) = (start.min(*adjacent.start()), end.max(*adjacent.end()));
-        }
-        self.0.insert(index, start..=end);
+        self.0.insert(position..=position);
     }
 
     /// Removes `last` and every lower position.
     pub fn remove_through(&mut self, BatchPosition(last): BatchPosition) {
-        self.0.retain(|run| *run.end() > last);
-        if let Some(run) = self.0.first_mut() {
-            *run = (*run.start()).max(last + 1)..=*run.end();
-        }
+        self.0.remove(0..=last);
     }
 
     /// Iterates over the positions that are not below `first`.
@@ -48,21 +42,26 @@ impl PositionSet {
 
     /// Returns the lowest position that is not below `first` and not in the set.
     pub fn find_gap(&self, first: BatchPosition) -> BatchPosition {
-        let run = self.0.get(self.find_run(first.0)).filter(|run| run.contains(&first.0));
-        run.map_or(first, |run| BatchPosition(run.end().saturating_add(1)))
+        self.0.get(&first.0).map_or(first, |run| BatchPosition(run.end().saturating_add(1)))
     }
+}
 
-    /// Returns the index of the first run that does not end below `position`.
-    fn find_run(&self, position: u64) -> usize {
-        self.0.partition_point(|run| *run.end() < position)
+impl From<Runs> for PositionSet {
+    /// Skips empty runs, which a peer may send and on which the set would panic.
+    fn from(runs: Runs) -> Self {
+        Self(runs.into_iter().filter(|run| !run.is_empty()).collect())
+    }
+}
+
+impl From<PositionSet> for Runs {
+    fn from(set: PositionSet) -> Self {
+        set.0.into_iter().collect()
     }
 }
 
 impl FromIterator<BatchPosition> for PositionSet {
     fn from_iter<I: IntoIterator<Item = BatchPosition>>(positions: I) -> Self {
-        let mut set = Self::default();
-        positions.into_iter().for_each(|position| set.insert(position));
-        set
+        Self(positions.into_iter().map(|BatchPosition(position)| position..=position).collect())
     }
 }
 
