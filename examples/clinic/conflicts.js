@@ -1,6 +1,6 @@
 // The site's writes that were rejected, or that replaced a value which their author had not seen.
 
-import { sendRequest } from "./device.js";
+import { listItems, sendRequest } from "./device.js";
 import { ListView } from "./list.js";
 
 /**
@@ -27,7 +27,7 @@ function describeConflict({ position, device, id, outcome, value, previous }) {
 /** @type {ListView<Conflict>} */
 export const conflictList = new ListView({
   id: "conflicts",
-  getQuery: () => ["/conflicts", {}],
+  loadItems: (limit) => listItems("/conflicts", {}, limit),
   describeItem: describeConflict,
   actions: {
     async Reviewed({ position }) {

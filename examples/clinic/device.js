@@ -62,3 +62,18 @@ export async function listItems(path, parameters, limit) {
     query.set("after", page.next);
   }
 }
+
+/**
+ * Lists records from `subscription`. Until that is complete, it asks the server, or takes what the device has.
+ * @template Item
+ * @param {string} subscription
+ * @param {string} path
+ * @param {string} prefix
+ * @param {number} limit
+ * @returns {ReturnType<typeof listItems<Item>>}
+ */
+export async function listRecords(subscription, path, prefix, limit) {
+  /** @type {{complete: boolean}} */
+  const { complete } = await sendRequest("GET", `/subscriptions/${subscription}`);
+  return listItems(path, complete ? { prefix, subscription } : { prefix, partial: "true" }, limit);
+}

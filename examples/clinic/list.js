@@ -1,6 +1,5 @@
 // A paged list whose rows keep their elements, so that a refresh takes no click or focus from them.
 
-import { listItems } from "./device.js";
 import { describeError, getElement, requestRefresh, showError } from "./forms.js";
 
 const PAGE_ROW_COUNT = 100;
@@ -9,7 +8,7 @@ const PAGE_ROW_COUNT = 100;
  * @template Item
  * @typedef {object} ListOptions
  * @property {string} id The id of the list element. Its note and its button have the suffixes `-note` and `-more`.
- * @property {() => [string, Record<string, string>]} getQuery
+ * @property {(limit: number) => Promise<{items: Item[], hasMore: boolean, isComplete: boolean}>} loadItems
  * @property {(item: Item) => {key: string, label: string, mark: string}} describeItem
  * @property {Record<string, (item: Item) => unknown>} actions
  */
@@ -33,9 +32,9 @@ export class ListView {
   }
 
   async refreshRows() {
-    const { id, getQuery } = this.#options;
+    const { id, loadItems } = this.#options;
     const refreshNumber = ++this.#startedRefreshCount;
-    const result = await listItems(...getQuery(), this.#rowLimit).catch(describeError);
+    const result = await loadItems(this.#rowLimit).catch(describeError);
     if (refreshNumber < this.#renderedRefreshNumber) return;
     this.#renderedRefreshNumber = refreshNumber;
     const note = getElement(`${id}-note`);
@@ -45,7 +44,7 @@ export class ListView {
     }
     note.textContent = result.isComplete ? "" : "Only the entries on this device are shown. There may be more.";
     getElement(`${id}-more`).hidden = !result.hasMore;
-    this.#renderRows(/** @type {Item[]} */ (result.items));
+    this.#renderRows(result.items);
   }
 
   /** @param {Item[]} items */

@@ -1,6 +1,6 @@
 // Patient cards.
 
-import { sendRequest } from "./device.js";
+import { listRecords, sendRequest } from "./device.js";
 import { getElement, getForm, handleSubmit, openDialog } from "./forms.js";
 import { describeRecord, ListView } from "./list.js";
 
@@ -41,10 +41,10 @@ handleSubmit(editForm, async () => {
 /** @type {ListView<Patient>} */
 export const patientList = new ListView({
   id: "patients",
-  getQuery() {
+  loadItems(limit) {
     const prefix = searchInput.value.trim();
     const path = prefix ? "/indexes/patient-names/records" : "/records/patients";
-    return [path, { prefix, subscription: "patients", partial: "true" }];
+    return listRecords("patients", path, prefix, limit);
   },
   describeItem: (patient) => describeRecord(patient, FIELDS.flatMap((field) => patient.value[field] || []).join(": ")),
   actions: { Edit: openCard },

@@ -1,6 +1,6 @@
 // Stock counts. Increments from several offline devices add up, where puts would overwrite each other.
 
-import { sendRequest } from "./device.js";
+import { listRecords, sendRequest } from "./device.js";
 import { getElement, getForm, handleSubmit, openDialog } from "./forms.js";
 import { describeRecord, ListView } from "./list.js";
 
@@ -38,7 +38,7 @@ handleSubmit(countForm, (inputId, sign) =>
 /** @type {ListView<StockItem>} */
 export const stockList = new ListView({
   id: "stock",
-  getQuery: () => ["/records/stock", { subscription: "stock", partial: "true" }],
+  loadItems: (limit) => listRecords("stock", "/records/stock", "", limit),
   describeItem: (item) => describeRecord(item, `${item.id}: ${item.value.count ?? 0}`),
   actions: { "−1": ({ id }) => incrementCount(id, -1), Count: openCountForm },
 });
