@@ -47,6 +47,7 @@ use self::maintenance::Maintenance;
 pub use self::manifest::{Manifest, Segment};
 pub use self::prefetch::Prefetcher;
 pub(crate) use self::readiness::list_quorum_needs;
+pub(crate) use self::replay::UNMATCHED_VERSION;
 pub use self::replay::{QueryFailure, Replay, SalvagedWrite};
 use self::restore::{Restore, RestorePurpose};
 pub use self::salvage::Salvager;

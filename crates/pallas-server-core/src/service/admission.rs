@@ -15,6 +15,8 @@ use super::credit::{BackloggedDevices, Grants};
 use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
 use super::producer_table::ProducerTable;
 use super::space_budget::{Demand, Room};
+use super::recent_deletions::RecentDeletions;
+use crate::tail::encode_large_write;
 use crate::effect::Source;
 use crate::tail::Chunk;
 
@@ -62,6 +64,7 @@ pub struct Admission {
     may_have_gaps: bool,
     /// Whether outboxes wait for their predecessors all the same, because salvage is about to supply them.
     defers_waivers: bool,
+    recent_deletions: RecentDeletions,
     is_backlogged: bool,
     /// The number of consecutive batches, up to the last, that held only a chunk.
     chunk_only_count: usize,
@@ -79,6 +82,7 @@ impl Admission {
             waiting: BTreeMap::new(),
             may_have_gaps,
             defers_waivers: false,
+            recent_deletions: RecentDeletions::default(),
             is_backlogged: false,
             chunk_only_count: 0,
         }
@@ -90,6 +94,11 @@ impl Admission {
             (self.may_have_gaps, self.defers_waivers) = (true, defers_waivers);
             self.queues.schedule_all();
         }
+    }
+
+    /// Must not be called between the start of a salvage plan and the admission of its writes.
+    pub fn forget_applied_deletions(&mut self) {
+        self.recent_deletions.retain_writes(|write_id| self.receipt_sources.contains_key(write_id));
     }
 
     pub fn has_unanswered_offers(&self) -> bool {
@@ -241,7 +250,7 @@ impl Admission {
         })
     }
 
-    fn admit_write(&mut self, source: Source, offered: OfferedWrite, selection: &mut Selection, room: &mut Room) {
+    fn admit_write(&mut self, source: Source, mut offered: OfferedWrite, selection: &mut Selection, room: &mut Room) {
         let id = offered.admitted.write.id;
         let is_duplicate = self.producers.contains(id) && !Mutation::NoDeduplication.is_enabled();
         if is_duplicate {
@@ -257,6 +266,11 @@ impl Admission {
             RareState::PredecessorWaived.record();
         }
         self.receipt_sources.insert(id, vec![source]);
+        if source != Source::Salvage {
+            self.recent_deletions.record_write(&offered.admitted.write);
+        } else if self.recent_deletions.guard_salvaged_write(&mut offered.admitted.write) {
+            offered.chunk_data = offered.chunk_data.map(|_| encode_large_write(&offered.admitted));
+        }
         room.take_bytes(offered.get_demand().byte_count);
         if let Some(remaining) = offered.chunk_data.clone() {
             self.large_write = Some(LargeWrite { id, offset: 0, remaining, offer: Some((source, offered)) });

@@ -11,6 +11,7 @@ mod growth;
 mod offer_queue;
 mod producer_table;
 mod reads;
+mod recent_deletions;
 mod salvage;
 mod space_budget;
 

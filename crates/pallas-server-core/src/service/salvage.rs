@@ -43,6 +43,7 @@ pub struct Salvage {
     /// The source of a loss report has the report's epoch and the counter 0, which no value has.
     sources: BTreeMap<Version, TailSource>,
     sealed_priority_end: Instant,
+    current_plan: Option<u64>,
     /// The number of writes decoded from each extent.
     pub write_counts: BTreeMap<ExtentId, usize>,
 }
@@ -170,7 +171,11 @@ impl Salvage {
         }
     }
 
-    pub fn admit_planned_writes(&self, context: &mut Context, admission: &mut Admission) {
+    pub fn admit_planned_writes(&mut self, context: &mut Context, admission: &mut Admission) {
+        let plan = context.archive.salvager().get_current_plan();
+        if std::mem::replace(&mut self.current_plan, plan) != plan || plan.is_none() {
+            admission.forget_applied_deletions();
+        }
         if context.archive.salvager().has_planned_writes() {
             admission.allow_gaps(context.now < self.sealed_priority_end);
             admission.push_recovered(Source::Salvage, update_salvager(context, Salvager::take_planned_writes));

@@ -22,12 +22,22 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct ReadinessMonitor {
     pub last_report: Option<ReadinessReport>,
     probe: Option<LivenessProbe>,
+    /// The requests that arrived during `probe`, whose earlier answers say nothing about the present.
+    queued_requests: Vec<RequestId>,
     next_evaluation_at: Instant,
 }
 
 impl ReadinessMonitor {
     pub fn request_check(&mut self, context: &mut Context, manifest: &Manifest, request: RequestId) {
-        self.probe.get_or_insert_with(|| LivenessProbe::start(context, manifest)).waiting_requests.push(request);
+        self.queued_requests.push(request);
+        self.start_queued_probe(context, manifest);
+    }
+
+    fn start_queued_probe(&mut self, context: &mut Context, manifest: &Manifest) {
+        if self.probe.is_none() && !self.queued_requests.is_empty() {
+            self.probe.insert(LivenessProbe::start(context, manifest)).waiting_requests.append(&mut self.queued_requests);
+            context.schedule_timer(context.now + PROBE_TIMEOUT);
+        }
     }
 
     pub fn on_data(&mut self, holder: HolderId, request_id: u64, has_data: bool) {
@@ -42,6 +52,7 @@ impl ReadinessMonitor {
             context.send_reply(request, Ok(AdminReply::Readiness(Box::new(report.clone()))));
         }
         self.last_report = Some(report);
+        self.start_queued_probe(context, manifest);
     }
 
     pub fn evaluate_if_due(&mut self, context: &mut Context, manifest: &Manifest) {
@@ -58,7 +69,7 @@ impl ReadinessMonitor {
     }
 
     pub fn into_waiting_requests(self) -> Vec<RequestId> {
-        self.probe.map(|probe| probe.waiting_requests).unwrap_or_default()
+        self.probe.into_iter().flat_map(|probe| probe.waiting_requests).chain(self.queued_requests).collect()
     }
 }
 

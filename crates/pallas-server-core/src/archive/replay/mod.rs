@@ -5,6 +5,8 @@
 //! follows from the two logs, so a replay can start again at any time.
 
 mod queries;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -19,7 +21,7 @@ pub use self::queries::{QueryFailure, QueryRunner, SalvagedWrite, read_writes};
 use self::queries::{query_entries, read_entry_page};
 
 /// No record has this version, so a precondition on it fails.
-const UNMATCHED_VERSION: WritePosition = WritePosition(u64::MAX);
+pub(crate) const UNMATCHED_VERSION: WritePosition = WritePosition(u64::MAX);
 /// A plan ends with the write that reaches this size.
 const MAX_PLAN_BYTES: usize = 1 << 20;
 

@@ -49,6 +49,7 @@ pub struct Salvager {
     /// The source of `job` and of the last plan.
     current_version: Version,
     job: Option<JobId>,
+    plan_count: u64,
     retry_at: Instant,
     planned_writes: Vec<AdmittedWrite>,
     unapplied_writes: BTreeSet<WriteId>,
@@ -98,6 +99,11 @@ impl Salvager {
         if !writes.is_empty() {
             self.unsealed_writes.entry(version).or_insert((fork_position, Vec::new())).1.extend(writes);
         }
+    }
+
+    /// Returns the number of the plan that may be running or awaiting its receipts.
+    pub fn get_current_plan(&self) -> Option<u64> {
+        (self.job.is_some() || !self.unapplied_writes.is_empty()).then_some(self.plan_count)
     }
 
     pub fn has_planned_writes(&self) -> bool {
@@ -186,6 +192,7 @@ impl Salvager {
         loop {
             if let Some((version, replay)) = self.replays.extract_if(.., |_, replay| !replay.queue.is_empty()).next() {
                 self.current_version = version;
+                self.plan_count += 1;
                 return Some((Workspace::Live, Work::PlanReplay(Box::new(replay))));
             } else if let Some(pass) = &mut self.pass {
                 match pass.setup.pop_front().or_else(|| pass.unread_ranges.front().cloned().map(Work::ReadWrites)) {

@@ -93,6 +93,29 @@ fn a_merge_keeps_its_inputs_until_its_result_is_as_widely_placed() {
 }
 
 #[test]
+fn a_merge_at_night_leaves_no_data_on_the_tablets_alone() {
+    let (tablet_count, device_count) = (30, 60);
+    let mut site = Site::start(device_count);
+    site.disconnect(tablet_count..device_count);
+    site.run_for(20 * MINUTE);
+    site.connect(tablet_count..device_count);
+    for index in 0..4 {
+        if index == 3 {
+            site.disconnect(tablet_count..device_count);
+        }
+        site.save_entries(1);
+        site.archive.request_seal(site.now, &mut site.presence);
+        site.run_until(Site::is_sealed);
+    }
+    site.run_for(10 * MINUTE);
+
+    let manifest = site.manifest();
+    assert_eq!(manifest.staged_segments.len(), 1);
+    let is_phone = |holder| site.devices[tablet_count..].iter().any(|device| holder == device.member.into());
+    assert!(manifest.iter_segment_stripes(&manifest.segments[0]).all(|stripe| stripe.compute_margin(is_phone) >= 0));
+}
+
+#[test]
 fn an_import_seals_the_tail_and_holds_admission_until_it_ends() {
     let mut site = Site::start(12);
     site.save_entries(2);

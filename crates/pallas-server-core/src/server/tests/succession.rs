@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pallas_device_core::storage::{Storage, Table};
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::client_message::ReadRefusal;
 
@@ -180,4 +181,25 @@ fn a_rebuild_finishes_after_the_link_is_cut_at_any_round_trip() {
         cluster.wait_for_state(spare, Serving);
         assert_eq!(cluster.get_log(spare), expected, "cut after {step_count} round trips");
     }
+}
+
+#[test]
+fn a_blocked_restore_yields_to_a_server_that_has_the_stripes() {
+    let mut cluster = Cluster::start_site(7);
+    let write = cluster.save_write(0);
+    cluster.wait_until_sealed(0);
+    cluster.isolate_server(0);
+    for device in &mut cluster.devices {
+        for key in device.storage.list_keys(Table::Fragments, &[], usize::MAX).unwrap() {
+            device.storage.delete(Table::Fragments, &key).unwrap();
+        }
+    }
+    let spares = [(); 2].map(|()| cluster.start_spare(&cluster.list_devices_except(&[])));
+    cluster.run_for_seconds(100);
+    let epochs = spares.map(|spare| cluster.get_status(spare).epoch);
+    assert!(epochs.iter().all(|epoch| (3..=4).contains(epoch)), "each empty spare tries once, but the epochs are {epochs:?}");
+
+    cluster.connect_all(0);
+    cluster.wait_until(|cluster| cluster.get_state(0) == Serving && cluster.get_status(0).epoch > epochs[0]);
+    assert_eq!(cluster.get_log(0), [write.id]);
 }
