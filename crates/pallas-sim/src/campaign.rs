@@ -11,6 +11,7 @@ use rayon::iter::{ParallelBridge, ParallelIterator};
 use crate::answers::check_answers;
 use crate::checks::{Check, Violation};
 use crate::environment::Counter;
+use crate::scenario::run_scenario;
 use crate::settings::{Bug, Options};
 use crate::world::World;
 
@@ -57,7 +58,7 @@ impl Report {
 pub fn run_seed(seed: u64, options: Options) -> Report {
     run_world(seed, options, |world| {
         check_answers(seed, false)?;
-        world.run_scenario()
+        run_scenario(world)
     })
 }
 

@@ -10,8 +10,8 @@ use rand_chacha::ChaCha8Rng;
 use strum::VariantArray;
 
 use crate::checks::{Check, Violation};
-use crate::scenario::Fault;
 use crate::settings::{Options, Settings};
+use crate::world::Fault;
 use crate::world::{Action, Phase};
 
 const MAX_STALL: Duration = Duration::from_secs(3);

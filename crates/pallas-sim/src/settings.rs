@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, index};
 use strum::VariantArray;
 
-use crate::scenario::Fault;
+use crate::world::Fault;
 
 pub(crate) const SERVER_COUNT: usize = 4;
 

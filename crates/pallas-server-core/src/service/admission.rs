@@ -14,11 +14,11 @@ use super::authorization::authorize_write;
 use super::credit::{BackloggedDevices, Grants};
 use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
 use super::producer_table::ProducerTable;
-use super::space_budget::{Demand, Room};
 use super::recent_deletions::RecentDeletions;
-use crate::tail::encode_large_write;
+use super::space_budget::{Demand, Room};
 use crate::effect::Source;
 use crate::tail::Chunk;
+use crate::tail::encode_large_write;
 
 /// A batch ends with the turn that reaches this size. Its fragments then take about 12 ms of a 50 Mbit/s link.
 const MAX_BATCH_BYTES: usize = 64 << 10;

@@ -12,8 +12,8 @@ use pallas_wire::stripe::{FragmentId, HolderId, Stripe, StripeContent};
 
 use super::{Check, FAULT_BOUND};
 use crate::environment::{Counter, Environment};
-use crate::scenario::Fault;
 use crate::world::DeviceNode;
+use crate::world::Fault;
 
 #[derive(Default)]
 pub(crate) struct ArchiveMonitor {

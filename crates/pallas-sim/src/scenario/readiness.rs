@@ -7,28 +7,28 @@ use pallas_server_core::archive::AdminRequest;
 use pallas_wire::register::Version;
 use rand::seq::SliceRandom;
 
-use super::StageResult;
+use super::{Scenario, StageResult};
 use crate::checks::Check;
 use crate::environment::Situation;
-use crate::world::World;
 
 /// Longer than a check waits for the devices.
 const CHECK_DURATION: Duration = Duration::from_secs(4);
 const SAMPLE_COUNT: usize = 4;
 
-impl World {
+impl Scenario<'_> {
     /// Requires that the reachable devices survive as many losses as the check says.
     pub(super) fn verify_readiness(&mut self) -> StageResult {
-        let serving = self.servers.iter().position(|node| node.get_state() == Some(ServerState::Serving));
-        let Some((index, process)) = serving.and_then(|index| Some((index, self.servers[index].process.as_mut()?)))
+        let serving = self.world.servers.iter().position(|node| node.get_state() == Some(ServerState::Serving));
+        let Some((index, process)) =
+            serving.and_then(|index| Some((index, self.world.servers[index].process.as_mut()?)))
         else {
             return Ok(());
         };
         process.readiness = None;
         let (epoch, versions) = (process.machine.archive().epoch(), self.list_adoptable_versions());
-        self.send_admin_request(index, AdminRequest::CheckReadiness);
-        self.run_for(CHECK_DURATION)?;
-        let report = self.servers[index].process.as_mut().and_then(|process| process.readiness.take());
+        self.world.send_admin_request(index, AdminRequest::CheckReadiness);
+        self.world.run_for(CHECK_DURATION)?;
+        let report = self.world.servers[index].process.as_mut().and_then(|process| process.readiness.take());
         // A report describes one committed value.
         let is_current =
             matches!(versions[..], [version] if version.epoch == epoch) && versions == self.list_adoptable_versions();
@@ -38,27 +38,27 @@ impl World {
         };
         // Until an audit finds it, silent damage to a store is one of the losses that the margin allows for.
         let Some(loss_count) =
-            margin.checked_sub(self.monitor.archive.damaged_keys.len() + self.count_uncommitted_revocations())
+            margin.checked_sub(self.world.monitor.archive.damaged_keys.len() + self.count_uncommitted_revocations())
         else {
             return Ok(());
         };
         let mut devices = self.list_reachable_devices();
         for _ in 0..SAMPLE_COUNT {
-            devices.shuffle(&mut self.environment.rng);
+            devices.shuffle(&mut self.world.environment.rng);
             let (lost, remaining) = devices.split_at(loss_count.min(devices.len()));
-            let can_rebuild = self.can_rebuild(remaining);
+            let can_rebuild = self.assess_stores().can_rebuild(remaining);
             let description =
                 format_args!("the check gives a margin of {margin}, but no rebuild works without {lost:?}");
-            self.environment.require(Check::TruthfulStatus, can_rebuild, description);
+            self.world.environment.require(Check::TruthfulStatus, can_rebuild, description);
         }
-        self.environment.record_situation(Situation::ReadinessVerified);
+        self.world.environment.record_situation(Situation::ReadinessVerified);
         Ok(())
     }
 
-    /// Such a device works, but [`Self::can_rebuild`] leaves it out.
+    /// Such a device works, but `can_rebuild` leaves it out.
     fn count_uncommitted_revocations(&self) -> usize {
-        let committed = self.monitor.register.get_committed_value();
-        let revoked = self.devices.iter().filter(|node| node.is_revoked);
+        let committed = self.world.monitor.register.get_committed_value();
+        let revoked = self.world.devices.iter().filter(|node| node.is_revoked);
         revoked
             .filter(|node| {
                 !committed.is_some_and(|value| value.membership.revocations.contains(node.member.device_key))
@@ -67,6 +67,6 @@ impl World {
     }
 
     fn list_adoptable_versions(&self) -> Vec<Version> {
-        self.monitor.register.iter_adoptable_values().map(|value| value.version()).collect()
+        self.world.monitor.register.iter_adoptable_values().map(|value| value.version()).collect()
     }
 }

@@ -7,13 +7,19 @@ use pallas_wire::ids::Member;
 use pallas_wire::register::RegisterValue;
 use pallas_wire::stripe::HolderId;
 
-use crate::checks::has_voter_quorum;
-use crate::world::World;
+use crate::checks::{History, Monitor, has_voter_quorum};
+use crate::world::DeviceNode;
 
 /// The smallest ensemble.
 const MIN_WRITABLE_DEVICE_COUNT: usize = 5;
 
-impl World {
+pub(super) struct Recoverability<'a> {
+    pub devices: &'a [DeviceNode],
+    pub monitor: &'a Monitor,
+    pub history: &'a History,
+}
+
+impl<'a> Recoverability<'a> {
     pub(super) fn list_surviving_devices(&self) -> Vec<usize> {
         (0..self.devices.len()).filter(|&index| !self.devices[index].is_destroyed).collect()
     }
@@ -31,7 +37,7 @@ impl World {
             })
     }
 
-    pub(super) fn find_newest_value(&self, devices: &[usize]) -> Option<&RegisterValue> {
+    pub(super) fn find_newest_value(&self, devices: &[usize]) -> Option<&'a RegisterValue> {
         let values = devices.iter().filter_map(|&index| self.devices[index].machine()?.acceptor().accepted_value());
         values.max_by_key(|value| value.version())
     }

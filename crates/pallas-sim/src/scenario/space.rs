@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pallas_device_core::storage::{Storage, Table};
+use pallas_device_core::storage::Table;
 use pallas_server_core::ServerState;
 use pallas_server_core::archive::status::Shortage;
-use rand::Rng;
 
-use super::Fault;
+use super::Scenario;
 use crate::checks::Check;
 use crate::environment::{Counter, Situation};
-use crate::world::World;
+use crate::world::Fault;
 
 /// Longer than a seal, a change of the ensemble and the audits take to free space.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -25,19 +24,11 @@ pub(super) struct ReportedShortage {
     start: Option<(Duration, u64)>,
 }
 
-impl World {
-    pub(super) fn shrink_space(&mut self, devices: &[usize]) {
-        for &index in devices {
-            let storage = &mut self.devices[index].storage;
-            let free_bytes = storage.get_usage().free_bytes.saturating_sub(storage.recovery_reserve_bytes());
-            storage.cap_bytes -= self.environment.rng.random_range(0..=2 * free_bytes).min(free_bytes);
-        }
-    }
-
+impl Scenario<'_> {
     /// Returns whether a fault may have removed space that was reserved for a seal (rule B2).
     pub(super) fn has_lost_promised_space(&self) -> bool {
         let faults = [Fault::SpaceShrinkage, Fault::DeviceRevocation, Fault::StoreRollback, Fault::StoreClone];
-        faults.iter().any(|&fault| self.environment.counts.contains_key(&Counter::Fault(fault)))
+        faults.iter().any(|&fault| self.world.environment.counts.contains_key(&Counter::Fault(fault)))
     }
 
     pub(super) fn provide_space(&mut self, reported: &mut ReportedShortage) {
@@ -45,30 +36,30 @@ impl World {
             reported.start = None;
             return;
         };
-        let read_count = self.devices.iter().map(|node| node.app.log_read_count).sum();
-        let (start_time, start_read_count) = *reported.start.get_or_insert((self.environment.now, read_count));
+        let read_count = self.world.devices.iter().map(|node| node.app.log_read_count).sum();
+        let (start_time, start_read_count) = *reported.start.get_or_insert((self.world.environment.now, read_count));
         let clients = self.list_clients(&self.list_reachable_devices());
         if read_count == start_read_count {
-            return clients.first().into_iter().for_each(|&reader| self.read_log(reader));
+            return clients.first().into_iter().for_each(|&reader| self.world.read_log(reader));
         }
-        if self.environment.now < start_time + SHORTAGE_TIMEOUT {
+        if self.world.environment.now < start_time + SHORTAGE_TIMEOUT {
             return;
         }
         let ample_count = self.count_ample_devices(&clients, shortage);
         let description =
             format_args!("the status reports no room for {shortage:?}, but {ample_count} devices have it");
-        self.environment.require(Check::Rule("B4"), ample_count < AMPLE_DEVICE_COUNT, description);
-        self.environment.print_trace(format_args!("the operator adds space for {shortage:?}"));
-        self.environment.record_situation(Situation::SpaceAdded);
-        self.devices.iter_mut().for_each(|node| node.storage.cap_bytes += 8 << 20);
+        self.world.environment.require(Check::Rule("B4"), ample_count < AMPLE_DEVICE_COUNT, description);
+        self.world.environment.print_trace(format_args!("the operator adds space for {shortage:?}"));
+        self.world.environment.record_situation(Situation::SpaceAdded);
+        self.world.devices.iter_mut().for_each(|node| node.storage.cap_bytes += 8 << 20);
         reported.start = None;
     }
 
     fn find_shortage(&self) -> Option<Shortage> {
-        let mut serving = self.servers.iter().filter(|node| node.get_state() == Some(ServerState::Serving));
+        let mut serving = self.world.servers.iter().filter(|node| node.get_state() == Some(ServerState::Serving));
         serving.find_map(|node| {
             let process = node.process.as_ref()?;
-            process.machine.get_status(process.clock.get_local_time(self.environment.now)).archive.space?.shortage
+            process.machine.get_status(process.clock.get_local_time(self.world.environment.now)).archive.space?.shortage
         })
     }
 
@@ -76,7 +67,7 @@ impl World {
     fn count_ample_devices(&self, devices: &[usize], shortage: Shortage) -> usize {
         let required_bytes = if shortage == Shortage::Records { 16 << 10 } else { 4 << 20 };
         let mut has_room = BTreeMap::new();
-        for node in devices.iter().map(|&index| &self.devices[index]) {
+        for node in devices.iter().map(|&index| &self.world.devices[index]) {
             let usage = node.storage.get_usage();
             *has_room.entry(node.member.device_key).or_insert(true) &= usage.get_available_bytes(Table::Tail)
                 >= usage.recovery_reserve_bytes() + required_bytes

@@ -1,6 +1,7 @@
 //! One simulated site: servers and devices that run the production state machines, and the network between them.
 
 mod device;
+mod faults;
 mod network;
 mod process;
 mod server;
@@ -16,13 +17,14 @@ use pallas_wire::identity::{Peer, Role, Site, SiteId};
 use rand::Rng;
 
 pub(crate) use self::device::{DeviceNode, DeviceTask, SimulatedStorage};
+pub use self::faults::Fault;
+use self::faults::FaultPlan;
 pub(crate) use self::network::{Cut, Network, NetworkAction, Side};
 pub use self::server::Phase;
 pub(crate) use self::server::{ServerDisk, ServerNode, ServerTask};
 pub(crate) use self::trace::Summary;
 use crate::checks::{Check, History, Monitor, Violation};
 use crate::environment::{Environment, Situation};
-use crate::scenario::Fault;
 use crate::settings::{Options, SERVER_COUNT};
 
 pub(crate) const DATA_KEY: DataKey = DataKey([7; 32]);
@@ -70,12 +72,8 @@ pub(crate) struct World {
     pub history: History,
     pub monitor: Monitor,
     pub fleet_key: SigningKey,
-    /// The generation of each recovery order.
-    pub signed_generations: Vec<u16>,
     pub site: Site,
-    /// Each fault strikes within a few effects after the next server enters its phase.
-    pub phase_faults: Vec<(Phase, Fault)>,
-    pub last_death_time: Duration,
+    pub fault_plan: FaultPlan,
     pub has_workload: bool,
     pub step_count: u64,
     /// A digest of all messages and their times, by which two runs of one seed are compared.
@@ -100,9 +98,7 @@ impl World {
             monitor: Monitor::default(),
             site: Site { fleet_key: fleet_key.public_key(), id: SiteId([1; 16]), name: "simulated".into() },
             fleet_key,
-            signed_generations: Vec::new(),
-            phase_faults: Vec::new(),
-            last_death_time: Duration::ZERO,
+            fault_plan: FaultPlan::default(),
             has_workload: true,
             step_count: 0,
             fingerprint: 0,

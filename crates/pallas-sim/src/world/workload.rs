@@ -14,8 +14,8 @@ use super::device::Output;
 use super::trace::Abbreviated;
 use super::{Action, Phase, World};
 use crate::checks::Check;
-use crate::scenario::Fault;
 use crate::settings::choose_value;
+use crate::world::Fault;
 
 const COUNTER_COLLECTION: &str = "counters";
 const SHARED_RECORD_COUNT: u32 = 3;
@@ -55,7 +55,7 @@ impl World {
             0..30 => self.increment_counter(index),
             draw @ 30..50 if environment.settings.large_write_count > if draw < 35 { 0 } else { 2 } => {
                 environment.settings.large_write_count -= 1;
-                self.phase_faults.extend(
+                self.fault_plan.phase_faults.extend(
                     rng.random_bool(if environment.settings.large_write_count < 2 { 0.5 } else { 0.05 })
                         .then_some((Phase::BatchAppend, Fault::ServerCrash)),
                 );

@@ -35,7 +35,10 @@ impl ReadinessMonitor {
 
     fn start_queued_probe(&mut self, context: &mut Context, manifest: &Manifest) {
         if self.probe.is_none() && !self.queued_requests.is_empty() {
-            self.probe.insert(LivenessProbe::start(context, manifest)).waiting_requests.append(&mut self.queued_requests);
+            self.probe
+                .insert(LivenessProbe::start(context, manifest))
+                .waiting_requests
+                .append(&mut self.queued_requests);
             context.schedule_timer(context.now + PROBE_TIMEOUT);
         }
     }

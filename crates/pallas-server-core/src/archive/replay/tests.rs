@@ -14,7 +14,8 @@ fn append_write(log: &mut Vec<LogEntry>, producer: u8, changes: &[(&str, Operati
     let create_change = |&(id, operation, value): &(&str, _, &str)| {
         Change::new(RecordKey { collection: "stock".into(), id: id.into() }, operation, value.to_owned())
     };
-    let write = Write { id, previous_producer_write: None, time_ms: 0, changes: changes.iter().map(create_change).collect() };
+    let write =
+        Write { id, previous_producer_write: None, time_ms: 0, changes: changes.iter().map(create_change).collect() };
     append_writes(log, &[AdmittedWrite { write, device: "phone".into(), authorization: Authorization::Permitted }]);
 }
 
@@ -29,12 +30,20 @@ fn run_query(log: &[LogEntry], query: Query) -> Result<QueryResult, QueryFailure
         Query::History { key, after, .. } => list_entries(after, &|other| *other == key),
         Query::Receipt(write_id) => {
             let last = log.iter().rfind(|entry| entry.write_id == write_id);
-            QueryResult::Receipt(last.map(|entry| Receipt { write_id, position: entry.position, outcome: entry.outcome }))
+            QueryResult::Receipt(last.map(|entry| Receipt {
+                write_id,
+                position: entry.position,
+                outcome: entry.outcome,
+            }))
         }
         Query::Get { key } => {
             let last = log.iter().rfind(|entry| entry.key == key && entry.outcome.is_effective());
             let last = last.filter(|entry| entry.operation != Delete);
-            QueryResult::Record(last.map(|entry| Record { id: key.id, value: entry.value.clone(), version: entry.position }))
+            QueryResult::Record(last.map(|entry| Record {
+                id: key.id,
+                value: entry.value.clone(),
+                version: entry.position,
+            }))
         }
         query => panic!("a replay does not run {query:?}"),
     })
@@ -49,7 +58,8 @@ fn replay_branch(
 ) -> Vec<(String, Outcome)> {
     let (mut replay, initial_length, mut next) = (Replay::new(WritePosition(fork_position)), log.len(), first_position);
     loop {
-        let writes = read_writes(&|query| run_query(branch, query), &(WritePosition(next)..=WritePosition(99))).unwrap();
+        let writes =
+            read_writes(&|query| run_query(branch, query), &(WritePosition(next)..=WritePosition(99))).unwrap();
         let Some(last) = writes.last() else { break };
         next = last.positions.as_ref().unwrap().end().0 + 1;
         replay.queue.extend(writes);
@@ -63,7 +73,8 @@ fn replay_branch(
 
 #[test]
 fn salvaged_write_conflicts_exactly_if_it_does_not_commute_with_a_rival() {
-    let operations = [(Put, "{}"), (Delete, ""), (Patch, r#"{"a":1}"#), (Increment, r#"{"a":1}"#), (Patch, r#"{"b":1}"#)];
+    let operations =
+        [(Put, "{}"), (Delete, ""), (Patch, r#"{"a":1}"#), (Increment, r#"{"a":1}"#), (Patch, r#"{"b":1}"#)];
     let commuting_pairs = [(2, 4), (3, 3), (3, 4), (4, 2), (4, 3)];
     for (rival_index, rival) in operations.into_iter().enumerate() {
         for (index, salvaged) in operations.into_iter().enumerate() {
@@ -74,7 +85,11 @@ fn salvaged_write_conflicts_exactly_if_it_does_not_commute_with_a_rival() {
             append_write(&mut branch, 3, &[("ors", salvaged.0, salvaged.1)]);
 
             let expected = if commuting_pairs.contains(&(rival_index, index)) { Applied } else { Conflict };
-            assert_eq!(replay_branch(&mut log, &branch, 1, 2), [("ors".into(), expected)], "{salvaged:?} after {rival:?}");
+            assert_eq!(
+                replay_branch(&mut log, &branch, 1, 2),
+                [("ors".into(), expected)],
+                "{salvaged:?} after {rival:?}"
+            );
         }
     }
 }

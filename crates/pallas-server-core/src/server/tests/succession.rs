@@ -197,7 +197,10 @@ fn a_blocked_restore_yields_to_a_server_that_has_the_stripes() {
     let spares = [(); 2].map(|()| cluster.start_spare(&cluster.list_devices_except(&[])));
     cluster.run_for_seconds(100);
     let epochs = spares.map(|spare| cluster.get_status(spare).epoch);
-    assert!(epochs.iter().all(|epoch| (3..=4).contains(epoch)), "each empty spare tries once, but the epochs are {epochs:?}");
+    assert!(
+        epochs.iter().all(|epoch| (3..=4).contains(epoch)),
+        "each empty spare tries once, but the epochs are {epochs:?}"
+    );
 
     cluster.connect_all(0);
     cluster.wait_until(|cluster| cluster.get_state(0) == Serving && cluster.get_status(0).epoch > epochs[0]);

@@ -19,8 +19,8 @@ use super::process::ProcessClock;
 use super::{Action, Credential, DATA_KEY, Side, World};
 use crate::checks::{Check, StallMonitor};
 use crate::environment::{Counter, Environment};
-use crate::scenario::Fault;
 use crate::settings::choose_value;
+use crate::world::Fault;
 
 /// A phase's fault strikes after fewer effects than this, which covers one message to each member.
 const MAX_EFFECTS_BEFORE_FAULT: u32 = 16;
@@ -172,9 +172,12 @@ impl World {
     /// Returns the fault that strikes at `effect`, and the phase that has triggered it.
     fn poll_phase_fault(&mut self, index: usize, effect: &Effect) -> Option<(Phase, Fault)> {
         let pending_fault = &mut self.servers[index].process.as_mut()?.pending_fault;
-        if pending_fault.is_none() && !self.phase_faults.is_empty() {
+        if pending_fault.is_none() && !self.fault_plan.phase_faults.is_empty() {
             let phase = Phase::classify_effect(effect, &self.monitor)?;
-            let fault = self.phase_faults.remove(self.phase_faults.iter().position(|&(other, _)| other == phase)?);
+            let fault = self
+                .fault_plan
+                .phase_faults
+                .remove(self.fault_plan.phase_faults.iter().position(|&(other, _)| other == phase)?);
             let max_count = choose_value(&mut self.environment.rng, &[2, MAX_EFFECTS_BEFORE_FAULT]);
             *pending_fault = Some((fault, self.environment.rng.random_range(0..max_count)));
         }

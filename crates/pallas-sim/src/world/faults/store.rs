@@ -16,6 +16,14 @@ const REPLICA_TABLES: [Table; 5] =
     [Table::Register, Table::TailIndex, Table::Tail, Table::Fragments, Table::FragmentStamps];
 
 impl World {
+    pub(super) fn shrink_space(&mut self, devices: &[usize]) {
+        for &index in devices {
+            let storage = &mut self.devices[index].storage;
+            let free_bytes = storage.get_usage().free_bytes.saturating_sub(storage.recovery_reserve_bytes());
+            storage.cap_bytes -= self.environment.rng.random_range(0..=2 * free_bytes).min(free_bytes);
+        }
+    }
+
     pub(super) fn damage_store(&mut self, fault: Fault) -> Option<()> {
         let (rng, settings) = (&mut self.environment.rng, &self.environment.settings);
         let index = match fault {
@@ -103,7 +111,7 @@ impl World {
     }
 
     /// Ends a device for good, together with its outbox.
-    pub(super) fn destroy_device(&mut self, index: usize) {
+    pub fn destroy_device(&mut self, index: usize) {
         self.environment.print_trace(format_args!("d{index} is destroyed"));
         self.crash_device(index, None);
         self.devices[index].is_destroyed = true;

@@ -1,5 +1,7 @@
 //! The faults of processes and of the network, and the operator's commands.
 
+mod store;
+
 use std::time::Duration;
 
 use pallas_server_core::ServerState;
@@ -10,7 +12,7 @@ use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom, index};
 use strum::VariantArray;
 
-use crate::checks::has_voter_quorum;
+use crate::checks::{Violation, has_voter_quorum};
 use crate::environment::Counter;
 use crate::settings::{SERVER_COUNT, choose_value};
 use crate::world::{Cut, Phase, ServerDisk, Side, World};
@@ -55,7 +57,55 @@ pub enum Fault {
     Drill,
 }
 
+/// The faults that wait for their moment.
+#[derive(Default)]
+pub(crate) struct FaultPlan {
+    /// Each fault strikes within a few effects after the next server enters its phase.
+    pub phase_faults: Vec<(Phase, Fault)>,
+    pub last_death_time: Duration,
+}
+
 impl World {
+    pub fn inject_faults(&mut self) -> Result<(), Violation> {
+        let end_time = self.environment.now + self.environment.settings.fault_duration;
+        if self.environment.rng.random_bool(0.2) {
+            self.add_fatal_phase();
+        } else {
+            self.run_for(Duration::from_secs(4))?;
+        }
+        while self.environment.now < end_time {
+            // Without longer gaps during outages, most seeds would never finish a succession.
+            let factor = if self.count_serving_servers() > 0 { 2 } else { 4 };
+            let gap = self.environment.draw_duration(self.environment.settings.fault_interval * factor);
+            self.run_for(gap)?;
+            let fault = choose_value(&mut self.environment.rng, &self.environment.settings.faults);
+            if self.environment.rng.random_bool(0.3) {
+                let phase = choose_value(&mut self.environment.rng, Phase::VARIANTS);
+                self.fault_plan.phase_faults.push((phase, fault));
+            } else {
+                self.inject_fault(fault);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn end_faults(&mut self) {
+        self.environment.is_faulty = false;
+        // Deaths still strike in the phases that only a healed site reaches.
+        self.fault_plan.phase_faults.retain(|&(_, fault)| fault == Fault::ServerCrash);
+        for node in &mut self.servers {
+            node.disk_failure_end = Duration::ZERO;
+            node.process.iter_mut().for_each(|process| process.clock.end_drift(self.environment.now));
+        }
+        for index in 0..self.devices.len() {
+            let node = &mut self.devices[index];
+            (node.disk_full_end, node.fsync_failure_end) = Default::default();
+            node.storage.fragment_capacity_bytes = 1 << 30;
+            node.process.iter_mut().for_each(|process| process.clock.end_drift(self.environment.now));
+            self.start_device(index);
+        }
+    }
+
     /// Injects `fault`, unless the site has nothing that it applies to.
     pub fn inject_fault(&mut self, fault: Fault) {
         let max_seconds = choose_value(&mut self.environment.rng, &[1, 8, 8, 25]);
@@ -127,7 +177,7 @@ impl World {
 
     /// Ends a server. A random stopped one, maybe the same, soon starts, and often meets a second death.
     pub fn replace_server(&mut self, index: usize) {
-        self.last_death_time = self.environment.now;
+        self.fault_plan.last_death_time = self.environment.now;
         self.crash_server(index);
         let delay = self.environment.draw_duration(Duration::from_secs(3));
         self.start_spare(delay);
@@ -136,12 +186,14 @@ impl World {
         }
     }
 
-    pub(super) fn add_fatal_phase(&mut self) {
-        self.phase_faults.push((choose_value(&mut self.environment.rng, Phase::VARIANTS), Fault::ServerCrash));
+    pub fn add_fatal_phase(&mut self) {
+        self.fault_plan
+            .phase_faults
+            .push((choose_value(&mut self.environment.rng, Phase::VARIANTS), Fault::ServerCrash));
     }
 
     /// Starts a stopped server after `delay`, on its own disk or an empty one.
-    pub(super) fn start_spare(&mut self, delay: Duration) -> Option<usize> {
+    pub fn start_spare(&mut self, delay: Duration) -> Option<usize> {
         let is_bootstrapped = self.monitor.register.is_bootstrapped();
         let mut stopped = self.servers.iter_mut().enumerate().filter(|(_, node)| {
             node.process.is_none() && node.start_time.is_none() && (self.environment.is_faulty || !node.is_revoked)
@@ -174,7 +226,7 @@ impl World {
         index::sample(rng, device_count, count).into_vec()
     }
 
-    pub(super) fn add_cut(&mut self, cut: Cut) {
+    pub fn add_cut(&mut self, cut: Cut) {
         self.environment.print_trace(format_args!("{cut:?}"));
         self.network.cuts.push(cut);
     }
