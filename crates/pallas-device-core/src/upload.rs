@@ -96,7 +96,8 @@ impl Upload {
             }
             writes.push(self.record_offer(write));
         }
-        Ok((!writes.is_empty()).then_some(ClientRequest::Offer { writes, is_outbox_start }))
+        let has_backlog = self.next_index() < outbox.indexes().end;
+        Ok((!writes.is_empty()).then_some(ClientRequest::Offer { writes, is_outbox_start, has_backlog }))
     }
 
     fn record_offer(&mut self, write: Write) -> Write {

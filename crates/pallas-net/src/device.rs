@@ -5,13 +5,14 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use pallas_wire::airtime::LinkAdvice;
 use pallas_wire::transport::DiscoveryMode;
 use tokio::net::UdpSocket;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::discovery::device_socket::{DeviceSocket, REBIND_INTERVAL, SocketError};
-use crate::discovery::dial_schedule::{BeaconAction, DialOutcome, DialSchedule};
+use crate::discovery::dial_schedule::{BeaconAction, DialOutcome, DialSchedule, FIRST_CONNECT_TIMEOUT};
 use crate::discovery::dns_sd::Browser;
 use crate::discovery::packet::{Packet, PacketKind};
 use crate::discovery::socket::{BoundEndpoint, bind_beacon_socket, create_endpoint};
@@ -24,9 +25,8 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The probe interval is the length of the search so far divided by this value, so it adds little to any outage.
 const PROBE_BACKOFF_DIVISOR: u32 = 64;
 const VOTER_PROBE_INTERVAL: Duration = Duration::from_secs(10);
-/// A broadcast beacon reaches a whole site at once. 600 handshakes take this long on a 50 Mbit/s link, and overflow its
-/// queue unless they are spread over it.
-const MAX_DIAL_DELAY: Duration = Duration::from_millis(500);
+/// A device that finds a server this soon after waking is not part of a stampede, and dials at once.
+const WAKE_DURATION: Duration = Duration::from_secs(2);
 /// A search broadcasts a probe unless a known address has answered by this time, and again each time its length doubles.
 const FIRST_BROADCAST_DELAY: Duration = Duration::from_millis(600);
 const MAX_BROADCAST_INTERVAL: Duration = Duration::from_secs(30);
@@ -100,21 +100,22 @@ pub fn start_device(
 ) -> Result<(Endpoint, Discovery, mpsc::Receiver<Event>), NetworkError> {
     let wrap_error = |cause| NetworkError::Bind { address: options.listen, cause };
     let socket = DeviceSocket::bind(options.listen).map_err(wrap_error)?;
-    let mut bound = create_endpoint(socket.clone(), credential, None).map_err(wrap_error)?;
-    let config = quic::build_client_config(credential, PROTOCOL_VERSIONS, options.listen.is_ipv4());
-    bound.quic.set_default_client_config(config);
+    let bound = create_endpoint(socket.clone(), credential, None).map_err(wrap_error)?;
+    let client_config = quic::build_client_config(credential, PROTOCOL_VERSIONS, options.listen.is_ipv4());
     let (table, events) = ConnectionTable::new(credential.site().clone());
     let discovery =
         Discovery { mode: watch::Sender::default(), network_change: Arc::default(), socket: socket.clone() };
     let quic = bound.quic.clone();
     let dialer = Dialer {
         bound,
+        client_config,
         table: table.clone(),
         probe: Packet::new(PacketKind::Probe, credential.site().id),
         beacon_socket: options.bind_beacon_socket()?,
         socket,
         connections: BTreeMap::new(),
         rebind_time: Instant::now(),
+        wake_time: Instant::now(),
         next_broadcast_time: Instant::now(),
         browser: None,
         schedule: DialSchedule::new(),
@@ -153,7 +154,10 @@ struct Dialer {
     bound: BoundEndpoint,
     socket: Arc<DeviceSocket>,
     rebind_time: Instant,
+    /// When the device started, resumed or changed its network.
+    wake_time: Instant,
     connections: BTreeMap<SocketAddr, quinn::Connection>,
+    client_config: quinn::ClientConfig,
     table: Arc<ConnectionTable>,
     probe: Packet,
     beacon_socket: Option<UdpSocket>,
@@ -178,19 +182,20 @@ impl Dialer {
         loop {
             let is_probing = self.mode != DiscoveryMode::Settled;
             tokio::select! {
-                Ok(()) = modes.changed() => self.enter_mode(*modes.borrow_and_update()),
-                () = discovery.network_change.notified() => {
-                    self.rebind_sockets();
-                    self.schedule.reset_backoffs();
-                    self.connections.values().for_each(|connection| _ = tokio::spawn(test_connection(connection.clone())));
-                    self.enter_mode(self.mode);
-                }
-                () = tokio::time::sleep_until(self.next_probe_time.into()), if is_probing => self.send_probes(),
-                Some(reply) = self.bound.packets.recv() => self.handle_probe_reply(reply.source, &reply.packet),
-                Some((source, packet)) = receive_packet(self.beacon_socket.as_ref()) => self.handle_broadcast(source, &packet),
-                Some(addresses) = resolve_server(self.browser.as_ref()) => self.handle_resolution(addresses),
-                Some(Ok((address, progress))) = self.tasks.join_next() => self.handle_progress(address, progress),
-            }
+                            Ok(()) = modes.changed() => self.enter_mode(*modes.borrow_and_update()),
+                            () = discovery.network_change.notified() => {
+            self.wake_time = Instant::now();
+                                self.rebind_sockets();
+                                self.schedule.reset_backoffs();
+                                self.connections.values().for_each(|connection| _ = tokio::spawn(test_connection(connection.clone())));
+                                self.enter_mode(self.mode);
+                            }
+                            () = tokio::time::sleep_until(self.next_probe_time.into()), if is_probing => self.send_probes(),
+                            Some(reply) = self.bound.packets.recv() => self.handle_probe_reply(reply.source, &reply.packet),
+                            Some((source, packet)) = receive_packet(self.beacon_socket.as_ref()) => self.handle_broadcast(source, &packet),
+                            Some(addresses) = resolve_server(self.browser.as_ref()) => self.handle_resolution(addresses),
+                            Some(Ok((address, progress))) = self.tasks.join_next() => self.handle_progress(address, progress),
+                        }
         }
     }
 
@@ -248,7 +253,10 @@ impl Dialer {
     fn schedule_probes(&mut self) {
         let interval = match self.mode {
             DiscoveryMode::Searching => {
-                (self.mode_start_time.elapsed() / PROBE_BACKOFF_DIVISOR).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL)
+                // The probes of a large site would otherwise take a quarter of the link.
+                let extension = (self.get_dial_window() - LinkAdvice::MIN_DIAL_WINDOW).min(self.wake_time.elapsed());
+                let min_interval = MIN_PROBE_INTERVAL + extension;
+                (self.mode_start_time.elapsed() / PROBE_BACKOFF_DIVISOR).max(min_interval).min(MAX_PROBE_INTERVAL)
             }
             DiscoveryMode::Voter | DiscoveryMode::Settled => VOTER_PROBE_INTERVAL,
         };
@@ -266,15 +274,28 @@ impl Dialer {
         if packet.site_id != self.probe.site_id {
             self.table.record_refusal(source, Refusal::OtherSite);
         }
-        self.handle_beacon(source, packet, Duration::ZERO);
+        // Probes are already spread over about the shortest dial window.
+        self.handle_beacon(source, packet, self.draw_dial_delay().saturating_sub(LinkAdvice::MIN_DIAL_WINDOW));
     }
 
     fn handle_broadcast(&mut self, source: SocketAddr, packet: &Packet) {
         if packet.kind == PacketKind::ProbeRequest && packet.site_id == self.probe.site_id {
             return self.send_probe((source.ip(), packet.instance_id as u16).into());
         }
-        let dial_delay = if self.was_voter { Duration::ZERO } else { MAX_DIAL_DELAY.mul_f64(rand::random()) };
-        self.handle_beacon(source, packet, dial_delay);
+        self.handle_beacon(source, packet, self.draw_dial_delay());
+    }
+
+    /// A beacon reaches a whole site at once, whose handshakes overflow the link's queue unless they are spread.
+    fn draw_dial_delay(&self) -> Duration {
+        if self.was_voter || self.wake_time.elapsed() < WAKE_DURATION {
+            Duration::ZERO
+        } else {
+            self.get_dial_window().mul_f64(rand::random())
+        }
+    }
+
+    fn get_dial_window(&self) -> Duration {
+        self.table.get_link_advice().dial_window.clamp(LinkAdvice::MIN_DIAL_WINDOW, LinkAdvice::MAX_DIAL_WINDOW)
     }
 
     fn handle_beacon(&mut self, source: SocketAddr, packet: &Packet, dial_delay: Duration) {
@@ -286,7 +307,11 @@ impl Dialer {
             BeaconAction::Ignore => {}
             BeaconAction::SendKeepAlive => self.table.send_keep_alives(|peer| canonicalize_address(peer) == address),
             BeaconAction::Dial { timeout } => match Refusal::check_versions(&packet.versions) {
-                Ok(()) => self.start_handshake(address, dial_delay, timeout),
+                Ok(()) => {
+                    // Handshakes that time out may be what congests the link, so their retries are spread further.
+                    let backoff = (timeout - FIRST_CONNECT_TIMEOUT).mul_f64(rand::random());
+                    self.start_handshake(address, dial_delay + backoff, timeout)
+                }
                 Err(refusal) => {
                     self.table.record_refusal(address, refusal);
                     self.handle_progress(address, Progress::Ended(DialOutcome::REFUSED));
@@ -297,10 +322,16 @@ impl Dialer {
 
     fn start_handshake(&mut self, address: SocketAddr, delay: Duration, timeout: Duration) {
         let (quic, table) = (self.bound.quic.clone(), self.table.clone());
+        let mut config = self.client_config.clone();
+        if timeout > FIRST_CONNECT_TIMEOUT {
+            config = quic::build_retry_config(config, self.options.listen.is_ipv4(), timeout);
+        }
+        // A server is found, and a whole site's probes would compete with the handshakes.
+        self.next_probe_time = self.next_probe_time.max(Instant::now() + MAX_PROBE_INTERVAL.min(delay + timeout));
         self.tasks.spawn(async move {
             tokio::time::sleep(delay).await;
             // The certificate chain identifies the server, so the name is neither sent nor checked.
-            let Ok(connecting) = quic.connect(address, "pallas") else {
+            let Ok(connecting) = quic.connect_with(config, address, "pallas") else {
                 return (address, Progress::Ended(DialOutcome::REFUSED));
             };
             let progress = match tokio::time::timeout(timeout, connecting).await {

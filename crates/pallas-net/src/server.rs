@@ -62,6 +62,7 @@ pub fn start_server(
             announcer::answer_probes(&socket, &beacon, packets, &listener.table, &broadcast_received),
             announcer::sweep_subnets(address.port(), &beacon, &options, &broadcast_received),
             announce_server,
+            announcer::recall_lost_devices(&socket, &beacon, &listener.table),
         );
     });
     Ok((Endpoint::new(quic, table, task.abort_handle()), events))

@@ -59,6 +59,7 @@ impl Device {
                 let data = (length == 0 || self.has_fragment(id)).then(|| create_placeholder(length as usize));
                 HolderResponse::Data { request_id, data }
             }
+            HolderRequest::Pad { length } => HolderResponse::Padding(create_placeholder(length.into())),
             HolderRequest::Delete { floor, ids } => {
                 for id in ids {
                     if self.fragments.get(&id).is_some_and(|&(stamp, _)| stamp < floor) {

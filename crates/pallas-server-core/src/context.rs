@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use pallas_wire::acceptor_message::DeviceReport;
+use pallas_wire::airtime::ByteCost;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::{CandidateId, ConnectionId, Epoch, Member};
 use pallas_wire::message::{ServerBody, ServerMessage};
 use pallas_wire::quorum::Ensemble;
 use pallas_wire::register::{RegisterValue, Version};
+use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -97,6 +100,28 @@ impl Context {
         let selector =
             SetSelector { presence: &self.presence, now: self.now, has_statistics: self.archive.has_statistics() };
         selector.select_ensemble(members, max_size, &mut self.rng)
+    }
+
+    /// Orders `members` at random within three classes: measured as fast, unmeasured, and slow.
+    pub fn shuffle_fast_first(&mut self, members: &mut [Member]) {
+        let costs = &self.presence.link_costs;
+        members.shuffle(&mut self.rng);
+        members.sort_by_cached_key(|&member| {
+            (self.is_slow(member), costs.needs_long_sample(self.presence.get_holder_id(member)))
+        });
+    }
+
+    pub fn find_holder(&self, connection: ConnectionId) -> Option<HolderId> {
+        Some(self.presence.get_holder_id(self.sessions.get(&connection)?.member()?))
+    }
+
+    pub fn is_slow(&self, member: Member) -> bool {
+        self.presence.link_costs.is_slow(self.presence.get_holder_id(member))
+    }
+
+    pub fn get_link_cost(&self, connection: ConnectionId) -> ByteCost {
+        let costs = &self.presence.link_costs;
+        self.find_holder(connection).map_or(costs.base_cost(), |holder| costs.get_cost(holder))
     }
 
     pub fn list_connections(&self) -> Vec<ConnectionId> {

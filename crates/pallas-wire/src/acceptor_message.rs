@@ -6,7 +6,8 @@ use bytes::Bytes;
 use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::epoch_certificate::{EpochCertificate, EpochCertificateError, Promise};
+use crate::airtime::LinkAdvice;
+use crate::epoch_certificate::{AbridgedCertificate, EpochCertificate, EpochCertificateError, Promise};
 use crate::ids::{BatchPosition, BranchId, CandidateId, Epoch, StoreId};
 use crate::message::Priority;
 use crate::position_set::PositionSet;
@@ -50,6 +51,9 @@ pub struct DeviceReport {
     /// The version of the device's newest value; the default version if it has none.
     pub value_version: Version,
     pub membership_version: Version,
+    /// Identifies the voter sets of that membership, which a certificate then need not repeat.
+    pub voter_sets_hash: Option<Hash>,
+    pub link_advice: LinkAdvice,
     /// The device's newest membership, unless the candidate knows it or a newer one.
     pub membership: Option<Arc<Membership>>,
     /// The device's newest value, if the probe requested it.
@@ -70,6 +74,8 @@ pub enum Refusal {
     InvalidCertificate(#[from] EpochCertificateError),
     #[error("the server's credential is revoked")]
     RevokedServer,
+    #[error("the device has replaced the voter sets that the abridged certificate omits")]
+    UnknownVoterSets,
 }
 
 /// One member's fragment of one batch.
@@ -114,6 +120,8 @@ pub enum AcceptorRequest {
     },
     /// Opens the connection for all the requests below (rule S4). A device gets each certificate only once.
     Certify(Option<Arc<EpochCertificate>>),
+    /// [`Self::Certify`] for a device that has reported the certificate's voter sets.
+    CertifyAbridged(Arc<AbridgedCertificate>),
     /// Tests that the device is online, and tells it whether to refuse other candidates' pre-votes (rule S2).
     Heartbeat {
         has_quorum: bool,
@@ -140,6 +148,8 @@ pub enum AcceptorRequest {
     },
     /// It has no response.
     TrimTail(TailTrim),
+    /// It has no response.
+    AdviseLink(LinkAdvice),
 }
 
 /// A member's answer for every position of one extent (rule S5).

@@ -34,6 +34,8 @@ pub enum ClientRequest {
         writes: Vec<Write>,
         /// Whether the first write is the oldest of the outbox, so that the device cannot supply its predecessor.
         is_outbox_start: bool,
+        /// Whether the outbox has later writes, which did not fit into this offer.
+        has_backlog: bool,
     },
     Read(ReadRequest),
     /// Asks for one [`SiteNotice`] as soon as the saved position has reached this value.

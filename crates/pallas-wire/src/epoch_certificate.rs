@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use pallas_codec::hash::Hash;
 use pallas_codec::signing::{PublicKey, Signature, SigningKey};
 use pallas_codec::versioned::Format;
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,33 @@ pub struct EpochCertificate {
     promises: BTreeMap<usize, Promise>,
     /// In a forced recovery, the members that this order excludes count as if they had promised.
     pub order: Option<RecoveryOrder>,
+}
+
+/// A certificate for a device that already stores its voter sets, which are most of its size.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AbridgedCertificate {
+    pub voter_sets_hash: Hash,
+    /// Has no voter sets.
+    remainder: EpochCertificate,
+}
+
+impl AbridgedCertificate {
+    /// Returns the original certificate, if `known` has its voter sets.
+    pub fn restore_certificate(&self, known: &Membership) -> Option<EpochCertificate> {
+        (known.hash_voter_sets() == self.voter_sets_hash).then(|| {
+            let mut certificate = self.remainder.clone();
+            certificate.membership.voter_sets = known.voter_sets.clone();
+            certificate
+        })
+    }
+}
+
+impl From<&EpochCertificate> for AbridgedCertificate {
+    fn from(certificate: &EpochCertificate) -> Self {
+        let mut remainder = certificate.clone();
+        remainder.membership.voter_sets.clear();
+        Self { voter_sets_hash: certificate.membership.hash_voter_sets(), remainder }
+    }
 }
 
 impl EpochCertificate {

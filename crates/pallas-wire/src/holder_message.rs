@@ -18,6 +18,8 @@ pub enum HolderRequest {
     List { start: FragmentId },
     /// Asks for a [`HolderResponse::Capacity`].
     ReportCapacity,
+    /// Asks for `length` bytes of padding, from whose arrival the server measures the device's link.
+    Pad { length: u16 },
 }
 
 /// `free_bytes` is the space that the device has left for fragments.
@@ -52,13 +54,14 @@ pub enum HolderResponse {
         next: Option<FragmentId>,
         free_bytes: u64,
     },
+    Padding(Bytes),
 }
 
 impl HolderRequest {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Read { .. } | Self::ReportCapacity => Priority::Write,
-            Self::Store { .. } | Self::Delete { .. } | Self::List { .. } => Priority::Bulk,
+            Self::Store { .. } | Self::Delete { .. } | Self::List { .. } | Self::Pad { .. } => Priority::Bulk,
         }
     }
 }
@@ -67,7 +70,7 @@ impl HolderResponse {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Capacity { .. } | Self::Stored { .. } | Self::Deleted { .. } => Priority::Write,
-            Self::Data { .. } | Self::Inventory { .. } => Priority::Bulk,
+            Self::Data { .. } | Self::Inventory { .. } | Self::Padding(_) => Priority::Bulk,
         }
     }
 
@@ -77,7 +80,7 @@ impl HolderResponse {
             | Self::Stored { free_bytes, .. }
             | Self::Deleted { free_bytes }
             | Self::Inventory { free_bytes, .. } => Some(free_bytes),
-            Self::Data { .. } => None,
+            Self::Data { .. } | Self::Padding(_) => None,
         }
     }
 }

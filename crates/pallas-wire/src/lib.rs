@@ -1,6 +1,7 @@
 //! The types that servers and devices share: ids, messages, the register value, stripes, writes and their semantics.
 
 pub mod acceptor_message;
+pub mod airtime;
 mod bounded;
 pub mod branch;
 pub mod client_message;

@@ -41,6 +41,10 @@ impl Membership {
         self.voter_sets.iter().any(|voters| voters.contains_key(member))
     }
 
+    pub fn hash_voter_sets(&self) -> Hash {
+        Hash::compute(&postcard::to_stdvec(&self.voter_sets).expect("voter sets are serializable"))
+    }
+
     /// Iterates over the members of every voter set. A member of both sets appears twice.
     pub fn iter_voters(&self) -> impl Iterator<Item = Member> + '_ {
         self.voter_sets.iter().flat_map(|voters| voters.keys().copied())

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use pallas_codec::signing::SigningKey;
 use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse, KnownEpochs, Refusal};
+use pallas_wire::airtime::LinkAdvice;
 use pallas_wire::client_message::ClientReply;
 use pallas_wire::epoch_certificate::Claim;
 use pallas_wire::holder_message::{HolderRequest, HolderResponse};
@@ -72,6 +73,7 @@ pub struct Acceptor {
     sessions: BTreeMap<ConnectionId, Session>,
     certified_server: Option<CertifiedServer>,
     quorum_contact: Option<QuorumContact>,
+    link_advice: LinkAdvice,
     messages: VecDeque<(ConnectionId, DeviceMessage)>,
 }
 
@@ -101,6 +103,7 @@ impl Acceptor {
             sessions: BTreeMap::new(),
             certified_server: None,
             quorum_contact: None,
+            link_advice: LinkAdvice::default(),
             messages: VecDeque::new(),
         })
     }
@@ -119,6 +122,10 @@ impl Acceptor {
 
     pub fn certified_server(&self) -> Option<CertifiedServer> {
         self.certified_server
+    }
+
+    pub fn link_advice(&self) -> LinkAdvice {
+        self.link_advice
     }
 
     pub fn known_epochs(&self) -> KnownEpochs {
@@ -209,6 +216,9 @@ impl Acceptor {
             ServerBody::Acceptor(AcceptorRequest::Certify(certificate)) => {
                 self.certify_connection(storage, connection, claim, certificate.as_deref())?
             }
+            ServerBody::Acceptor(AcceptorRequest::CertifyAbridged(abridged)) => {
+                self.certify_abridged(storage, connection, claim, &abridged)?
+            }
             _ if claim != self.record.certified && !is_unfenced => None,
             ServerBody::Acceptor(request) => self.handle_request(now, storage, connection, claim, request)?,
             ServerBody::Holder(request) => return Ok(self.deliver(connection, claim, Delivery::Holder(request))),
@@ -235,7 +245,11 @@ impl Acceptor {
         request: AcceptorRequest,
     ) -> Result<Option<AcceptorResponse>, StorageError> {
         Ok(match request {
-            AcceptorRequest::Claim { .. } | AcceptorRequest::Certify(_) => None,
+            AcceptorRequest::AdviseLink(advice) => {
+                self.link_advice = advice;
+                None
+            }
+            AcceptorRequest::Claim { .. } | AcceptorRequest::Certify(_) | AcceptorRequest::CertifyAbridged(_) => None,
             AcceptorRequest::Heartbeat { has_quorum, is_restore_blocked } => {
                 let server_key = self.sessions[&connection].peer.key;
                 self.quorum_contact = has_quorum.then_some(QuorumContact {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pallas_codec::hash::Hash;
 use pallas_codec::signing::PublicKey;
 use pallas_wire::acceptor_message::{AcceptorResponse, DeviceReport, Probe, Refusal};
-use pallas_wire::epoch_certificate::{Claim, EpochCertificate, EpochCertificateError, Promise};
+use pallas_wire::epoch_certificate::{AbridgedCertificate, Claim, EpochCertificate, EpochCertificateError, Promise};
 use pallas_wire::ids::{CandidateId, ConnectionId, Epoch};
 use pallas_wire::message::{DeviceBody, DeviceMessage};
 use pallas_wire::quorum::QUORUM_CONTACT_TIMEOUT;
@@ -56,6 +56,8 @@ impl Acceptor {
             epochs: self.known_epochs(),
             value_version: self.get_value_version(),
             membership_version: self.membership.as_ref().map(|membership| membership.version).unwrap_or_default(),
+            link_advice: self.link_advice,
+            voter_sets_hash: self.membership.as_ref().map(|membership| membership.hash_voter_sets()),
             membership,
             value: self.value.clone().filter(|_| probe.is_value_requested),
             last_tail_fragment: self.tail.get_last_fragment(),
@@ -124,6 +126,20 @@ impl Acceptor {
             self.certified_server = Some(CertifiedServer { connection, epoch: claim.epoch });
         }
         Ok(Some(AcceptorResponse::Certified))
+    }
+
+    pub(super) fn certify_abridged(
+        &mut self,
+        storage: &mut dyn Storage,
+        connection: ConnectionId,
+        claim: Claim,
+        abridged: &AbridgedCertificate,
+    ) -> Result<Option<AcceptorResponse>, StorageError> {
+        let Some(certificate) = self.membership.as_ref().and_then(|known| abridged.restore_certificate(known)) else {
+            self.refuse(connection, Refusal::UnknownVoterSets);
+            return Ok(None);
+        };
+        self.certify_connection(storage, connection, claim, Some(&certificate))
     }
 
     fn check_claim(&self, claim: Claim, genesis: Hash) -> Result<(), Refusal> {

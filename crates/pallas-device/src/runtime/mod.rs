@@ -237,6 +237,7 @@ impl<'a> Driver<'a> {
         for (connection, message) in output.messages {
             self.network.send_message(connection, &message);
         }
+        self.network.set_link_advice(engine.machine.acceptor().link_advice());
         self.network.set_discovery_mode(engine.machine.discovery_mode());
         engine.store.run_maintenance()
     }

@@ -10,6 +10,7 @@ use pallas_net::files::replace_file;
 use pallas_net::{
     Credential, DeviceNetworkOptions, Discovery, Endpoint, Event, NetworkError, SocketError, start_device,
 };
+use pallas_wire::airtime::LinkAdvice;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::{DeviceMessage, ServerMessage};
 use pallas_wire::transport::DiscoveryMode;
@@ -147,6 +148,10 @@ impl Network {
 
     pub fn set_discovery_mode(&self, mode: DiscoveryMode) {
         self.active.iter().for_each(|active| active.discovery.set_mode(mode));
+    }
+
+    pub fn set_link_advice(&self, advice: LinkAdvice) {
+        self.active.iter().for_each(|active| active.endpoint.set_link_advice(advice));
     }
 
     pub fn get_endpoint(&self) -> Option<Endpoint> {

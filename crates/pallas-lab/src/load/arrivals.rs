@@ -77,7 +77,8 @@ impl Load {
             if let Some((reader, record)) = reader.zip(record)
                 && let Some(device) = self.choose_device(reader.device, Device::is_connected, &mut arrivals.rng)
             {
-                let measurement = self.latencies.lock().begin_request(RequestClass::Read, scheduled);
+                let measurement =
+                    self.latencies.lock().begin_request(RequestClass::Read, device.get_settings().group, scheduled);
                 self.spawn_read(device, record.key, Consistency::Confirmed, Some(measurement));
             }
         }

@@ -1,4 +1,4 @@
-//! Latencies by phase and write size. A request belongs to the phase in which it was scheduled.
+//! Latencies by phase, device group and write size. A request belongs to the phase in which it was scheduled.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -27,13 +27,15 @@ impl RequestClass {
 pub struct Measurement {
     phase_index: usize,
     class: RequestClass,
+    group_index: usize,
     scheduled: Instant,
 }
 
 struct Phase {
     name: String,
     start: Duration,
-    histograms: BTreeMap<RequestClass, Histogram>,
+    /// By class and index of the device group.
+    histograms: BTreeMap<(RequestClass, usize), Histogram>,
     longest_pause: Duration,
 }
 
@@ -52,6 +54,8 @@ pub struct PhaseReport {
     /// The longest time in which no write was saved, of those that ended in this phase.
     pub longest_pause_ms: u128,
     pub time_to_saved_ms_by_size: Vec<SizeReport>,
+    pub time_to_saved_ms_by_group: BTreeMap<String, Percentiles>,
+    pub read_ms_by_group: BTreeMap<String, Percentiles>,
 }
 
 #[derive(Debug, Serialize)]
@@ -90,14 +94,14 @@ impl Latencies {
         }
     }
 
-    pub fn begin_request(&mut self, class: RequestClass, scheduled: Instant) -> Measurement {
+    pub fn begin_request(&mut self, class: RequestClass, group_index: usize, scheduled: Instant) -> Measurement {
         let phase_index = self.phases.len() - 1;
-        self.phases[phase_index].histograms.entry(class).or_default().infinite_count += 1;
-        Measurement { phase_index, class, scheduled }
+        self.phases[phase_index].histograms.entry((class, group_index)).or_default().infinite_count += 1;
+        Measurement { phase_index, class, group_index, scheduled }
     }
 
-    pub fn finish_request(&mut self, Measurement { phase_index, class, scheduled }: Measurement) {
-        let histogram = self.phases[phase_index].histograms.entry(class).or_default();
+    pub fn finish_request(&mut self, Measurement { phase_index, class, group_index, scheduled }: Measurement) {
+        let histogram = self.phases[phase_index].histograms.entry((class, group_index)).or_default();
         histogram.infinite_count -= 1;
         histogram.record_duration(scheduled.elapsed());
         if class != RequestClass::Read
@@ -108,31 +112,53 @@ impl Latencies {
         }
     }
 
-    pub fn build_reports(&self) -> Vec<PhaseReport> {
-        self.phases.iter().map(Phase::build_report).collect()
+    pub fn build_reports(&self, group_names: &[&str]) -> Vec<PhaseReport> {
+        self.phases.iter().map(|phase| phase.build_report(group_names)).collect()
     }
 }
 
 impl Phase {
-    fn build_report(&self) -> PhaseReport {
-        let (mut reads, mut writes, mut sizes) = (Histogram::default(), Histogram::default(), Vec::new());
-        for (class, histogram) in &self.histograms {
-            match *class {
-                RequestClass::Read => reads.add_histogram(histogram),
-                RequestClass::Write { max_value_bytes } => {
-                    writes.add_histogram(histogram);
-                    sizes.push(SizeReport { max_value_bytes, percentiles: histogram.compute_percentiles() });
-                }
-            }
-        }
+    fn build_report(&self, group_names: &[&str]) -> PhaseReport {
+        let get_total = |is_read| {
+            let total = self.aggregate_percentiles(|class, _| ((class == RequestClass::Read) == is_read).then_some(()));
+            total.into_values().next().unwrap_or_else(|| Histogram::default().compute_percentiles())
+        };
+        let get_groups = |is_read| {
+            self.aggregate_percentiles(|class, index| {
+                ((class == RequestClass::Read) == is_read).then(|| group_names[index].to_owned())
+            })
+        };
+        let sizes = self.aggregate_percentiles(|class, _| match class {
+            RequestClass::Read => None,
+            RequestClass::Write { max_value_bytes } => Some(max_value_bytes),
+        });
         PhaseReport {
             name: self.name.clone(),
             start_s: self.start.as_secs_f64(),
-            time_to_saved_ms: writes.compute_percentiles(),
-            read_ms: reads.compute_percentiles(),
+            time_to_saved_ms: get_total(false),
+            read_ms: get_total(true),
             longest_pause_ms: self.longest_pause.as_millis(),
-            time_to_saved_ms_by_size: sizes,
+            time_to_saved_ms_by_size: sizes
+                .into_iter()
+                .map(|(max_value_bytes, percentiles)| SizeReport { max_value_bytes, percentiles })
+                .collect(),
+            time_to_saved_ms_by_group: get_groups(false),
+            read_ms_by_group: get_groups(true),
         }
+    }
+
+    /// Merges the histograms for which `get_key` returns the same key, given their class and group index.
+    fn aggregate_percentiles<K: Ord>(
+        &self,
+        get_key: impl Fn(RequestClass, usize) -> Option<K>,
+    ) -> BTreeMap<K, Percentiles> {
+        let mut merged: BTreeMap<K, Histogram> = BTreeMap::new();
+        for (&(class, group_index), histogram) in &self.histograms {
+            if let Some(key) = get_key(class, group_index) {
+                merged.entry(key).or_default().add_histogram(histogram);
+            }
+        }
+        merged.into_iter().map(|(key, histogram)| (key, histogram.compute_percentiles())).collect()
     }
 }
 
@@ -143,14 +169,15 @@ mod tests {
     #[test]
     fn request_counts_in_the_phase_in_which_it_was_scheduled() {
         let mut latencies = Latencies::default();
-        let measurement = latencies.begin_request(RequestClass::from_value_size(1800), Instant::now());
+        let measurement = latencies.begin_request(RequestClass::from_value_size(1800), 0, Instant::now());
         latencies.begin_phase(Duration::from_secs(60), "kill");
         latencies.begin_phase(Duration::from_secs(60), "destroy");
-        latencies.begin_request(RequestClass::Read, Instant::now());
+        latencies.begin_request(RequestClass::Read, 1, Instant::now());
         latencies.finish_request(measurement);
 
-        let [before, after] = &latencies.build_reports()[..] else { panic!("expected two phases") };
+        let [before, after] = &latencies.build_reports(&["ward", "edge"])[..] else { panic!("expected two phases") };
         assert_eq!((before.time_to_saved_ms.count, before.time_to_saved_ms.unfinished), (1, 0));
+        assert_eq!((before.time_to_saved_ms_by_group["ward"].count, after.read_ms_by_group["edge"].unfinished), (1, 1));
         assert_eq!(
             (after.name.as_str(), after.time_to_saved_ms.count, after.read_ms.unfinished),
             ("kill; destroy", 0, 1)

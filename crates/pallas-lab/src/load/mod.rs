@@ -136,7 +136,8 @@ impl Load {
     fn submit_write(self: &Arc<Self>, device: &Device, line: TraceLine<'static>, scheduled: Option<Instant>) {
         let class = RequestClass::from_value_size(line.get_value_text().map_or(0, str::len));
         let scheduled = scheduled.filter(|_| device.is_connected());
-        let measurement = scheduled.map(|scheduled| self.latencies.lock().begin_request(class, scheduled));
+        let group_index = device.get_settings().group;
+        let measurement = scheduled.map(|scheduled| self.latencies.lock().begin_request(class, group_index, scheduled));
         let mut counters = self.counters.lock();
         if counters.scheduled_writes - counters.sent_writes >= MAX_UNSENT_WRITES {
             counters.dropped_requests += 1;

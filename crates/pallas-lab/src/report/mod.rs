@@ -117,7 +117,8 @@ impl SiteReport {
 impl Measurements {
     pub fn collect(run: &LiveRun, preload_time: Duration) -> Self {
         let (site, load) = (&run.site, &run.load);
-        let phases = load.latencies.lock().build_reports();
+        let group_names: Vec<&str> = site.spec.scenario.devices.iter().map(|group| group.group.as_str()).collect();
+        let phases = load.latencies.lock().build_reports(&group_names);
         let groups = build_group_reports(site);
         let (lateness, lag) = (site.link.compute_lateness(), load.schedule_lag.lock().compute_percentiles());
         Self {

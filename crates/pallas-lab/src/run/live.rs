@@ -170,7 +170,7 @@ impl LiveRun {
             wait_until(|| self.has_settled_servers()).await;
             let Some(server) = self.site.find_leading_server() else { return };
             tokio::select! {
-                () = wait_until_drained(&self.load, server) => return,
+                () = wait_until_drained(&self.load, server, None) => return,
                 () = wait_until(|| !server.is_serving()) => {}
             }
         }

@@ -1,10 +1,11 @@
 //! Measures each start of a server, up to the moment at which the site is ready and drained.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, future, stream};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,8 @@ pub struct RebuildReport {
     pub time_to_search_s: Option<f64>,
     /// Counts from serving.
     pub time_to_drain_s: Option<f64>,
+    #[serde(default)]
+    pub time_to_drain_s_by_group: BTreeMap<String, f64>,
     pub stored_bytes: Option<u64>,
     pub link_bytes: Option<u64>,
     pub server_peak_rss_bytes: Option<u64>,
@@ -106,7 +109,14 @@ impl Rebuild {
             self.server.get_observation().map(|observation| observation.archive.stored_bytes);
 
         let measure_drain = async {
-            wait_until_drained(&run.load, &self.server).await;
+            future::join_all(run.site.spec.scenario.devices.iter().enumerate().map(|(index, group)| async move {
+                wait_until_drained(&run.load, &self.server, Some(index)).await;
+                self.report
+                    .lock()
+                    .time_to_drain_s_by_group
+                    .insert(group.group.clone(), serving_since.elapsed().as_secs_f64());
+            }))
+            .await;
             self.report.lock().time_to_drain_s = Some(serving_since.elapsed().as_secs_f64());
         };
         let measure_readiness = async {
@@ -172,8 +182,12 @@ impl Rebuild {
 }
 
 /// Waits until the writes that are now queued on the devices connected to `server` are saved, or their devices leave.
-pub async fn wait_until_drained(load: &Arc<Load>, server: &Server) {
-    let clients = load.list_connected_clients(&server.node).into_iter();
+/// With a `group_index`, only the devices of that group count.
+pub async fn wait_until_drained(load: &Arc<Load>, server: &Server, group_index: Option<usize>) {
+    let clients = load
+        .list_connected_clients(&server.node)
+        .into_iter()
+        .filter(|client| group_index.is_none_or(|index| index == client.device.get_settings().group));
     let mut backlogs: Vec<_> = clients.map(|client| (client.get_scheduled_count(), client)).collect();
     wait_until(|| {
         backlogs.retain(|(count, client)| {

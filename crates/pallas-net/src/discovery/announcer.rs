@@ -14,6 +14,9 @@ use crate::{Refusal, ServerNetworkOptions};
 /// The interval doubles from this value, so that the loss of a first beacon costs little time.
 const FIRST_BEACON_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_BEACON_INTERVAL: Duration = Duration::from_secs(1);
+/// Exceeds the keep-alive interval, after which an idle device finds out by itself that its connection is gone.
+const RECALL_DURATION: Duration = Duration::from_secs(30);
+const RECALL_INTERVAL: Duration = Duration::from_millis(700);
 
 /// A server sweeps its subnets unless a device's broadcast probe has shown within this time that broadcasts work.
 const SWEEP_DELAY: Duration = Duration::from_secs(3);
@@ -35,6 +38,20 @@ pub async fn send_beacons(socket: &SharedSocket, beacon: &Packet, options: &Serv
         }
         tokio::time::sleep(interval).await;
         interval = MAX_BEACON_INTERVAL.min(interval * 2);
+    }
+}
+
+/// Tells the devices whose connections the server has given up, as in a partition, to test them.
+///
+/// They get the beacon of another instance, to which a device reacts as it does to a restart.
+pub async fn recall_lost_devices(socket: &SharedSocket, beacon: &Packet, table: &ConnectionTable) {
+    loop {
+        tokio::time::sleep(RECALL_INTERVAL).await;
+        let recall = Packet::new(PacketKind::Beacon, beacon.site_id);
+        table
+            .list_lost_peers(RECALL_DURATION)
+            .into_iter()
+            .for_each(|address| socket.send_packet(&recall, address, None));
     }
 }
 

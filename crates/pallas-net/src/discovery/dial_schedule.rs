@@ -8,7 +8,7 @@ use crate::rate_limit::RateLimiter;
 
 /// QUIC doubles its retransmission timeout after each loss, so a new handshake beats waiting for an unlucky one.
 /// The timeout doubles with each failure, so that a slow link still connects.
-const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_millis(1200);
+pub const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_millis(1200);
 const MAX_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection that ends sooner counts as a failure: the server may be refusing this device.
 const STABLE_CONNECTION_DURATION: Duration = Duration::from_secs(3);

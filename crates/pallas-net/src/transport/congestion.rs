@@ -13,6 +13,9 @@ use quinn_proto::RttEstimator;
 /// A loss counts as congestion only if the round-trip time exceeds its minimum by this much.
 const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(20);
 
+/// The window stops growing at this queue, so that one slow station's upload cannot fill a queue that all share.
+const MAX_GROWTH_QUEUE_DELAY: Duration = Duration::from_millis(40);
+
 /// Holds the rounds in flight to an ensemble member. Cubic's floor is two packets, and a sender that rarely fills its
 /// window is slow to leave that floor.
 const MIN_WINDOW_BYTES: u64 = 12_000;
@@ -37,7 +40,9 @@ struct LossTolerantCubic {
 impl Controller for LossTolerantCubic {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, app_limited: bool, rtt: &RttEstimator) {
         self.queue_delay = rtt.conservative().saturating_sub(rtt.min());
-        self.cubic.on_ack(now, sent, bytes, app_limited, rtt);
+        // Cubic must not grow beyond the reported window, or the first losses would reduce nothing.
+        let is_capped = self.cubic.window() >= MAX_WINDOW_BYTES || self.queue_delay >= MAX_GROWTH_QUEUE_DELAY;
+        self.cubic.on_ack(now, sent, bytes, app_limited || is_capped, rtt);
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, is_persistent_congestion: bool, lost_bytes: u64) {

@@ -1,16 +1,17 @@
 //! Messages over one connection: each is one unidirectional stream, so a lost packet delays no other message.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::{TryStreamExt, future, stream};
+use pallas_wire::airtime::CostSample;
 use pallas_wire::transport::{MAX_MESSAGE_BYTES, Priority};
 use quinn::{Connection, RecvStream, SendStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::hedging::{DuplicateFilter, HedgeLimiter, MAX_HEDGED_BYTES, get_hedge_delay};
+use super::dispersion::DispersionMeter;
+use super::hedging::{DuplicateFilter, HedgePolicy, MAX_HEDGED_BYTES};
 
 /// The limit, for each direction of a connection, on the bytes of messages that are not yet delivered.
 pub const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
@@ -81,13 +82,16 @@ impl SendQueue {
 
 impl Transmitter {
     /// Transmits until the [`SendQueue`] is dropped and the peer has acknowledged every queued message.
-    pub async fn transmit_messages(self, connection: &Connection) -> Result<(), ConnectionFailure> {
+    pub async fn transmit_messages(
+        self,
+        connection: &Connection,
+        policy: &HedgePolicy,
+    ) -> Result<(), ConnectionFailure> {
         let [control, write, bulk] = self.0;
-        let limiter = &HedgeLimiter::default();
         tokio::try_join!(
-            transmit_queue(connection, limiter, Priority::Control, control),
-            transmit_queue(connection, limiter, Priority::Write, write),
-            transmit_queue(connection, limiter, Priority::Bulk, bulk),
+            transmit_queue(connection, policy, Priority::Control, control),
+            transmit_queue(connection, policy, Priority::Write, write),
+            transmit_queue(connection, policy, Priority::Bulk, bulk),
         )?;
         Ok(())
     }
@@ -95,34 +99,55 @@ impl Transmitter {
 
 async fn transmit_queue(
     connection: &Connection,
-    limiter: &HedgeLimiter,
+    policy: &HedgePolicy,
     priority: Priority,
     mut queue: mpsc::UnboundedReceiver<QueuedMessage>,
 ) -> std::io::Result<()> {
     stream::poll_fn(|context| queue.poll_recv(context).map(|message| message.map(Ok)))
         .try_for_each_concurrent(MAX_STREAMS_PER_PRIORITY, |message| {
-            transmit_message(connection, limiter, priority, message)
+            transmit_message(connection, policy, priority, message)
         })
         .await
 }
 
 async fn transmit_message(
     connection: &Connection,
-    limiter: &HedgeLimiter,
+    policy: &HedgePolicy,
     priority: Priority,
     message: QueuedMessage,
 ) -> std::io::Result<()> {
     let stream = write_stream(connection, priority, &message.bytes, None).await?;
-    let mut acknowledgement = pin!(stream.stopped());
-    if priority != Priority::Bulk && message.bytes.len() <= MAX_HEDGED_BYTES {
-        if let Ok(result) = tokio::time::timeout(get_hedge_delay(connection.min_rtt()), &mut acknowledgement).await {
-            return Ok(result.map(drop)?);
-        }
-        if limiter.record_late_message(Instant::now()) {
-            write_stream(connection, priority, &message.bytes, Some(stream.id().index())).await?;
-        }
+    let acknowledgement = stream.stopped();
+    if priority == Priority::Bulk || message.bytes.len() > MAX_HEDGED_BYTES {
+        return Ok(acknowledgement.await.map(drop)?);
     }
-    Ok(acknowledgement.await.map(drop)?)
+    let (sent_at, delay) = (Instant::now(), policy.get_delay(connection.min_rtt()));
+    let hedge = async {
+        tokio::time::sleep(delay).await;
+        if let Some(hedge) = policy.record_late_message() {
+            if hedge.sends_copy {
+                write_stream(connection, priority, &message.bytes, Some(stream.id().index())).await?;
+            }
+            for _ in 0..hedge.probe_count {
+                tokio::time::sleep(hedge.probe_interval).await;
+                send_keep_alive(connection);
+            }
+        }
+        future::pending::<std::io::Result<()>>().await
+    };
+    tokio::select! {
+        biased;
+        result = acknowledgement => drop(result?),
+        result = hedge => result?,
+    }
+    policy.record_acknowledgement(sent_at.elapsed(), delay);
+    Ok(())
+}
+
+/// An empty datagram is the smallest packet that the peer must acknowledge.
+pub fn send_keep_alive(connection: &Connection) {
+    // Sending fails only if the connection has ended, which its task reports.
+    let _ = connection.send_datagram(Bytes::new());
 }
 
 async fn write_stream(
@@ -144,15 +169,14 @@ async fn write_stream(
 pub fn receive_messages(
     connection: &Connection,
     budget: &Semaphore,
-) -> impl stream::Stream<Item = Result<Bytes, ConnectionFailure>> {
+) -> impl stream::Stream<Item = Result<(Bytes, Option<CostSample>), ConnectionFailure>> {
     let mut filter = DuplicateFilter::default();
-    stream::try_unfold(
-        (),
-        move |()| async move { Ok(Some((read_message(connection.accept_uni().await?, budget), ()))) },
-    )
+    stream::try_unfold((), move |()| async move {
+        Ok(Some((read_message(connection, connection.accept_uni().await?, budget), ())))
+    })
     .try_buffer_unordered(MAX_STREAMS as usize)
-    .try_filter_map(move |ReceivedMessage { bytes, index, original_index }| {
-        future::ok(filter.record_message(index, original_index).then_some(bytes))
+    .try_filter_map(move |ReceivedMessage { bytes, index, original_index, cost_sample }| {
+        future::ok(filter.record_message(index, original_index).then_some((bytes, cost_sample)))
     })
 }
 
@@ -160,21 +184,31 @@ struct ReceivedMessage {
     bytes: Bytes,
     index: u64,
     original_index: u64,
+    cost_sample: Option<CostSample>,
 }
 
-async fn read_message(mut stream: RecvStream, budget: &Semaphore) -> Result<ReceivedMessage, ConnectionFailure> {
-    let mut message = Vec::new();
-    while let Some(chunk) = stream.read_chunk(MAX_MESSAGE_BYTES, true).await.map_err(std::io::Error::from)? {
-        if message.len() + chunk.bytes.len() > MAX_MESSAGE_BYTES + size_of::<Trailer>() {
+async fn read_message(
+    connection: &Connection,
+    mut stream: RecvStream,
+    budget: &Semaphore,
+) -> Result<ReceivedMessage, ConnectionFailure> {
+    let (mut message, mut meter) = (Vec::new(), DispersionMeter::new(connection.min_rtt()));
+    // Unordered reads return each packet when it arrives, even behind a lost one.
+    while let Some(chunk) = stream.read_chunk(MAX_MESSAGE_BYTES, false).await.map_err(std::io::Error::from)? {
+        let end_offset = chunk.offset + chunk.bytes.len() as u64;
+        if end_offset > (MAX_MESSAGE_BYTES + size_of::<Trailer>()) as u64 {
             return Err(ConnectionFailure::MessageTooLarge);
         }
-        budget.try_acquire_many(chunk.bytes.len() as u32).map_err(|_| ConnectionFailure::QueueFull)?.forget();
-        message.extend_from_slice(&chunk.bytes);
+        meter.record_packet(Instant::now(), end_offset);
+        let added_bytes = (end_offset as usize).saturating_sub(message.len());
+        budget.try_acquire_many(added_bytes as u32).map_err(|_| ConnectionFailure::QueueFull)?.forget();
+        message.resize(message.len() + added_bytes, 0);
+        message[chunk.offset as usize..end_offset as usize].copy_from_slice(&chunk.bytes);
     }
     budget.add_permits(message.len());
     let (content, trailer) = message.split_last_chunk().ok_or(ConnectionFailure::InvalidTrailer)?;
     let (index, distance) = (stream.id().index(), Trailer::from_le_bytes(*trailer));
     let original_index = index.checked_sub(distance.into()).ok_or(ConnectionFailure::InvalidTrailer)?;
     message.truncate(content.len());
-    Ok(ReceivedMessage { bytes: message.into(), index, original_index })
+    Ok(ReceivedMessage { bytes: message.into(), index, original_index, cost_sample: meter.get_sample() })
 }

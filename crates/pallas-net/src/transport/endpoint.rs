@@ -4,11 +4,12 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use futures_util::future::join_all;
+use pallas_wire::airtime::{CostSample, LinkAdvice};
 use pallas_wire::identity::{Peer, Role, Site};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::transport::Priority;
@@ -19,7 +20,8 @@ use tokio::task::AbortHandle;
 
 use super::Refusal;
 use super::congestion::MAX_WINDOW_BYTES;
-use super::connection::{self, ConnectionFailure, MAX_QUEUED_BYTES, SendQueue};
+use super::connection::{self, ConnectionFailure, MAX_QUEUED_BYTES, SendQueue, send_keep_alive};
+use super::hedging::HedgePolicy;
 use super::liveness::{self, Liveness, PacketCounts, Verdict};
 use super::status_query::{self, StatusQuery};
 
@@ -29,9 +31,10 @@ const EVENT_CHANNEL_CAPACITY: usize = 1024;
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 const CLOSE_CODE: VarInt = VarInt::from_u32(0);
 
-/// Shared by all endpoints, because a device replaces its endpoint on resume and must not see an id twice./// About 170 ms of a 50 Mbit/s link.
+/// About 170 ms of a 50 Mbit/s link.
 const SATURATION_BYTES: u64 = 8 * MAX_WINDOW_BYTES;
 
+/// Shared by all endpoints, because a device replaces its endpoint on resume and must not see an id twice.
 static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(1);
 
 /// Each connection yields one `Connected`, then its messages, then one `Disconnected`.
@@ -60,6 +63,9 @@ pub struct NetworkStatistics {
 struct OpenConnection {
     connection: Connection,
     queue: SendQueue,
+    hedge_policy: Arc<HedgePolicy>,
+    /// The newest sample that has not been taken.
+    cost_sample: Option<CostSample>,
     /// Dropping it tells the connection's task to close.
     _close_guard: oneshot::Sender<()>,
 }
@@ -69,6 +75,10 @@ pub struct ConnectionTable {
     site: Site,
     events: mpsc::Sender<Event>,
     connections: Mutex<HashMap<ConnectionId, OpenConnection>>,
+    /// The peers that stopped answering and have not connected again, with the time at which they were given up.
+    lost_peers: Mutex<HashMap<SocketAddr, Instant>>,
+    /// On a device, what its server last told it.
+    link_advice: Mutex<LinkAdvice>,
     statistics: Mutex<NetworkStatistics>,
     status_handler: Mutex<Option<mpsc::Sender<StatusQuery>>>,
 }
@@ -76,8 +86,8 @@ pub struct ConnectionTable {
 impl ConnectionTable {
     pub fn new(site: Site) -> (Arc<Self>, mpsc::Receiver<Event>) {
         let (events, receiver) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
-        let (connections, statistics, status_handler) = Default::default();
-        (Arc::new(Self { site, events, connections, statistics, status_handler }), receiver)
+        let (connections, lost_peers, link_advice, statistics, status_handler) = Default::default();
+        (Arc::new(Self { site, events, connections, lost_peers, link_advice, statistics, status_handler }), receiver)
     }
 
     /// Carries the messages of an established `connection` until it ends.
@@ -86,19 +96,33 @@ impl ConnectionTable {
         let id = ConnectionId(NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed));
         let (address, sends_keep_alives) = (connection.remote_address(), peer.role == Role::Server);
         let (queue, transmitter) = connection::create_send_queue();
+        let hedge_policy = Arc::new(HedgePolicy::default());
+        hedge_policy.apply_advice(self.get_link_advice());
         let (_close_guard, close_request) = oneshot::channel();
-        self.connections.lock().insert(id, OpenConnection { connection: connection.clone(), queue, _close_guard });
+        self.connections.lock().insert(
+            id,
+            OpenConnection {
+                connection: connection.clone(),
+                queue,
+                hedge_policy: hedge_policy.clone(),
+                cost_sample: None,
+                _close_guard,
+            },
+        );
         self.record_connection();
         tracing::debug!(connection = id.0, %address, peer = %peer.name, "connected");
         self.emit_event(Event::Connected { id, peer: Box::new(peer), address }).await;
 
         let result = tokio::select! {
-            result = transmitter.transmit_messages(&connection) => result,
+            result = transmitter.transmit_messages(&connection, &hedge_policy) => result,
             result = self.deliver_messages(id, &connection, close_request) => result,
             result = status_query::answer_queries(&connection, || self.status_handler.lock().clone()) => result,
             failure = self.monitor_liveness(&connection, sends_keep_alives) => Err(failure),
         };
         tracing::debug!(connection = id.0, ?result, "disconnected");
+        if matches!(result, Err(ConnectionFailure::Unresponsive)) && !sends_keep_alives {
+            self.lost_peers.lock().insert(connection.remote_address(), Instant::now());
+        }
         // A device completes its handshake before the server has checked the device's certificate.
         if let Some(error) = connection.close_reason() {
             self.record_handshake_error(address, &error);
@@ -120,11 +144,15 @@ impl ConnectionTable {
         close_request: oneshot::Receiver<()>,
     ) -> Result<(), ConnectionFailure> {
         let budget = Semaphore::new(MAX_QUEUED_BYTES);
-        let delivery = connection::receive_messages(connection, &budget).try_for_each(|bytes| async move {
-            self.statistics.lock().received_message_bytes += bytes.len() as u64;
-            self.emit_event(Event::Message { id, bytes }).await;
-            Ok(())
-        });
+        let delivery =
+            connection::receive_messages(connection, &budget).try_for_each(|(bytes, cost_sample)| async move {
+                if cost_sample.is_some() {
+                    self.connections.lock().entry(id).and_modify(|open| open.cost_sample = cost_sample);
+                }
+                self.statistics.lock().received_message_bytes += bytes.len() as u64;
+                self.emit_event(Event::Message { id, bytes }).await;
+                Ok(())
+            });
         tokio::select! {
             result = delivery => return result,
             _ = close_request => tokio::time::sleep(CLOSE_TIMEOUT).await,
@@ -161,6 +189,22 @@ impl ConnectionTable {
         }
     }
 
+    /// Lists the devices that were given up within `max_age`, and may believe that they are still connected.
+    pub fn list_lost_peers(&self, max_age: Duration) -> Vec<SocketAddr> {
+        let mut lost_peers = self.lost_peers.lock();
+        lost_peers.retain(|_, lost_at| lost_at.elapsed() < max_age);
+        if !lost_peers.is_empty() {
+            for open in self.connections.lock().values() {
+                lost_peers.remove(&open.connection.remote_address());
+            }
+        }
+        lost_peers.keys().copied().collect()
+    }
+
+    pub fn get_link_advice(&self) -> LinkAdvice {
+        *self.link_advice.lock()
+    }
+
     fn record_connection(&self) {
         let mut statistics = self.statistics.lock();
         statistics.established_connections += 1;
@@ -185,12 +229,6 @@ impl ConnectionTable {
     pub fn record_rate_limit(&self) {
         self.statistics.lock().rate_limited_handshakes += 1;
     }
-}
-
-/// An empty datagram is the smallest packet that the peer must acknowledge.
-fn send_keep_alive(connection: &Connection) {
-    // Sending fails only if the connection has ended, which its task reports.
-    let _ = connection.send_datagram(Bytes::new());
 }
 
 /// A handle for sending. No method blocks, so any thread may call them. Dropping the last clone stops the endpoint.
@@ -238,6 +276,23 @@ impl Endpoint {
         let connections = self.0.table.connections.lock();
         let in_flight = connections.values().map(|open| MAX_WINDOW_BYTES.min(open.queue.get_queued_bytes() as u64));
         in_flight.sum::<u64>() > SATURATION_BYTES
+    }
+
+    /// On a device, applies `advice` to all present and future connections.
+    pub fn set_link_advice(&self, advice: LinkAdvice) {
+        if std::mem::replace(&mut *self.0.table.link_advice.lock(), advice) != advice {
+            self.0.table.connections.lock().values().for_each(|open| open.hedge_policy.apply_advice(advice));
+        }
+    }
+
+    /// On a server, applies the `advice` that the device on connection `id` holds.
+    pub fn set_peer_advice(&self, id: ConnectionId, advice: LinkAdvice) {
+        self.0.table.connections.lock().entry(id).and_modify(|open| open.hedge_policy.apply_advice(advice));
+    }
+
+    /// Returns the link cost that the last message of several packets has shown, once.
+    pub fn take_cost_sample(&self, id: ConnectionId) -> Option<CostSample> {
+        self.0.table.connections.lock().get_mut(&id)?.cost_sample.take()
     }
 
     /// Closes a connection after a short wait for its queued messages. [`Event::Disconnected`] follows.

@@ -2,6 +2,7 @@
 
 mod congestion;
 mod connection;
+mod dispersion;
 mod endpoint;
 mod hedging;
 mod liveness;
@@ -18,7 +19,7 @@ pub use refusal::Refusal;
 pub use status_query::StatusQuery;
 
 /// The protocol versions that this build speaks. A handshake selects the highest one that both peers support.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 1..=1;
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 2..=2;
 
 /// Why an endpoint could not start.
 #[derive(Debug, thiserror::Error)]

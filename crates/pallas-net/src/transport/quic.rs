@@ -25,7 +25,7 @@ const INITIAL_RTT: Duration = Duration::from_millis(80);
 /// The receiver acknowledges at once when more than this many packets are unacknowledged.
 const ACK_ELICITING_THRESHOLD: u32 = 9;
 /// Adds to the time after which the loss of a message's last packet is noticed.
-const MAX_ACK_DELAY: Duration = Duration::from_millis(15);
+pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(15);
 /// Limits the data that quinn buffers for one connection while the event channel is full.
 const RECEIVE_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_ID_BYTES: usize = 5;
@@ -52,7 +52,7 @@ pub fn build_server_config(
     let crypto = QuicServerConfig::try_from(tls::build_server_config(credential, versions))
         .expect("the provider has QUIC's initial cipher suite");
     let mut config = quinn::ServerConfig::with_crypto(Arc::new(crypto));
-    config.transport_config(build_transport_config(is_ipv4));
+    config.transport_config(build_transport_config(is_ipv4, INITIAL_RTT));
     config
 }
 
@@ -64,11 +64,17 @@ pub fn build_client_config(
     let crypto = QuicClientConfig::try_from(tls::build_client_config(credential, versions))
         .expect("the provider has QUIC's initial cipher suite");
     let mut config = quinn::ClientConfig::new(Arc::new(crypto));
-    config.transport_config(build_transport_config(is_ipv4));
+    config.transport_config(build_transport_config(is_ipv4, INITIAL_RTT));
     config
 }
 
-fn build_transport_config(is_ipv4: bool) -> Arc<TransportConfig> {
+/// Returns `config` for a repeated handshake, which resends its first packet only once within `timeout`.
+pub fn build_retry_config(mut config: quinn::ClientConfig, is_ipv4: bool, timeout: Duration) -> quinn::ClientConfig {
+    config.transport_config(build_transport_config(is_ipv4, timeout / 8));
+    config
+}
+
+fn build_transport_config(is_ipv4: bool, initial_rtt: Duration) -> Arc<TransportConfig> {
     // A connection starts at the upper bound, so it sends MTU probes only after it has detected a smaller path.
     let payload_bytes = if is_ipv4 { IPV4_PAYLOAD_BYTES } else { IPV6_PAYLOAD_BYTES };
     let mut mtu_discovery = MtuDiscoveryConfig::default();
@@ -80,7 +86,7 @@ fn build_transport_config(is_ipv4: bool) -> Arc<TransportConfig> {
     config
         .initial_mtu(payload_bytes)
         .mtu_discovery_config(Some(mtu_discovery))
-        .initial_rtt(INITIAL_RTT)
+        .initial_rtt(initial_rtt)
         .ack_frequency_config(Some(ack_frequency))
         .congestion_controller_factory(Arc::new(LossTolerantCubicFactory))
         .max_idle_timeout(Some(liveness::IDLE_TIMEOUT.try_into().expect("the idle timeout fits in 62 bits")))

@@ -17,14 +17,14 @@ pub struct ArchiveConfig {
     /// The raw size of unsealed batches that starts a seal early. It bounds the tail that a spare must recover.
     pub seal_raw_bytes: u64,
     pub merge_policy: MergePolicy,
-    /// The limit on the long-leadership average traffic of full merges.
-    pub full_merge_bytes_per_second: u64,
+    /// The limit on the long-term share of the link's time that full merges take.
+    pub full_merge_airtime_share: f64,
     /// How long after the start of serving the link is left to the draining outboxes.
     pub drain_period: Duration,
     /// The time between two scans of the manifest for stripes to repair or narrow.
     pub scan_interval: Duration,
-    /// The long-leadership average of repair traffic.
-    pub repair_bytes_per_second: u64,
+    /// The long-term share of the link's time that repair may take.
+    pub repair_airtime_share: f64,
     /// The time in which every device and every local stripe file is verified once.
     pub audit_interval: Duration,
     /// The time between scheduled drills, or `None` for no schedule.
@@ -43,8 +43,6 @@ pub struct ArchiveConfig {
     pub min_fragment_bytes: u64,
     /// The longest range of a fragment that one request pulls.
     pub max_range_bytes: u64,
-    /// The goodput that estimates of the rebuild time assume.
-    pub link_bytes_per_second: u64,
 }
 
 impl Default for ArchiveConfig {
@@ -54,12 +52,10 @@ impl Default for ArchiveConfig {
             seal_interval: MINUTE,
             seal_raw_bytes: 16 << 20,
             merge_policy: MergePolicy::default(),
-            // 0.8% of 50 Mbit/s.
-            full_merge_bytes_per_second: 50_000,
+            full_merge_airtime_share: 0.008,
             drain_period: MINUTE / 2,
             scan_interval: MINUTE / 2,
-            // 1% of 50 Mbit/s.
-            repair_bytes_per_second: 62_500,
+            repair_airtime_share: 0.01,
             audit_interval: 24 * HOUR,
             drill_interval: Some(7 * 24 * HOUR),
             deletion_delay: 10 * MINUTE,
@@ -70,8 +66,6 @@ impl Default for ArchiveConfig {
             max_data_count: 24,
             min_fragment_bytes: 4 << 10,
             max_range_bytes: 32 << 10,
-            // 88% of 50 Mbit/s.
-            link_bytes_per_second: 5_500_000,
         }
     }
 }

@@ -3,6 +3,7 @@
 //! [`Archive`] is a part of the server's state machine. It sends [`HolderRequest`]s to devices, hands heavy [`Work`] to
 //! the driver, and proposes each new [`ArchiveRoot`] for the register. docs/architecture.md describes its policies.
 
+mod airtime;
 mod coding;
 mod config;
 mod context;
@@ -190,10 +191,10 @@ impl Archive {
         let holder = presence.get_holder_id(member);
         presence.set_offline(now, holder);
         self.state.is_readiness_outdated = true;
-        self.salvager.iter_pullers().for_each(|puller| puller.on_offline(presence, holder));
-        self.handle_input(now, presence, |context, phase| match phase {
-            Phase::Restoring(restore) => restore.puller.on_offline(context.presence, holder),
-            Phase::Serving(maintenance) => maintenance.on_offline(context, holder),
+        self.salvager.iter_pullers().for_each(|puller| puller.on_offline(holder));
+        self.handle_input(now, presence, |_, phase| match phase {
+            Phase::Restoring(restore) => restore.puller.on_offline(holder),
+            Phase::Serving(maintenance) => maintenance.on_offline(holder),
             Phase::Idle | Phase::RestoreFailed { .. } => {}
         });
     }
@@ -392,6 +393,7 @@ impl Archive {
             absent_seconds: presence.get_absence(device).as_secs(),
             fragment_bytes: self.manifest().map_or(0, |manifest| manifest.get_listed_bytes(holder)),
             free_bytes: device.free_bytes,
+            link_bits_per_second: presence.link_costs.get_bit_rate(holder),
         });
         rows.collect()
     }

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
+use pallas_wire::airtime::CostSample;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::Member;
 use pallas_wire::simulation::RareState;
-use pallas_wire::stripe::{ArchiveRoot, Stripe};
+use pallas_wire::stripe::{ArchiveRoot, HolderId, Stripe};
 use pallas_wire::time::Instant;
 
 use super::config::ArchiveConfig;
@@ -88,7 +89,13 @@ impl Prefetcher {
     pub fn on_offline(&mut self, now: Instant, member: Member) {
         self.presence.set_offline(now, member.into());
         if let Some(pass) = &mut self.pass {
-            pass.restore.puller.on_offline(&self.presence, member.into());
+            pass.restore.puller.on_offline(member.into());
+        }
+    }
+
+    pub fn record_link_cost(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
+        if self.is_active() {
+            self.presence.link_costs.record_sample(now, holder, sample);
         }
     }
 

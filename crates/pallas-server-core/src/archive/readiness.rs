@@ -1,5 +1,7 @@
 //! Could this site rebuild now, and at its emptiest hour of the past week?
 
+use std::time::Duration;
+
 use pallas_wire::ids::Member;
 use pallas_wire::quorum::{FAULT_BOUND, GENESIS_VOTER_COUNT, get_voter_quorum};
 use pallas_wire::register::RegisterValue;
@@ -7,6 +9,7 @@ use pallas_wire::simulation::Mutation;
 use pallas_wire::stripe::HolderId;
 use rustc_hash::FxHashSet;
 
+use super::airtime::{TRANSPORT_OVERHEAD_FACTOR, estimate_pull_airtime};
 use super::context::Context;
 use super::coverage::{Shortfall, name_needed_devices};
 use super::manifest::Manifest;
@@ -17,7 +20,9 @@ use crate::membership::presence::Presence;
 /// With this many stable devices, they alone can rebuild the site after several of them fail.
 const RECOMMENDED_STABLE_COUNT: usize = 12;
 /// The time for discovery, election and tail recovery.
-const SUCCESSION_SECONDS: u64 = 5;
+const SUCCESSION_DURATION: Duration = Duration::from_secs(4);
+/// What each connected device transfers in a rebuild: its handshake, the certificate, a probe and its first requests.
+const SESSION_BYTES: u64 = 18_000;
 const STORAGE_WARNING_DAYS: u64 = 42;
 /// A site is ready if it has the margin of promise 1.
 const READY_MARGIN: i32 = FAULT_BOUND as i32;
@@ -89,7 +94,7 @@ pub(super) fn evaluate_readiness(
         },
         now,
         emptiest_hour,
-        expected_rebuild_seconds: SUCCESSION_SECONDS + redundancy.stored_bytes / context.config.link_bytes_per_second,
+        expected_rebuild_seconds: estimate_rebuild_time(presence, manifest, present).as_secs(),
         stable_device_count,
         stored_bytes: redundancy.stored_bytes,
         capacity_bytes: redundancy.capacity_bytes,
@@ -111,6 +116,16 @@ fn list_storage_advice(redundancy: Redundancy, space: Option<SpaceStatus>) -> im
         .or(forecast)
         .into_iter()
         .chain(lacking_bytes.map(|bytes| Advice::AddStorage { bytes }))
+}
+
+/// Uses the measured link cost of each device in `present`.
+fn estimate_rebuild_time(presence: &Presence, manifest: &Manifest, present: &FxHashSet<HolderId>) -> Duration {
+    let costs = &presence.link_costs;
+    let pulls = manifest
+        .iter_required_stripes()
+        .map(|stripe| estimate_pull_airtime(costs, stripe, |holder| present.contains(&holder)));
+    let sessions = present.iter().map(|&holder| costs.get_cost(holder).get_airtime(SESSION_BYTES));
+    SUCCESSION_DURATION + pulls.chain(sessions).sum::<Duration>().mul_f64(TRANSPORT_OVERHEAD_FACTOR)
 }
 
 fn evaluate_coverage(

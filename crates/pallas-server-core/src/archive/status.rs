@@ -235,4 +235,7 @@ pub struct HolderStatus {
     pub absent_seconds: u64,
     pub fragment_bytes: u64,
     pub free_bytes: u64,
+    /// The measured rate of the device's link, up to 50 Mbit/s.
+    #[serde(default)]
+    pub link_bits_per_second: Option<u64>,
 }

@@ -11,7 +11,6 @@ use pallas_wire::message::ServerBody;
 use pallas_wire::quorum::QUORUM_CONTACT_TIMEOUT;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
-use rand::seq::IndexedRandom;
 
 use super::{Leadership, Phase};
 use crate::context::Context;
@@ -40,6 +39,7 @@ impl Leadership {
         let session = context.sessions.get(&connection).filter(|session| session.certified_epoch == self.epoch())?;
         let (member, report) = (session.member()?, session.report.clone()?);
         self.roster.add_connection(context, connection, member);
+        self.link_advisor.record_advice(member, report.link_advice);
         if self.has_regressed(member, &report) {
             RareState::RegressedMember.record();
             tracing::warn!(device = %self.roster.get_name(&member), "a device has lost data that it acknowledged");
@@ -102,9 +102,11 @@ impl Leadership {
         self.send_heartbeats(context);
         self.check_ensemble(context);
         self.survey_round_trips(context);
+        self.probe_links(context);
         self.notices.answer_sealed_watches(context, &self.roster);
         self.continue_announcement(context);
         self.proposer.replace_witnesses(context, &self.roster);
+        self.proposer.send_deferred_values(context, &self.roster);
         for (member, _) in self.retry_times.extract_if(.., |_, retry_time| *retry_time <= now).collect::<Vec<_>>() {
             // The member may still hold the same batches under an extent that no value lists any more.
             if let Some(trim) = self.get_tail_trim() {
@@ -158,9 +160,20 @@ impl Leadership {
         if context.now >= next_time && round >= next_round {
             self.next_survey = (context.now + SURVEY_INTERVAL, round + ROUNDS_PER_SURVEY);
             context.presence.ensemble_ranking.start_survey(context.now);
-            for &member in self.roster.list_online_members().choose_multiple(&mut context.rng, SURVEY_DEVICE_COUNT) {
+            let mut members = self.roster.list_online_members();
+            context.shuffle_fast_first(&mut members);
+            for member in members.into_iter().take(SURVEY_DEVICE_COUNT) {
                 self.roster.send_heartbeat_if_due(context, member);
             }
+        }
+    }
+
+    fn probe_links(&mut self, context: &mut Context) {
+        let ensemble = self.replicator.as_ref().map_or(&[][..], |replicator| &replicator.extent().ensemble.members);
+        let is_serving = matches!(&self.phase, Phase::Serving(service) if !service.pacer.is_opening(context.now));
+        self.link_prober.send_probes(context, &self.roster, ensemble, is_serving);
+        if is_serving {
+            self.link_advisor.send_changed_advice(context, &self.roster);
         }
     }
 

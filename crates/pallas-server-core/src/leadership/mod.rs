@@ -4,6 +4,8 @@
 //! to commit next, and `liveness` tracks which members are present.
 
 mod branches;
+mod link_advice;
+mod link_probes;
 mod liveness;
 mod notices;
 mod proposer;
@@ -18,14 +20,17 @@ use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadRefusal, SiteState};
-use pallas_wire::epoch_certificate::EpochCertificate;
+use pallas_wire::epoch_certificate::{AbridgedCertificate, EpochCertificate};
 use pallas_wire::forced_recovery::LossReport;
+use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::{ConnectionId, Epoch, Member};
 use pallas_wire::message::{DeviceBody, ServerBody};
 use pallas_wire::register::RegisterValue;
 use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 
+use self::link_advice::LinkAdvisor;
+use self::link_probes::LinkProber;
 use self::notices::Notices;
 use self::proposer::Proposer;
 use self::reconfiguration::Reconfiguration;
@@ -35,10 +40,6 @@ use crate::roster::Roster;
 use crate::service::Service;
 use crate::succession::election::ElectionResult;
 use crate::tail::{RecoveredTail, Replicator, TailRecovery};
-
-/// A sealed position or a membership goes to this many devices in each tick. Sent to 600 at once, a membership takes
-/// half a second of the link.
-const BROADCAST_DEVICES_PER_TICK: usize = 32;
 
 enum Phase {
     /// Rule S5.
@@ -57,6 +58,7 @@ enum Phase {
 
 pub(crate) struct Leadership {
     certificate: Arc<EpochCertificate>,
+    abridged_certificate: Arc<AbridgedCertificate>,
     phase: Phase,
     roster: Roster,
     proposer: Proposer,
@@ -64,6 +66,8 @@ pub(crate) struct Leadership {
     replicator: Option<Replicator>,
     reconfiguration: Reconfiguration,
     notices: Notices,
+    link_prober: LinkProber,
+    link_advisor: LinkAdvisor,
     /// The members that hold tail fragments which they will have to delete.
     tail_holders: BTreeSet<Member>,
     /// When to send each member whose storage was full its requests again.
@@ -92,6 +96,7 @@ impl Leadership {
         }
         let excluded = certificate.order.as_ref().map(|order| order.request.get_excluded_members());
         let mut leadership = Self {
+            abridged_certificate: Arc::new((&certificate).into()),
             certificate: Arc::new(certificate),
             phase: Phase::RecoveringTail(TailRecovery::start(context, &adopted_value, excluded)),
             roster: Roster::new(epoch),
@@ -99,6 +104,8 @@ impl Leadership {
             proposer: Proposer::new(adopted_value),
             replicator: None,
             notices: Notices::new(context.now),
+            link_prober: LinkProber::default(),
+            link_advisor: LinkAdvisor::default(),
             tail_holders: BTreeSet::new(),
             retry_times: BTreeMap::new(),
             value_requests: BTreeMap::new(),
@@ -149,7 +156,7 @@ impl Leadership {
 
     pub fn next_deadline(&self) -> Option<Instant> {
         match &self.phase {
-            Phase::Serving(service) => service.next_deadline(),
+            Phase::Serving(service) => service.next_deadline().into_iter().chain(self.notices.next_deadline()).min(),
             _ => None,
         }
     }
@@ -164,8 +171,22 @@ impl Leadership {
         let Some(report) = &session.report else { return };
         let is_foreign = report.genesis.is_some_and(|genesis| genesis != self.certificate.membership.genesis);
         if !is_foreign && std::mem::replace(&mut session.certified_epoch, epoch) != epoch {
-            let certificate = (report.epochs.certified != epoch).then(|| self.certificate.clone());
-            context.send_fenced(connection, epoch, ServerBody::Acceptor(AcceptorRequest::Certify(certificate)));
+            let request = if report.epochs.certified == epoch {
+                AcceptorRequest::Certify(None)
+            } else if report.voter_sets_hash == Some(self.abridged_certificate.voter_sets_hash) {
+                AcceptorRequest::CertifyAbridged(self.abridged_certificate.clone())
+            } else {
+                AcceptorRequest::Certify(Some(self.certificate.clone()))
+            };
+            context.send_fenced(connection, epoch, ServerBody::Acceptor(request));
+        }
+    }
+
+    /// Answers a device that could not use the abridged certificate.
+    pub fn send_full_certificate(&mut self, context: &mut Context, connection: ConnectionId) {
+        if context.sessions.get(&connection).is_some_and(|session| session.certified_epoch == self.epoch()) {
+            let request = AcceptorRequest::Certify(Some(self.certificate.clone()));
+            context.send_fenced(connection, self.epoch(), ServerBody::Acceptor(request));
         }
     }
 
@@ -175,7 +196,10 @@ impl Leadership {
         let Some(member) = self.roster.get_member(connection).or_else(|| self.admit_device(context, connection)) else {
             return;
         };
-        self.roster.record_message(context, connection, member);
+        // Padding needs no storage, so it does not show that a member can vote or append.
+        if !matches!(body, DeviceBody::Holder(HolderResponse::Padding(_))) {
+            self.roster.record_message(context, connection, member);
+        }
         match body {
             // Fragments are requested on the active connection, so the inventory of a clone on another does not apply.
             DeviceBody::Acceptor(AcceptorResponse::TailInventory { .. })
@@ -184,10 +208,16 @@ impl Leadership {
                 context.sessions.entry(connection).and_modify(|session| session.standbys = names);
             }
             DeviceBody::Acceptor(response) => self.handle_response(context, member, response),
+            DeviceBody::Holder(HolderResponse::Padding(padding)) => {
+                self.link_prober.finish_probe(context, member, padding.len())
+            }
             DeviceBody::Holder(response) => {
                 context.archive.on_message(context.now, &mut context.presence, member, response)
             }
-            DeviceBody::Client(request) => self.handle_client_request(context, connection, request),
+            DeviceBody::Client(request) => {
+                self.link_prober.record_client_request(member);
+                self.handle_client_request(context, connection, request);
+            }
         }
     }
 
@@ -275,6 +305,7 @@ impl Leadership {
     /// Takes every step that the last event has made possible.
     pub fn run_due_work(&mut self, context: &mut Context) {
         for member in self.roster.take_arrivals() {
+            self.link_prober.finish_probe(context, member, 0);
             self.resend_requests(context, member);
         }
         if let Some(change) = self.proposer.poll_commit(context.now) {
@@ -285,6 +316,7 @@ impl Leadership {
         if let (Phase::Serving(service), Some(replicator)) = (&mut self.phase, &mut self.replicator) {
             service.run_due_work(context, &self.roster, replicator);
         }
+        self.notices.continue_broadcast(context, &self.roster);
         self.propose_next_change(context);
         while let Some((member, request)) = context.archive.poll_message() {
             self.roster.send_body(context, member, ServerBody::Holder(request));

@@ -1,20 +1,27 @@
 //! Telling devices the site's state. An idle device hears nothing while that state stays the same.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
+use pallas_wire::airtime::ByteCost;
 use pallas_wire::client_message::{ClientReply, RestoreProgress, SiteNotice, SiteSpace, SiteState};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::time::Instant;
 
-use super::BROADCAST_DEVICES_PER_TICK;
 use crate::context::Context;
 use crate::roster::Roster;
 use crate::service::INITIAL_CREDIT_BYTES;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+/// A sealed position goes to this many devices in each tick, so that they do not all release their outboxes at once.
+const SEALED_NOTICES_PER_TICK: usize = 32;
+/// What a device transfers when it learns that the site is serving: an inquiry and its first write.
+const FIRST_WRITE_BYTES: u64 = 3_500;
+/// The airtime of the first writes that may be requested at once. More would overflow the link's queue.
+const MAX_FIRST_WRITE_BURST: Duration = Duration::from_millis(60);
 
 /// The lowest position that each connection is waiting for.
 #[derive(Debug, Default)]
@@ -38,6 +45,10 @@ pub struct Notices {
     sealed_watches: Watches,
     last_broadcast_at: Instant,
     last_broadcast_space: Option<SiteSpace>,
+    /// The connections that have not been told the current state, the one with the cheapest link last.
+    uninformed_connections: Vec<ConnectionId>,
+    /// When the link will have carried the first writes of the devices that have been told.
+    link_busy_until: Instant,
 }
 
 impl Notices {
@@ -56,6 +67,8 @@ impl Notices {
             sealed_watches: Watches::default(),
             last_broadcast_at: now,
             last_broadcast_space: None,
+            uninformed_connections: Vec::new(),
+            link_busy_until: now,
         }
     }
 
@@ -68,7 +81,7 @@ impl Notices {
         roster.send_reply(context, connection, ClientReply::Notice(self.current));
     }
 
-    /// Tells every device of a new state or a large change of `space` at once, and of restore progress at intervals.
+    /// Tells every device of a new state or a large change of `space`, and of restore progress at intervals.
     pub fn set_state(&mut self, context: &mut Context, roster: &Roster, state: SiteState, space: Option<SiteSpace>) {
         self.current.space = space;
         let is_progress_due =
@@ -79,8 +92,31 @@ impl Notices {
             || has_space_changed(self.last_broadcast_space, space)
         {
             (self.last_broadcast_at, self.last_broadcast_space) = (context.now, space);
-            roster.iter_connections().for_each(|(connection, _)| self.send_notice(context, roster, connection));
+            self.uninformed_connections = roster.iter_connections().map(|(connection, _)| connection).collect();
+            self.uninformed_connections.sort_by_cached_key(|&connection| Reverse(context.get_link_cost(connection)));
+            self.link_busy_until = context.now;
+            self.continue_broadcast(context, roster);
         }
+    }
+
+    /// Announces that the site is serving no faster than the link can carry the first writes, and any other state at once.
+    pub fn continue_broadcast(&mut self, context: &mut Context, roster: &Roster) {
+        while self.next_deadline().is_some_and(|deadline| deadline <= context.now)
+            && let Some(connection) = self.uninformed_connections.pop()
+        {
+            if self.current.state == SiteState::Serving {
+                let airtime = context.get_link_cost(connection).get_airtime(FIRST_WRITE_BYTES);
+                // A slow device takes long to recover from a loss, so the link gets as much time again for the first reads.
+                let airtime = 2 * airtime - ByteCost::MIN.get_airtime(FIRST_WRITE_BYTES);
+                self.link_busy_until = self.link_busy_until.max(context.now) + airtime;
+            }
+            self.send_notice(context, roster, connection);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        let deadline = Instant(self.link_busy_until.0.saturating_sub(MAX_FIRST_WRITE_BURST));
+        (!self.uninformed_connections.is_empty()).then_some(deadline)
     }
 
     pub fn raise_saved_position(&mut self, context: &mut Context, roster: &Roster, position: WritePosition) {
@@ -97,7 +133,7 @@ impl Notices {
     }
 
     pub fn answer_sealed_watches(&mut self, context: &mut Context, roster: &Roster) {
-        for connection in self.sealed_watches.take_reached(self.current.sealed_position, BROADCAST_DEVICES_PER_TICK) {
+        for connection in self.sealed_watches.take_reached(self.current.sealed_position, SEALED_NOTICES_PER_TICK) {
             self.send_notice(context, roster, connection);
         }
     }

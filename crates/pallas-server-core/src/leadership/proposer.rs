@@ -1,6 +1,6 @@
 //! Committing register values, one at a time (rules R2 and R3).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,6 @@ use pallas_wire::ids::Member;
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::register::{RegisterValue, Version};
 use pallas_wire::time::Instant;
-use rand::seq::IndexedRandom;
 
 use crate::context::Context;
 use crate::roster::Roster;
@@ -22,6 +21,9 @@ const WITNESS_COUNT: usize = 12;
 
 /// How long a new archive root waits for f + 1 witnesses, before outboxes and the old manifest are released.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Slow voters get a value one at a time, unless it is still uncommitted after this long.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What a proposal changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +55,8 @@ pub struct Proposer {
     witnesses: BTreeSet<Member>,
     /// The values of other branches that the next proposal records.
     pub unproposed_branches: BTreeMap<Version, Arc<RegisterValue>>,
+    /// The slow voters that have not been sent the newest value.
+    deferred_voters: VecDeque<Member>,
 }
 
 impl Proposer {
@@ -64,6 +68,7 @@ impl Proposer {
             accepted: BTreeMap::new(),
             witnesses: BTreeSet::new(),
             unproposed_branches: BTreeMap::new(),
+            deferred_voters: VecDeque::new(),
         }
     }
 
@@ -98,11 +103,27 @@ impl Proposer {
         edit(&mut value);
         value.membership.version = Version { epoch: roster.epoch(), counter: self.proposal_count };
         std::mem::take(&mut self.unproposed_branches).values().for_each(|other| value.add_branch(other));
-        let recipients: BTreeSet<Member> =
+        let mut recipients: BTreeSet<Member> =
             value.membership.iter_voters().chain(self.witnesses.iter().copied()).collect();
+        let is_fast = |member: &Member| !context.is_slow(*member);
+        self.deferred_voters.clear();
+        if value.membership.has_quorum(|voter| roster.is_online(voter) && is_fast(voter)) {
+            self.deferred_voters
+                .extend(recipients.extract_if(.., |member| value.membership.is_voter(member) && !is_fast(member)));
+        }
         self.proposal = Some(Proposal { value: Arc::new(value), change, proposed_at: context.now });
         recipients.into_iter().for_each(|member| self.send_value(context, roster, member));
         self.replace_witnesses(context, roster);
+    }
+
+    /// Called on each tick. A value takes 30 ms of the link to a voter at 2 Mbit/s, during which all writes wait.
+    pub fn send_deferred_values(&mut self, context: &mut Context, roster: &Roster) {
+        let is_overdue =
+            self.proposal.as_ref().is_some_and(|proposal| context.now - proposal.proposed_at >= DEFERRAL_TIMEOUT);
+        let count = if is_overdue { self.deferred_voters.len() } else { self.deferred_voters.len().min(1) };
+        for voter in self.deferred_voters.drain(..count).collect::<Vec<_>>() {
+            self.send_value(context, roster, voter);
+        }
     }
 
     /// Sends this epoch's newest value to `member`, if it is a voter or witness that lacks it.
@@ -141,7 +162,7 @@ impl Proposer {
         Some(change)
     }
 
-    /// Replaces the witnesses that have left or become voters with random online devices.
+    /// Replaces the witnesses that have left or become voters with random online devices, fast ones first.
     pub fn replace_witnesses(&mut self, context: &mut Context, roster: &Roster) {
         let value = self.newest_value().clone();
         self.witnesses.retain(|witness| roster.is_online(witness) && !value.membership.is_voter(witness));
@@ -151,7 +172,8 @@ impl Proposer {
         }
         let mut eligible = roster.list_online_members();
         eligible.retain(|member| !value.membership.is_voter(member) && !self.witnesses.contains(member));
-        for &witness in eligible.choose_multiple(&mut context.rng, missing_count) {
+        context.shuffle_fast_first(&mut eligible);
+        for witness in eligible.into_iter().take(missing_count) {
             self.witnesses.insert(witness);
             self.send_value(context, roster, witness);
         }

@@ -1,6 +1,7 @@
 //! The commits after an epoch's first: ensemble and voter changes, revocations and archive roots (rules R3, T3, I4).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pallas_wire::acceptor_message::{AcceptorRequest, TailTrim};
 use pallas_wire::client_message::ClientReply;
@@ -13,11 +14,16 @@ use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
 
 use super::proposer::Change;
-use super::{BROADCAST_DEVICES_PER_TICK, Leadership, Phase};
+use super::{Leadership, Phase};
 use crate::archive::Archive;
 use crate::context::Context;
 use crate::membership::selection::create_ensemble;
 use crate::roster::Roster;
+
+/// A membership goes to as many devices in each tick as this allows. Sent to 600 at once, it takes half a second.
+const ANNOUNCEMENT_AIRTIME_PER_TICK: Duration = Duration::from_millis(15);
+/// The encoded size of a voter with its name, roughly.
+const VOTER_BYTES: u64 = 60;
 
 /// A voter set or ensemble whose members have been pinged.
 ///
@@ -216,8 +222,12 @@ impl Leadership {
     }
 
     pub(super) fn continue_announcement(&mut self, context: &mut Context) {
-        let connections = &mut self.reconfiguration.uninformed_connections;
-        for connection in connections.split_off(connections.len().saturating_sub(BROADCAST_DEVICES_PER_TICK)) {
+        let byte_count = VOTER_BYTES * self.value().membership.iter_voters().count() as u64;
+        let mut airtime = Duration::ZERO;
+        while airtime < ANNOUNCEMENT_AIRTIME_PER_TICK
+            && let Some(connection) = self.reconfiguration.uninformed_connections.pop()
+        {
+            airtime += context.get_link_cost(connection).get_airtime(byte_count);
             let request = AcceptorRequest::UpdateMembership(Arc::new(self.value().membership.clone()));
             context.send_fenced(connection, self.epoch(), ServerBody::Acceptor(request));
         }

@@ -1,6 +1,7 @@
 //! What the server knows about each device, and which devices it selects as voters and ensemble members.
 
 pub mod ensemble_rank;
+pub mod link_costs;
 pub mod presence;
 pub mod selection;
 #[cfg(test)]

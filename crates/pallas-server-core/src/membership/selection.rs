@@ -34,6 +34,8 @@ struct SetRules<'a> {
     /// Returns, for the size of a set, how many absences use up its margin.
     get_margin: fn(usize) -> usize,
     ranking: Option<&'a EnsembleRanking>,
+    /// The set changes if fast devices could replace more slow members than this.
+    max_slow_count: usize,
 }
 
 /// One decision about a set.
@@ -58,7 +60,11 @@ struct Candidate<'a> {
 struct CandidateClass {
     is_healthy: bool,
     is_awake: bool,
+    /// A slow device is not stable for the ensemble, where it would take a large share of the link for itself.
     is_stable: bool,
+    is_fast: bool,
+    /// False for a device outside the set whose link is unmeasured, and may cause another change.
+    is_known: bool,
     ensemble_rank: EnsembleRank,
     is_member: bool,
     is_charging: bool,
@@ -103,8 +109,17 @@ impl SetSelector<'_> {
     /// Returns the voters that should replace `current`, or `None` to keep them.
     pub fn select_voters(&self, current: &[Member], max_size: usize, rng: &mut impl Rng) -> Option<Vec<Member>> {
         let min_online_count = get_voter_quorum(PADDED_SIZE);
-        let rules =
-            SetRules { min_online_count, min_size: PADDED_SIZE, max_size, get_margin: get_voter_margin, ranking: None };
+        // Every device must learn of new voters, which pays only on a busy site with several slow ones.
+        let max_slow_count =
+            if self.presence.ensemble_ranking.allows_improvement { current.len() / 8 } else { usize::MAX };
+        let rules = SetRules {
+            min_online_count,
+            min_size: PADDED_SIZE,
+            max_size,
+            get_margin: get_voter_margin,
+            ranking: None,
+            max_slow_count,
+        };
         self.select_set(&rules, current, rng)
     }
 
@@ -117,6 +132,7 @@ impl SetSelector<'_> {
             max_size,
             get_margin: get_ensemble_margin,
             ranking: Some(&self.presence.ensemble_ranking),
+            max_slow_count: 0,
         };
         self.select_set(&rules, current, rng).map(create_ensemble)
     }
@@ -130,7 +146,8 @@ impl SetSelector<'_> {
                 .iter()
                 .any(|candidate| candidate.class.is_member && candidate.device.session.is_in_background)
             || self.has_statistics && is_improvable(rules, current, size, &candidates)
-            || rules.ranking.is_some_and(|ranking| ranking.allows_improvement) && has_outranked_member(&candidates);
+            || rules.ranking.is_some_and(|ranking| ranking.allows_improvement) && has_outranked_member(&candidates)
+            || count_replaceable_slow_members(&candidates) > rules.max_slow_count;
         if candidates.len() < rules.min_online_count || !is_change_due {
             return None;
         }
@@ -143,15 +160,18 @@ impl SetSelector<'_> {
     }
 
     fn list_candidates(&self, rules: &SetRules, current: &[Member]) -> Vec<Candidate<'_>> {
-        let eligible = self.presence.devices.values().filter(|device| device.is_eligible());
-        let candidates = eligible.map(|device| {
+        let eligible = self.presence.iter().filter(|(_, device)| device.is_eligible());
+        let candidates = eligible.map(|(holder, device)| {
             let (is_member, is_charging) = (current.contains(&device.member), device.session.is_charging);
-            let is_stable = self.presence.is_stable(device);
+            let is_fast = !self.presence.link_costs.is_slow(holder);
+            let is_stable = self.presence.is_stable(device) && (is_fast || rules.ranking.is_none());
             let rank = rules.ranking.map(|ranking| ranking.get_rank(device.member, is_member, is_charging, is_stable));
             let class = CandidateClass {
                 is_healthy: !device.has_failed(self.now),
                 is_awake: !device.is_transient(self.now),
                 is_stable,
+                is_fast,
+                is_known: is_member || !self.presence.link_costs.needs_long_sample(holder),
                 ensemble_rank: rank.unwrap_or_default(),
                 is_member,
                 is_charging,
@@ -237,6 +257,13 @@ fn has_outranked_member(candidates: &[Candidate]) -> bool {
     classes().filter(|class| !class.is_member).max().is_some_and(|best| {
         classes().any(|class| class.is_member && best > class && best.ensemble_rank > class.ensemble_rank)
     })
+}
+
+/// Counts the slow members for which a device outside the set is a better choice.
+fn count_replaceable_slow_members(candidates: &[Candidate]) -> usize {
+    let classes = || candidates.iter().map(|candidate| candidate.class);
+    let best = classes().filter(|class| !class.is_member && class.is_fast && class.is_known).max();
+    classes().filter(|class| class.is_member && !class.is_fast && best > Some(*class)).count()
 }
 
 /// Selects greedily, discounting each candidate for the selected members that it leaves together with.

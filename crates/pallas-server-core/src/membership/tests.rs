@@ -9,6 +9,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::ensemble_rank::{BATCHES_PER_TURN, SURVEY_DURATION};
+use super::link_costs::tests::create_sample;
 use super::presence::Presence;
 use super::selection::SetSelector;
 
@@ -16,6 +17,12 @@ const NOW: Instant = Instant(Duration::ZERO);
 const ENSEMBLE_SIZE: usize = 12;
 
 fn connect_devices() -> (Presence, Vec<Member>) {
+    let (mut presence, members) = connect_unmeasured_devices();
+    members.iter().for_each(|&member| presence.link_costs.record_sample(NOW, member.into(), create_sample(50)));
+    (presence, members)
+}
+
+fn connect_unmeasured_devices() -> (Presence, Vec<Member>) {
     let mut presence = Presence::new(Duration::from_secs(3600));
     presence.start_observing(NOW);
     let create_member = |index| Member { device_key: PublicKey([index; 32]), store_id: StoreId::default() };
@@ -53,4 +60,13 @@ fn members_on_battery_are_replaced_after_their_turn() {
     let mut kept = select_after_survey(&mut presence, current, BATCHES_PER_TURN).unwrap();
     kept.retain(|member| current.contains(member));
     assert_eq!(kept, [members[0]]);
+}
+
+#[test]
+fn slow_members_are_replaced_by_devices_that_are_known_to_be_fast() {
+    let (mut presence, members) = connect_unmeasured_devices();
+    for (index, &member) in members[..15].iter().enumerate() {
+        presence.link_costs.record_sample(NOW, member.into(), create_sample(if index < 3 { 2 } else { 50 }));
+    }
+    assert_eq!(select_after_survey(&mut presence, &members[..12], 0).unwrap(), members[3..15]);
 }

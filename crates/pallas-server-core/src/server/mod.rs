@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_wire::acceptor_message::{AcceptorResponse, DeviceReport, Refusal};
+use pallas_wire::airtime::CostSample;
 use pallas_wire::epoch_certificate::Promise;
 use pallas_wire::forced_recovery::RecoveryOrder;
 use pallas_wire::genesis::Genesis;
@@ -102,6 +103,14 @@ impl Server {
         self.context.is_link_saturated = is_saturated;
     }
 
+    /// Records what the transport measured of a message on `connection`, before the driver passes that message.
+    pub fn record_link_cost(&mut self, now: Instant, connection: ConnectionId, sample: CostSample) {
+        if let Some(holder) = self.context.find_holder(connection) {
+            self.context.presence.link_costs.record_sample(now, holder, sample);
+            self.standby.prefetcher.record_link_cost(now, holder, sample);
+        }
+    }
+
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.context.effects.pop_front()
     }
@@ -170,12 +179,17 @@ impl Server {
     fn handle_report(&mut self, connection: ConnectionId, report: DeviceReport) {
         let (round, is_granted) = (report.round, report.is_pre_vote_granted);
         let value = report.value.clone();
+        let slow_cost = report.link_advice.slow_cost;
         self.discovery.record_report(&mut self.context, connection, report);
         if let Some(bootstrap) = &mut self.bootstrap {
             bootstrap.check_devices(&mut self.context);
         }
         let session = self.context.sessions.get(&connection);
         let Some(member) = session.and_then(|session| self.discovery.get_member(session)) else { return };
+        if let Some(cost) = slow_cost {
+            let holder = self.context.presence.get_holder_id(member);
+            self.context.presence.link_costs.record_hint(self.context.now, holder, cost);
+        }
         self.standby.on_report(&self.context, connection, member);
         if round == self.discovery.round {
             self.election.record_pre_vote(&mut self.context, member, is_granted);
@@ -202,6 +216,9 @@ impl Server {
                 self.election.abandon_claim(&mut self.context);
             }
             Refusal::AlreadyPromised(_) => {}
+            Refusal::UnknownVoterSets => {
+                self.update_leadership(|leadership, context| leadership.send_full_certificate(context, connection))
+            }
             Refusal::RevokedServer => self.record_fault(ServerFault::Revoked),
             Refusal::OtherGenesis(_) | Refusal::InvalidCertificate(_) => {
                 tracing::warn!(device = %session.peer.name, %refusal, "a device refused this server");

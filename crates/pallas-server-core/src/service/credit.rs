@@ -7,12 +7,12 @@ use pallas_wire::ids::ConnectionId;
 
 /// A device's credit until its first receipt. It is small so that, when 600 outboxes start to drain in the same
 /// second, every device has a write saved before any has its whole backlog on the link.
-pub const INITIAL_CREDIT_BYTES: u32 = 4 << 10;
+pub const INITIAL_CREDIT_BYTES: u32 = 1 << 10;
 
 /// Shared between the devices that have backlogs.
 const TOTAL_CREDIT_BYTES: usize = 1 << 20;
 const MIN_CREDIT_BYTES: usize = 32 << 10;
-const MAX_CREDIT_BYTES: usize = 512 << 10;
+pub const MAX_CREDIT_BYTES: usize = 512 << 10;
 
 /// The limit on the large writes that are being uploaded or wait for their last chunk.
 const MAX_GRANTED_BYTES: usize = 48 << 20;

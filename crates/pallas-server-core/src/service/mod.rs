@@ -9,6 +9,7 @@ mod credit;
 mod enrolment;
 mod growth;
 mod offer_queue;
+mod pacer;
 mod producer_table;
 mod reads;
 mod recent_deletions;
@@ -19,7 +20,7 @@ use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
 
 use pallas_codec::entry::{WriteId, WritePosition};
-use pallas_wire::client_message::{ClientReply, ClientRequest, SiteSpace};
+use pallas_wire::client_message::{ClientReply, ClientRequest, ReadRefusal, SiteSpace};
 use pallas_wire::identity::{Peer, RevocationList};
 use pallas_wire::ids::{BatchPosition, ConnectionId, LogPoint};
 use pallas_wire::register::RegisterValue;
@@ -29,6 +30,7 @@ use pallas_wire::write::{AdmittedWrite, Receipt};
 use self::admission::{Admission, Selection};
 pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
 use self::enrolment::Enrolments;
+use self::pacer::{Pacer, Verdict};
 use self::reads::Reads;
 use self::salvage::Salvage;
 use self::space_budget::{Room, SpaceBudget};
@@ -61,6 +63,7 @@ struct UnappliedBatch {
 pub(crate) struct Service {
     admission: Admission,
     enrolments: Enrolments,
+    pub pacer: Pacer,
     pub reads: Reads,
     pub salvage: Salvage,
     log: LogBuilder,
@@ -94,6 +97,7 @@ impl Service {
         Self {
             admission: Admission::new(last_writes, !value.loss_reports.is_empty()),
             enrolments: Enrolments::default(),
+            pacer: Pacer::new(context.now, &context.presence),
             reads: Reads::default(),
             salvage: Salvage::start(context, roster, value),
             log: LogBuilder::new(tail.restore_point),
@@ -110,10 +114,29 @@ impl Service {
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
-        self.next_round_time
+        self.next_round_time.into_iter().chain(self.pacer.next_deadline()).min()
     }
 
     pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        replicator: &Replicator,
+        connection: ConnectionId,
+        request: ClientRequest,
+    ) {
+        let Some(holder) = context.find_holder(connection) else { return };
+        match self.pacer.push_request(context.now, &context.presence.link_costs, connection, holder, request) {
+            Verdict::Held => {}
+            Verdict::Overflow(request @ ClientRequest::Read(_)) => refuse_read(context, roster, connection, &request),
+            // Admission enforces the credit of offers.
+            Verdict::Pass(request) | Verdict::Overflow(request) => {
+                self.execute_request(context, roster, replicator, connection, request)
+            }
+        }
+    }
+
+    fn execute_request(
         &mut self,
         context: &mut Context,
         roster: &Roster,
@@ -126,7 +149,7 @@ impl Service {
                 find_receipts(context, roster, write_ids, LookupPurpose::Inquiry(connection))
             }
             ClientRequest::RequestCredit { bytes } => self.admission.grants.push_request(connection, bytes),
-            ClientRequest::Offer { writes, is_outbox_start } => {
+            ClientRequest::Offer { writes, is_outbox_start, .. } => {
                 let Some(session) = context.sessions.get(&connection) else { return };
                 if self.admission.push_offer(connection, &session.peer, writes, is_outbox_start).is_err() {
                     tracing::warn!(device = %session.peer.name, "closing a connection whose offers exceed its credit or the limits of a write");
@@ -153,12 +176,16 @@ impl Service {
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.admission.remove_connection(connection);
+        self.pacer.remove_connection(connection);
     }
 
     pub fn on_tick(&mut self, context: &mut Context, roster: &Roster) {
         self.admission.backlogged_devices.on_tick();
         if !self.admission.has_unanswered_offers() {
             self.last_progress_at = context.now;
+        }
+        for (connection, request) in self.pacer.take_expired_reads(context.now) {
+            refuse_read(context, roster, connection, &request);
         }
         self.salvage.on_tick(context, roster, &mut self.admission);
     }
@@ -187,6 +214,11 @@ impl Service {
 
     /// Applies what is saved, answers what is confirmed, and starts the next round if it is due.
     pub fn run_due_work(&mut self, context: &mut Context, roster: &Roster, replicator: &mut Replicator) {
+        let (measured_at, queue_delay) = replicator.rounds().queue_delay.get_measurement();
+        self.pacer.adapt_share(measured_at, queue_delay);
+        while let Some((connection, request)) = self.pacer.pop_request(context.now) {
+            self.execute_request(context, roster, replicator, connection, request);
+        }
         while let Some(batch) = replicator.pop_saved_batch() {
             self.apply_batch(context, roster, batch);
         }
@@ -344,8 +376,17 @@ impl Service {
     }
 
     fn send_receipts(&self, context: &mut Context, roster: &Roster, connection: ConnectionId, receipts: Vec<Receipt>) {
-        let credit_bytes = self.admission.backlogged_devices.get_credit_bytes();
+        let Some(holder) = context.find_holder(connection) else { return };
+        let credit_limit = self.pacer.get_credit_limit(&context.presence.link_costs, connection, holder);
+        let credit_bytes = self.admission.backlogged_devices.get_credit_bytes().min(credit_limit);
         roster.send_reply(context, connection, ClientReply::Saved { receipts, credit_bytes });
+    }
+}
+
+fn refuse_read(context: &mut Context, roster: &Roster, connection: ConnectionId, request: &ClientRequest) {
+    if let ClientRequest::Read(request) = request {
+        let result = Err(ReadRefusal::Overloaded);
+        roster.send_reply(context, connection, ClientReply::Read { read_id: request.read_id, result });
     }
 }
 

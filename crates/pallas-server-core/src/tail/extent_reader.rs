@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::roster::Roster;
 
 const POSITIONS_PER_REQUEST: usize = 32;
-const MAX_REQUESTS_PER_MEMBER: usize = 3;
+const MAX_REQUESTS_PER_MEMBER: usize = 2;
 
 /// The requests of a member that has answered none for this long are repeated to other members.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -203,8 +203,26 @@ impl ExtentReader {
 
     /// Sends each online member requests for fragments that are still needed, up to its limit.
     pub fn request_fragments(&mut self, context: &mut Context, roster: &Roster) {
-        for request_limit in 1..=MAX_REQUESTS_PER_MEMBER {
-            for index in 0..self.members.len() {
+        let (slow_indexes, fast_indexes): (Vec<_>, Vec<_>) =
+            (0..self.members.len()).partition(|&index| context.is_slow(*self.get_source(index)));
+        self.request_from_members(context, roster, &fast_indexes, MAX_REQUESTS_PER_MEMBER);
+        // Slow members are asked only for what the fast ones turn out not to supply.
+        let is_sending =
+            |state: &MemberState| !state.requests.is_empty() && context.now - state.last_progress < STALL_TIMEOUT;
+        if !fast_indexes.iter().any(|&index| is_sending(&self.members[index])) {
+            self.request_from_members(context, roster, &slow_indexes, 1);
+        }
+    }
+
+    fn request_from_members(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        indexes: &[usize],
+        max_request_count: usize,
+    ) {
+        for request_limit in 1..=max_request_count {
+            for &index in indexes {
                 let member = *self.get_source(index);
                 if self.members[index].requests.len() < request_limit
                     && roster.is_online(&member)

@@ -131,7 +131,9 @@ impl Replicator {
         let (member, progress) = (self.extent.ensemble.members[index], &mut self.progress[index]);
         let free_count = MAX_UNACKNOWLEDGED_BATCHES - progress.unacknowledged.len();
         // A full member answers rounds without acknowledging their batches.
-        let is_behind = free_count == 0 && progress.last_acknowledged_round < progress.last_sent_round;
+        // A slow member gets one request at a time, so that it cannot fill a queue that all devices share.
+        let is_behind =
+            (free_count == 0 || context.is_slow(member)) && progress.last_acknowledged_round < progress.last_sent_round;
         if self.is_suspended || is_behind || !roster.is_online(&member) {
             return;
         }
@@ -214,6 +216,7 @@ impl Replicator {
         self.progress = vec![MemberProgress::default(); extent.ensemble.members.len()];
         self.extent = extent;
         self.is_suspended = false;
+        self.rounds.queue_delay.reset_base();
         self.start_round(context, roster);
     }
 

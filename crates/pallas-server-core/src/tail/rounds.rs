@@ -5,11 +5,19 @@ use std::time::Duration;
 
 use pallas_wire::time::Instant;
 
+use crate::queue_delay::QueueDelay;
+
 /// A round costs at least two packets for each member, whatever it carries. On Wi-Fi, rounds are therefore
 /// [`MAX_INTERVAL`] apart. Below this round trip the link is faster than Wi-Fi, and the interval falls with its square.
 const WIRELESS_ROUND_TRIP: Duration = Duration::from_millis(13);
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_INTERVAL: Duration = Duration::from_millis(25);
+
+/// A queue longer than the interval lengthens it by up to this multiple, which saves channel accesses on a full cell.
+const MAX_CONGESTION_MULTIPLE: u32 = 3;
+
+/// Rounds that are unconfirmed for longer lengthen the interval too, because a collapsing link yields no measurement.
+const MAX_USUAL_ROUND_TRIP: Duration = Duration::from_millis(150);
 
 const MAX_UNCONFIRMED_ROUNDS: usize = 64;
 
@@ -20,6 +28,7 @@ pub struct Rounds {
     /// The start times of the unconfirmed rounds, oldest first.
     unconfirmed: VecDeque<Instant>,
     smoothed_round_trip: Duration,
+    pub queue_delay: QueueDelay,
 }
 
 impl Rounds {
@@ -35,7 +44,12 @@ impl Rounds {
     /// Returns when the next round may start, or `None` while too many are unconfirmed.
     pub fn get_next_start_time(&self, is_batch_full: bool) -> Option<Instant> {
         let interval = MAX_INTERVAL.mul_f64(self.smoothed_round_trip.div_duration_f64(WIRELESS_ROUND_TRIP).powi(2));
-        let interval = if is_batch_full { MIN_INTERVAL } else { interval.max(MIN_INTERVAL) };
+        let (_, queue_delay) = self.queue_delay.get_measurement();
+        let congestion_delay = queue_delay.saturating_sub(MAX_INTERVAL).min(MAX_CONGESTION_MULTIPLE * interval);
+        let unconfirmed_span = self.get_stall_duration(self.last_start_time);
+        let congestion_delay =
+            congestion_delay.max(unconfirmed_span.saturating_sub(MAX_USUAL_ROUND_TRIP).min(MAX_USUAL_ROUND_TRIP));
+        let interval = if is_batch_full { MIN_INTERVAL } else { interval.max(MIN_INTERVAL) + congestion_delay };
         (self.unconfirmed.len() < MAX_UNCONFIRMED_ROUNDS).then(|| self.last_start_time + interval)
     }
 
@@ -54,6 +68,7 @@ impl Rounds {
         while self.last_confirmed() < round
             && let Some(start_time) = self.unconfirmed.pop_front()
         {
+            self.queue_delay.record_round_trip(now, now - start_time);
             // The cap keeps one stall from slowing the rounds after it.
             let round_trip = (now - start_time).min(WIRELESS_ROUND_TRIP);
             self.smoothed_round_trip = (self.smoothed_round_trip * 7 + round_trip) / 8;

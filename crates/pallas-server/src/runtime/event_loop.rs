@@ -3,7 +3,8 @@
 use anyhow::Result;
 use pallas_net::Endpoint;
 use pallas_server_core::{Effect, Event, Server, StoreEvent};
-use pallas_wire::message::DeviceMessage;
+use pallas_wire::acceptor_message::AcceptorRequest;
+use pallas_wire::message::{DeviceMessage, ServerBody, ServerMessage};
 use pallas_wire::time::Instant;
 use tokio::sync::mpsc;
 
@@ -61,12 +62,20 @@ impl EventLoop {
         Instant(self.start_time.elapsed())
     }
 
-    fn decode_network_event(&self, event: pallas_net::Event) -> Option<Event> {
+    fn decode_network_event(&mut self, event: pallas_net::Event) -> Option<Event> {
         match event {
             pallas_net::Event::Connected { id, peer, .. } => Some(Event::Connected { connection: id, peer: *peer }),
             pallas_net::Event::Disconnected { id } => Some(Event::Disconnected { connection: id }),
             pallas_net::Event::Message { id, bytes } => match DeviceMessage::decode(&bytes) {
-                Ok(message) => Some(Event::Message { connection: id, message }),
+                Ok(message) => {
+                    if let DeviceMessage::Report(report) = &message {
+                        self.endpoint.set_peer_advice(id, report.link_advice);
+                    }
+                    if let Some(sample) = self.endpoint.take_cost_sample(id) {
+                        self.server.record_link_cost(self.get_time(), id, sample);
+                    }
+                    Some(Event::Message { connection: id, message })
+                }
                 Err(error) => {
                     // The protocol assumes that a message is lost only together with its connection.
                     tracing::warn!(connection = id.0, %error, "closing a connection after an undecodable message");
@@ -80,6 +89,12 @@ impl EventLoop {
     fn dispatch_effect(&mut self, effect: Effect) -> Result<()> {
         match effect {
             Effect::Send { connection, message } => {
+                if let ServerMessage::Fenced {
+                    body: ServerBody::Acceptor(AcceptorRequest::AdviseLink(advice)), ..
+                } = message
+                {
+                    self.endpoint.set_peer_advice(connection, advice);
+                }
                 self.endpoint.send(connection, message.priority(), message.encode().into())
             }
             Effect::Close(connection) => self.endpoint.close(connection),

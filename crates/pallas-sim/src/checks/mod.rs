@@ -82,6 +82,9 @@ impl Monitor {
                 AcceptorRequest::Certify(Some(certificate)) => {
                     self.register.record_certificate(environment, certificate)
                 }
+                AcceptorRequest::CertifyAbridged(abridged) => {
+                    self.register.record_abridged_certificate(environment, abridged)
+                }
                 AcceptorRequest::Accept(value) => {
                     if let Some(parent) = self.register.record_proposal(environment, value)
                         && environment.fuzzing_probability.is_none()

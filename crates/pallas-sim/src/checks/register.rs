@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pallas_codec::signing::PublicKey;
 use pallas_wire::acceptor_message::AcceptorResponse;
-use pallas_wire::epoch_certificate::{Claim, EpochCertificate, Promise};
+use pallas_wire::epoch_certificate::{AbridgedCertificate, Claim, EpochCertificate, Promise};
 use pallas_wire::genesis::Genesis;
 use pallas_wire::ids::{BranchId, CandidateId, Epoch, Member};
 use pallas_wire::message::{DeviceBody, DeviceMessage};
@@ -95,6 +95,24 @@ impl RegisterMonitor {
             environment.record_situation(Situation::UncommittedValueAdopted);
         }
         self.check_adoption(environment, certificate);
+    }
+
+    pub(super) fn record_abridged_certificate(
+        &mut self,
+        environment: &mut Environment,
+        abridged: &AbridgedCertificate,
+    ) {
+        let certificate =
+            self.proposals.values().rev().find_map(|proposal| abridged.restore_certificate(&proposal.value.membership));
+        let is_explained = certificate.is_some() || environment.fuzzing_probability.is_some();
+        environment.require(
+            Check::Rule("S4"),
+            is_explained,
+            format_args!("a certificate names voter sets that no value has"),
+        );
+        if let Some(certificate) = certificate {
+            self.record_certificate(environment, &Arc::new(certificate));
+        }
     }
 
     /// Returns the value that `value` succeeds, unless `value` was recorded before.

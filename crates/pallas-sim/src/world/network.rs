@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pallas_device_core::Input;
 use pallas_server_core::Event;
+use pallas_wire::airtime::{ByteCost, CostSample};
 use pallas_wire::ids::{ConnectionId, Member};
 use pallas_wire::message::{DeviceMessage, ServerMessage};
 use pallas_wire::transport::DiscoveryMode;
@@ -21,6 +22,10 @@ use crate::environment::Situation;
 const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(1_500);
 /// An idle end learns from its keep-alive that the other end has closed.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(25);
+/// One device in this many appears slow to the servers. Which ones changes with each period.
+const SLOW_DEVICE_DIVISOR: u64 = 4;
+const SLOW_PERIOD: Duration = Duration::from_secs(45);
+const SLOW_COST_MULTIPLE: u32 = 25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Side {
@@ -222,6 +227,7 @@ impl World {
             Side::Server => DeviceMessage::decode(payload).map(|message| {
                 self.environment.print_trace(format_args!("d{device} -> s{server} {}", Summary(&message)));
                 self.monitor.observe_delivery(member, connection, &message);
+                self.measure_link(connection, payload.len() as u64);
                 self.pass_server_event(server, Event::Message { connection, message });
             }),
             Side::Device => ServerMessage::decode(payload).map(|message| {
@@ -231,6 +237,18 @@ impl World {
         };
         if result.is_err() {
             self.close_connection(connection, receiver);
+        }
+    }
+
+    /// Gives the server the sample that its transport would take of a message of `byte_count` bytes.
+    fn measure_link(&mut self, connection: ConnectionId, byte_count: u64) {
+        let (Connection { server, device, .. }, now) = (self.network.get_connection(connection), self.environment.now);
+        let is_slow = (device as u64 + now.as_secs() / SLOW_PERIOD.as_secs()).is_multiple_of(SLOW_DEVICE_DIVISOR);
+        let airtime = ByteCost::MIN.get_airtime(byte_count) * if is_slow { SLOW_COST_MULTIPLE } else { 1 };
+        if let Some((process, sample)) =
+            self.servers[server].process.as_mut().zip(CostSample::simulate(byte_count, airtime))
+        {
+            process.machine.record_link_cost(process.clock.get_local_time(now), connection, sample);
         }
     }
 

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::quorum::FAULT_BOUND;
@@ -16,6 +15,7 @@ use pallas_wire::time::Instant;
 
 use super::edit::{Edit, PlacedSegment};
 use super::jobs::{Jobs, Purpose};
+use crate::archive::airtime::estimate_placement_airtime;
 use crate::archive::context::Context;
 use crate::archive::effect::Work;
 use crate::archive::manifest::{Manifest, Segment};
@@ -83,7 +83,9 @@ impl Merger {
     /// slot at most, so that a server that is switched off every night merges too.
     fn is_full_merge_affordable(&self, context: &Context, planner: &Planner) -> bool {
         let fragment_bytes = planner.redundancy.stored_bytes as f64 * planner.redundancy.expansion();
-        let interval = Duration::from_secs(fragment_bytes as u64 / context.config.full_merge_bytes_per_second.max(1));
+        let holder_count = planner.redundancy.get_target_count(context.config.max_data_count);
+        let airtime = estimate_placement_airtime(context.presence, holder_count, fragment_bytes as u64);
+        let interval = airtime.div_f64(context.config.full_merge_airtime_share);
         let first_merge_at = context.state.drained_at + interval.min(context.config.presence_slot);
         self.last_full_merge_at.map_or(first_merge_at, |time| time + interval) <= context.now
     }

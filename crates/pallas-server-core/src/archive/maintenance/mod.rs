@@ -133,10 +133,10 @@ impl Maintenance {
         self.iter_pullers().for_each(Puller::on_online);
     }
 
-    pub fn on_offline(&mut self, context: &Context, holder: HolderId) {
+    pub fn on_offline(&mut self, holder: HolderId) {
         self.jobs.placer.on_offline(holder);
         self.auditor.on_offline(holder);
-        self.iter_pullers().for_each(|puller| puller.on_offline(context.presence, holder));
+        self.iter_pullers().for_each(|puller| puller.on_offline(holder));
     }
 
     pub fn request_audit(&mut self, holder: HolderId) {
@@ -157,7 +157,7 @@ impl Maintenance {
                 let edits = self.auditor.on_inventory(context, &self.manifest, self.root.deletion_floor, holder, page);
                 self.publisher.queue_edits(None, edits);
             }
-            HolderResponse::Capacity { .. } | HolderResponse::Deleted { .. } => {}
+            HolderResponse::Capacity { .. } | HolderResponse::Deleted { .. } | HolderResponse::Padding(_) => {}
         }
     }
 

@@ -1,4 +1,4 @@
-//! Widens stripes from the server's own copy under a bandwidth budget, and narrows them when space is short.
+//! Widens stripes from the server's own copy under an airtime budget, and narrows them when space is short.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use pallas_wire::time::Instant;
 
 use super::edit::Edit;
 use super::jobs::{Jobs, Purpose};
+use crate::archive::airtime::sum_fragment_airtime;
 use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
 use crate::archive::placement::{Placement, Planner, Redundancy};
@@ -23,21 +24,21 @@ const INITIAL_BUDGET_PERIOD: Duration = Duration::from_secs(30 * 60);
 const MAX_JOB_BYTES: u64 = 64 << 20;
 
 pub(super) struct Repairer {
-    /// A token bucket of repair bytes. A job may overdraw it.
-    available_bytes: f64,
+    /// A token bucket of repair airtime. A job may overdraw it.
+    available_seconds: f64,
     updated_at: Instant,
 }
 
 impl Repairer {
     pub fn new(context: &Context) -> Self {
-        let available_bytes = context.config.repair_bytes_per_second as f64 * INITIAL_BUDGET_PERIOD.as_secs_f64();
-        Self { available_bytes, updated_at: context.now }
+        let available_seconds = context.config.repair_airtime_share * INITIAL_BUDGET_PERIOD.as_secs_f64();
+        Self { available_seconds, updated_at: context.now }
     }
 
     fn refill_budget(&mut self, context: &Context) {
-        let rate = context.config.repair_bytes_per_second as f64;
-        let earned_bytes = rate * (context.now - self.updated_at).as_secs_f64();
-        self.available_bytes = (self.available_bytes + earned_bytes).min(rate * MAX_BUDGET_PERIOD.as_secs_f64());
+        let rate = context.config.repair_airtime_share;
+        let earned_seconds = rate * (context.now - self.updated_at).as_secs_f64();
+        self.available_seconds = (self.available_seconds + earned_seconds).min(rate * MAX_BUDGET_PERIOD.as_secs_f64());
         self.updated_at = context.now;
     }
 
@@ -69,13 +70,15 @@ impl Repairer {
         let mut originals = BTreeMap::new();
         let mut job_bytes = 0;
         for stripe in candidates {
-            let is_within_budget = self.available_bytes > 0.0 || is_below_min_margin(&planner, stripe);
+            let is_within_budget = self.available_seconds > 0.0 || is_below_min_margin(&planner, stripe);
             if job_bytes >= MAX_JOB_BYTES || !is_within_budget {
                 break;
             }
-            let stripe_bytes = planner.plan_additions(stripe, &BTreeSet::new()).len() as u64 * stripe.fragment_size();
+            let additions = planner.plan_additions(stripe, &BTreeSet::new());
+            let stripe_bytes = additions.len() as u64 * stripe.fragment_size();
             originals.extend((stripe_bytes > 0).then(|| (stripe.hash(), stripe.clone())));
-            self.available_bytes -= stripe_bytes as f64;
+            self.available_seconds -=
+                sum_fragment_airtime(&context.presence.link_costs, stripe, &additions).as_secs_f64();
             job_bytes += stripe_bytes;
         }
         if !originals.is_empty() {

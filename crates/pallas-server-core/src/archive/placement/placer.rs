@@ -25,9 +25,9 @@ const MAX_ACTIVE_STRIPES: usize = 4;
 const MAX_ROUNDS: u32 = 3;
 /// A job fails if one of its stripes is not placed after this many rounds.
 const MAX_ROUNDS_UNPLACED: u32 = 15;
-/// A holder is passed over if it takes this long, plus the time that the bytes in flight take at [`MIN_LINK_RATE`].
+/// A holder is passed over if it takes this long, plus a multiple of the airtime in flight.
 const STORE_TIMEOUT: Duration = Duration::from_secs(3);
-const MIN_LINK_RATE: f64 = 500_000.0;
+const TIMEOUT_AIRTIME_MULTIPLE: u32 = 12;
 /// An unacknowledged fragment leaves the window after this multiple of the smoothed latency.
 const STALL_LATENCY_MULTIPLE: u32 = 4;
 
@@ -55,6 +55,7 @@ struct SentFragment {
     location: FragmentLocation,
     sent_at: Instant,
     expires_at: Instant,
+    airtime: Duration,
 }
 
 #[derive(Default)]
@@ -159,7 +160,7 @@ impl Placer {
         active.stripe.locations.extend(is_stored.then_some(location));
         active.round.has_failure |= !is_stored;
         let fragment_size = active.stripe.fragment_size();
-        self.window.record_delivery(now, fragment_size, now - sent.sent_at);
+        self.window.record_delivery(now, fragment_size, sent.airtime, now - sent.sent_at);
         if let Some(state) = self.find_job(JobId(stamp.placement)).filter(|_| is_stored) {
             *state.stored_bytes.entry(holder).or_default() += fragment_size;
         }
@@ -186,20 +187,27 @@ impl Placer {
     }
 
     fn send_fragments(&mut self, context: &mut Context) {
-        let mut window_bytes = self.sum_window_bytes(context);
+        let mut window_airtime = self.sum_window_airtime(context);
         for (&(kind, job), state) in &mut self.jobs {
             for ActiveStripe { stripe, round, .. } in &mut state.active {
-                while window_bytes < self.window.get_limit_bytes()
+                while !self.window.is_full(context.now, window_airtime)
                     && let Some((location, data)) = round.unsent.pop_front()
                 {
                     if !context.presence.is_online(location.holder) || self.unresponsive.contains(&location.holder) {
                         round.has_failure = true;
                         continue;
                     }
-                    window_bytes += data.len() as u64;
+                    let airtime = context.presence.link_costs.get_cost(location.holder).get_airtime(data.len() as u64);
+                    self.window.start_transfer(context.now, data.len() as u64, airtime);
+                    window_airtime += airtime;
                     *self.sent_bytes.entry(kind).or_default() += data.len() as u64;
-                    let timeout = STORE_TIMEOUT + Duration::from_secs_f64(window_bytes as f64 / MIN_LINK_RATE);
-                    round.sent.push(SentFragment { location, sent_at: context.now, expires_at: context.now + timeout });
+                    let timeout = STORE_TIMEOUT + window_airtime * TIMEOUT_AIRTIME_MULTIPLE;
+                    round.sent.push(SentFragment {
+                        location,
+                        sent_at: context.now,
+                        expires_at: context.now + timeout,
+                        airtime,
+                    });
                     let (id, stamp) =
                         (stripe.get_fragment_id(location.index), Stamp { epoch: self.epoch, placement: job.0 });
                     context.send_request(location.holder, HolderRequest::Store { id, stamp, data });
@@ -207,16 +215,14 @@ impl Placer {
             }
         }
         // Schedules the stall timer of the new fragments.
-        self.sum_window_bytes(context);
+        self.sum_window_airtime(context);
+        context.is_due(self.window.paused_until);
     }
 
-    fn sum_window_bytes(&self, context: &mut Context) -> u64 {
+    fn sum_window_airtime(&self, context: &mut Context) -> Duration {
         let stall_timeout = self.window.smoothed_latency() * STALL_LATENCY_MULTIPLE;
-        let sum_stripe_bytes = |active: &ActiveStripe| {
-            let recent = active.round.sent.iter().filter(|sent| !context.is_due(sent.sent_at + stall_timeout));
-            recent.count() as u64 * active.stripe.fragment_size()
-        };
-        self.jobs.values().flat_map(|state| &state.active).map(sum_stripe_bytes).sum()
+        let sent = self.jobs.values().flat_map(|state| &state.active).flat_map(|active| &active.round.sent);
+        sent.filter(|sent| !context.is_due(sent.sent_at + stall_timeout)).map(|sent| sent.airtime).sum()
     }
 
     fn find_active_stripe(&mut self, job: JobId, hash: Hash) -> Option<&mut ActiveStripe> {

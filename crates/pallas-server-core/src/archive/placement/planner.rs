@@ -37,6 +37,7 @@ struct Device {
     /// Online, and not about to leave.
     is_present: bool,
     is_stable: bool,
+    is_slow: bool,
     free_bytes: u64,
     capacity_bytes: u64,
 }
@@ -126,6 +127,7 @@ impl Planner {
             is_online: record.is_eligible(),
             is_present: record.is_staying(context.now),
             is_stable: presence.is_stable(record),
+            is_slow: presence.link_costs.is_slow(holder),
             free_bytes: record.free_bytes,
             capacity_bytes: record.free_bytes.saturating_add(manifest.get_listed_bytes(holder)),
         });
@@ -310,7 +312,12 @@ impl Planner {
         candidates.sort_by_cached_key(|&index| {
             let device = &self.devices[index];
             let fill_step = device.get_fill_percent().max(BALANCING_FILL_PERCENT) / FILL_STEP_PERCENT;
-            (!device.is_present, fill_step, u64::from_be_bytes(device.holder.0).wrapping_sub(ring_start))
+            (
+                !device.is_present,
+                fill_step,
+                device.is_slow,
+                u64::from_be_bytes(device.holder.0).wrapping_sub(ring_start),
+            )
         });
         Allocation {
             devices: &mut self.devices,

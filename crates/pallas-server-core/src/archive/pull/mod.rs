@@ -1,4 +1,4 @@
-//! The pull scheduler: it fetches exactly k fragments of each stripe, at the rate of the link.
+//! The pull scheduler: it fetches the k fragments of each stripe that take the least airtime.
 //!
 //! A stripe is *queued*, then *open* while its fragments arrive in memory, then *submitted* to the driver. If too few
 //! holders are online, the driver keeps the fragments that there are, and the stripe is *blocked* until more connect.
@@ -104,13 +104,12 @@ impl Puller {
         self.needs_sort |= !self.blocked.is_empty();
     }
 
-    pub fn on_offline(&mut self, presence: &Presence, holder: HolderId) {
+    pub fn on_offline(&mut self, holder: HolderId) {
         for request in self.requests.cancel_requests(holder) {
             if let Some(transfer) = self.find_open_transfer(request.id.stripe, request.request_id) {
                 transfer.return_range(request);
             }
         }
-        self.open.iter_mut().for_each(|open| open.transfer.deselect_offline_holders(presence));
     }
 
     /// Ignores a response to a request that another puller sent.
@@ -154,8 +153,8 @@ impl Puller {
         self.requeue_blocked_stripes(context);
         self.request_open_stripes(context, BUSY_HEDGE_DELAY);
         self.submit_finished_stripes(context);
-        while !self.requests.is_window_full() && self.open_next_stripe(context) {}
-        if !self.requests.is_window_full() {
+        while !self.requests.is_window_full(context.now) && self.open_next_stripe(context) {}
+        if !self.requests.is_window_full(context.now) {
             // Nothing else can use the link, so a hedge delays nothing.
             self.request_open_stripes(context, Duration::ZERO);
         }
@@ -209,8 +208,7 @@ impl Puller {
 
     fn request_open_stripes(&mut self, context: &mut Context, hedge_delay: Duration) {
         for OpenTransfer { transfer, .. } in &mut self.open {
-            transfer.hedge_stalled_fragments(context, &self.requests, hedge_delay);
-            transfer.request_ranges(context, &mut self.requests);
+            transfer.request_ranges(context, &mut self.requests, hedge_delay);
         }
     }
 
@@ -244,7 +242,7 @@ impl Puller {
             self.blocked.push(transfer);
         } else {
             let opened_at_request_id = context.allocate_request_id();
-            transfer.request_ranges(context, &mut self.requests);
+            transfer.request_ranges(context, &mut self.requests, BUSY_HEDGE_DELAY);
             self.open.push(OpenTransfer { transfer, opened_at_request_id });
         }
         true

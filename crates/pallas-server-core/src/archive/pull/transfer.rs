@@ -7,40 +7,55 @@ use std::time::Duration;
 use bytes::Bytes;
 use pallas_wire::stripe::{FragmentLocation, Stripe};
 
-use super::requests::{Request, RequestTable};
+use super::requests::{Request, RequestTable, Sender};
 use crate::archive::context::Context;
 use crate::membership::presence::Presence;
 
-/// One fragment that is being received.
+/// Fragments whose airtimes differ by less than this factor are equally cheap, so that the upload is spread.
+const AIRTIME_TOLERANCE: f64 = 1.25;
+/// Added to the airtime of a fragment whose holder has sent a bad one.
+const AVOIDANCE_PENALTY: Duration = Duration::from_secs(3600);
+
+/// One fragment that is being received. It stays when a cheaper one replaces it, in case it is needed again.
 struct FragmentBuffer {
     location: FragmentLocation,
     data: Vec<u8>,
     unrequested_ranges: Vec<Range<u32>>,
     missing_bytes: usize,
-    /// False once another holder has been asked instead. The received ranges stay, in case this one is needed again.
-    is_selected: bool,
 }
 
 impl FragmentBuffer {
-    fn new(location: FragmentLocation, size: u32, max_range_bytes: u32) -> Self {
-        let range_bytes = size.div_ceil(size.div_ceil(max_range_bytes));
-        let starts = (0..size).step_by(range_bytes as usize).rev();
-        Self {
-            location,
-            data: vec![0; size as usize],
-            unrequested_ranges: starts.map(|start| start..size.min(start + range_bytes)).collect(),
-            missing_bytes: size as usize,
-            is_selected: true,
-        }
+    fn new(location: FragmentLocation, size: usize) -> Self {
+        let unrequested_ranges = std::iter::once(0..size as u32).collect();
+        Self { location, data: vec![0; size], unrequested_ranges, missing_bytes: size }
     }
 
     fn is_complete(&self) -> bool {
         self.missing_bytes == 0
     }
 
-    fn is_expected(&self) -> bool {
-        self.is_selected || self.is_complete()
+    fn sum_unrequested_bytes(&self) -> u64 {
+        self.unrequested_ranges.iter().map(|range| range.len() as u64).sum()
     }
+
+    /// Takes a range of about `max_bytes`. A small remainder is included, because it is not worth a request.
+    fn take_range(&mut self, max_bytes: u32) -> Option<Range<u32>> {
+        let range = self.unrequested_ranges.pop()?;
+        if range.len() as u32 <= max_bytes + max_bytes / 4 {
+            return Some(range);
+        }
+        self.unrequested_ranges.push(range.start + max_bytes..range.end);
+        Some(range.start..range.start + max_bytes)
+    }
+}
+
+/// An incomplete fragment whose holder is online.
+struct Source {
+    location: FragmentLocation,
+    sender: Sender,
+    /// What the ranges that are not requested yet would take.
+    airtime: Duration,
+    is_started: bool,
 }
 
 pub(super) struct Transfer {
@@ -73,70 +88,72 @@ impl Transfer {
     }
 
     pub fn has_enough_fragments(&self) -> bool {
-        self.buffers.iter().filter(|buffer| buffer.is_complete()).count() >= self.required_count()
+        self.count_complete_fragments() >= self.required_count()
     }
 
-    /// Stops counting on the holders that have been stalled for `hedge_delay`.
-    pub fn hedge_stalled_fragments(&mut self, context: &mut Context, requests: &RequestTable, hedge_delay: Duration) {
-        for buffer in self.buffers.iter_mut().filter(|buffer| buffer.is_selected && !buffer.is_complete()) {
-            let stalled_at = requests.get_sender(buffer.location.holder).stalled_at;
-            buffer.is_selected = !stalled_at.is_some_and(|stalled_at| context.is_due(stalled_at + hedge_delay));
+    fn count_complete_fragments(&self) -> usize {
+        self.buffers.iter().filter(|buffer| buffer.is_complete()).count()
+    }
+
+    /// Requests as many ranges of the cheapest fragments as the window and their senders allow. A holder that has been
+    /// stalled for `hedge_delay` is not counted on.
+    pub fn request_ranges(&mut self, context: &mut Context, requests: &mut RequestTable, hedge_delay: Duration) {
+        let is_on_its_way = |buffer: &&FragmentBuffer| {
+            let is_stalled = || requests.get_sender(buffer.location.holder).stalled_at.is_some();
+            buffer.is_complete() || (buffer.unrequested_ranges.is_empty() && !is_stalled())
+        };
+        if requests.is_window_full(context.now)
+            || self.buffers.iter().filter(is_on_its_way).count() >= self.required_count()
+        {
+            return;
+        }
+        let lacking_count = self.required_count() - self.count_complete_fragments();
+        let sources = rank_cheapest_sources(self.list_sources(context, requests, hedge_delay), lacking_count);
+        for &Source { location, .. } in sources.iter().take(lacking_count) {
+            while !requests.is_window_full(context.now)
+                && requests.has_capacity(context, location.holder, sources.len())
+            {
+                let max_bytes = requests.get_range_limit(context, location.holder);
+                let Some(range) = self.open_buffer(location).take_range(max_bytes) else { break };
+                requests.send_request(context, location.holder, self.stripe.get_fragment_id(location.index), range);
+            }
         }
     }
 
-    /// Requests as many ranges as the window and the senders allow.
-    pub fn request_ranges(&mut self, context: &mut Context, requests: &mut RequestTable) {
-        loop {
-            for buffer in self.buffers.iter_mut().filter(|buffer| buffer.is_selected) {
-                let FragmentLocation { holder, index } = buffer.location;
-                while let Some(range) = buffer.unrequested_ranges.pop_if(|_| {
-                    !requests.is_window_full() && requests.has_capacity(context, requests.get_sender(holder))
-                }) {
-                    requests.send_request(context, holder, self.stripe.get_fragment_id(index), range);
-                }
+    fn list_sources(&self, context: &mut Context, requests: &RequestTable, hedge_delay: Duration) -> Vec<Source> {
+        let create_source = |location: FragmentLocation| {
+            let sender = requests.get_sender(location.holder);
+            let buffer = self.find_buffer(location.index).map(|position| &self.buffers[position]);
+            if buffer.is_some_and(FragmentBuffer::is_complete)
+                || !context.presence.is_online(location.holder)
+                || sender.stalled_at.is_some_and(|stalled_at| context.is_due(stalled_at + hedge_delay))
+            {
+                return None;
             }
-            if requests.is_window_full() || !self.select_next_source(context, requests) {
-                return;
-            }
-        }
+            let byte_count = buffer.map_or(self.stripe.fragment_size(), FragmentBuffer::sum_unrequested_bytes);
+            let penalty = AVOIDANCE_PENALTY * u32::from(sender.is_avoided && byte_count > 0);
+            let airtime = context.presence.link_costs.get_cost(location.holder).get_airtime(byte_count) + penalty;
+            Some(Source { location, sender, airtime, is_started: buffer.is_some() })
+        };
+        self.iter_sources().filter_map(create_source).collect()
     }
 
-    /// Selects one more fragment if fewer than k are expected, from the sender that has used the least airtime.
-    fn select_next_source(&mut self, context: &Context, requests: &RequestTable) -> bool {
-        let expected_count = self.buffers.iter().filter(|buffer| buffer.is_expected()).count();
-        let lacking_count = self.required_count().saturating_sub(expected_count);
-        if lacking_count == 0 {
-            return false;
-        }
-        let candidates: Vec<_> = self
-            .iter_unselected_sources(context.presence)
-            .map(|location| (location, requests.get_sender(location.holder)))
-            .filter(|(_, sender)| sender.stalled_at.is_none())
-            .collect();
-        let needs_avoided = candidates.iter().filter(|(_, sender)| !sender.is_avoided).count() < lacking_count;
-        let best = candidates
-            .into_iter()
-            .filter(|&(_, sender)| requests.has_capacity(context, sender) && (needs_avoided || !sender.is_avoided))
-            .min_by_key(|&(location, sender)| {
-                let is_new = self.find_buffer(location.index).is_none();
-                (sender.is_avoided, is_new, sender.outstanding_bytes, sender.airtime)
-            });
-        let Some((location, _)) = best else { return false };
-        match self.find_buffer(location.index) {
-            Some(position) => self.buffers[position].is_selected = true,
-            None => {
-                let (size, max_range_bytes) = (self.stripe.fragment_size(), context.config.max_range_bytes);
-                self.buffers.push(FragmentBuffer::new(location, size as u32, max_range_bytes as u32));
-            }
-        }
-        true
+    fn open_buffer(&mut self, location: FragmentLocation) -> &mut FragmentBuffer {
+        let position = self.find_buffer(location.index).unwrap_or_else(|| {
+            self.buffers.push(FragmentBuffer::new(location, self.stripe.fragment_size() as usize));
+            self.buffers.len() - 1
+        });
+        &mut self.buffers[position]
     }
 
     /// Returns whether no more fragments can arrive until another holder connects or recovers from a stall.
     pub fn is_exhausted(&self, presence: &Presence, requests: &RequestTable) -> bool {
-        let is_pending = |buffer: &FragmentBuffer| !buffer.is_complete() && presence.is_online(buffer.location.holder);
-        let is_stalled = |location: FragmentLocation| requests.get_sender(location.holder).stalled_at.is_some();
-        !self.buffers.iter().any(is_pending) && self.iter_unselected_sources(presence).all(is_stalled)
+        self.iter_sources().filter(|location| presence.is_online(location.holder)).all(|location| {
+            match self.find_buffer(location.index) {
+                Some(position) => self.buffers[position].is_complete(),
+                None => requests.get_sender(location.holder).stalled_at.is_some(),
+            }
+        })
     }
 
     /// Stores the answer to `request`. `None` means that the holder lacks the fragment.
@@ -162,10 +179,6 @@ impl Transfer {
         }
     }
 
-    pub fn deselect_offline_holders(&mut self, presence: &Presence) {
-        self.buffers.iter_mut().for_each(|buffer| buffer.is_selected &= presence.is_online(buffer.location.holder));
-    }
-
     /// Returns the complete fragments and frees all buffers.
     pub fn take_fragments(&mut self) -> Vec<(u8, Bytes)> {
         let complete = std::mem::take(&mut self.buffers).into_iter().filter(FragmentBuffer::is_complete);
@@ -174,14 +187,27 @@ impl Transfer {
         fragments
     }
 
-    fn iter_unselected_sources(&self, presence: &Presence) -> impl Iterator<Item = FragmentLocation> {
-        self.iter_sources().filter(|location| {
-            presence.is_online(location.holder)
-                && self.find_buffer(location.index).is_none_or(|position| !self.buffers[position].is_expected())
-        })
-    }
-
     fn find_buffer(&self, index: u8) -> Option<usize> {
         self.buffers.iter().position(|buffer| buffer.location.index == index)
     }
+}
+
+/// Returns the `sources` that are about as cheap as the `lacking_count` cheapest, in the order in which to use them:
+/// those that are clearly cheaper, then those that are started, then the idle senders that have uploaded the least.
+fn rank_cheapest_sources(mut sources: Vec<Source>, lacking_count: usize) -> Vec<Source> {
+    let Some(last_index) = lacking_count.min(sources.len()).checked_sub(1) else { return sources };
+    let threshold = sources.select_nth_unstable_by_key(last_index, |source| source.airtime).1.airtime;
+    let (lower_limit, upper_limit) = (threshold.div_f64(AIRTIME_TOLERANCE), threshold.mul_f64(AIRTIME_TOLERANCE));
+    sources.retain(|source| source.airtime <= upper_limit);
+    sources.sort_by_key(|Source { sender, airtime, is_started, location }| {
+        (
+            *airtime >= lower_limit,
+            !is_started,
+            sender.stalled_at,
+            sender.outstanding_airtime,
+            sender.requested_bytes,
+            location.index,
+        )
+    });
+    sources
 }

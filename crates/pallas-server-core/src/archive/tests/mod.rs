@@ -1,5 +1,6 @@
 //! Tests of the archive against real holders, over a simulated link and in virtual time.
 
+mod airtime;
 mod deletion;
 mod readiness;
 mod repair;

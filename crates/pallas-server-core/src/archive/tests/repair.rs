@@ -58,7 +58,7 @@ fn absent_holders_are_replaced_only_once_they_count_as_lost() {
 
 #[test]
 fn narrow_stripes_are_widened_within_the_budget() {
-    let config = ArchiveConfig { repair_bytes_per_second: 1000, ..create_config() };
+    let config = ArchiveConfig { repair_airtime_share: 1000.0 / LINK_BYTES_PER_SECOND, ..create_config() };
     let mut site = Site::start_with(config, 24, 100_000_000);
     site.seal_stripes(10);
     site.add_devices(60, 100_000_000);

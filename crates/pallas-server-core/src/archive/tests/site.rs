@@ -10,6 +10,7 @@ use pallas_codec::entry::WritePosition;
 use pallas_device_core::holder;
 use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_device_core::storage::{Storage, Table};
+use pallas_wire::airtime::CostSample;
 use pallas_wire::holder_message::{HolderRequest, HolderResponse};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -285,6 +286,7 @@ impl Site {
         match self.deliveries.first_entry().filter(|entry| entry.key().0 <= self.now).map(|entry| entry.remove()) {
             Some((index, Delivery::Request(request))) => self.answer_request(index, request),
             Some((index, Delivery::Response(response))) => {
+                self.measure_response(index, &response);
                 self.archive.on_message(self.now, &mut self.presence, self.devices[index].member, response)
             }
             None if self.archive.next_deadline() == Some(self.now) => {
@@ -293,6 +295,17 @@ impl Site {
             None => return false,
         }
         true
+    }
+
+    fn measure_response(&mut self, index: usize, response: &HolderResponse) {
+        let HolderResponse::Data { data: Some(data), .. } = response else { return };
+        if let Some(sample) = CostSample::simulate(data.len() as u64, self.get_airtime(index, data.len())) {
+            self.presence.link_costs.record_sample(self.now, self.devices[index].member.into(), sample);
+        }
+    }
+
+    fn get_airtime(&self, index: usize, byte_count: usize) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 * self.devices[index].airtime_factor / LINK_BYTES_PER_SECOND)
     }
 
     fn handle_output(&mut self) -> bool {
@@ -352,8 +365,8 @@ impl Site {
             Delivery::Request(request) => postcard::to_stdvec(request),
             Delivery::Response(response) => postcard::to_stdvec(response),
         };
-        let airtime = encoded.unwrap().len() as f64 * self.devices[index].airtime_factor / LINK_BYTES_PER_SECOND;
-        self.link_busy_until = self.link_busy_until.max(self.now) + Duration::from_secs_f64(airtime);
+        let airtime = self.get_airtime(index, encoded.unwrap().len());
+        self.link_busy_until = self.link_busy_until.max(self.now) + airtime;
         self.sequence += 1;
         self.deliveries.insert((self.link_busy_until + ONE_WAY_DELAY, self.sequence), (index, delivery));
     }

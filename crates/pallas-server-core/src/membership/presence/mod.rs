@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use self::history::{AttendanceHistory, SLOT_COUNT, SlotSet};
 use super::ensemble_rank;
+use super::link_costs::LinkCosts;
 
 /// A device is stable if it was online for at least this share of the observation window.
 const STABLE_AVAILABILITY: f64 = 0.8;
@@ -115,6 +116,7 @@ pub struct PresenceSnapshot {
 
 pub struct Presence {
     pub ensemble_ranking: ensemble_rank::EnsembleRanking,
+    pub link_costs: LinkCosts,
     slot_seconds: u16,
     site_second: u64,
     /// The instant that corresponds to `site_second`.
@@ -135,6 +137,7 @@ impl Presence {
     pub fn new(slot_duration: Duration) -> Self {
         Self {
             ensemble_ranking: Default::default(),
+            link_costs: LinkCosts::default(),
             slot_seconds: slot_duration.as_secs().clamp(1, u16::MAX.into()) as u16,
             site_second: 0,
             updated_at: Instant::default(),

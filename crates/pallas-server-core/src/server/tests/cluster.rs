@@ -7,6 +7,7 @@ use pallas_codec::entry::WriteId;
 use pallas_codec::signing::SigningKey;
 use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_wire::acceptor_message::AcceptorRequest;
+use pallas_wire::airtime::CostSample;
 use pallas_wire::client_message::{ClientRequest, ReadAnswer, ReadRefusal, ReadRequest};
 use pallas_wire::identity::{Site, SiteId};
 use pallas_wire::ids::{ConnectionId, Member};
@@ -162,7 +163,11 @@ impl Cluster {
             while let Some((connection, message)) = self.devices[device].acceptor.poll_message() {
                 *self.sent_counts.entry(device).or_default() += 1;
                 if let Some(link) = self.links.get(&connection) {
-                    let message = DeviceMessage::decode(&message.encode()).unwrap();
+                    let encoded = message.encode();
+                    if let Some(sample) = CostSample::simulate(encoded.len() as u64, Duration::ZERO) {
+                        self.servers[link.server].machine.record_link_cost(self.now, connection, sample);
+                    }
+                    let message = DeviceMessage::decode(&encoded).unwrap();
                     self.pass_event(link.server, Event::Message { connection, message });
                 }
             }

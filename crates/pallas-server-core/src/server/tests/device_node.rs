@@ -61,7 +61,11 @@ impl DeviceNode {
     }
 
     pub fn offer_write(&mut self, write: &Write) {
-        self.send_request(ClientRequest::Offer { writes: vec![write.clone()], is_outbox_start: false });
+        self.send_request(ClientRequest::Offer {
+            writes: vec![write.clone()],
+            is_outbox_start: false,
+            has_backlog: false,
+        });
     }
 
     pub fn handle_message(&mut self, now: Instant, connection: ConnectionId, message: ServerMessage) {

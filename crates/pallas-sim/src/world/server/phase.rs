@@ -60,7 +60,7 @@ impl Phase {
             Effect::Send { message: ServerMessage::Fenced { epoch, body }, .. } => match body {
                 ServerBody::Acceptor(request) => match request {
                     AcceptorRequest::Claim { .. } => Self::Claim,
-                    AcceptorRequest::Certify(_) => Self::Certification,
+                    AcceptorRequest::Certify(_) | AcceptorRequest::CertifyAbridged(_) => Self::Certification,
                     AcceptorRequest::ListTail(_) => Self::TailListing,
                     AcceptorRequest::FetchTail { .. } => Self::TailFetch,
                     AcceptorRequest::Append { .. } if committed?.version().epoch < *epoch => Self::TailRewrite,

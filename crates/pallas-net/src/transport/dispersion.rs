@@ -1,0 +1,114 @@
+//! Measures a sender's cost per byte from the arrival times of the packets of one message.
+//!
+//! Packets that were sent together arrive no closer than their airtime. Other stations' packets, pacing and
+//! retransmissions only widen the gaps, so the densest run of packets is the best estimate. Runs are measured in stream
+//! offsets, so that a lost packet does not make its sender look slow. journal/airtime-costs.md has the alternatives.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use pallas_wire::airtime::{ByteCost, CostSample, SampleKind};
+
+/// The gap before one packet.
+const SHORT_RUN_BYTES: u64 = 1_000;
+/// Five gaps. An aggregate frame lasts at most 5.5 ms, so below 13 Mbit/s such a run spans two of them.
+const LONG_RUN_BYTES: u64 = 6_500;
+
+const MAX_AGGREGATE_AIRTIME: Duration = Duration::from_millis(6);
+/// One packet at 1 Mbit/s, with a margin.
+const MAX_PACKET_AIRTIME: Duration = Duration::from_millis(15);
+
+pub struct DispersionMeter {
+    /// A gap of this length may be a wait for an acknowledgement.
+    pause_threshold: Duration,
+    /// The arrival times and end offsets of the newest packets, back to the start of a long run.
+    arrivals: VecDeque<(Instant, u64)>,
+    cheapest_short_run: Option<Run>,
+    cheapest_long_run: Option<Run>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Run {
+    has_pause: bool,
+    cost: ByteCost,
+}
+
+impl DispersionMeter {
+    pub fn new(min_round_trip: Duration) -> Self {
+        Self {
+            pause_threshold: MAX_PACKET_AIRTIME.max(min_round_trip * 3 / 4),
+            arrivals: VecDeque::new(),
+            cheapest_short_run: None,
+            cheapest_long_run: None,
+        }
+    }
+
+    /// Records a packet that ends at `end_offset` of the message. One that fills a hole is ignored.
+    pub fn record_packet(&mut self, now: Instant, end_offset: u64) {
+        if self.arrivals.back().is_some_and(|&(_, offset)| offset >= end_offset) {
+            return;
+        }
+        self.arrivals.push_back((now, end_offset));
+        while self.arrivals.get(1).is_some_and(|&(_, offset)| end_offset - offset >= LONG_RUN_BYTES) {
+            self.arrivals.pop_front();
+        }
+        let arrivals = &*self.arrivals.make_contiguous();
+        let runs = [
+            (&arrivals[arrivals.len().saturating_sub(2)..], SHORT_RUN_BYTES, &mut self.cheapest_short_run),
+            (arrivals, LONG_RUN_BYTES, &mut self.cheapest_long_run),
+        ];
+        for (arrivals, min_bytes, cheapest) in runs {
+            let (duration, byte_count) = (now - arrivals[0].0, end_offset - arrivals[0].1);
+            if byte_count >= min_bytes {
+                let longest_gap = arrivals.windows(2).map(|pair| pair[1].0 - pair[0].0).max().unwrap_or_default();
+                let is_dominant = arrivals.len() > 2 && longest_gap > MAX_AGGREGATE_AIRTIME.max(duration * 3 / 4);
+                let has_pause = is_dominant || longest_gap >= self.pause_threshold;
+                let run = Run { has_pause, cost: ByteCost::from_transfer(byte_count, duration) };
+                *cheapest = Some(cheapest.map_or(run, |cheapest| cheapest.min(run)));
+            }
+        }
+    }
+
+    pub fn get_sample(&self) -> Option<CostSample> {
+        let run = self.cheapest_long_run.or(self.cheapest_short_run)?;
+        let kind = match self.cheapest_long_run {
+            _ if run.has_pause => SampleKind::UpperBound,
+            Some(_) => SampleKind::Long,
+            None => SampleKind::Short,
+        };
+        Some(CostSample { cost: run.cost, kind })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the measured microseconds per packet, given each packet's number and arrival time in microseconds.
+    fn measure_packets(arrivals: impl IntoIterator<Item = (u64, u64)>) -> Option<(u128, SampleKind)> {
+        let (mut meter, start) = (DispersionMeter::new(Duration::from_millis(30)), Instant::now());
+        for (number, microseconds) in arrivals {
+            meter.record_packet(start + Duration::from_micros(microseconds), (number + 1) * 1400);
+        }
+        meter.get_sample().map(|sample| (sample.cost.get_airtime(1400).as_micros(), sample.kind))
+    }
+
+    #[test]
+    fn three_packets_expose_a_slow_station() {
+        assert_eq!(measure_packets([(0, 0)]), None);
+        assert_eq!(measure_packets([(0, 0), (1, 5600), (2, 14_000)]), Some((5600, SampleKind::Short)));
+    }
+
+    #[test]
+    fn losses_and_pauses_do_not_make_a_fast_station_look_slow() {
+        assert_eq!(measure_packets([(0, 0), (1, 280), (2, 90_000)]), Some((280, SampleKind::Short)));
+        assert_eq!(measure_packets([(0, 0), (1, 42_000)]), Some((42_000, SampleKind::UpperBound)));
+        let burst = [0, 1, 5, 6].map(|number| (number, number * 280));
+        assert_eq!(measure_packets(burst.into_iter().chain([(2, 50_000), (7, 51_000)])), Some((280, SampleKind::Long)));
+    }
+
+    #[test]
+    fn aggregation_does_not_hide_a_slow_station_in_a_long_message() {
+        assert_eq!(measure_packets((0..9).map(|number| (number, number / 2 * 3500))), Some((1400, SampleKind::Long)));
+    }
+}

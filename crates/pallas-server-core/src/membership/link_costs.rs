@@ -1,0 +1,247 @@
+//! What each device's bytes cost the shared link, learned from the transport's samples.
+
+use std::time::Duration;
+
+use pallas_wire::airtime::{ByteCost, CostSample, LONG_SAMPLE_BYTES, SHORT_SAMPLE_BYTES, SampleKind};
+use pallas_wire::stripe::HolderId;
+use pallas_wire::time::Instant;
+use rustc_hash::FxHashMap;
+
+/// A device is slow if it costs more than this multiple of the site's base cost.
+const SLOW_COST_RATIO: f64 = 3.0;
+/// A sample that differs from the estimate by more than this factor is an outlier.
+const OUTLIER_RATIO: f64 = 2.5;
+/// With this many outliers among the last 16 samples, the whole site has changed, as when an access point fails.
+const RESET_OUTLIER_COUNT: u32 = 10;
+/// A fast device whose messages all arrive with pauses may have become slow.
+const DISTRUST_BOUND_COUNT: u32 = 4;
+/// Each upper bound raises an otherwise unsupported estimate by this factor, at most to the cost at 1 Mbit/s.
+const BOUND_STEP_FACTOR: u32 = 5;
+const MAX_ASSUMED_BYTE_AIRTIME: Duration = Duration::from_micros(8);
+/// Of the last 32 samples.
+const OVERLOAD_PAUSE_COUNT: u32 = 14;
+/// One message should occupy the link no longer than this, because on a shared queue all others wait for it.
+const MAX_MESSAGE_AIRTIME: Duration = Duration::from_millis(40);
+/// The base cost is computed again once this share of the devices has been sampled.
+const BASE_COST_REFRESH_DIVISOR: usize = 8;
+
+/// What supports an estimate, weakest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Evidence {
+    UpperBounds,
+    ShortSample,
+    LongSample,
+}
+
+#[derive(Clone, Copy)]
+struct Estimate {
+    cost: ByteCost,
+    evidence: Evidence,
+    /// The last sample, if it was an outlier. The next one decides between the two.
+    outlier: Option<ByteCost>,
+    /// How many of the last samples were upper bounds.
+    upper_bound_count: u32,
+    measured_at: Instant,
+}
+
+impl Estimate {
+    fn new(now: Instant, cost: ByteCost, evidence: Evidence) -> Self {
+        Self { cost, evidence, outlier: None, upper_bound_count: 0, measured_at: now }
+    }
+
+    fn add_sample(&mut self, now: Instant, CostSample { cost, kind }: CostSample, is_slow: bool) {
+        self.measured_at = now;
+        let evidence = match kind {
+            SampleKind::UpperBound => return self.add_upper_bound(cost, is_slow),
+            SampleKind::Short => Evidence::ShortSample,
+            SampleKind::Long => Evidence::LongSample,
+        };
+        let is_consistent = cost.max(self.cost).get_ratio(cost.min(self.cost)) <= OUTLIER_RATIO;
+        if self.evidence == Evidence::UpperBounds || (!is_consistent && self.outlier.is_some()) {
+            *self = Self::new(now, cost, evidence);
+        } else if is_consistent {
+            *self = Self::new(now, self.cost.midpoint(cost), self.evidence.max(evidence));
+        } else {
+            self.outlier = Some(cost);
+        }
+    }
+
+    /// A slow station on a busy Wi-Fi cell yields nothing but upper bounds. So does a fast one behind an overflowing
+    /// queue, so the estimate rises only step by step.
+    fn add_upper_bound(&mut self, bound: ByteCost, is_slow: bool) {
+        self.upper_bound_count += 1;
+        if self.upper_bound_count >= DISTRUST_BOUND_COUNT && !is_slow {
+            (self.evidence, self.outlier) = (Evidence::UpperBounds, None);
+        }
+        if self.evidence == Evidence::UpperBounds {
+            let airtime = self.cost.get_airtime(1);
+            self.cost =
+                ByteCost::from_transfer(1, (airtime * BOUND_STEP_FACTOR).min(MAX_ASSUMED_BYTE_AIRTIME.max(airtime)));
+        }
+        self.cost = self.cost.min(bound);
+    }
+}
+
+pub struct LinkCosts {
+    estimates: FxHashMap<HolderId, Estimate>,
+    /// One bit for each of the last samples, set for an upper bound.
+    pause_history: u32,
+    base_cost: ByteCost,
+    /// The smoothed airtime of the first messages of devices.
+    first_probe_airtime: Duration,
+    samples_since_refresh: usize,
+    /// One bit for each of the last samples, set for an outlier.
+    outlier_history: u16,
+    /// When a pull last needed a slow device.
+    pub slow_pull_time: Option<Instant>,
+}
+
+impl Default for LinkCosts {
+    fn default() -> Self {
+        Self {
+            estimates: FxHashMap::default(),
+            pause_history: 0,
+            base_cost: ByteCost::MIN,
+            first_probe_airtime: Duration::from_millis(2),
+            samples_since_refresh: 0,
+            outlier_history: 0,
+            slow_pull_time: None,
+        }
+    }
+}
+
+impl LinkCosts {
+    pub fn record_sample(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
+        tracing::trace!(%holder, ?sample, "measured a link");
+        self.pause_history = self.pause_history << 1 | u32::from(sample.kind == SampleKind::UpperBound);
+        let (is_slow, is_first) = (self.is_slow(holder), !self.estimates.contains_key(&holder));
+        let estimate =
+            self.estimates.entry(holder).or_insert(Estimate::new(now, self.base_cost, Evidence::UpperBounds));
+        estimate.add_sample(now, sample, is_slow);
+        if is_first {
+            self.first_probe_airtime =
+                (self.first_probe_airtime * 15 + estimate.cost.get_airtime(SHORT_SAMPLE_BYTES)) / 16;
+        }
+        // Aggregation, or a pause of this process, can make many slow devices look fast at once.
+        let is_outlier = estimate.outlier.is_some_and(|outlier| outlier > estimate.cost);
+        self.outlier_history = self.outlier_history << 1 | u16::from(is_outlier);
+        if self.outlier_history.count_ones() >= RESET_OUTLIER_COUNT {
+            tracing::info!("the link rates of many devices have changed; measuring all again");
+            *self = Self { first_probe_airtime: sample.cost.get_airtime(SHORT_SAMPLE_BYTES), ..Self::default() };
+            return;
+        }
+        self.samples_since_refresh += 1;
+        if self.samples_since_refresh > self.estimates.len() / BASE_COST_REFRESH_DIVISOR {
+            let measured = self.estimates.values().filter(|estimate| estimate.evidence == Evidence::LongSample);
+            let mut costs: Vec<ByteCost> = measured.map(|estimate| estimate.cost).collect();
+            costs.sort_unstable();
+            self.base_cost = costs.get(costs.len() / 10).copied().unwrap_or(ByteCost::MIN);
+            self.samples_since_refresh = 0;
+        }
+    }
+
+    /// Takes the cost that an earlier server measured, unless this one has its own estimate.
+    pub fn record_hint(&mut self, now: Instant, holder: HolderId, cost: ByteCost) {
+        self.estimates.entry(holder).or_insert(Estimate::new(now, cost, Evidence::ShortSample));
+    }
+
+    /// Returns whether many recent messages arrived with pauses, which means that too many devices send at once.
+    pub fn is_overloaded(&self) -> bool {
+        self.pause_history.count_ones() >= OVERLOAD_PAUSE_COUNT
+    }
+
+    /// The cost of a device with a good signal on this site: the lowest decile.
+    pub fn base_cost(&self) -> ByteCost {
+        self.base_cost
+    }
+
+    /// A device without an estimate has the base cost, so that it is tried.
+    pub fn get_cost(&self, holder: HolderId) -> ByteCost {
+        let estimate = self.estimates.get(&holder);
+        estimate.map_or(self.base_cost, |estimate| estimate.cost)
+    }
+
+    /// Unlike [`Self::get_cost`], this expects an unmeasured device to be like the others that were measured lately.
+    pub fn estimate_airtime(&self, holder: HolderId, byte_count: u64) -> Duration {
+        let expected_cost = ByteCost::from_transfer(SHORT_SAMPLE_BYTES, self.first_probe_airtime);
+        self.estimates.get(&holder).map_or(expected_cost, |estimate| estimate.cost).get_airtime(byte_count)
+    }
+
+    pub fn get_bit_rate(&self, holder: HolderId) -> Option<u64> {
+        Some(8 * self.estimates.get(&holder)?.cost.get_byte_count(Duration::from_secs(1)))
+    }
+
+    /// Ignores an outlier, so that one bad sample changes no ensemble.
+    pub fn is_slow(&self, holder: HolderId) -> bool {
+        self.estimates.get(&holder).is_some_and(|estimate| estimate.cost.get_ratio(self.base_cost) > SLOW_COST_RATIO)
+    }
+
+    /// Returns the time of the last sample, or `None` unless the estimate is conclusive.
+    pub fn get_measurement_time(&self, holder: HolderId) -> Option<Instant> {
+        self.estimates
+            .get(&holder)
+            .filter(|estimate| estimate.outlier.is_none() && estimate.evidence > Evidence::UpperBounds)
+            .map(|estimate| estimate.measured_at)
+    }
+
+    /// Returns whether aggregation may have hidden that `holder` is slow, because no long sample has been taken.
+    pub fn needs_long_sample(&self, holder: HolderId) -> bool {
+        !self.is_slow(holder)
+            && self.estimates.get(&holder).is_none_or(|estimate| estimate.evidence < Evidence::LongSample)
+    }
+
+    /// Returns the size of the longest message to request of `holder`. It grows with the evidence that this is cheap.
+    pub fn get_message_limit(&self, holder: HolderId) -> u64 {
+        let evidence_limit = match self.estimates.get(&holder) {
+            None => SHORT_SAMPLE_BYTES,
+            Some(Estimate { evidence: Evidence::LongSample, outlier: None, .. }) => u64::MAX,
+            Some(_) => LONG_SAMPLE_BYTES,
+        };
+        self.get_cost(holder).get_byte_count(MAX_MESSAGE_AIRTIME).clamp(SHORT_SAMPLE_BYTES, evidence_limit)
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    pub fn create_sample(megabits_per_second: u64) -> CostSample {
+        CostSample {
+            cost: ByteCost::from_transfer(megabits_per_second, Duration::from_micros(8)),
+            kind: SampleKind::Long,
+        }
+    }
+
+    fn record_rates(costs: &mut LinkCosts, indexes: std::ops::Range<u8>, megabits_per_second: u64) {
+        let sample = create_sample(megabits_per_second);
+        indexes.for_each(|index| costs.record_sample(Instant::default(), HolderId([index; 8]), sample));
+    }
+
+    #[test]
+    fn one_outlier_shortens_requests_and_a_second_makes_the_device_slow() {
+        let (mut costs, holder) = (LinkCosts::default(), HolderId([0; 8]));
+        record_rates(&mut costs, 0..20, 50);
+        record_rates(&mut costs, 0..1, 2);
+        assert_eq!((costs.is_slow(holder), costs.get_message_limit(holder)), (false, LONG_SAMPLE_BYTES));
+        record_rates(&mut costs, 0..1, 50);
+        assert_eq!((costs.is_slow(holder), costs.get_message_limit(holder)), (false, 250_000));
+        (0..2).for_each(|_| record_rates(&mut costs, 0..1, 2));
+        assert!(costs.is_slow(holder));
+    }
+
+    #[test]
+    fn no_device_is_slow_on_a_uniformly_slow_link() {
+        let mut costs = LinkCosts::default();
+        record_rates(&mut costs, 0..20, 5);
+        assert!(!costs.is_slow(HolderId([0; 8])));
+    }
+
+    #[test]
+    fn many_outliers_discard_every_estimate() {
+        let mut costs = LinkCosts::default();
+        record_rates(&mut costs, 0..20, 50);
+        record_rates(&mut costs, 20..40, 2);
+        record_rates(&mut costs, 0..10, 2);
+        assert_eq!(costs.get_measurement_time(HolderId([30; 8])), None);
+    }
+}
