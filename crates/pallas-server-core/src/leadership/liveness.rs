@@ -172,9 +172,7 @@ impl Leadership {
         let ensemble = self.replicator.as_ref().map_or(&[][..], |replicator| &replicator.extent().ensemble.members);
         let is_serving = matches!(&self.phase, Phase::Serving(service) if !service.pacer.is_opening(context.now));
         self.link_prober.send_probes(context, &self.roster, ensemble, is_serving);
-        if is_serving {
-            self.link_advisor.send_changed_advice(context, &self.roster);
-        }
+        self.link_advisor.send_changed_advice(context, &self.roster, is_serving);
     }
 
     fn check_ensemble(&mut self, context: &mut Context) {
