@@ -26,6 +26,11 @@ an edit before a `put` in one batch fails. The rest were real:
 - A page claimed a subscription's position for a copy that only a lagging subscription held.
 - A conditional `put` that would fail hid that a later patch moved the record into the page.
 - A write made while an answer waited for its fetches was left out.
+- A state that a subscription only implied was not stored, so an older copy returned once the subscription ended.
+- A refused poll let the outbox release an edit before its index subscription had seen it.
+
+The last of these appeared in only a few of 210,000 seeds. The model also inferred too much from omissions: a device learns
+nothing from the absence of a record of which it has no copy, and a page cannot hold what a concurrent answer showed first.
 
 ## Search
 

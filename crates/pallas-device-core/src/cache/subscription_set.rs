@@ -56,7 +56,10 @@ impl Cache {
     /// Returns whether a working index subscription has yet to reach `position`. Until then, only the outbox shows
     /// that an edit at that position may have moved a record into it.
     pub fn is_awaiting_position(&self, position: WritePosition) -> bool {
-        let working = self.subscriptions.values().filter(|subscription| subscription.error.is_none());
+        let working = self
+            .subscriptions
+            .values()
+            .filter(|subscription| subscription.error.as_ref().is_none_or(ClientError::is_transient));
         working
             .filter_map(Subscription::get_complete_state)
             .any(|(selector, snapshot)| selector.index().is_some() && snapshot.position < position)

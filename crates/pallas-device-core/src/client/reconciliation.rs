@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey};
-use pallas_wire::query::{Page, Query, QueryResult};
+use pallas_wire::query::{Conflict, Page, Query, QueryResult};
 use pallas_wire::record::apply_operations;
 use pallas_wire::simulation::Mutation;
 
@@ -75,7 +75,20 @@ impl Client {
                 self.reconcile_entries(storage, items.iter(), is_to_end.then_some(query), observation)
             }
             (_, QueryResult::Conflicts(page)) => {
-                self.reconcile_entries(storage, page.items.iter().map(|item| &item.entry), None, observation)
+                // The record before a conflict is shown like a `put` of it.
+                let previous_puts = Vec::from_iter(page.items.iter().filter_map(|Conflict { entry, previous }| {
+                    Some(LogEntry {
+                        operation: Operation::Put,
+                        value: previous.as_ref()?.value.clone(),
+                        ..entry.clone()
+                    })
+                }));
+                self.reconcile_entries(
+                    storage,
+                    page.items.iter().map(|item| &item.entry).chain(&previous_puts),
+                    None,
+                    observation,
+                )
             }
             _ => Ok(UnresolvedKeys::default()),
         }
@@ -143,8 +156,10 @@ impl Client {
             {
                 continue;
             }
-            match gapless_query.and_then(|query| self.replay_entries(&entry, query, record_entries)) {
-                Some(state) => self.store_state(storage, &CacheEntry::new(entry.key, state, snapshot))?,
+            let state = gapless_query.and_then(|query| self.replay_entries(&entry, query, record_entries));
+            let replayed = state.map(|state| CacheEntry::new(entry.key.clone(), state, snapshot));
+            match replayed.filter(|replayed| !self.reads.is_outdated(replayed)) {
+                Some(replayed) => self.store_state(storage, &replayed)?,
                 None => unresolved.outdated.push(entry.key),
             }
         }

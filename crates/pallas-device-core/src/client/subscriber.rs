@@ -97,14 +97,11 @@ impl Client {
         query: &Query,
         observation: &Observation,
     ) -> Result<(), StorageError> {
-        // The page is requested again once the copies that it outdates are fetched. A subscription updates its own.
+        // The page is requested again once the copies that it outdates are fetched.
         let mut last_fetch_id = None;
-        let mut free_count = self.reads.count_free_fetches(0);
-        for key in self.reconcile_cache(storage, query, observation)?.outdated {
-            if free_count > 0 && self.cache.load_entry(storage, &key)?.subscription_mask == 0 {
-                last_fetch_id = Some(self.send_read(Query::Get { key }, Purpose::Subscription));
-                free_count -= 1;
-            }
+        let outdated_keys = self.reconcile_cache(storage, query, observation)?.outdated;
+        for key in outdated_keys.into_iter().take(self.reads.count_free_fetches(0)) {
+            last_fetch_id = Some(self.send_read(Query::Get { key }, Purpose::Subscription));
         }
         if last_fetch_id.is_some() {
             self.cache.get_subscription_mut(slot).read_id = last_fetch_id;
