@@ -3,11 +3,11 @@
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
-use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::status::{DrillReport, HolderStatus, ReadinessReport};
 use pallas_wire::identity::Revocation;
-use pallas_wire::query::{Query, QueryAnswer};
+use pallas_wire::query::{ChangeFilter, Query, QueryAnswer};
 use pallas_wire::write::AdmittedWrite;
 use serde::de::DeserializeOwned;
 
@@ -54,6 +54,17 @@ impl AdminClient {
     /// Lets the later queries of this connection run without a quorum, and returns what they read.
     pub fn begin_export(&mut self) -> Result<ExportSource> {
         self.send_request(&AdminRequest::BeginExport)
+    }
+
+    /// Returns a function that yields the pages of a [`HistoryScan`](crate::store::HistoryScan) on the server.
+    pub fn scan_history(
+        &mut self,
+        filter: ChangeFilter,
+        after: WritePosition,
+        last_position: WritePosition,
+    ) -> Result<impl FnMut() -> Result<Vec<LogEntry>>> {
+        self.send_request::<()>(&AdminRequest::StartHistoryScan { filter, after, last_position })?;
+        Ok(|| self.send_request(&AdminRequest::ReadHistoryPage))
     }
 
     /// Returns a snapshot of the server's disk with every write that was saved before the call.

@@ -2,11 +2,11 @@
 
 use std::io::{self, Read, Write};
 
-use pallas_codec::entry::RecordKey;
+use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::versioned::Format;
 use pallas_wire::forced_recovery::RecoveryOrder;
 use pallas_wire::identity::Revocation;
-use pallas_wire::query::Query;
+use pallas_wire::query::{ChangeFilter, Query};
 use pallas_wire::write::AdmittedWrite;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,8 @@ pub(super) enum AdminRequest {
     CreateRecoveryRequest,
     ForceRecovery(Box<RecoveryOrder>),
     BeginExport,
+    StartHistoryScan { filter: ChangeFilter, after: WritePosition, last_position: WritePosition },
+    ReadHistoryPage,
     SummarizeHistories(Vec<RecordKey>),
     TakeCopySnapshot,
 }

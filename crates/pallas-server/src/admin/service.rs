@@ -19,7 +19,7 @@ use super::socket::bind_socket;
 use crate::archive::ArchiveExecutor;
 use crate::copy::CopyWriter;
 use crate::handle::ServerHandle;
-use crate::store::RecordStore;
+use crate::store::{HistoryScan, RecordStore};
 
 #[derive(Clone)]
 pub(crate) struct AdminService {
@@ -65,6 +65,7 @@ impl AdminService {
 
     fn serve_client(&mut self, stream: &UnixStream) -> io::Result<std::convert::Infallible> {
         let mut bulk_load = None;
+        let mut history_scan = HistoryScan::new(Default::default(), Default::default(), Default::default());
         loop {
             // An open bulk load blocks live writes, so a stalled client must not keep it.
             stream.set_read_timeout(bulk_load.is_some().then_some(IDLE_TIMEOUT))?;
@@ -92,6 +93,13 @@ impl AdminService {
                 }
                 AdminRequest::SummarizeHistories(keys) => {
                     send_response(stream, self.reader.read_store(|store| summarize_histories(store, &keys)))
+                }
+                AdminRequest::StartHistoryScan { filter, after, last_position } => {
+                    history_scan = HistoryScan::new(filter, after, last_position);
+                    send_response(stream, Ok(()))
+                }
+                AdminRequest::ReadHistoryPage => {
+                    send_response(stream, self.reader.read_store(|store| history_scan.read_page(store)))
                 }
                 AdminRequest::BeginExport => send_response(stream, self.reader.begin_export()),
                 AdminRequest::TakeCopySnapshot => send_response(stream, self.copy.take_snapshot().map_err(Into::into)),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
+use pallas_wire::stripe::verify_stripe;
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use super::dictionary::DictionaryPart;
@@ -101,7 +102,7 @@ impl SharedState {
         tracing::warn!(%file, "a file of the record store is damaged");
         let load_stripe = || self.stripe_source.read().as_ref().and_then(|source| source(file.id));
         let stripe = FileKind::STRIPE_KINDS.contains(&file.kind).then(load_stripe).flatten();
-        let stripe = stripe.filter(|stripe| Hash::compute(stripe) == file.id);
+        let stripe = stripe.and_then(|stripe| verify_stripe(file.id, stripe));
         match &stripe {
             Some(stripe) => self.retry_after_repairs(repaired_files, &mut || self.reingest_stripe(file, stripe))?,
             None => self.files.remove_file(file)?,

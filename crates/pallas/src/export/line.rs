@@ -91,7 +91,9 @@ impl<'a> ExportLine<'a> {
     }
 
     pub fn write_to(&self, output: &mut impl Write) -> std::io::Result<()> {
-        let mut line = serde_json::to_vec(self)?;
+        const ENVELOPE_BYTES: usize = 256;
+        let mut line = Vec::with_capacity(ENVELOPE_BYTES + self.value.map_or(0, |value| value.get().len()));
+        serde_json::to_writer(&mut line, self)?;
         // A value keeps the white space that it was written with. JSON has no raw line break within a string.
         line.iter_mut().for_each(|byte| *byte = if matches!(byte, b'\n' | b'\r') { b' ' } else { *byte });
         line.push(b'\n');

@@ -128,16 +128,10 @@ impl Snapshot {
         start: WritePosition,
         mut visit: impl FnMut(&LogEntry) -> Result<()>,
     ) -> Result<()> {
-        visit_pages!(
-            self.source,
-            Entries,
-            |after| Query::Changes { filter: filter.clone(), after: after.unwrap_or(start), limit: MAX_PAGE_ITEMS },
-            |entry| if entry.position > self.position {
-                return Ok(());
-            } else if entry.key.collection != ENROLMENT_COLLECTION {
-                visit(&entry)?
-            }
-        );
+        let mut read_page = self.source.scan_history(filter.clone(), start, self.position)?;
+        while let page @ [_, ..] = &read_page()?[..] {
+            page.iter().filter(|entry| entry.key.collection != ENROLMENT_COLLECTION).try_for_each(&mut visit)?;
+        }
         Ok(())
     }
 }

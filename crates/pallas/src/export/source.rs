@@ -4,12 +4,17 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::Result;
+use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_net::Credential;
 use pallas_server::admin::{AdminClient, AdminError, ExportSource};
 use pallas_server::copy::backup::lock_for_reading;
 use pallas_server::copy::{CopyGap, CopyReader, CopySnapshot};
+use pallas_server::store::HistoryScan;
 use pallas_wire::identity::Role;
-use pallas_wire::query::{Query, QueryAnswer};
+use pallas_wire::query::{ChangeFilter, Query, QueryAnswer};
+
+/// Returns the next entries of a history, or none at its end.
+type PageReader<'a> = Box<dyn FnMut() -> Result<Vec<LogEntry>> + 'a>;
 
 pub enum Source {
     Server { client: AdminClient, source: ExportSource },
@@ -41,6 +46,24 @@ impl Source {
             Self::Server { source: ExportSource::LocalCopy { gaps }, .. } => gaps,
             Self::Directory { reader, .. } => &reader.gaps,
         }
+    }
+
+    pub fn scan_history(
+        &mut self,
+        filter: ChangeFilter,
+        after: WritePosition,
+        last_position: WritePosition,
+    ) -> Result<PageReader<'_>> {
+        Ok(match self {
+            Self::Server { client, .. } => {
+                let mut read_page = client.scan_history(filter, after, last_position)?;
+                Box::new(move || Ok(read_page()?))
+            }
+            Self::Directory { reader, .. } => {
+                let mut scan = HistoryScan::new(filter, after, last_position);
+                Box::new(move || Ok(scan.read_page(&reader.store)?))
+            }
+        })
     }
 
     pub fn run_query(&mut self, query: Query) -> Result<QueryAnswer> {

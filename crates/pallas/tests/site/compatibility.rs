@@ -57,6 +57,11 @@ fn assert_releases_open(server_name: &str) {
         let mut devices: Vec<_> =
             (0..DEVICE_COUNT).map(|index| site.create_device(&format!("device-{index}"), "")).collect();
         run_tar(&site, "-xzf", &archive);
+        let records = site.run_command("export --offline --credential spare.credential --data-dir server");
+        assert!(
+            records.lines().count() == SEALED_PATIENT_COUNT + 1 && records.contains(r#"{"count":11}"#),
+            "{records}"
+        );
         devices.iter_mut().for_each(Node::start);
         assert_eq!(devices[2].get_status()["pending_writes"], 1);
         assert!(devices.iter().all(|device| device.get_status()["storage"]["repair_count"] == 0));

@@ -211,3 +211,52 @@ fn damaged_stores_serve_their_values_and_fragments_to_a_forced_recovery() {
     assert_eq!(devices[1].read_confirmed("patients/sealed"), json!({"ward": 1}));
     wait_until("the unsealed write is back", || devices[1].read_confirmed("patients/unsealed") == json!({"ward": 2}));
 }
+
+/// The one surviving device has a newer value than the backup, and no fragment.
+fn assert_rollback_to_backup(is_manifest_readable: bool) {
+    let (mut site, mut primary, mut devices) = Site::start(TABLET_COUNT);
+    let mut save_random_record = |key: &str| {
+        let text = String::from_iter((0..2000).map(|_| rand::random::<u64>().to_string()));
+        devices[1].save_write("PUT", key, &json!({"text": text}));
+        primary.wait_until_sealed();
+    };
+    save_random_record("patients/backed-up");
+    site.run_command("backup --data-dir primary --output backup");
+    ["patients/later"; 10].into_iter().for_each(&mut save_random_record);
+    if is_manifest_readable {
+        wait_until("the segments are merged", || primary.get_status()["archive"]["segment_count"] == 1);
+        site.run_command("backup --data-dir primary --output newer");
+        for entry in std::fs::read_dir(site.get_path("newer/stripes")).unwrap().map(Result::unwrap) {
+            if entry.metadata().unwrap().len() < 10_000 {
+                std::fs::copy(entry.path(), site.get_path("backup/stripes").join(entry.file_name())).unwrap();
+            }
+        }
+    }
+    primary.kill();
+    devices.truncate(1);
+    edit_store(&mut devices[0], |store| {
+        let keys = store.list_keys(Table::Fragments, &[], usize::MAX).unwrap();
+        keys.iter().for_each(|key| store.delete(Table::Fragments, key).unwrap());
+    });
+
+    let mut spare = site.create_server("spare", "--seed-dir backup");
+    spare.start();
+    devices.extend((0..TABLET_COUNT).map(|_| site.start_device("")));
+    wait_until("every device is connected", || spare.get_status()["connected_device_count"] == devices.len());
+    create_order(&site);
+    site.assert_command_fails("restore force order --data-dir spare", "cannot complete");
+    ["request", "order"].into_iter().for_each(|name| std::fs::remove_file(site.get_path(name)).unwrap());
+    create_order(&site);
+    site.run_command("restore force order --data-dir spare");
+    assert!(devices[1].read_confirmed("patients/backed-up").is_object());
+}
+
+#[test]
+fn order_rolls_back_to_a_backup_if_the_newer_manifest_is_lost() {
+    assert_rollback_to_backup(false);
+}
+
+#[test]
+fn order_rolls_back_to_a_backup_instead_of_giving_up_its_writes() {
+    assert_rollback_to_backup(true);
+}

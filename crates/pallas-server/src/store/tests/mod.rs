@@ -6,6 +6,7 @@ mod damage;
 mod dictionaries;
 mod external_values;
 pub(super) mod fixture;
+mod history_scan;
 mod indexes;
 mod queries;
 mod recovery;
