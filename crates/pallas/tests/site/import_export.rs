@@ -57,6 +57,8 @@ fn an_earlier_position_undoes_deletes_and_later_edits_survive() {
     assert_eq!(site.run_command("export --data-dir primary"), "");
     assert_eq!(run_import(&site, "--data-dir primary --skip-bad-rows stock.csv"), [2, 0, 0]);
     devices[0].read_confirmed("stock/008");
+    // A delete of a value that its author has not seen would have the outcome `overwrote`.
+    devices[0].read_confirmed("stock/008");
     devices[0].save_write("DELETE", "stock/008", &Value::Null);
     devices[0].save_write("POST", "stock/007/increment", &json!({"count": 1}));
 
