@@ -1,5 +1,7 @@
 # The record store
 
+This is the design of 0.1.0. [serving-from-stripes.md](serving-from-stripes.md) continues it.
+
 ## Problem
 
 A spare must serve point reads as soon as its last stripe is verified. A columnar block takes over 100 ms to decode, so

@@ -55,6 +55,8 @@ struct DeferredBlock {
 #[derive(Default)]
 struct IngestState {
     dictionaries: HashMap<Hash, Arc<Dictionary>>,
+    /// By dictionary hash.
+    last_compact_blocks: HashMap<Hash, FileName>,
     /// By stripe hash.
     deferred_blocks: HashMap<Hash, DeferredBlock>,
 }
@@ -103,9 +105,12 @@ impl Ingester {
         std::mem::take(&mut self.new_blocks.lock())
     }
 
-    /// Frees the decoded dictionaries that no open compact block uses.
-    pub fn release_dictionaries(&self) {
-        self.state.lock().dictionaries.retain(|_, dictionary| Arc::strong_count(dictionary) > 1);
+    /// Frees the decoded dictionaries that no compact block uses. A standby would take seconds to decode one again.
+    pub fn release_dictionaries(&self, files: &FileSet) {
+        let IngestState { dictionaries, last_compact_blocks, .. } = &mut *self.state.lock();
+        last_compact_blocks.retain(|_, name| files.get_handle(*name).has_valid_root());
+        dictionaries
+            .retain(|hash, dictionary| Arc::strong_count(dictionary) > 1 || last_compact_blocks.contains_key(hash));
     }
 
     pub fn is_deferred(&self, stripe_hash: Hash) -> bool {
@@ -159,7 +164,8 @@ impl Ingester {
         {
             let mut writer = BlockWriter::new(files, FileName { kind: FileKind::CompactBlock, id });
             sections.iter().try_for_each(|section| writer.push_section(dictionary, section))?;
-            writer.finish(metadata, stripe_size, Some(dictionary_hash))?;
+            let name = writer.finish(metadata, stripe_size, Some(dictionary_hash))?.file.name;
+            self.state.lock().last_compact_blocks.insert(dictionary_hash, name);
         } else {
             let mut writer = BlockWriter::new(files, FileName { kind: FileKind::Block, id });
             let empty_dictionary = Dictionary::default();

@@ -104,7 +104,7 @@ impl RecordStore {
             self.built_segments.lock().retain(|built| view.segments.iter().all(|segment| segment.id != built.id));
             Ok(self.shared.publish_view(view))
         })?;
-        self.shared.ingester.release_dictionaries();
+        self.shared.ingester.release_dictionaries(&self.shared.files);
         self.maintenance.request_pass();
         self.release_sealed_staging()
     }
@@ -113,7 +113,7 @@ impl RecordStore {
     pub fn retain_stripes(&self, retained: &HashSet<Hash>) -> Result<()> {
         let files = &self.shared.files;
         self.shared.ingester.retain_deferred_blocks(retained);
-        self.shared.ingester.release_dictionaries();
+        self.shared.ingester.release_dictionaries(&self.shared.files);
         for kind in FileKind::STRIPE_KINDS {
             let _handles: Vec<_> = retained.iter().map(|&id| files.get_handle(FileName { kind, id })).collect();
             files.remove_unused_files(kind)?;
