@@ -1,5 +1,7 @@
 # The device's store
 
+This was the SQLite store of 0.1.0; [device-log.md](device-log.md) describes its replacement.
+
 A phone must make promises, fragments and writes durable with one fsync, within a cap, on flash that may be damaged.
 
 ## Decisions
