@@ -132,8 +132,6 @@ impl Subscription {
             entry.snapshot = snapshot;
         } else if entry.subscription_mask == 0 && selector.covers_key(&entry.key) {
             (entry.state, entry.snapshot) = (CachedState::Missing, snapshot);
-        } else if entry.subscription_mask == 0 && selector.find_row(entry).is_some() {
-            (entry.state, entry.snapshot) = (CachedState::Unknown, snapshot);
         }
     }
 

@@ -175,7 +175,11 @@ impl Client {
             new_entries.iter().rposition(|new| matches!(new.operation, Operation::Put | Operation::Delete));
         // The release of an edit applies it to the cached copy, whose position stays the same.
         let is_applied = |new: &&&LogEntry| {
-            self.outbox.producers.find_index(new.write_id).is_some_and(|index| index < entry.snapshot.outbox_end_index)
+            match self.outbox.producers.find_index(new.write_id) {
+                Some(index) => index < entry.snapshot.outbox_end_index,
+                // The outbox forgets the ids of released writes whose receipts are damaged or old.
+                None => new.device == self.identity.name,
+            }
         };
         if replacement.is_none() && (entry.snapshot.position < *after || new_entries.iter().any(is_applied)) {
             return None;

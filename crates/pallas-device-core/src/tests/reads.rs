@@ -111,3 +111,20 @@ fn a_write_is_read_although_only_its_successor_was_salvaged() {
 
     assert_eq!(fixture.read_record("a"), Ok(json!({"n": 1})));
 }
+
+#[test]
+fn the_change_feed_does_not_repeat_a_released_increment_whose_receipt_is_lost() {
+    let mut fixture = Fixture::create_online();
+    fixture.submit_write("a", Put, json!({"n": 0}));
+    fixture.submit_write("a", Increment, json!({"n": 1}));
+    fixture.exchange_messages();
+    fixture.seal_log();
+    fixture.storage.entries.retain(|(table, _), _| *table != crate::storage::Table::Receipts);
+    fixture.restart();
+    fixture.connect();
+    let query = Query::Changes { filter: Default::default(), after: WritePosition(0), limit: 9 };
+    fixture.start_read(query, Consistency::Confirmed);
+    fixture.exchange_messages();
+    fixture.restart();
+    assert_eq!(fixture.read_record("a"), Ok(json!({"n": 1})));
+}
