@@ -141,6 +141,8 @@ impl Client {
                 })?;
                 change_count += entry.state.value().map_or(0, |value| value.len() as u64 / RELEASED_BYTES_PER_CHANGE);
             }
+            // A memo could otherwise outlive both the write and its evicted record.
+            self.overlay = Default::default();
             self.outbox.release_write(storage, &write)?;
             change_count += write.position_count();
         }
