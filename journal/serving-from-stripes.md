@@ -40,7 +40,7 @@ at an old position decodes one section for each entry. The store grew by about 1
 |---|--:|--:|---|
 | Compact blocks with sections of 4.6 ms | 106.8 s | not ready after 180 s | The drain and the reads took 61 core-seconds each |
 | Sections of 0.7 ms, small segments decoded, idle cores decode, decoded states cached (measured only together) | 64.4 s | 99.0, 116.4 s | Ready came only with the end of the drain |
-| Reads no longer queue behind unapplied batches; newest first under overload; small segments pulled first | | 66.7, 68.5 s | The link |
+| Reads no longer queue behind unapplied batches; newest first under overload; small segments pulled first | 65.0, 67.5 s | 66.7, 68.5 s | The link |
 
 In the last step, the order of the pulls moved serving from 68 to 64 s: the 6 core-seconds of the small segments had followed
 the last byte. The two changes to reads took the time from serving to ready from 30 and 48 s to 4 s. The first guess, that the
@@ -70,7 +70,8 @@ entries, their tables, and the 3% of the history that is decoded in full.
 | p50 time to saved in the first 50 s of serving | 35.8 s | 67 ms | 66 ms |
 | Standby ready after the primary's death | 122.6 s | 9.4 s | 9.4 s |
 
-In the last run the standby spent 2.7 s between its election and serving, and had freed its dictionary. It now keeps it.
+In the last run the standby spent 2.7 s between its election and serving, and had freed its dictionary. Keeping it gave 1.0 s, and
+8.6 s from the death to ready.
 
 Snapshots travel in the stripes. Computing them during ingest would replay every entry, and needs a record's blocks in order.
 They replaced the thread that ran long replays ahead of reads, and its second cache.
@@ -79,6 +80,10 @@ They replaced the thread that ran long replays ahead of reads, and its second ca
 
 Terms are collected for each block during the transfer. Searches were answered 0.6 s before ready on four cores, and 0.8 s after
 it on two, against 11 and 15 s after it in 0.1.0. Storing the runs in stripes would have added bytes to the link.
+
+On one core at peak load, the site was ready after 67.7 s, but searches were refused for 305 s more. The transfer left only
+7 core-seconds for terms, and afterwards the low priority got 0.15 of a saturated core. Terms are therefore collected at normal
+priority once the server serves. The effect of that is not measured yet.
 
 ## External values
 

@@ -39,7 +39,13 @@ pub(super) struct IndexPrefetcher {
 
 impl IndexPrefetcher {
     /// Collects the candidates of the newly ingested blocks, and those of the earlier ones for new definitions.
-    pub fn prefetch_candidates(&mut self, files: &FileSet, ingester: &Ingester) -> Result<()> {
+    /// `get_priority` is called for each block.
+    pub fn prefetch_candidates(
+        &mut self,
+        files: &FileSet,
+        ingester: &Ingester,
+        get_priority: impl Fn() -> Priority + Sync,
+    ) -> Result<()> {
         for id in ingester.take_new_blocks() {
             if let Err(error) = ingester.open_block(files, id).and_then(|block| self.add_block(&block)) {
                 tracing::debug!(%error, "cannot read the index definitions of a block");
@@ -63,7 +69,9 @@ impl IndexPrefetcher {
             block.candidate_files.extend(definitions.into_iter().map(|key| (key.clone(), written_files.next())));
             Ok(())
         };
-        map_in_parallel(jobs.collect_vec().into_iter().map(Ok), Priority::Background, prefetch_block).map(drop)
+        // A thread cannot regain its priority, so each block gets a new one.
+        let run_job = |job| get_priority().run_on_new_thread(|| prefetch_block(job));
+        map_in_parallel(jobs.collect_vec().into_iter().map(Ok), Priority::Normal, run_job).map(drop)
     }
 
     /// Returns the candidates of `block` for each of `definitions`, if all are prefetched and intact.

@@ -50,7 +50,6 @@ impl Maintenance {
 
 /// Decodes one compact block at a time between the requests, so that an index never waits for more than one.
 fn serve_requests(shared: &SharedState, requests: &Receiver<()>) {
-    Priority::Background.apply_to_current_thread();
     let (mut prefetcher, mut compact_blocks, mut decoding_start) =
         (IndexPrefetcher::default(), Vec::new(), Instant::now());
     loop {
@@ -63,7 +62,9 @@ fn serve_requests(shared: &SharedState, requests: &Receiver<()>) {
                 }
                 shared.run_with_repair(|| run_pass(shared, &mut prefetcher))
             }
-            Err(RecvTimeoutError::Timeout) => decode_next_block(shared, &mut compact_blocks),
+            Err(RecvTimeoutError::Timeout) => {
+                Priority::Background.run_on_new_thread(|| decode_next_block(shared, &mut compact_blocks))
+            }
             Err(RecvTimeoutError::Disconnected) => return,
         };
         if let Err(error) = result {
@@ -75,7 +76,9 @@ fn serve_requests(shared: &SharedState, requests: &Receiver<()>) {
 
 fn run_pass(shared: &SharedState, prefetcher: &mut IndexPrefetcher) -> Result<()> {
     let files = &shared.files;
-    prefetcher.prefetch_candidates(files, &shared.ingester)?;
+    // The transfer goes first. After it, searches are refused until this ends, so it must not yield to seals.
+    let get_priority = || if shared.get_view().segments.is_empty() { Priority::Background } else { Priority::Normal };
+    prefetcher.prefetch_candidates(files, &shared.ingester, get_priority)?;
     let view = &*shared.get_view();
     for segment in view.segments.iter() {
         segment.indexes.lock().retain(|definition, _| view.list_definitions().any(|current| current == definition));

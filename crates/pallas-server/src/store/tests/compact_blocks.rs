@@ -9,6 +9,7 @@ use pallas_wire::record::INDEX_COLLECTION;
 use super::dictionaries::create_large_segment;
 use super::fixture::{DATA_KEY, Fixture};
 use super::writes::create_change;
+use crate::store::Priority;
 use crate::store::files::FileSet;
 use crate::store::index_prefetch::IndexPrefetcher;
 use crate::store::ingest::{BlockForm, Ingester};
@@ -59,7 +60,7 @@ fn prefetches_the_candidates_of_blocks_that_arrived_before_the_definition() {
     let (ingester, mut prefetcher) = (Ingester::default(), IndexPrefetcher::default());
     for hash in fixture.listings.iter().flat_map(|listing| &listing.stripes) {
         ingester.ingest_stripe(&files, &fixture.stripes.lock()[hash], BlockForm::Compact).unwrap();
-        prefetcher.prefetch_candidates(&files, &ingester).unwrap();
+        prefetcher.prefetch_candidates(&files, &ingester, || Priority::Background).unwrap();
     }
     let block = ingester.open_block(&files, *fixture.listings[0].stripes.last().unwrap()).unwrap();
     let definition = IndexDefinition::parse(DEFINITION.as_bytes()).unwrap();
