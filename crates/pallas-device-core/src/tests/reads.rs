@@ -10,6 +10,7 @@ use rand::Rng;
 use serde_json::{Value, json};
 
 use super::fixture::{Fixture, convert_to_json, create_change, create_key};
+use crate::storage::Table;
 use crate::{ClientError, Consistency, Read, Source};
 
 #[test]
@@ -83,6 +84,24 @@ fn an_increment_counts_once_whatever_the_order_of_replies_seals_and_restarts() {
         fixture.client.events.clear();
     }
     assert!(checked_count > 2000, "only {checked_count} reads finished");
+}
+
+#[test]
+fn a_released_increment_with_a_damaged_receipt_counts_once() {
+    let mut fixture = Fixture::create_online();
+    fixture.server.save_change(create_change("a", Put, json!({"n": 0})));
+    fixture.read_record("a").unwrap();
+    fixture.submit_write("a", Increment, json!({"n": 1}));
+    fixture.exchange_messages();
+    fixture.seal_log();
+    fixture.storage.corrupt_keys.insert((Table::Receipts, 0_u64.to_be_bytes().to_vec()));
+    fixture.restart();
+    fixture.connect();
+    let history = Query::History { key: create_key("a"), after: WritePosition(0), limit: 10 };
+    fixture.start_read(history, Consistency::Confirmed);
+    fixture.exchange_messages();
+    fixture.restart();
+    assert_eq!(fixture.read_record("a"), Ok(json!({"n": 1})));
 }
 
 #[test]

@@ -226,6 +226,8 @@ impl Restore {
         let local_stripes = self.unverified.iter().filter(|(hash, _)| self.local.stripes.contains(hash));
         let unread_bytes: u64 = local_stripes.map(|(_, (stripe, _))| u64::from(stripe.content.size)).sum();
         let remaining_seconds = match unpulled_bytes {
+            // After a transfer, `verification_meter` holds the rate of the link, not that of the verification.
+            0 if received_bytes > unread_bytes => None,
             0 => self.verification_meter.estimate_seconds(now, self.verified_bytes, unverified_bytes),
             _ => self.transfer_meter.estimate_seconds(now, received_bytes, unpulled_bytes),
         };
