@@ -86,6 +86,7 @@ pub struct Archive {
     restored_bytes: Option<u64>,
     /// The part of those that this epoch's server had pulled as a candidate.
     pub candidate_bytes: u64,
+    pub standby_bytes: u64,
     restore_failure_count: u32,
     salvager: Salvager,
 }
@@ -100,6 +101,7 @@ impl Archive {
             phase: Phase::Idle,
             restored_bytes: None,
             candidate_bytes: 0,
+            standby_bytes: 0,
             restore_failure_count: 0,
             salvager: Salvager::default(),
             permitted_losses: BTreeSet::new(),
@@ -370,6 +372,7 @@ impl Archive {
         ArchiveStatus {
             last_error: self.state.last_error.clone(),
             restored_bytes: self.restored_bytes,
+            standby_bytes: self.standby_bytes,
             space: self.state.space,
             ..status
         }

@@ -40,6 +40,8 @@ pub struct Prefetcher {
     pub is_standby: bool,
     /// The bytes pulled while `is_standby` was false. They are part of the next rebuild.
     pub candidate_bytes: u64,
+    /// The bytes pulled while `is_standby` was true.
+    pub standby_bytes: u64,
     next_pass_at: Instant,
     /// The root of the last complete pass, and its stripes.
     prefetched_root: ArchiveRoot,
@@ -55,6 +57,7 @@ impl Prefetcher {
             pass: None,
             is_standby: false,
             candidate_bytes: 0,
+            standby_bytes: 0,
             next_pass_at: Instant::default(),
             prefetched_root: ArchiveRoot::default(),
             prefetched_stripes: StripeList::default(),
@@ -101,7 +104,8 @@ impl Prefetcher {
 
     pub fn on_data(&mut self, now: Instant, member: Member, request_id: u64, data: Option<&Bytes>) {
         if let Some(pass) = &mut self.pass {
-            self.candidate_bytes += data.filter(|_| !self.is_standby).map_or(0, |data| data.len() as u64);
+            let pulled_bytes = if self.is_standby { &mut self.standby_bytes } else { &mut self.candidate_bytes };
+            *pulled_bytes += data.map_or(0, |data| data.len() as u64);
             pass.restore.puller.on_data(now, member.into(), request_id, data);
         }
     }

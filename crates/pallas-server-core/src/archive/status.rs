@@ -14,6 +14,9 @@ pub struct ArchiveStatus {
     pub restore: Option<RestoreStatus>,
     /// The bytes that the last complete restore had to pull from devices.
     pub restored_bytes: Option<u64>,
+    /// The bytes pulled as a standby, which `restored_bytes` excludes. A new spare is a standby until the voters'
+    /// timeout for the previous server expires.
+    pub standby_bytes: u64,
     /// The result of the last periodic evaluation, while the server serves.
     pub readiness: Option<ReadinessReport>,
     /// Present while the server serves.

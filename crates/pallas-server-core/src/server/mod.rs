@@ -272,6 +272,7 @@ impl Server {
         self.discovery.is_genesis_pinned = true;
         self.discovery.epochs.certified = election_result.certificate.claim.epoch;
         self.context.archive.candidate_bytes = std::mem::take(&mut self.standby.prefetcher.candidate_bytes);
+        self.context.archive.standby_bytes = std::mem::take(&mut self.standby.prefetcher.standby_bytes);
         self.discovery.probe_unreported_devices(&mut self.context);
         let leadership = self.leadership.insert(Leadership::start(&mut self.context, election_result));
         for value in self.discovery.branch_values.values() {

@@ -79,7 +79,10 @@ fn spare_takes_intact_stripes_from_a_seed_directory_and_pulls_damaged_ones() {
         server.start();
         server.wait_for_state("serving");
         assert_eq!(devices[1].read_confirmed("scans/s-1"), value);
-        wait_for_value("the restore's traffic", || server.get_status()["archive"]["restored_bytes"].as_u64())
+        wait_for_value("the restore's traffic", || {
+            let archive = &server.get_status()["archive"];
+            Some(archive["restored_bytes"].as_u64()? + archive["standby_bytes"].as_u64()?)
+        })
     };
     assert!(rebuild_from_seed("first-spare") < stored_bytes / 2);
     for entry in std::fs::read_dir(seed_directory).unwrap() {
