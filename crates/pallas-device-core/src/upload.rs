@@ -50,6 +50,11 @@ impl Upload {
         }
     }
 
+    /// Returns whether the outbox may have saved writes that this session has not asked about yet.
+    pub fn is_inquiring(&self) -> bool {
+        self.next_index() < self.inquiry_end_index
+    }
+
     pub fn saved_end_index(&self) -> u64 {
         self.saved_end_index
     }

@@ -5,6 +5,7 @@ use std::path::Path;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::signing::{PublicKey, SigningKey};
 use pallas_codec::versioned::{DecodeError, Format};
+use pallas_wire::erasure::{ErasureOrder, ErasureTarget};
 use pallas_wire::identity::{Access, Certificate, CertificateError, Peer, Revocation, Role, Site, Subject};
 use serde::{Deserialize, Serialize};
 
@@ -230,6 +231,11 @@ impl Credential {
     pub fn sign_revocation(&self, key: PublicKey) -> Result<Revocation, CredentialError> {
         self.require_role(Role::Administrator)?;
         Ok(Revocation::sign(self.site(), key, self.chain().first().cloned(), &self.signing_key))
+    }
+
+    pub fn sign_erasure(&self, target: ErasureTarget) -> Result<ErasureOrder, CredentialError> {
+        self.require_role(Role::Administrator)?;
+        Ok(ErasureOrder::sign(self.site(), target, self.chain().first().cloned(), &self.signing_key))
     }
 
     fn as_issuer(&self) -> Issuer<'_> {

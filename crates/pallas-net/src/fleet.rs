@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use pallas_codec::cipher::DataKey;
 use pallas_codec::signing::{PublicKey, SigningKey};
 use pallas_codec::versioned::Format;
+use pallas_wire::erasure::{ErasureOrder, ErasureTarget};
 use pallas_wire::forced_recovery::{RecoveryOrder, RecoveryRequest};
 use pallas_wire::identity::{Access, Revocation, Role, Site, SiteId, Subject};
 use serde::{Deserialize, Serialize};
@@ -173,6 +174,10 @@ impl FleetDirectory {
         files::create_private_directory(&directory)?;
         revocation.write_to(&directory.join(key.to_string()))?;
         Ok(revocation)
+    }
+
+    pub fn sign_erasure(&self, site: &Site, target: ErasureTarget) -> ErasureOrder {
+        ErasureOrder::sign(site, target, None, &self.signing_key)
     }
 
     /// Returns whether this directory has signed a revocation of `key`.

@@ -50,11 +50,15 @@ impl Workspace {
                 let ratio = if is_base { BASE_COMPRESSION_RATIO } else { TIER_COMPRESSION_RATIOS[tier_index].1 };
                 let size = (raw_bytes as f64 / ratio).ceil() as u64;
                 let count = size.div_ceil(STRIPE_BYTES);
-                WorkOutput::Built { stripes: (0..count).map(|_| self.create_stripe(size / count)).collect(), raw_bytes }
+                WorkOutput::Built {
+                    attachment_count: 0,
+                    stripes: (0..count).map(|_| self.create_stripe(size / count)).collect(),
+                    raw_bytes,
+                }
             }
             Work::BuildMetadata(payloads) => {
                 let stripes = payloads.iter().map(|payload| self.create_stripe(compress(payload).len() as u64));
-                WorkOutput::Built { stripes: stripes.collect(), raw_bytes: 0 }
+                WorkOutput::Built { attachment_count: 0, stripes: stripes.collect(), raw_bytes: 0 }
             }
             Work::EncodeFragments { hash, data_count, indexes } => {
                 let content = StripeContent { hash, size: self.stripe_sizes[&hash] };

@@ -114,6 +114,11 @@ pub enum StoreEvent {
         lookup: ReceiptLookup,
         receipts: Vec<Receipt>,
     },
+    /// The answer needs a stripe of an attachment that is not restored yet.
+    ReadDeferred {
+        connection: ConnectionId,
+        read_id: u64,
+    },
     Answered {
         connection: ConnectionId,
         read_id: u64,
@@ -153,4 +158,6 @@ pub(crate) enum Source {
     Salvage,
     /// The server's own record of a used invitation.
     Enrolment,
+    /// The server's own deletions and marker of an erasure (rule E1).
+    Erasure,
 }

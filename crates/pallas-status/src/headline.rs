@@ -36,6 +36,7 @@ pub enum Headline {
     ReadinessUnknown,
     StorageLow,
     BackupFailing,
+    RestoringAttachments,
     DrillFailed,
     DrillBlocked,
     ForeignDevices,
@@ -112,6 +113,11 @@ impl Headline {
                 Warning,
                 "The devices are running out of storage.",
                 "Tell headquarters: the site needs more devices, or more free space on them.",
+            ),
+            Self::RestoringAttachments => (
+                Warning,
+                "Photos and files are still being restored.",
+                "Keep working, and leave the devices on. Try a missing photo again in a moment.",
             ),
             Self::BackupFailing => {
                 (Warning, "The backup is failing.", "Check that the backup disk is plugged in and has space.")

@@ -20,6 +20,7 @@ pub fn redact_status(status: &mut ServerStatus) {
     status.branches.iter_mut().for_each(|branch| redact_names(&mut branch.needed_devices));
     let prefetch = status.prefetch.iter_mut().flat_map(|prefetch| &mut prefetch.progress);
     prefetch.chain(&mut status.archive.restore).for_each(|restore| redact_names(&mut restore.needed_devices));
+    status.archive.deferred_attachments.iter_mut().for_each(|deferred| redact_names(&mut deferred.needed_devices));
     if let Some(report) = &mut status.archive.readiness {
         redact_names(&mut report.now.needed_devices);
         report.emptiest_hour.iter_mut().for_each(|hour| redact_names(&mut hour.coverage.needed_devices));

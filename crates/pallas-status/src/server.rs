@@ -74,6 +74,12 @@ impl ServerOverview {
             // Any host can cause a refusal, so it matters only while the server lacks devices.
             findings.push(Finding::new(Headline::ConnectionsRefused).with_details([refusal]));
         }
+        findings.extend(status.archive.deferred_attachments.as_ref().map(|deferred| {
+            let names = Some(deferred.needed_devices.clone()).filter(|names| !names.is_empty());
+            Finding::new(Headline::RestoringAttachments)
+                .with_details([format!("{} parts are left.", deferred.remaining_stripe_count)])
+                .with_details(names.map(|names| Advice::BringDevices { names }))
+        }));
         findings.extend(describe_faults(&status));
         findings.extend(status.branches.iter().filter_map(describe_branch));
         Self { site: site.to_owned(), name: name.to_owned(), findings, backup: Default::default(), status }

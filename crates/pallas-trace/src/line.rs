@@ -47,6 +47,9 @@ pub struct TraceLine<'a> {
     pub time_ms: i64,
     pub collection: Cow<'a, str>,
     pub id: Cow<'a, str>,
+    /// If present, the line puts or deletes the record's attachment of this name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub attachment: Option<String>,
     pub op: Operation,
     /// The JSON text as written. `None` exactly when `op` is `Delete`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -62,6 +65,7 @@ struct BorrowedLine<'a> {
     collection: Cow<'a, str>,
     #[serde(borrow)]
     id: Cow<'a, str>,
+    attachment: Option<String>,
     op: Operation,
     #[serde(borrow)]
     value: Option<&'a RawValue>,
@@ -69,7 +73,7 @@ struct BorrowedLine<'a> {
 
 impl<'a> TraceLine<'a> {
     pub fn parse(line: &'a [u8]) -> Result<Self> {
-        let BorrowedLine { device, time_ms, collection, id, op, value } = serde_json::from_slice(line)?;
+        let BorrowedLine { device, time_ms, collection, id, attachment, op, value } = serde_json::from_slice(line)?;
         let value = if op == Operation::Delete {
             None
         } else {
@@ -77,7 +81,7 @@ impl<'a> TraceLine<'a> {
             ensure!(value.get().starts_with('{'), "\"value\" must be a JSON object");
             Some(Cow::Borrowed(value))
         };
-        Ok(Self { device, time_ms, collection, id, op, value })
+        Ok(Self { device, time_ms, collection, id, attachment, op, value })
     }
 
     pub fn into_owned(self) -> TraceLine<'static> {
@@ -86,6 +90,7 @@ impl<'a> TraceLine<'a> {
             time_ms: self.time_ms,
             collection: Cow::Owned(self.collection.into_owned()),
             id: Cow::Owned(self.id.into_owned()),
+            attachment: self.attachment,
             op: self.op,
             value: self.value.map(|value| Cow::Owned(value.into_owned())),
         }

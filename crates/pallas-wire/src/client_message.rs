@@ -108,6 +108,8 @@ pub struct SiteNotice {
     pub credit_bytes: u32,
     /// `None` until the server serves.
     pub space: Option<SiteSpace>,
+    /// No erasure that the server knows of has a later marker (rule E3).
+    pub erased_position: WritePosition,
 }
 
 /// What the site's devices have room for, in bytes after compression (rule B3).

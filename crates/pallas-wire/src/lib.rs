@@ -2,10 +2,12 @@
 
 pub mod acceptor_message;
 pub mod airtime;
+pub mod attachment;
 mod bounded;
 pub mod branch;
 pub mod client_message;
 pub mod epoch_certificate;
+pub mod erasure;
 pub mod execution;
 pub mod forced_recovery;
 pub mod genesis;

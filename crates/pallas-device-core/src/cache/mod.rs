@@ -14,7 +14,7 @@ mod tables;
 
 use std::collections::BTreeMap;
 
-use pallas_codec::entry::RecordKey;
+use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_wire::identity::Access;
 use pallas_wire::index::IndexCursor;
 use rand::Rng;
@@ -27,11 +27,14 @@ pub(super) use self::subscription::{Slot, Subscription};
 use super::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
 
+const ERASED_POSITION_KEY: &[u8] = b"erased position";
 const SALT_KEY: &[u8] = b"cache salt";
 
 #[derive(Debug, Default)]
 pub(super) struct Cache {
     salt: [u8; 16],
+    /// No entry holds a value that a marker up to this position erases (rule E3).
+    pub erased_position: WritePosition,
     pub subscriptions: BTreeMap<Slot, Subscription>,
     pub evictions: Evictions,
     /// `None` until the first list.
@@ -47,6 +50,7 @@ impl Cache {
             evictions: Evictions::load(storage)?,
             ..Self::default()
         };
+        cache.erased_position = load_row(storage, Table::ClientState, ERASED_POSITION_KEY)?.unwrap_or_default();
         let has_progress = cache.load_subscriptions(storage)?;
         if salt.is_none() {
             store_row(storage, Table::ClientState, SALT_KEY, &cache.salt)?;
@@ -60,6 +64,7 @@ impl Cache {
     pub fn clear_entries(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
         self.row_index = None;
         self.evictions.clear(storage)?;
+        self.set_erased_position(storage, WritePosition::default())?;
         clear_table(storage, Table::Cache)?;
         self.restart_subscriptions(storage)
     }
@@ -154,6 +159,31 @@ impl Cache {
             })?;
         }
         Ok(row_index)
+    }
+
+    pub fn set_erased_position(
+        &mut self,
+        storage: &mut dyn Storage,
+        position: WritePosition,
+    ) -> Result<(), StorageError> {
+        self.erased_position = position;
+        store_row(storage, Table::ClientState, ERASED_POSITION_KEY, &position)
+    }
+
+    /// Reads every entry, and returns the keys of those that `is_included` accepts.
+    pub fn find_keys(
+        &mut self,
+        storage: &mut dyn Storage,
+        is_included: impl Fn(&CacheEntry) -> bool,
+    ) -> Result<Vec<RecordKey>, StorageError> {
+        let mut keys = Vec::new();
+        for table in [Table::Cache, Table::Subscribed] {
+            self.visit_entries(storage, table, |_, _, entry| {
+                keys.extend(is_included(&entry).then_some(entry.key));
+                Ok(())
+            })?;
+        }
+        Ok(keys)
     }
 
     fn restart_subscriptions(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {

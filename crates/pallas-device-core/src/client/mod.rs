@@ -1,6 +1,7 @@
 //! The part of a device that serves its apps.
 
 mod access;
+mod erasure;
 mod observation;
 mod overlay;
 mod progress;
@@ -49,6 +50,9 @@ pub struct Client {
     progress: UploadProgress,
     /// The first index of the outbox when the last write was refused for lack of space.
     full_outbox_start: Option<u64>,
+    next_erasure_poll: Instant,
+    /// The erased position that the server had announced when the markers were last requested.
+    polled_erased_position: WritePosition,
     pub watched_position: WritePosition,
     pub events: VecDeque<Event>,
     /// Computed by [`Self::collect_requests`].
@@ -70,6 +74,8 @@ impl Client {
             session: None,
             progress: UploadProgress::default(),
             full_outbox_start: None,
+            next_erasure_poll: Instant::default(),
+            polled_erased_position: WritePosition::default(),
             reads: Reads::default(),
             watched_position: WritePosition::default(),
             events: VecDeque::new(),
@@ -194,8 +200,10 @@ impl Client {
         let is_serving = self.session.as_ref().is_some_and(Session::is_serving);
         let stall_deadline =
             self.progress.record_oldest_write(now, self.outbox.pending_indexes().next().filter(|_| is_serving));
-        self.next_deadline =
-            [read_deadline, stall_deadline, release_deadline, poll_deadline].into_iter().flatten().min();
+        self.next_deadline = [read_deadline, stall_deadline, release_deadline, poll_deadline, self.poll_erasures(now)]
+            .into_iter()
+            .flatten()
+            .min();
 
         self.cache.evictions.store_needed(storage, |key, snapshot| {
             self.outbox.keys.find_by_key(key, 0).next().is_some_and(|index| index < snapshot.outbox_end_index)

@@ -50,6 +50,7 @@ pub(super) enum Purpose {
     /// Gets a record that the answer to this read of an app depends on.
     Fetch(ReadId),
     Subscription,
+    Erasures,
 }
 
 #[derive(Debug)]
@@ -84,6 +85,10 @@ impl Reads {
     /// Returns how many fetches a read may start that has `sent_count` running.
     pub fn count_free_fetches(&self, sent_count: usize) -> usize {
         MAX_SENT_READS.saturating_sub(self.sent.len()).max(1).min(MAX_CONCURRENT_FETCHES - sent_count)
+    }
+
+    pub fn has_sent_read(&self, purpose: Purpose) -> bool {
+        self.sent.values().any(|sent| sent.purpose == purpose)
     }
 
     fn allocate_id(&mut self) -> ReadId {
@@ -125,7 +130,7 @@ impl Client {
         let read_id = self.reads.allocate_id();
         let allow_stale = match purpose {
             Purpose::App(id) | Purpose::Fetch(id) => self.reads.app_reads[&id].read.consistency == Consistency::Stale,
-            Purpose::Subscription => false,
+            Purpose::Subscription | Purpose::Erasures => false,
         };
         if let Some(session) = &mut self.session {
             let (query, producers) = (query.clone(), self.outbox.list_unreleased_producers());
@@ -217,6 +222,8 @@ impl Client {
         let observation =
             reply.map_err(ClientError::from).and_then(|answer| self.observe_answer(storage, &sent, answer));
         match (sent.purpose, ClientError::split_storage_error(observation)?) {
+            (Purpose::Erasures, Ok(Some(observation))) => self.apply_erasures(storage, observation),
+            (Purpose::Erasures, _) => Ok(()),
             (Purpose::Subscription, observation) => {
                 self.handle_subscription_answer(now, storage, sent_id, &sent.query, observation)
             }

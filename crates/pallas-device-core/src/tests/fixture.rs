@@ -116,6 +116,7 @@ impl Fixture {
         let (saved_position, sealed_position) = Default::default();
         let notice = SiteNotice {
             space: None,
+            erased_position: WritePosition::default(),
             number: 0,
             state: SiteState::Serving,
             saved_position,

@@ -6,36 +6,14 @@
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WriteId};
 use pallas_device_core::{ClientError, Consistency, RecordView};
+pub use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey, MAX_ATTACHMENT_BYTES};
+use pallas_wire::attachment::{MAX_NAME_BYTES, create_descriptor_prefix};
 use pallas_wire::query::Page;
 use pallas_wire::record::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, validate_key};
 use pallas_wire::write::{Change, MAX_SMALL_ATTACHMENT_BYTES};
-use serde::{Deserialize, Serialize};
 
 use super::writes::refuse_reserved_collection;
 use super::{Answer, Device, ListOptions, create_key};
-
-pub const ATTACHMENT_CHUNK_BYTES: usize = 256 << 10;
-pub const MAX_ATTACHMENT_BYTES: usize = 1 << 30;
-const MAX_NAME_BYTES: usize = 255;
-
-/// Names an attachment. Its record need not exist, and deleting the record does not delete it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AttachmentKey {
-    pub collection: String,
-    pub id: String,
-    pub name: String,
-}
-
-/// The descriptor of one version of an attachment.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attachment {
-    #[serde(flatten)]
-    pub key: AttachmentKey,
-    pub content_type: String,
-    pub size: usize,
-    /// Random for each version.
-    pub upload_id: String,
-}
 
 /// An attachment that is being written. Other readers see nothing of it before [`Self::finish`].
 pub struct AttachmentUpload {
@@ -45,36 +23,6 @@ pub struct AttachmentUpload {
     buffer: Vec<u8>,
     /// The total size that has passed [`Self::declare_size`].
     declared_bytes: usize,
-}
-
-impl AttachmentKey {
-    pub fn new(collection: &str, id: &str, name: &str) -> Self {
-        Self { collection: collection.into(), id: id.into(), name: name.into() }
-    }
-
-    fn create_descriptor_key(&self) -> Result<RecordKey, ClientError> {
-        if !(1..=MAX_NAME_BYTES).contains(&self.name.len()) {
-            return Err(ClientError::InvalidRequest(format!("an attachment's name has 1 to {MAX_NAME_BYTES} bytes")));
-        }
-        Ok(create_key(ATTACHMENT_COLLECTION, &(create_descriptor_prefix(&self.collection, &self.id)? + &self.name)))
-    }
-}
-
-impl Attachment {
-    fn parse(record: RecordView) -> Result<Self, ClientError> {
-        serde_json::from_slice(&record.value)
-            .map_err(|error| ClientError::NotFound(format!("the attachment's descriptor is invalid: {error}")))
-    }
-
-    fn create_change(&self, key: RecordKey) -> Change {
-        Change::new(key, Operation::Put, serde_json::to_vec(self).expect("a descriptor has only strings and integers"))
-    }
-
-    fn create_chunk_key(&self, offset: usize) -> RecordKey {
-        let mut key = create_progress_key(&self.key, &self.upload_id);
-        key.id += &format!("/{}", offset / ATTACHMENT_CHUNK_BYTES);
-        key
-    }
 }
 
 impl AttachmentUpload {
@@ -113,7 +61,23 @@ impl AttachmentUpload {
 
     /// Publishes the attachment. Once the returned write is saved, so is every byte.
     pub async fn finish(mut self) -> Result<WriteId, ClientError> {
-        self.store_buffer(Some(self.stored.key.create_descriptor_key()?)).await
+        self.store_buffer(Some(create_valid_descriptor_key(&self.stored.key)?)).await
+    }
+
+    /// For an upload that nobody will resume: finishes it if `result` is a success. If either fails, it tells the server
+    /// to free the chunks.
+    pub async fn finish_or_abort<Error: From<ClientError>>(self, result: Result<(), Error>) -> Result<WriteId, Error> {
+        let (device, progress_key) = (self.device.clone(), self.stored.create_progress_key());
+        let result = async {
+            result?;
+            Ok(self.finish().await?)
+        }
+        .await;
+        if result.is_err() {
+            // If this write fails too, the upload expires instead.
+            _ = device.submit_write(vec![Change::new(progress_key, Operation::Delete, "")], None).await;
+        }
+        result
     }
 
     /// Writes the buffered chunk, the upload's progress and the descriptor under `descriptor_key` in one atomic batch.
@@ -122,7 +86,7 @@ impl AttachmentUpload {
         let updated = Attachment { size: self.stored.size + chunk.len(), ..self.stored.clone() };
         let chunk_change =
             (!chunk.is_empty()).then(|| Change::new(updated.create_chunk_key(self.stored.size), Operation::Put, chunk));
-        let keys = [create_progress_key(&updated.key, &updated.upload_id)].into_iter().chain(descriptor_key);
+        let keys = [updated.create_progress_key()].into_iter().chain(descriptor_key);
         let changes = chunk_change.into_iter().chain(keys.map(|key| updated.create_change(key))).collect();
         let write_id = self.device.submit_write(changes, None).await?;
         self.stored = updated;
@@ -139,8 +103,8 @@ impl Device {
         data: &[u8],
     ) -> Result<WriteId, ClientError> {
         let mut upload = self.begin_sized_attachment(key, content_type, data.len()).await?;
-        upload.append_bytes(data).await?;
-        upload.finish().await
+        let result = upload.append_bytes(data).await;
+        upload.finish_or_abort(result).await
     }
 
     /// Starts an upload that takes its bytes in parts, and can be resumed after a restart.
@@ -159,7 +123,7 @@ impl Device {
         content_type: &str,
         min_size: usize,
     ) -> Result<AttachmentUpload, ClientError> {
-        key.create_descriptor_key()?;
+        create_valid_descriptor_key(&key)?;
         self.check_attachment_size(min_size, 0).await?;
         ClientError::check_limit("bytes in its content type", content_type.len(), MAX_NAME_BYTES)?;
         let upload_id = format!("{:032x}", rand::random::<u128>());
@@ -184,15 +148,15 @@ impl Device {
         upload_id: &str,
     ) -> Result<AttachmentUpload, ClientError> {
         let progress =
-            self.get(CHUNK_COLLECTION, &create_progress_key(&key, upload_id).id, Consistency::Available).await?;
-        let stored = progress.value.map(Attachment::parse).transpose()?.filter(|stored| stored.key == key);
+            self.get(CHUNK_COLLECTION, &key.create_progress_key(upload_id).id, Consistency::Available).await?;
+        let stored = progress.value.map(parse_descriptor).transpose()?.filter(|stored| stored.key == key);
         let stored = stored
             .ok_or_else(|| ClientError::NotFound(format!("attachment {:?} has no upload {upload_id:?}", key.name)))?;
         Ok(AttachmentUpload { device: self.clone(), stored, buffer: Vec::new(), declared_bytes: 0 })
     }
 
     pub async fn delete_attachment(&self, key: &AttachmentKey) -> Result<WriteId, ClientError> {
-        self.submit_write(vec![Change::new(key.create_descriptor_key()?, Operation::Delete, "")], None).await
+        self.submit_write(vec![Change::new(create_valid_descriptor_key(key)?, Operation::Delete, "")], None).await
     }
 
     /// Reads an attachment's descriptor.
@@ -201,8 +165,8 @@ impl Device {
         key: &AttachmentKey,
         consistency: Consistency,
     ) -> Result<Answer<Option<Attachment>>, ClientError> {
-        let answer = self.get(ATTACHMENT_COLLECTION, &key.create_descriptor_key()?.id, consistency).await?;
-        answer.try_map(|record| record.map(Attachment::parse).transpose())
+        let answer = self.get(ATTACHMENT_COLLECTION, &create_valid_descriptor_key(key)?.id, consistency).await?;
+        answer.try_map(|record| record.map(parse_descriptor).transpose())
     }
 
     /// Lists the descriptors of a record's attachments, in the order of their names.
@@ -212,9 +176,10 @@ impl Device {
         id: &str,
         options: ListOptions,
     ) -> Result<Answer<Page<Attachment, String>>, ClientError> {
-        let answer = self.list(ATTACHMENT_COLLECTION, &create_descriptor_prefix(collection, id)?, options).await?;
+        validate_record_key(collection, id)?;
+        let answer = self.list(ATTACHMENT_COLLECTION, &create_descriptor_prefix(collection, id), options).await?;
         answer.try_map(|Page { items, next }| {
-            Ok(Page { items: items.into_iter().map(Attachment::parse).collect::<Result<_, _>>()?, next })
+            Ok(Page { items: items.into_iter().map(parse_descriptor).collect::<Result<_, _>>()?, next })
         })
     }
 
@@ -227,18 +192,27 @@ impl Device {
         let chunk = self.get(CHUNK_COLLECTION, &attachment.create_chunk_key(offset).id, Consistency::Stale).await?;
         match (chunk.value, offset % ATTACHMENT_CHUNK_BYTES) {
             (Some(chunk), start) if start < chunk.value.len() => Ok(chunk.value.slice(start..)),
-            _ => Err(ClientError::NotFound(format!("the chunk at offset {offset} was lost on its author's device"))),
+            _ => Err(ClientError::NotFound(format!(
+                "the chunk at offset {offset} is erased, or was lost on its author's device"
+            ))),
         }
     }
 }
 
-/// The record's id is hashed, because with the collection and a name it could exceed the limit on ids.
-fn create_descriptor_prefix(collection: &str, id: &str) -> Result<String, ClientError> {
+fn validate_record_key(collection: &str, id: &str) -> Result<(), ClientError> {
     refuse_reserved_collection(collection)?;
-    validate_key(&create_key(collection, id))?;
-    Ok(format!("{collection}\0{}/", &blake3::hash(id.as_bytes()).to_hex()[..32]))
+    Ok(validate_key(&create_key(collection, id))?)
 }
 
-fn create_progress_key(key: &AttachmentKey, upload_id: &str) -> RecordKey {
-    create_key(CHUNK_COLLECTION, &format!("{}\0{upload_id}", key.collection))
+fn create_valid_descriptor_key(key: &AttachmentKey) -> Result<RecordKey, ClientError> {
+    if !(1..=MAX_NAME_BYTES).contains(&key.name.len()) {
+        return Err(ClientError::InvalidRequest(format!("an attachment's name has 1 to {MAX_NAME_BYTES} bytes")));
+    }
+    validate_record_key(&key.collection, &key.id)?;
+    Ok(key.create_descriptor_key())
+}
+
+fn parse_descriptor(record: RecordView) -> Result<Attachment, ClientError> {
+    serde_json::from_slice(&record.value)
+        .map_err(|error| ClientError::NotFound(format!("the attachment's descriptor is invalid: {error}")))
 }

@@ -111,6 +111,11 @@ impl PreloadModel {
         self.last_position += 1;
     }
 
+    /// Leaves the next `count` positions to entries of attachments.
+    pub fn skip_positions(&mut self, count: u64) {
+        self.last_position += count;
+    }
+
     /// The position of the last preloaded write: the `after` of the first page of changes that the lab collects.
     pub fn get_last_position(&self) -> u64 {
         self.last_position

@@ -38,7 +38,7 @@ pub struct RunArguments {
     /// Take the writes from this trace instead of the generator; - is standard input
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
-    /// Multiply the scenario's records and history_bytes
+    /// Multiply the scenario's records, history_bytes and attachment_bytes
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     scale: f64,
     /// Replace a key of the scenario, such as server.cores=2; may be repeated
@@ -114,7 +114,7 @@ impl RunArguments {
             let is_stdin = spec.trace.as_ref().is_some_and(|path| path == STDIN_PATH);
             ensure!(!(is_stdin && fleet.has_site_list), "the sites of a fleet cannot share standard input as a trace");
             let workload = &mut spec.scenario.workload;
-            for quantity in [&mut workload.records, &mut workload.history_bytes.0] {
+            for quantity in [&mut workload.records, &mut workload.history_bytes.0, &mut workload.attachment_bytes.0] {
                 *quantity = (*quantity as f64 * self.scale).round() as u64;
             }
         }

@@ -125,7 +125,12 @@ impl Load {
     }
 
     async fn read_trace(&self) -> Result<Option<TraceLine<'static>>> {
-        let line = self.trace.read_write().await?;
+        let mut line = self.trace.read_write().await?;
+        while line.as_ref().is_some_and(|line| line.attachment.is_some()) {
+            self.site
+                .add_warning("the live load omits the trace's attachments; only the history carries them".to_owned());
+            line = self.trace.read_write().await?;
+        }
         if line.is_none() {
             self.site.add_warning("the trace ended before the run, so the write load stopped".to_owned());
         }

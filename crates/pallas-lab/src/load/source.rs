@@ -45,6 +45,7 @@ pub(super) fn create_random_write(device: usize, value_bytes: usize, rng: &mut i
     let value =
         serde_json::json!({ "text": Alphanumeric.sample_string(rng, value_bytes.saturating_sub(FRAMING_BYTES)) });
     TraceLine {
+        attachment: None,
         device: device as u32,
         time_ms: 0,
         collection: LAB_COLLECTION.into(),

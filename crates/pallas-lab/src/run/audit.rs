@@ -80,6 +80,7 @@ impl LiveRun {
         keys.extend(sampled_keys.iter().cloned().chain(self.preload.history_sample.list_keys_if_complete()));
         read_confirmed_keys(site, server, keys.into_iter().collect()).await;
 
+        self.preload.attachments.verify_downloads(site, server).await;
         let histories = stream::iter(sampled_keys.clone()).for_each_concurrent(CONCURRENT_HISTORY_READS, async |key| {
             let path = format!("{}/history?limit={HISTORY_ITEMS_PER_PAGE}", api::format_record_path(&key));
             site.recorder.record(Event::History { page: fetch_page(site, server, &path).await, key });

@@ -32,8 +32,13 @@ impl CacheEntry {
     pub fn locate(cache_directory: &Path, spec: &SiteSpec) -> Result<Self> {
         let scenario = &spec.scenario;
         let preload_events: Vec<_> = scenario.events.iter().filter(|event| event.at.0 < 0).collect();
-        let history =
-            (spec.describe_trace()?, spec.get_history_bytes(), spec.get_workload_seed(), &scenario.workload.index);
+        let history = (
+            spec.describe_trace()?,
+            spec.get_history_bytes(),
+            scenario.workload.attachment_bytes.0,
+            spec.get_workload_seed(),
+            &scenario.workload.index,
+        );
         let key = format!("{:?}", (&spec.name, history, &scenario.devices, preload_events, &scenario.server.arguments));
         files::create_directory(cache_directory)?;
         Ok(Self { directory: cache_directory.join(format!("v{FORMAT_VERSION}-{:016x}", xxh3_64(key.as_bytes()))) })

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use super::attachments::{AttachmentSample, PhotoGenerator};
 use crate::checker::PreloadModel;
 use crate::load::HistorySample;
 use crate::scenario::{PRIMARY_NAME, TimeOffset};
@@ -25,6 +26,9 @@ pub struct Importer {
     pub reader: TraceReader,
     pub model: PreloadModel,
     pub sample: HistorySample,
+    pub attachments: AttachmentSample,
+    pub attachment_write_count: u64,
+    photos: PhotoGenerator,
     rng: SmallRng,
     /// The chunk in which the previous interval ended, and the index of its first line that is still to be sent.
     remainder: Option<(TraceChunk, usize)>,
@@ -40,6 +44,9 @@ impl Importer {
             reader: site.spec.open_trace()?.with_lookahead(LOOKAHEAD_BYTES),
             model: PreloadModel::new(seed),
             sample: HistorySample::default(),
+            attachments: AttachmentSample::default(),
+            attachment_write_count: 0,
+            photos: PhotoGenerator::new(site.spec.scenario.workload.attachment_bytes.0, seed),
             rng: SmallRng::seed_from_u64(seed),
             remainder: None,
             imported_bytes: 0,
@@ -80,10 +87,16 @@ impl Importer {
             if start < end {
                 let child = match process {
                     Some(child) => child,
-                    None => process.insert(self.start_process(history_bytes.saturating_sub(self.imported_bytes))?),
+                    None => process.insert(self.start_process(
+                        history_bytes.saturating_sub(self.imported_bytes) + self.photos.get_remaining_trace_bytes(),
+                    )?),
                 };
-                self.send_lines(&lines[start..end], child.stdin.as_mut().expect("stdin is piped"))?;
+                let stdin = child.stdin.as_mut().expect("stdin is piped");
+                self.send_lines(&lines[start..end], stdin)?;
                 self.imported_bytes += (chunk.as_bytes().len() * (end - start)).div_ceil(lines.len()) as u64;
+                let photos =
+                    self.photos.generate_lines(self.imported_bytes as f64 / history_bytes as f64, &lines[start..end]);
+                self.send_lines(&photos, stdin)?;
             }
             if end < lines.len() {
                 drop(lines);
@@ -102,8 +115,22 @@ impl Importer {
         }
     }
 
-    /// Writes `lines` to the pipe while the model applies them and the reader refills its lookahead.
     fn send_lines(&mut self, lines: &[TraceLine], stdin: &mut ChildStdin) -> Result<()> {
+        for run in lines.chunk_by(|left, right| left.attachment.is_none() && right.attachment.is_none()) {
+            if run[0].attachment.is_none() {
+                self.send_record_lines(run, stdin)?;
+            } else {
+                write_lines(run, stdin)?;
+                let write_count = self.attachments.add_line(&run[0])?;
+                self.model.skip_positions(write_count);
+                self.attachment_write_count += write_count;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes `lines` to the pipe while the model applies them and the reader refills its lookahead.
+    fn send_record_lines(&mut self, lines: &[TraceLine], stdin: &mut ChildStdin) -> Result<()> {
         if let Some(index) = self.site.spec.scenario.workload.index.as_ref().filter(|_| self.imported_bytes == 0) {
             write_lines(&[super::search::create_definition_line(index)?], stdin)?;
             self.model.skip_position();

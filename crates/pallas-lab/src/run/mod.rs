@@ -1,5 +1,6 @@
 //! Runs one site from its creation to its report: preload, live phase, audit and check.
 
+mod attachments;
 mod audit;
 mod cache;
 mod import;
@@ -112,7 +113,7 @@ async fn prepare_site(site: &Arc<Site>, options: &RunOptions) -> Result<(Preload
         && let Some(summary) = block_in_place(|| entry.restore_site(site, output_directory))?
     {
         summary.devices.iter().for_each(|settings| drop(site.add_device(*settings)));
-        let reader = site.spec.open_live_trace(summary.write_count)?;
+        let reader = site.spec.open_live_trace(summary.write_count - summary.attachment_write_count)?;
         return Ok((summary, reader));
     }
     let (summary, reader) = preload::preload_site(site, output_directory).await?;

@@ -8,6 +8,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use super::attachments::AttachmentSample;
 use super::import::Importer;
 use crate::load::HistorySample;
 use crate::load::api::set_suspended;
@@ -30,6 +31,11 @@ pub struct PreloadSummary {
     /// Uniformly sampled, for the reads that decide whether a server is ready.
     pub sampled_keys: Vec<Key>,
     pub history_sample: HistorySample,
+    #[serde(default)]
+    pub attachments: AttachmentSample,
+    /// The part of `write_count` that is chunks and descriptors.
+    #[serde(default)]
+    pub attachment_write_count: u64,
     pub devices: Vec<DeviceSettings>,
 }
 
@@ -57,10 +63,12 @@ pub async fn preload_site(
             let devices = site.select_devices(&selection, Some(action));
             site.print_message(&format!("preload: {action:?} of {} devices", devices.len()));
             apply_action(site, devices, action).await.context("the site did not adapt to a preload event")?;
+        } else if let Action::Server { action, .. } = action {
+            site.apply_server_action(&site.servers[0], &action).await?;
         }
     }
     importer = import_interval(importer, None).await?;
-    let Importer { reader, model, sample, .. } = importer;
+    let Importer { reader, model, sample, attachments, attachment_write_count, .. } = importer;
     tokio::task::block_in_place(|| model.save(output_directory))?;
     wait_until_members_are_connected(site).await?;
     site.kill_nodes().await?;
@@ -69,6 +77,8 @@ pub async fn preload_site(
         write_count: model.get_last_position(),
         sampled_keys: model.list_sampled_keys(),
         history_sample: sample,
+        attachments,
+        attachment_write_count,
         devices: site.list_devices().iter().map(|device| device.get_settings()).collect(),
     };
     Ok((summary, reader))

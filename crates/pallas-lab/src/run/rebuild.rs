@@ -41,6 +41,8 @@ pub struct RebuildReport {
     pub time_to_ready_s: Option<f64>,
     /// When searches by the scenario's `workload.index` were answered.
     pub time_to_search_s: Option<f64>,
+    /// When a sample of the history's attachments had been downloaded, which starts once the site is ready and drained.
+    pub time_to_attachments_read_s: Option<f64>,
     /// Counts from serving.
     pub time_to_drain_s: Option<f64>,
     #[serde(default)]
@@ -126,6 +128,10 @@ impl Rebuild {
         tokio::join!(measure_drain, measure_readiness, self.measure_search(run));
         self.is_complete.store(true, Ordering::Relaxed);
         read_own_writes(&run.load);
+        if !run.preload.attachments.is_empty() {
+            run.preload.attachments.verify_downloads(&run.site, &self.server).await;
+            self.report.lock().time_to_attachments_read_s = self.get_elapsed_seconds();
+        }
     }
 
     async fn measure_search(&self, run: &LiveRun) {

@@ -45,6 +45,7 @@ pub fn create_definition_line(index: &IndexedField) -> serde_json::Result<TraceL
         id: INDEX_NAME.into(),
         op: Operation::Put,
         value,
+        attachment: None,
     })
 }
 

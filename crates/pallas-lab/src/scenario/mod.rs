@@ -50,6 +50,8 @@ pub struct Scenario {
 pub struct Workload {
     pub records: u64,
     pub history_bytes: ByteSize,
+    /// The size of the photos that the lab attaches to records of the history, in addition to `history_bytes`.
+    pub attachment_bytes: ByteSize,
     pub writes_per_second: f64,
     pub reads_per_second: f64,
     /// The generator's profile, as in `pallas lab generate --profile`.

@@ -37,7 +37,10 @@ impl Scenario {
                 ensure!(is_live || !matches!(action, DeviceAction::Enqueue(_)), "`at` must not be negative");
                 self.validate_terms(&selection.terms, |_| false)
             }
-            _ if !is_live => anyhow::bail!("only device actions can have a negative `at`"),
+            Action::Server { name, action: ServerAction::Snapshot } if name == super::PRIMARY_NAME => Ok(()),
+            _ if !is_live => {
+                anyhow::bail!("only device actions and a snapshot of the primary can have a negative `at`")
+            }
             Action::Server { name, action } => {
                 validate_name(name)?;
                 ensure!(is_server(name), "no event starts server {name:?}");

@@ -17,8 +17,13 @@ pub struct ArchiveConfig {
     /// The raw size of unsealed batches that starts a seal early. It bounds the tail that a spare must recover.
     pub seal_raw_bytes: u64,
     pub merge_policy: MergePolicy,
+    /// Serves records before the stripes of attachments are restored, which saves about 3 minutes for each GB of them.
+    /// It is off because promise 3 names every stripe. Turn it on when `pallas check` suggests it, and attachments may
+    /// answer `restoring` for a while. See journal/deferred-attachments.md.
+    pub defers_attachments: bool,
     /// The limit on the long-term share of the link's time that full merges take.
     pub full_merge_airtime_share: f64,
+
     /// How long after the start of serving the link is left to the draining outboxes.
     pub drain_period: Duration,
     /// The time between two scans of the manifest for stripes to repair or narrow.
@@ -52,7 +57,9 @@ impl Default for ArchiveConfig {
             seal_interval: MINUTE,
             seal_raw_bytes: 16 << 20,
             merge_policy: MergePolicy::default(),
+            defers_attachments: false,
             full_merge_airtime_share: 0.008,
+
             drain_period: MINUTE / 2,
             scan_interval: MINUTE / 2,
             repair_airtime_share: 0.01,

@@ -36,8 +36,16 @@ pub enum ArchiveEffect {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ArchiveEvent {
-    Finished { job: JobId, result: Result<WorkOutput, WorkError> },
-    Requested { request: RequestId, body: AdminRequest },
+    Finished {
+        job: JobId,
+        result: Result<WorkOutput, WorkError>,
+    },
+    Requested {
+        request: RequestId,
+        body: AdminRequest,
+    },
+    /// A read needs this deferred stripe of an attachment.
+    StripeNeeded(Hash),
 }
 
 /// A set of local stripe files with a record store.
@@ -81,6 +89,11 @@ pub enum Work {
     InstallSegments(Vec<SegmentListing>),
     /// Encodes a range of the log as local stripes. Gives [`WorkOutput::Built`].
     BuildSegment(RangeInclusive<WritePosition>),
+    /// Like [`Self::BuildSegment`] for one sealed segment, but without the values that the erasures up to `marker_position` name.
+    RewriteSegment {
+        positions: RangeInclusive<WritePosition>,
+        marker_position: WritePosition,
+    },
     /// Encrypts each payload as a local stripe. Gives [`WorkOutput::Built`], in the same order.
     BuildMetadata(Vec<Vec<u8>>),
     /// Gives [`WorkOutput::Encoded`], in the order of `indexes`.
@@ -125,13 +138,30 @@ impl LocalInventory {
 pub enum WorkOutput {
     Listed(LocalInventory),
     Decoded(Hash),
-    Incomplete { hash: Hash, kept_indexes: Vec<u8> },
-    Metadata { hash: Hash, payload: Vec<u8> },
+    Incomplete {
+        hash: Hash,
+        kept_indexes: Vec<u8>,
+    },
+    Metadata {
+        hash: Hash,
+        payload: Vec<u8>,
+    },
     Verified(Hash),
-    Built { stripes: Vec<StripeContent>, raw_bytes: u64 },
-    Encoded { hash: Hash, fragments: Vec<Bytes> },
+    /// The last `attachment_count` stripes each hold one chunk of an attachment.
+    Built {
+        stripes: Vec<StripeContent>,
+        attachment_count: usize,
+        raw_bytes: u64,
+    },
+    Encoded {
+        hash: Hash,
+        fragments: Vec<Bytes>,
+    },
     Writes(Vec<SalvagedWrite>),
-    Planned { replay: Box<Replay>, result: Result<Vec<AdmittedWrite>, WorkError> },
+    Planned {
+        replay: Box<Replay>,
+        result: Result<Vec<AdmittedWrite>, WorkError>,
+    },
     Done,
 }
 
@@ -162,6 +192,12 @@ pub enum AdminRequest {
     EndImport {
         session: RequestId,
     },
+    /// Seals the log up to `marker_position`, then rewrites the segment with `position` (rule E2). Gives
+    /// [`AdminReply::Sealed`] with the last position before that segment.
+    RewriteSegment {
+        position: WritePosition,
+        marker_position: WritePosition,
+    },
     CheckReadiness,
     RunDrill,
 }
@@ -179,6 +215,8 @@ pub enum AdminError {
     NotServing,
     #[error("another import is running; retry when it has finished")]
     ImportInProgress,
+    #[error("the server is still restoring attachments; retry when `pallas status` no longer says so")]
+    RestoringAttachments,
     #[error("the segment starts at position {}, but the sealed position is {}", first.0, sealed.0)]
     NotContiguous { first: WritePosition, sealed: WritePosition },
     #[error("{0}")]

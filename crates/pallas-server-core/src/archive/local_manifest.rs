@@ -30,7 +30,11 @@ impl Manifest {
 impl Archive {
     /// Returns whether the disk has every required stripe of the committed manifest.
     pub fn has_all_stripes(&self) -> bool {
-        self.is_restored() && self.manifest().is_some_and(|manifest| !manifest.has_unpublished_losses())
+        let has_deferred_stripes =
+            matches!(&self.phase, super::Phase::Serving(maintenance) if maintenance.has_deferred_stripes());
+        self.is_restored()
+            && !has_deferred_stripes
+            && self.manifest().is_some_and(|manifest| !manifest.has_unpublished_losses())
     }
 
     /// Returns the stripes of the committed manifest, if [`Self::has_all_stripes`].

@@ -71,6 +71,8 @@ impl Archive {
 }
 
 pub(super) fn give_up_permitted_stripes(context: &mut Context, restore: &mut Restore, permitted: &BTreeSet<Hash>) {
+    // Only a stripe that the restore waits for can be given up.
+    restore.defers_attachments &= permitted.is_empty();
     if !permitted.is_empty() && context.is_due(restore.started_at() + HOLDER_GRACE_PERIOD) {
         restore.give_up_stripes(context, permitted);
     }
@@ -109,6 +111,7 @@ impl Manifest {
         for segment in &mut self.segments {
             if segment.iter_hashes().any(|hash| lost.contains(&hash)) {
                 tracing::warn!(positions = ?segment.positions, "giving up stripes of a segment");
+                segment.attachment_count = segment.split_stripes().1.iter().filter(|hash| !lost.contains(hash)).count();
                 segment.stripes.retain(|hash| !lost.contains(hash));
                 (segment.page, segment.has_gaps) = (None, true);
             }

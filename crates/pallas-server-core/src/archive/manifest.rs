@@ -9,14 +9,14 @@ use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
-use pallas_codec::versioned::{DecodeError, Format};
+use pallas_codec::versioned::{DecodeError, Format, migrate};
 use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stripe};
 use serde::{Deserialize, Serialize};
 
 use super::effect::SegmentListing;
 
 const ROOT_FORMAT: Format = Format::new("manifest root", 1);
-const PAGE_FORMAT: Format = Format::new("manifest page", 1);
+const PAGE_FORMAT: Format = Format::new("manifest page", 2);
 pub(super) const PRESENCE_FORMAT: Format = Format::new("presence statistics", 1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,9 +30,17 @@ pub struct Segment {
     /// Stored in the page.
     #[serde(skip)]
     pub stripes: Vec<Hash>,
+    /// How many of `stripes`, at their end, each hold one chunk of an attachment. Stored in the page.
+    #[serde(skip)]
+    pub attachment_count: usize,
 }
 
 impl Segment {
+    /// Returns the other stripes, and those of attachments.
+    pub fn split_stripes(&self) -> (&[Hash], &[Hash]) {
+        self.stripes.split_at(self.stripes.len().saturating_sub(self.attachment_count))
+    }
+
     pub fn contains(&self, other: &Self) -> bool {
         self.positions.contains(other.positions.start())
     }
@@ -44,6 +52,19 @@ struct RootRecord {
     presence_page: Option<Hash>,
     /// The stripes that the other fields name, and the pages of staged segments.
     pages: Vec<Arc<Stripe>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PageRecord {
+    stripes: Vec<Arc<Stripe>>,
+    attachment_count: usize,
+}
+
+/// Version 1 has only the stripes.
+impl From<Vec<Arc<Stripe>>> for PageRecord {
+    fn from(stripes: Vec<Arc<Stripe>>) -> Self {
+        Self { stripes, attachment_count: 0 }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -70,8 +91,10 @@ impl Manifest {
 
     /// Adds the stripes that the page `hash` names, and returns them.
     pub fn load_page(&mut self, hash: Hash, payload: &[u8]) -> Result<Vec<Arc<Stripe>>, DecodeError> {
-        let stripes: Vec<Arc<Stripe>> = PAGE_FORMAT.decode(payload)?;
+        let PageRecord { stripes, attachment_count } =
+            PAGE_FORMAT.decode_migrating(payload, &[migrate::<Vec<Arc<Stripe>>, _>])?;
         for segment in self.iter_all_segments_mut().filter(|segment| segment.page == Some(hash)) {
+            segment.attachment_count = attachment_count;
             segment.stripes = stripes.iter().map(|stripe| stripe.hash()).collect();
         }
         stripes.iter().for_each(|stripe| self.insert_stripe(stripe.clone()));
@@ -88,7 +111,10 @@ impl Manifest {
     }
 
     pub(super) fn encode_page(&self, segment: &Segment) -> Vec<u8> {
-        PAGE_FORMAT.encode(&self.iter_segment_stripes(segment).collect::<Vec<_>>())
+        PAGE_FORMAT.encode(&PageRecord {
+            stripes: self.iter_segment_stripes(segment).cloned().collect(),
+            attachment_count: segment.attachment_count,
+        })
     }
 
     pub fn get_stripe(&self, hash: Hash) -> Option<&Arc<Stripe>> {
@@ -146,6 +172,12 @@ impl Manifest {
     pub fn sum_stored_bytes(&self, segments: &[Segment]) -> u64 {
         let stripes = segments.iter().flat_map(|segment| self.iter_segment_stripes(segment));
         stripes.map(|stripe| u64::from(stripe.content.size)).sum()
+    }
+
+    /// Returns the part of [`Self::sum_stored_bytes`] that is in stripes of attachments.
+    pub fn sum_attachment_bytes(&self, segments: &[Segment]) -> u64 {
+        let hashes = segments.iter().flat_map(|segment| segment.split_stripes().1);
+        hashes.filter_map(|&hash| Some(u64::from(self.get_stripe(hash)?.content.size))).sum()
     }
 
     pub(super) fn list_segments(&self) -> Vec<SegmentListing> {

@@ -111,6 +111,6 @@ impl<Entry: Clone + Serialize + DeserializeOwned> WorkspaceIo for MemoryWorkspac
             self.write_stripe(content.hash, stripe.into())?;
             stripes.push(content);
         }
-        Ok(WorkOutput::Built { raw_bytes, stripes })
+        Ok(WorkOutput::Built { attachment_count: 0, raw_bytes, stripes })
     }
 }

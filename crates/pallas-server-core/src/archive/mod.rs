@@ -270,7 +270,10 @@ impl Archive {
                 }
             }
             (_, ArchiveEvent::Requested { request, .. }) => context.send_reply(request, Err(AdminError::NotServing)),
-            (_, ArchiveEvent::Finished { .. }) => {}
+            (Phase::Serving(maintenance), ArchiveEvent::StripeNeeded(hash)) => {
+                maintenance.on_stripe_needed(context, hash)
+            }
+            (_, ArchiveEvent::Finished { .. } | ArchiveEvent::StripeNeeded(_)) => {}
         });
     }
 
@@ -363,7 +366,7 @@ impl Archive {
             Phase::Restoring(restore) => {
                 ArchiveStatus { restore: Some(restore.get_status(presence, now)), ..ArchiveStatus::default() }
             }
-            Phase::Serving(maintenance) => maintenance.get_status(),
+            Phase::Serving(maintenance) => maintenance.get_status(presence),
         };
         if let Some(manifest) = self.manifest() {
             status.stored_bytes = manifest.sum_stored_bytes(&manifest.segments);

@@ -86,6 +86,7 @@ pub(super) fn evaluate_readiness(
         advice.push(if count > 0 { Advice::AddStableDevices { count } } else { Advice::AwaitRepair });
     }
     advice.extend(list_storage_advice(redundancy, context.state.space));
+    let expected_rebuild_seconds = estimate_rebuild_time(presence, manifest, present).as_secs();
     ReadinessReport {
         verdict: match (now.margin, advice.is_empty()) {
             (..0, _) => Verdict::Blocked,
@@ -94,13 +95,31 @@ pub(super) fn evaluate_readiness(
         },
         now,
         emptiest_hour,
-        expected_rebuild_seconds: estimate_rebuild_time(presence, manifest, present).as_secs(),
+        expected_rebuild_seconds,
+        deferrable_seconds: estimate_deferrable_seconds(
+            context,
+            manifest,
+            expected_rebuild_seconds,
+            redundancy.stored_bytes,
+        ),
         stable_device_count,
         stored_bytes: redundancy.stored_bytes,
         capacity_bytes: redundancy.capacity_bytes,
         expansion: redundancy.expansion(),
         advice,
     }
+}
+
+/// Returns the attachments' share of `rebuild_seconds`, if deferring them would save a noticeable time.
+fn estimate_deferrable_seconds(
+    context: &Context,
+    manifest: &Manifest,
+    rebuild_seconds: u64,
+    stored_bytes: u64,
+) -> Option<u64> {
+    const MIN_SECONDS: u64 = 120;
+    let seconds = (rebuild_seconds * manifest.sum_attachment_bytes(&manifest.segments)).checked_div(stored_bytes)?;
+    (seconds >= MIN_SECONDS && !context.config.defers_attachments).then_some(seconds)
 }
 
 fn list_storage_advice(redundancy: Redundancy, space: Option<SpaceStatus>) -> impl Iterator<Item = Advice> {

@@ -68,7 +68,10 @@ pub(super) struct Restore {
     workspace: Workspace,
     phase: Phase,
     root: Option<Arc<Stripe>>,
-    local: LocalInventory,
+    pub local: LocalInventory,
+    /// The stripes of attachments that are restored only once the server serves.
+    pub deferred_stripes: Vec<Hash>,
+    pub defers_attachments: bool,
     unverified: BTreeMap<Hash, (Arc<Stripe>, StripeKind)>,
     total_bytes: u64,
     verified_bytes: u64,
@@ -93,6 +96,8 @@ impl Restore {
             job,
             puller: Puller::new(context.now, job, workspace, urgency),
             manifest: Manifest::default(),
+            defers_attachments: context.config.defers_attachments && purpose == RestorePurpose::Rebuild,
+            deferred_stripes: Vec::new(),
             purpose,
             workspace,
             phase: Phase::Listing,
@@ -296,11 +301,17 @@ impl Restore {
                 }
             }
             Some((_, StripeKind::Page)) => {
-                let stripes = self.manifest.load_page(hash, payload)?;
+                let mut stripes = self.manifest.load_page(hash, payload)?;
+                let segment = self.manifest.segments.iter().find(|segment| segment.page == Some(hash));
+                let mut attachments =
+                    stripes.split_off(segment.map_or(stripes.len(), |segment| segment.split_stripes().0.len()));
+                if self.defers_attachments {
+                    self.deferred_stripes.extend(attachments.drain(..).map(|stripe| stripe.hash()));
+                }
                 let urgent_count =
                     stripes.len().div_ceil(STRIPES_PER_DICTIONARY_STRIPE).max(SMALL_SEGMENT_STRIPE_COUNT);
                 self.puller.prioritize_stripes(stripes.iter().take(urgent_count).map(|stripe| stripe.hash()));
-                for stripe in stripes {
+                for stripe in stripes.into_iter().chain(attachments) {
                     self.acquire_stripe(context, stripe, StripeKind::Data);
                 }
             }

@@ -12,6 +12,8 @@ pub struct ArchiveStatus {
     pub stripe_count: usize,
     /// Present while the server restores.
     pub restore: Option<RestoreStatus>,
+    /// Present while the server serves records and still restores attachments.
+    pub deferred_attachments: Option<DeferredStatus>,
     /// The bytes that the last complete restore had to pull from devices.
     pub restored_bytes: Option<u64>,
     /// The bytes pulled as a standby, which `restored_bytes` excludes. A new spare is a standby until the voters'
@@ -27,6 +29,13 @@ pub struct ArchiveStatus {
     pub traffic: BTreeMap<JobKind, u64>,
     pub last_drill: Option<DrillReport>,
     pub last_error: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeferredStatus {
+    pub remaining_stripe_count: usize,
+    /// The absent devices that some of them wait for, the most useful first.
+    pub needed_devices: Vec<String>,
 }
 
 /// The site's space budget. Sizes are after compression and before erasure coding.
@@ -137,6 +146,8 @@ pub struct ReadinessReport {
     /// The hour of the past week with the fewest devices. `None` in the first two hours of a site.
     pub emptiest_hour: Option<EmptiestHour>,
     pub expected_rebuild_seconds: u64,
+    /// What `--defer-attachments` would take off that, if it is minutes. It has no effect on the verdict.
+    pub deferrable_seconds: Option<u64>,
     pub stable_device_count: usize,
     pub stored_bytes: u64,
     /// The space for fragments, used and free, on all devices that are not lost.

@@ -32,6 +32,14 @@ pub trait WorkspaceIo {
     fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()>;
     /// Returns [`WorkOutput::Built`].
     fn build_segment(&mut self, positions: RangeInclusive<WritePosition>) -> WorkResult;
+    /// See [`Work::RewriteSegment`].
+    fn rewrite_segment(
+        &mut self,
+        _positions: RangeInclusive<WritePosition>,
+        _marker_position: WritePosition,
+    ) -> WorkResult {
+        Err(WorkError::from_cause("this workspace cannot erase values"))
+    }
     fn run_query(&self, query: Query) -> Result<QueryResult, QueryFailure>;
 }
 
@@ -53,9 +61,10 @@ pub fn run_work(io: &mut impl WorkspaceIo, data_key: &DataKey, work: Work) -> Wo
         Work::VerifyStripe(hash) => read_verified_stripe(io, hash).map(|_| WorkOutput::Verified(hash)),
         Work::InstallSegments(listings) => io.install_segments(&listings).map(|()| WorkOutput::Done),
         Work::BuildSegment(positions) => io.build_segment(positions),
+        Work::RewriteSegment { positions, marker_position } => io.rewrite_segment(positions, marker_position),
         Work::BuildMetadata(payloads) => {
             let stripes = payloads.iter().map(|payload| write_metadata(io, data_key, payload));
-            Ok(WorkOutput::Built { stripes: stripes.collect::<WorkResult<_>>()?, raw_bytes: 0 })
+            Ok(WorkOutput::Built { attachment_count: 0, stripes: stripes.collect::<WorkResult<_>>()?, raw_bytes: 0 })
         }
         Work::EncodeFragments { hash, data_count, indexes } => {
             let coder = StripeCoder::new(data_key, hash, data_count);

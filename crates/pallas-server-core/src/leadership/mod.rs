@@ -28,6 +28,7 @@ use pallas_wire::message::{DeviceBody, ServerBody};
 use pallas_wire::register::RegisterValue;
 use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
+use pallas_wire::write::AdmittedWrite;
 
 use self::link_advice::LinkAdvisor;
 use self::link_probes::LinkProber;
@@ -270,6 +271,16 @@ impl Leadership {
         }
     }
 
+    pub fn push_erasure(&mut self, write: AdmittedWrite) {
+        if let Phase::Serving(service) = &mut self.phase {
+            service.push_erasure(write);
+        }
+    }
+
+    pub fn announce_erasure(&mut self, context: &mut Context, position: WritePosition) {
+        self.notices.raise_erased_position(context, &self.roster, position);
+    }
+
     pub fn on_batch_durable(&mut self, hash: Hash) {
         if let Some(replicator) = &mut self.replicator {
             replicator.on_batch_durable(hash);
@@ -294,6 +305,9 @@ impl Leadership {
             }
             (StoreEvent::ReceiptsFound { lookup, receipts }, Phase::Serving(service)) => {
                 service.on_receipts_found(context, &self.roster, lookup, receipts);
+            }
+            (StoreEvent::ReadDeferred { connection, read_id }, Phase::Serving(service)) => {
+                service.reads.finish_read(context, &self.roster, connection, read_id, Err(ReadRefusal::Restoring));
             }
             (StoreEvent::Answered { connection, read_id, answer }, Phase::Serving(service)) => {
                 service.reads.on_answered(context, &self.roster, connection, read_id, answer);

@@ -60,6 +60,7 @@ impl Notices {
             sealed_position: WritePosition::default(),
             credit_bytes: INITIAL_CREDIT_BYTES,
             space: None,
+            erased_position: WritePosition::default(),
         };
         Self {
             current,
@@ -117,6 +118,13 @@ impl Notices {
     pub fn next_deadline(&self) -> Option<Instant> {
         let deadline = Instant(self.link_busy_until.0.saturating_sub(MAX_FIRST_WRITE_BURST));
         (!self.uninformed_connections.is_empty()).then_some(deadline)
+    }
+
+    pub fn raise_erased_position(&mut self, context: &mut Context, roster: &Roster, position: WritePosition) {
+        if position > self.current.erased_position {
+            self.current.erased_position = position;
+            roster.iter_connections().for_each(|(connection, _)| self.send_notice(context, roster, connection));
+        }
     }
 
     pub fn raise_saved_position(&mut self, context: &mut Context, roster: &Roster, position: WritePosition) {

@@ -1,6 +1,7 @@
 //! Routes the events of a server to its election, its standby role or its leadership.
 
 mod administration;
+mod erasure;
 mod handover;
 mod local_values;
 mod needed_devices;

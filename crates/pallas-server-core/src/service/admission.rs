@@ -181,8 +181,11 @@ impl Admission {
 
     /// Queues the large write again if the space for its next chunk is gone, and returns whether it did.
     pub fn abandon_unfit_write(&mut self, chunk_size: usize, room: Room) -> bool {
-        let get_demand =
-            |large: &LargeWrite| Demand { byte_count: chunk_size.min(large.remaining.len()) as u64, is_bulk: false };
+        let get_demand = |large: &LargeWrite| Demand {
+            byte_count: chunk_size.min(large.remaining.len()) as u64,
+            is_bulk: false,
+            is_erasure: false,
+        };
         let Some(large) = self.large_write.take_if(|large| !room.fits(get_demand(large))) else { return false };
         self.receipt_sources.remove(&large.id);
         if let Some((source, offered)) = large.offer {
@@ -241,10 +244,10 @@ impl Admission {
             if !is_in_order || self.large_write.as_ref().is_some_and(waits_for) {
                 return false;
             }
-            let has_room = room.fits(offered.get_demand()) || self.producers.contains(write.id);
+            let has_room = room.fits(offered.get_demand(source)) || self.producers.contains(write.id);
             if !has_room {
                 RareState::WriteAwaitedSpace.record();
-                self.waiting.insert(source, offered.get_demand());
+                self.waiting.insert(source, offered.get_demand(source));
             }
             has_room
         })
@@ -271,7 +274,7 @@ impl Admission {
         } else if self.recent_deletions.guard_salvaged_write(&mut offered.admitted.write) {
             offered.chunk_data = offered.chunk_data.map(|_| encode_large_write(&offered.admitted));
         }
-        room.take_bytes(offered.get_demand().byte_count);
+        room.take_bytes(offered.get_demand(source).byte_count);
         if let Some(remaining) = offered.chunk_data.clone() {
             self.large_write = Some(LargeWrite { id, offset: 0, remaining, offer: Some((source, offered)) });
         } else {

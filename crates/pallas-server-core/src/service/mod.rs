@@ -174,6 +174,10 @@ impl Service {
         }
     }
 
+    pub fn push_erasure(&mut self, write: AdmittedWrite) {
+        self.admission.push_recovered(Source::Erasure, vec![write]);
+    }
+
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.admission.remove_connection(connection);
         self.pacer.remove_connection(connection);

@@ -34,9 +34,13 @@ impl OfferedWrite {
         Self { admitted, is_predecessor_waived, chunk_data }
     }
 
-    pub fn get_demand(&self) -> Demand {
+    pub fn get_demand(&self, source: Source) -> Demand {
         let byte_count = self.chunk_data.as_ref().map_or_else(|| self.admitted.write.size_bytes(), Bytes::len);
-        Demand { byte_count: byte_count as u64, is_bulk: self.admitted.write.is_bulk() }
+        Demand {
+            byte_count: byte_count as u64,
+            is_bulk: self.admitted.write.is_bulk(),
+            is_erasure: source == Source::Erasure,
+        }
     }
 }
 

@@ -115,7 +115,7 @@ impl Reads {
         self.finish_read(context, roster, connection, read_id, result);
     }
 
-    fn finish_read(
+    pub fn finish_read(
         &mut self,
         context: &mut Context,
         roster: &Roster,

@@ -47,6 +47,8 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(30);
 pub struct Demand {
     pub byte_count: u64,
     pub is_bulk: bool,
+    /// An erasure may use the headroom that records leave, because it frees space.
+    pub is_erasure: bool,
 }
 
 /// The space that the next batch may promise.
@@ -54,6 +56,7 @@ pub struct Demand {
 pub struct Room {
     record_bytes: u64,
     bulk_bytes: u64,
+    erasure_bytes: u64,
 }
 
 impl Room {
@@ -65,16 +68,25 @@ impl Room {
         Self {
             record_bytes: tail_bytes.min(record_seal_bytes),
             bulk_bytes: (tail_bytes / 4 * 3).min(bulk_seal_bytes / 2),
+            erasure_bytes: tail_bytes,
         }
     }
 
     pub fn fits(&self, demand: Demand) -> bool {
-        demand.byte_count <= if demand.is_bulk { self.bulk_bytes } else { self.record_bytes }
+        demand.byte_count
+            <= if demand.is_erasure {
+                self.erasure_bytes
+            } else if demand.is_bulk {
+                self.bulk_bytes
+            } else {
+                self.record_bytes
+            }
     }
 
     pub fn take_bytes(&mut self, byte_count: u64) {
-        self.record_bytes = self.record_bytes.saturating_sub(byte_count);
-        self.bulk_bytes = self.bulk_bytes.saturating_sub(byte_count);
+        for bytes in [&mut self.record_bytes, &mut self.bulk_bytes, &mut self.erasure_bytes] {
+            *bytes = bytes.saturating_sub(byte_count);
+        }
     }
 
     pub fn exclude_bulk(&mut self) {

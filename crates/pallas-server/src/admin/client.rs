@@ -6,6 +6,7 @@ use std::path::Path;
 use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::status::{DrillReport, HolderStatus, ReadinessReport};
+use pallas_wire::erasure::ErasureOrder;
 use pallas_wire::identity::Revocation;
 use pallas_wire::query::{ChangeFilter, Query, QueryAnswer};
 use pallas_wire::write::AdmittedWrite;
@@ -36,6 +37,16 @@ impl AdminClient {
     /// Returns once the register holds `revocation`.
     pub fn revoke_key(&mut self, revocation: Revocation) -> Result<()> {
         self.send_request(&AdminRequest::RevokeKey(Box::new(revocation)))
+    }
+
+    /// Returns once the deletions are saved, or what would be erased if `is_dry_run`.
+    pub fn begin_erasure(&mut self, order: ErasureOrder, is_dry_run: bool) -> Result<super::ErasureSummary> {
+        self.send_request(&AdminRequest::BeginErasure { order: Box::new(order), is_dry_run })
+    }
+
+    /// Returns once the sealed history holds no value of any erasure that has begun.
+    pub fn complete_erasures(&mut self) -> Result<()> {
+        self.send_request(&AdminRequest::CompleteErasures)
     }
 
     /// Stages `writes` for a bulk load, skipping those whose ids are in the log.

@@ -36,6 +36,8 @@ pub enum AdminError {
          when the server is serving"
     )]
     RevocationTimeout,
+    #[error("the erasure is not signed by the fleet key or by an unrevoked administrator of this site")]
+    UnauthorizedErasure,
     #[error(transparent)]
     Refused(#[from] AdministrationError),
     #[error(transparent)]

@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::versioned::Format;
+use pallas_wire::erasure::ErasureOrder;
 use pallas_wire::forced_recovery::RecoveryOrder;
 use pallas_wire::identity::Revocation;
 use pallas_wire::query::{ChangeFilter, Query};
@@ -29,6 +30,8 @@ pub(super) enum AdminRequest {
     GetStatus,
     CreateRecoveryRequest,
     ForceRecovery(Box<RecoveryOrder>),
+    BeginErasure { order: Box<ErasureOrder>, is_dry_run: bool },
+    CompleteErasures,
     BeginExport,
     StartHistoryScan { filter: ChangeFilter, after: WritePosition, last_position: WritePosition },
     ReadHistoryPage,

@@ -1,6 +1,7 @@
 //! The admin socket: a Unix socket in the owner-only data directory, through which commands reach a running server.
 
 mod client;
+mod erasure;
 mod error;
 mod forced_recovery;
 mod import;
@@ -13,6 +14,7 @@ mod socket;
 
 pub use crate::store::SegmentLayout;
 pub use client::AdminClient;
+pub use erasure::ErasureSummary;
 pub use error::AdminError;
 pub use reads::ExportSource;
 pub(crate) use service::AdminService;

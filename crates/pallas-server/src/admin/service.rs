@@ -8,6 +8,7 @@ use std::{io, thread};
 use pallas_server_core::merge_policy::MergePolicy;
 use serde::Serialize;
 
+use super::erasure::Eraser;
 use super::error::Result;
 use super::forced_recovery::{apply_order, create_request};
 use super::import::{IDLE_TIMEOUT, Importer};
@@ -24,6 +25,7 @@ use crate::store::{HistoryScan, RecordStore};
 #[derive(Clone)]
 pub(crate) struct AdminService {
     importer: Importer,
+    eraser: Eraser,
     archive: ArchiveExecutor,
     copy: CopyWriter,
     server: ServerHandle,
@@ -41,6 +43,7 @@ impl AdminService {
     ) -> Self {
         Self {
             reader: StoreReader::new(store.clone(), copy.clone(), server.clone()),
+            eraser: Eraser::new(store.clone(), archive.clone(), server.clone()),
             importer: Importer::new(store, archive.clone(), merge_policy),
             archive,
             copy,
@@ -51,6 +54,8 @@ impl AdminService {
 
     pub fn start_listener(self, data_directory: &Path) -> io::Result<()> {
         let listener = bind_socket(data_directory)?;
+        let eraser = self.eraser.clone();
+        thread::Builder::new().name("erasure".into()).spawn(move || eraser.run_sweeps())?;
         thread::Builder::new().name("admin".into()).spawn(move || {
             for stream in listener.incoming().flatten() {
                 let mut service = self.clone();
@@ -106,6 +111,10 @@ impl AdminService {
                 AdminRequest::CheckReadiness => {
                     send_response(stream, self.archive.check_readiness().map_err(Into::into))
                 }
+                AdminRequest::BeginErasure { order, is_dry_run } => {
+                    send_response(stream, self.eraser.begin_erasure(*order, is_dry_run))
+                }
+                AdminRequest::CompleteErasures => send_response(stream, self.eraser.complete_erasures()),
                 AdminRequest::RunDrill => send_response(stream, self.archive.run_drill().map_err(Into::into)),
                 AdminRequest::GetStatus => {
                     send_response(stream, self.runtime.block_on(self.server.get_status()).map_err(Into::into))

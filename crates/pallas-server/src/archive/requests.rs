@@ -40,6 +40,20 @@ impl ArchiveExecutor {
         Ok(session)
     }
 
+    /// See [`AdminRequest::RewriteSegment`].
+    pub fn rewrite_segment(
+        &self,
+        position: WritePosition,
+        marker_position: WritePosition,
+    ) -> AdminResult<WritePosition> {
+        match self
+            .send_request(self.allocate_request_id(), AdminRequest::RewriteSegment { position, marker_position })?
+        {
+            AdminReply::Sealed(previous_end) => Ok(previous_end),
+            reply => unreachable!("RewriteSegment was answered with {reply:?}"),
+        }
+    }
+
     pub fn check_readiness(&self) -> AdminResult<ReadinessReport> {
         match self.send_request(self.allocate_request_id(), AdminRequest::CheckReadiness)? {
             AdminReply::Readiness(report) => Ok(*report),

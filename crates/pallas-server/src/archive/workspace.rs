@@ -1,10 +1,11 @@
 //! A workspace on disk: stripe files and a record store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::worker::{WorkResult, WorkspaceIo};
 use pallas_server_core::archive::{LocalInventory, QueryFailure, SegmentListing, WorkError, WorkOutput};
@@ -28,6 +29,22 @@ impl DiskWorkspace {
         let source = files.clone();
         store.set_stripe_source(move |hash| source.read_verified_stripe(hash));
         Ok(Self { files, seed_directories: Vec::new(), store })
+    }
+
+    fn build_erasing_segment(
+        &self,
+        positions: PositionRange,
+        erased_keys: &BTreeMap<RecordKey, WritePosition>,
+    ) -> WorkResult {
+        let write_stripe = |hash, stripe: Bytes| self.files.write_file(FileId::Stripe(hash), &stripe);
+        let segment =
+            self.store.build_erasing_segment(positions, &write_stripe, &|key| erased_keys.get(key).copied())?;
+        let describe_stripe = |stripe: &BuiltStripe| {
+            Ok(StripeContent { hash: stripe.hash, size: stripe.size.try_into().map_err(WorkError::from_cause)? })
+        };
+        let stripes = segment.stripes.iter().map(describe_stripe).collect::<WorkResult<_>>()?;
+        let attachment_count = segment.stripes.iter().filter(|stripe| stripe.is_attachment).count();
+        Ok(WorkOutput::Built { stripes, attachment_count, raw_bytes: segment.raw_bytes })
     }
 }
 
@@ -89,13 +106,14 @@ impl WorkspaceIo for DiskWorkspace {
     }
 
     fn build_segment(&mut self, positions: PositionRange) -> WorkResult {
-        let write_stripe = |hash, stripe: Bytes| self.files.write_file(FileId::Stripe(hash), &stripe);
-        let segment = self.store.build_segment(positions, &write_stripe)?;
-        let describe_stripe = |stripe: &BuiltStripe| {
-            Ok(StripeContent { hash: stripe.hash, size: stripe.size.try_into().map_err(WorkError::from_cause)? })
-        };
-        let stripes = segment.stripes.iter().map(describe_stripe).collect::<WorkResult<_>>()?;
-        Ok(WorkOutput::Built { stripes, raw_bytes: segment.raw_bytes })
+        self.build_erasing_segment(positions, &BTreeMap::new())
+    }
+
+    fn rewrite_segment(&mut self, positions: PositionRange, marker_position: WritePosition) -> WorkResult {
+        // A later erasure must itself begin with the newest segment.
+        let mut erasures = self.store.list_erasures()?;
+        erasures.retain(|erasure| erasure.version <= marker_position);
+        self.build_erasing_segment(positions, &self.store.find_erased_keys(&erasures)?)
     }
 }
 

@@ -104,6 +104,9 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
     let (sender, completions) = mpsc::unbounded_channel();
     let sender = CompletionSender(sender);
     let store = Arc::new(RecordStore::open(directory.join("records"), data_key)?);
+    if config.archive.defers_attachments {
+        store.allow_pending_attachments();
+    }
     let store_worker = StoreWorker::start(store.clone(), sender.clone())?;
     let copy_sender = sender.clone();
     let copy =

@@ -7,7 +7,8 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::Result;
 use pallas_codec::entry::{WriteId, WritePosition};
-use pallas_server_core::{Event, SavedLog, StoreEffect, run_store_effect};
+use pallas_server_core::archive::ArchiveEvent;
+use pallas_server_core::{Event, SavedLog, StoreEffect, StoreEvent, run_store_effect};
 use pallas_wire::client_message::ReadRequest;
 use pallas_wire::identity::Access;
 use pallas_wire::ids::Epoch;
@@ -91,7 +92,19 @@ impl Executor {
 
     /// Runs `effect`, reports its result to the state machine, and returns whether it succeeded.
     fn complete_effect(&self, epoch: Epoch, effect: StoreEffect) -> bool {
-        let result = run_store_effect(&mut &*self.store, effect);
+        let deferral = match &effect {
+            StoreEffect::Answer { connection, request, .. } => {
+                Some(StoreEvent::ReadDeferred { connection: *connection, read_id: request.read_id })
+            }
+            _ => None,
+        };
+        let result = match (run_store_effect(&mut &*self.store, effect), deferral) {
+            (Err(StoreError::StripePending { hash }), Some(deferral)) => {
+                self.completions.send(Event::Archive(ArchiveEvent::StripeNeeded(hash)));
+                Ok(deferral)
+            }
+            (result, _) => result,
+        };
         let is_success = result.is_ok();
         self.completions.send(match result {
             Ok(event) => Event::Store { epoch, event },

@@ -9,6 +9,7 @@ mod cache;
 mod checkpoints;
 mod checksum;
 mod dictionary;
+mod erasure;
 mod error;
 mod external_value;
 mod file_name;
@@ -57,6 +58,7 @@ use parking_lot::Mutex;
 
 pub use builder::{BuiltSegment, BuiltStripe, ErasureFilter};
 pub use bulk_load::SegmentLayout;
+pub use erasure::LoggedErasure;
 use error::Result;
 pub use error::StoreError;
 pub use file_name::{FileKind, FileName};

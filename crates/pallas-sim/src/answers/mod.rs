@@ -196,6 +196,7 @@ impl Simulation {
             choose_value(&mut self.rng, &[self.sealed_position, self.sealed_position, saved_position]);
         self.notice_count += 1;
         self.replies.push(ClientReply::Notice(SiteNotice {
+            erased_position: Default::default(),
             number: self.notice_count,
             space: Default::default(),
             state: SiteState::Serving,

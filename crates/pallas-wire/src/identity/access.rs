@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use pallas_codec::entry::RecordKey;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{INDEX_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection};
+use crate::record::{ERASURE_COLLECTION, INDEX_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -64,10 +64,10 @@ impl Access {
         self.write.contains(collection)
     }
 
-    /// Placeholders (rule W3), index definitions and the markers of resolved conflicts hold no record data, so every
+    /// Placeholders (rule W3), index definitions and the markers of resolutions and erasures hold no record data, so every
     /// device may read them.
     pub fn can_read_key(&self, key: &RecordKey) -> bool {
-        matches!(&*key.collection, "" | INDEX_COLLECTION | RESOLVED_CONFLICT_COLLECTION)
+        matches!(&*key.collection, "" | INDEX_COLLECTION | RESOLVED_CONFLICT_COLLECTION | ERASURE_COLLECTION)
             || self.can_read(get_owning_collection(key))
     }
 
@@ -76,7 +76,7 @@ impl Access {
         if key.collection == RESOLVED_CONFLICT_COLLECTION {
             can_write_any
         } else {
-            self.can_write(get_owning_collection(key))
+            key.collection != ERASURE_COLLECTION && self.can_write(get_owning_collection(key))
         }
     }
 

@@ -29,12 +29,29 @@ impl Revocation {
     }
 
     pub fn verify(&self, site: &Site) -> Result<(), CertificateError> {
-        let signer_key = match self.administrator.as_slice() {
-            [] => site.fleet_key,
-            chain => site.verify_role(chain, Role::Administrator)?.key,
+        site.verify_authority(
+            &self.administrator,
+            SIGNATURE_DOMAIN,
+            &encode_for_signature(site, self.key),
+            &self.signature,
+        )
+    }
+}
+
+impl Site {
+    /// Verifies that this site's `administrator`, or else the fleet key, has signed `message`.
+    pub fn verify_authority(
+        &self,
+        administrator: &Option<Certificate>,
+        domain: &str,
+        message: &[u8],
+        signature: &Signature,
+    ) -> Result<(), CertificateError> {
+        let signer_key = match administrator.as_slice() {
+            [] => self.fleet_key,
+            chain => self.verify_role(chain, Role::Administrator)?.key,
         };
-        let is_valid = signer_key.verify(SIGNATURE_DOMAIN, &encode_for_signature(site, self.key), &self.signature);
-        is_valid.then_some(()).ok_or(CertificateError::InvalidSignature)
+        signer_key.verify(domain, message, signature).then_some(()).ok_or(CertificateError::InvalidSignature)
     }
 }
 

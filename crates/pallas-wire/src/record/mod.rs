@@ -39,6 +39,9 @@ pub const RESOLVED_CONFLICT_COLLECTION: &str = "_resolved_conflicts";
 /// Holds two records per used invitation. Only the server writes them.
 pub const ENROLMENT_COLLECTION: &str = "_enrolments";
 
+/// Holds one [`crate::erasure::ErasureMarker`] per erasing write. Only the server writes them.
+pub const ERASURE_COLLECTION: &str = "_erasures";
+
 /// Returns whether `collection` holds the records, attachments or index definitions of apps, which can move to another site.
 pub fn is_portable_collection(collection: &str) -> bool {
     !is_reserved_collection(collection)

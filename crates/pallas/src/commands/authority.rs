@@ -1,4 +1,4 @@
-//! The flags that select who signs an invitation or a revocation.
+//! The flags that select who signs an invitation, a revocation or an erasure.
 
 use std::path::PathBuf;
 
@@ -7,6 +7,7 @@ use clap::Args;
 use pallas_codec::signing::PublicKey;
 use pallas_net::Credential;
 use pallas_net::fleet::FleetDirectory;
+use pallas_wire::erasure::{ErasureOrder, ErasureTarget};
 use pallas_wire::identity::{Access, Revocation, Role, Site};
 
 #[derive(Args, Debug)]
@@ -51,6 +52,13 @@ impl Authority {
         Ok(match self {
             Self::Fleet { fleet, site } => fleet.sign_revocation(site, key)?,
             Self::Administrator(credential) => credential.sign_revocation(key)?,
+        })
+    }
+
+    pub fn sign_erasure(&self, target: ErasureTarget) -> anyhow::Result<ErasureOrder> {
+        Ok(match self {
+            Self::Fleet { fleet, site } => fleet.sign_erasure(site, target),
+            Self::Administrator(credential) => credential.sign_erasure(target)?,
         })
     }
 

@@ -85,6 +85,12 @@ fn print_readiness(report: &ReadinessReport) {
     let [stored, capacity] = [report.stored_bytes, report.capacity_bytes].map(|size| ByteSize(size).display().si());
     println!("Storage        {stored} of history; the devices offer {capacity}");
     report.advice.iter().for_each(|advice| println!("\n{advice}"));
+    if let Some(seconds) = report.deferrable_seconds {
+        println!(
+            "\nWith `pallas serve --defer-attachments`, a spare would serve records about {} minutes sooner.",
+            seconds / 60
+        );
+    }
 }
 
 fn describe_coverage(coverage: &Coverage) -> String {

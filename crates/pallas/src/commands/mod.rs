@@ -5,6 +5,7 @@ mod backup;
 mod check;
 mod credential;
 mod device;
+mod erase;
 mod export;
 mod fleet;
 mod import;
@@ -60,6 +61,8 @@ pub enum Command {
     Enrol(invite::EnrolArguments),
     /// Block a lost device, server, invitation or administrator for good
     Revoke(revoke::RevokeArguments),
+    /// Remove a record with its history, or deleted attachments, for good
+    Erase(erase::EraseArguments),
     /// Print the completion script for a shell
     Completions {
         /// Shell that will load the script
@@ -92,6 +95,7 @@ impl Command {
             Self::Invite(arguments) => arguments.run(),
             Self::Enrol(arguments) => arguments.run(),
             Self::Revoke(arguments) => arguments.run(),
+            Self::Erase(arguments) => arguments.run(),
             Self::Status(arguments) => arguments.run(),
             Self::Completions { shell } => print_completions(shell),
         }

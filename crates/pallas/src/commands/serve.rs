@@ -31,6 +31,9 @@ pub struct ServeCommand {
     /// Keep a current backup in this directory, such as one on a USB disk. Its parent must exist
     #[arg(long, value_name = "DIR")]
     backup_dir: Option<PathBuf>,
+    /// During a rebuild, serve records before attachments are restored. Those answer `restoring` until then
+    #[arg(long)]
+    defer_attachments: bool,
     /// TCP address of the status interface
     #[arg(long, value_name = "ADDR", default_value = DEFAULT_HTTP_ADDRESS)]
     http: SocketAddr,
@@ -69,7 +72,11 @@ pub struct ServeCommand {
 
 impl ServeCommand {
     pub fn run(self) -> anyhow::Result<()> {
-        let mut archive = ArchiveConfig { merge_policy: self.merge_policy, ..ArchiveConfig::default() };
+        let mut archive = ArchiveConfig {
+            merge_policy: self.merge_policy,
+            defers_attachments: self.defer_attachments,
+            ..ArchiveConfig::default()
+        };
         if let Some(interval) = self.seal_interval {
             archive.seal_interval = interval.into();
         }

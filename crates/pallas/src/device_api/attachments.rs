@@ -1,6 +1,7 @@
 //! Streaming, resumable uploads and downloads of attachments.
 
 use std::ops::{Bound, Range};
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
@@ -10,6 +11,7 @@ use axum::response::IntoResponse;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
 use pallas_device::{Attachment, AttachmentKey, AttachmentUpload, ClientError, Device, ListOptions, RecordKey};
+use pallas_wire::client_message::ReadRefusal;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -19,6 +21,8 @@ use super::representation::respond_with_page;
 use super::writes::{AwaitedState, WaitParameters};
 use super::{ApiError, ApiResult};
 
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(60);
+const RESTORE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const DEFAULT_CONTENT_TYPE: &str = "application/octet-stream";
 
 #[derive(Deserialize)]
@@ -44,8 +48,12 @@ pub async fn put_attachment(
     body: Body,
 ) -> ApiResult {
     let mut upload = device.begin_sized_attachment(key, get_content_type(&headers), get_min_size(&body)).await?;
-    append_body(&mut upload, 0, body).await?;
-    wait.respond(&device, upload.finish().await?).await
+    // A task of its own outlasts the request, so that a client that disconnects leaves no chunks behind.
+    let task = tokio::spawn(async move {
+        let result = append_body(&mut upload, 0, body).await;
+        upload.finish_or_abort(result).await
+    });
+    wait.respond(&device, task.await.map_err(|_| ClientError::Closed)??).await
 }
 
 pub async fn begin_upload(
@@ -120,18 +128,36 @@ pub async fn get_attachment(
 
 /// Reads the first chunk before the response starts, so that an attachment which is not cached gets a proper error.
 async fn stream_range(device: Device, attachment: Attachment, range: Range<usize>) -> ApiResult<Body> {
-    let mut chunks =
-        Box::pin(stream::try_unfold((device, attachment, range), async |(device, attachment, mut range)| {
-            if range.is_empty() {
-                return Ok::<_, ClientError>(None);
-            }
-            let mut chunk = device.read_attachment(&attachment, range.start).await?;
-            chunk.truncate(range.len());
-            range.start += chunk.len();
-            Ok(Some((chunk, (device, attachment, range))))
-        }));
+    let state = (device, attachment, range, Duration::ZERO);
+    let mut chunks = Box::pin(stream::try_unfold(state, async |(device, attachment, mut range, timeout)| {
+        if range.is_empty() {
+            return Ok::<_, ClientError>(None);
+        }
+        let mut chunk = read_restored_chunk(&device, &attachment, range.start, timeout).await?;
+        chunk.truncate(range.len());
+        range.start += chunk.len();
+        Ok(Some((chunk, (device, attachment, range, RESTORE_TIMEOUT))))
+    }));
     let first_chunk = chunks.try_next().await?;
     Ok(first_chunk.map_or_else(Body::empty, |chunk| Body::from_stream(stream::iter([Ok(chunk)]).chain(chunks))))
+}
+
+/// A response that has started can no longer say `restoring`, so it waits up to `timeout` for a deferred chunk.
+async fn read_restored_chunk(
+    device: &Device,
+    attachment: &Attachment,
+    offset: usize,
+    timeout: Duration,
+) -> Result<bytes::Bytes, ClientError> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match device.read_attachment(attachment, offset).await {
+            Err(ClientError::Refused(ReadRefusal::Restoring)) if Instant::now() < deadline => {
+                tokio::time::sleep(RESTORE_POLL_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
 }
 
 fn create_download_headers(attachment: &Attachment) -> HeaderMap {

@@ -38,6 +38,7 @@ pub fn create_line(op: Operation, id: &str, number: i64) -> TraceLine<'static> {
     let value = (op != Operation::Delete).then(|| RawValue::from_string(format_counter(number)).unwrap());
     let Key { collection, id } = create_key(id);
     TraceLine {
+        attachment: None,
         device: 0,
         time_ms: 0,
         collection: collection.into(),

@@ -35,11 +35,12 @@ pub(super) struct Garbage {
     by_holder: BTreeMap<HolderId, Vec<UnlistedFragment>>,
     next_burst_at: Option<Instant>,
     is_backlogged: bool,
+    expedited_at: Option<Instant>,
 }
 
 impl Garbage {
     pub fn new(epoch: Epoch) -> Self {
-        Self { epoch, by_holder: BTreeMap::new(), next_burst_at: None, is_backlogged: false }
+        Self { epoch, by_holder: BTreeMap::new(), next_burst_at: None, is_backlogged: false, expedited_at: None }
     }
 
     /// Returns whether requests that are due are waiting for their burst.
@@ -51,6 +52,13 @@ impl Garbage {
         if self.by_holder.contains_key(&holder) {
             self.schedule_burst(now + BURST_INTERVAL);
         }
+    }
+
+    /// Has the fragments that are unlisted now deleted without waiting for others.
+    pub fn expedite_deletions(&mut self, context: &mut Context) {
+        self.expedited_at = Some(context.now);
+        self.schedule_burst(context.now + BURST_INTERVAL);
+        context.schedule_timer(context.now + BURST_INTERVAL);
     }
 
     /// Adds the fragments of an abandoned placement.
@@ -111,7 +119,10 @@ impl Garbage {
         }
         let mut remaining_count = BURST_FRAGMENT_COUNT;
         for (&holder, fragments) in &mut self.by_holder {
-            if remaining_count > 0 && is_deletion_due(context, holder, fragments) {
+            let is_expedited = fragments.first().is_some_and(|oldest| Some(oldest.unlisted_at) <= self.expedited_at);
+            if remaining_count > 0
+                && (is_expedited && context.presence.is_online(holder) || is_deletion_due(context, holder, fragments))
+            {
                 let deletable = fragments.extract_if(.., |fragment| fragment.min_floor.0 <= floor.placement);
                 let mut deletable: Vec<_> = deletable.take(remaining_count).collect();
                 remaining_count -= deletable.len();

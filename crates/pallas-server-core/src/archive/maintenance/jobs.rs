@@ -43,6 +43,7 @@ pub(super) struct Job {
     pub purpose: Purpose,
     /// What the driver built, in order.
     pub built_hashes: Vec<Hash>,
+    pub attachment_count: usize,
     pub raw_bytes: u64,
 }
 
@@ -100,7 +101,7 @@ impl Jobs {
     }
 
     pub fn create_job(&mut self, context: &mut Context, purpose: Purpose) -> JobId {
-        self.register_job(context, Job { purpose, built_hashes: Vec::new(), raw_bytes: 0 })
+        self.register_job(context, Job { purpose, built_hashes: Vec::new(), attachment_count: 0, raw_bytes: 0 })
     }
 
     fn register_job(&mut self, context: &mut Context, job: Job) -> JobId {
@@ -132,10 +133,12 @@ impl Jobs {
         manifest: &Manifest,
         id: JobId,
         contents: Vec<StripeContent>,
+        attachment_count: usize,
         raw_bytes: u64,
     ) -> Option<Redundancy> {
         let job = self.running.get_mut(&id)?;
         (job.built_hashes, job.raw_bytes) = (contents.iter().map(|content| content.hash).collect(), raw_bytes);
+        job.attachment_count = attachment_count;
         let kind = job.kind();
         let min_data_count = if let Purpose::Merge { min_data_count, .. } = job.purpose { min_data_count } else { 1 };
 

@@ -59,7 +59,7 @@ impl Merger {
         let raw_sizes: Vec<u64> = segments.iter().map(|segment| segment.raw_bytes).collect();
         if first_index == 0
             && policy.is_full_merge_due(&raw_sizes)
-            && self.is_full_merge_affordable(context, &planner)
+            && self.is_full_merge_affordable(context, manifest, &planner)
             && let Some(min_data_count) = choose_merge_data_count(context, manifest, &planner, segments)
         {
             self.last_full_merge_at = Some(context.now);
@@ -81,8 +81,8 @@ impl Merger {
 
     /// Returns whether the budget since the last full merge covers another. The first of an epoch waits for one presence
     /// slot at most, so that a server that is switched off every night merges too.
-    fn is_full_merge_affordable(&self, context: &Context, planner: &Planner) -> bool {
-        let fragment_bytes = planner.redundancy.stored_bytes as f64 * planner.redundancy.expansion();
+    fn is_full_merge_affordable(&self, context: &Context, manifest: &Manifest, planner: &Planner) -> bool {
+        let fragment_bytes = sum_rewritten_bytes(manifest, &manifest.segments) as f64 * planner.redundancy.expansion();
         let holder_count = planner.redundancy.get_target_count(context.config.max_data_count);
         let airtime = estimate_placement_airtime(context.presence, holder_count, fragment_bytes as u64);
         let interval = airtime.div_f64(context.config.full_merge_airtime_share);
@@ -149,8 +149,13 @@ fn start_merge(context: &mut Context, jobs: &mut Jobs, inputs: &[Segment], min_d
     jobs.start_build(context, purpose, Work::BuildSegment(positions));
 }
 
+/// A merge reuses the stripes of attachments.
+fn sum_rewritten_bytes(manifest: &Manifest, inputs: &[Segment]) -> u64 {
+    manifest.sum_stored_bytes(inputs) - manifest.sum_attachment_bytes(inputs)
+}
+
 /// Returns the lowest k with which the result can be as durable as `inputs`, or `None` if it cannot be placed now.
-fn choose_merge_data_count(
+pub(super) fn choose_merge_data_count(
     context: &Context,
     manifest: &Manifest,
     planner: &Planner,
@@ -170,7 +175,7 @@ fn choose_merge_data_count(
     let data_count = input_stripes.map(|stripe| stripe.data_count).max()?.min(get_site_data_count(context, planner));
     let holder_count = planner.redundancy.get_target_count(data_count).min(planner.device_count());
     let min_online_count = (holder_count / 2).max(usize::from(data_count) + 2 * FAULT_BOUND);
-    let stored_bytes = manifest.sum_stored_bytes(inputs);
+    let stored_bytes = sum_rewritten_bytes(manifest, inputs);
     let fragment_bytes = stored_bytes as f64 * planner.redundancy.expansion();
     let has_space = fragment_bytes <= MAX_FREE_SPACE_SHARE * planner.sum_writable_bytes() as f64
         && stored_bytes

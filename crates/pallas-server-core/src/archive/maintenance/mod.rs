@@ -3,6 +3,7 @@
 //! It exists only once this server has committed a value and verified its whole manifest, as rule D2 requires.
 
 mod audit;
+mod deferred_restore;
 mod drill;
 mod edit;
 mod garbage;
@@ -13,10 +14,12 @@ mod merging;
 mod publisher;
 mod readiness_monitor;
 mod repair;
+mod rewriting;
 mod sealing;
 
 use std::sync::Arc;
 
+use pallas_codec::hash::Hash;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::Epoch;
 use pallas_wire::stripe::{ArchiveRoot, HolderId, Stripe};
@@ -24,6 +27,7 @@ use pallas_wire::time::Instant;
 use rustc_hash::FxHashMap;
 
 use self::audit::{Auditor, Inventory};
+use self::deferred_restore::DeferredRestore;
 use self::drill::DrillRunner;
 use self::edit::{Edit, PlacedSegment};
 use self::garbage::Garbage;
@@ -34,6 +38,7 @@ use self::merging::Merger;
 use self::publisher::{Commit, Publisher};
 use self::readiness_monitor::ReadinessMonitor;
 use self::repair::Repairer;
+use self::rewriting::{RewriteRequest, Rewriter};
 use super::config::ArchiveConfig;
 use super::context::Context;
 use super::effect::{AdminError, AdminRequest, JobId, RequestId, WorkError, WorkOutput};
@@ -56,8 +61,10 @@ pub(super) struct Maintenance {
     garbage: Garbage,
     auditor: Auditor,
     local_files: LocalFiles,
+    deferred: Option<DeferredRestore>,
     repairer: Repairer,
     merger: Merger,
+    rewriter: Rewriter,
     importer: Importer,
     readiness: ReadinessMonitor,
     drills: DrillRunner,
@@ -84,8 +91,10 @@ impl Maintenance {
             garbage: Garbage::new(epoch),
             auditor,
             local_files: LocalFiles::new(context),
+            deferred: DeferredRestore::start(context, restore.deferred_stripes, restore.local),
             repairer: Repairer::new(context),
             merger: Merger::new(),
+            rewriter: Rewriter::default(),
             importer: Importer::default(),
             readiness: ReadinessMonitor::default(),
             drills: DrillRunner::new(context.now),
@@ -97,7 +106,8 @@ impl Maintenance {
     /// Refuses every request that still waits.
     pub fn stop(mut self, context: &mut Context) {
         self.importer.answer_request(context, Err(AdminError::NotServing));
-        for request in [self.readiness.into_waiting_requests(), self.drills.stop(context)].concat() {
+        let rewrites = self.rewriter.requests.iter().map(|request| request.id).collect();
+        for request in [rewrites, self.readiness.into_waiting_requests(), self.drills.stop(context)].concat() {
             context.send_reply(request, Err(AdminError::NotServing));
         }
     }
@@ -114,10 +124,26 @@ impl Maintenance {
                 self.importer.import_segment(context, &mut self.jobs, self.root.sealed, request, session, positions)?
             }
             AdminRequest::EndImport { session } => self.importer.end_session(context.now, &mut self.jobs, session),
+            AdminRequest::RewriteSegment { position, marker_position } => {
+                self.rewriter.requests.push_back(RewriteRequest { id: request, position, marker_position })
+            }
             AdminRequest::CheckReadiness => self.readiness.request_check(context, &self.manifest, request),
+            AdminRequest::RunDrill if self.has_deferred_stripes() => return Err(AdminError::RestoringAttachments),
             AdminRequest::RunDrill => self.drills.request_drill(context, &self.root, Some(request)),
         }
         Ok(())
+    }
+
+    pub fn has_deferred_stripes(&self) -> bool {
+        self.deferred.is_some()
+    }
+
+    /// Fetches a stripe that is deferred, or whose local copy is damaged.
+    pub fn on_stripe_needed(&mut self, context: &mut Context, hash: Hash) {
+        match self.deferred.as_mut().filter(|deferred| deferred.is_pending(hash)) {
+            Some(deferred) => deferred.prioritize_stripe(context, &self.manifest, hash),
+            None => self.local_files.replace_damaged_stripe(&self.manifest, hash),
+        }
     }
 
     pub fn is_holding_admission(&self) -> bool {
@@ -165,13 +191,18 @@ impl Maintenance {
         if self.drills.owns_job(job) {
             return self.drills.on_finished(context, result);
         }
+        if let Some(deferred) = self.deferred.as_mut().filter(|deferred| deferred.job == job) {
+            return deferred.on_finished(context, &self.manifest, result);
+        }
         if let Err(WorkError::Damaged(hash)) = result {
-            self.local_files.replace_damaged_stripe(&self.manifest, hash);
+            self.on_stripe_needed(context, hash);
         }
         match result {
             result if self.local_files.owns_job(job) => self.local_files.on_finished(context, job, result),
-            Ok(WorkOutput::Built { stripes, raw_bytes }) => {
-                if let Some(redundancy) = self.jobs.on_built(context, &self.manifest, job, stripes, raw_bytes) {
+            Ok(WorkOutput::Built { stripes, attachment_count, raw_bytes }) => {
+                if let Some(redundancy) =
+                    self.jobs.on_built(context, &self.manifest, job, stripes, attachment_count, raw_bytes)
+                {
                     self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy));
                 }
             }
@@ -190,10 +221,18 @@ impl Maintenance {
             self.garbage.add_stripes(context, &stripes);
             return self.abandon_job(context, id, "too few devices with free space are online");
         }
-        let Some(Job { purpose, built_hashes, raw_bytes }) = self.jobs.take_placed_job(id) else { return };
+        let Some(Job { purpose, built_hashes, attachment_count, raw_bytes }) = self.jobs.take_placed_job(id) else {
+            return;
+        };
         let new_stripes: Vec<Arc<Stripe>> = stripes.into_iter().map(Arc::new).collect();
-        let create_segment =
-            |positions| Segment { positions, raw_bytes, has_gaps: false, page: None, stripes: built_hashes.clone() };
+        let create_segment = |positions| Segment {
+            positions,
+            raw_bytes,
+            has_gaps: false,
+            page: None,
+            stripes: built_hashes.clone(),
+            attachment_count,
+        };
         let edits = match purpose {
             Purpose::Manifest => {
                 return self.publisher.on_metadata_placed(context, &mut self.jobs, id, &built_hashes, new_stripes);
@@ -203,6 +242,7 @@ impl Maintenance {
             }
             Purpose::Merge { positions, .. } => {
                 let placed = PlacedSegment { segment: create_segment(positions), new_stripes };
+                self.rewriter.on_merge_placed(&placed.segment);
                 self.merger.finish_merge(context, &self.manifest, &self.jobs, placed)
             }
             Purpose::Repair { originals } => repair::finish_repair(&originals, &new_stripes),
@@ -243,12 +283,23 @@ impl Maintenance {
         let previous = std::mem::replace(&mut self.manifest, manifest);
         self.garbage.add_unlisted(context, &previous, &self.manifest, jobs.last().copied());
         self.local_files.on_manifest_changed(previous.list_segments() != self.manifest.list_segments());
+        if let Some(deferred) = &mut self.deferred {
+            deferred.on_manifest_changed(&self.manifest);
+        }
         self.merger.is_check_due = true;
     }
 
     pub fn run_due_work(&mut self, context: &mut Context) {
         self.readiness.answer_finished_check(context, &self.manifest, &mut self.auditor);
-        self.drills.run_due_work(context, &self.root, &mut self.auditor);
+        match &mut self.deferred {
+            Some(deferred) => deferred.run_due_work(context, &self.manifest),
+            None => self.drills.run_due_work(context, &self.root, &mut self.auditor),
+        }
+        if self.deferred.take_if(|deferred| deferred.is_complete()).is_some() {
+            tracing::info!("restored the attachments");
+            // The next commit marks the local copy as complete.
+            self.publisher.request_publication();
+        }
         // A drill reads the fragments of an older manifest.
         if !self.drills.is_running() {
             self.garbage.send_deletions(context, &self.manifest, self.root.deletion_floor);
@@ -268,6 +319,9 @@ impl Maintenance {
     }
 
     fn start_due_jobs(&mut self, context: &mut Context) {
+        if self.rewriter.run_due_work(context, &mut self.jobs, &mut self.publisher, &self.manifest) {
+            self.garbage.expedite_deletions(context);
+        }
         sealing::start_seal_if_due(
             context,
             &mut self.jobs,
@@ -286,7 +340,7 @@ impl Maintenance {
         }
         if context.is_due(context.state.drained_at) {
             self.scan_manifest_if_due(context);
-            if !self.importer.expects_chunks(context.now) {
+            if !self.importer.expects_chunks(context.now) && self.rewriter.requests.is_empty() {
                 self.merger.start_merge_if_due(context, &mut self.jobs, &self.manifest);
             }
             if !self.drills.is_running() {
@@ -333,7 +387,10 @@ impl Maintenance {
         if !self.jobs.has_unfinished(JobKind::Merge) && !self.garbage.is_backlogged() {
             self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy));
         }
-        if self.publisher.is_idle() && self.repairer.start_repair(context, &mut self.jobs, &self.manifest, planner) {
+        let is_local = |hash| self.deferred.as_ref().is_none_or(|deferred| !deferred.is_pending(hash));
+        if self.publisher.is_idle()
+            && self.repairer.start_repair(context, &mut self.jobs, &self.manifest, planner, is_local)
+        {
             self.next_scan_at = context.now;
         }
         if context.presence.has_changed_snapshot() {
@@ -342,12 +399,17 @@ impl Maintenance {
     }
 
     fn iter_pullers(&mut self) -> impl Iterator<Item = &mut Puller> {
-        self.drills.puller_mut().into_iter().chain([&mut self.local_files.puller])
+        self.drills
+            .puller_mut()
+            .into_iter()
+            .chain([&mut self.local_files.puller])
+            .chain(self.deferred.iter_mut().map(|deferred| &mut deferred.puller))
     }
 
     /// Returns the fields of the status that exist only while serving.
-    pub fn get_status(&self) -> ArchiveStatus {
+    pub fn get_status(&self, presence: &Presence) -> ArchiveStatus {
         ArchiveStatus {
+            deferred_attachments: self.deferred.as_ref().map(|deferred| deferred.get_status(presence)),
             readiness: self.readiness.last_report.clone(),
             jobs: self.jobs.iter_statuses().chain(self.drills.get_job_status()).collect(),
             traffic: self.jobs.placer.sent_bytes.clone(),

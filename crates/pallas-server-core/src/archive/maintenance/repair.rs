@@ -50,6 +50,7 @@ impl Repairer {
         jobs: &mut Jobs,
         manifest: &Manifest,
         mut planner: Planner,
+        is_local: impl Fn(Hash) -> bool,
     ) -> bool {
         self.refill_budget(context);
         let staged: BTreeSet<&Hash> = manifest.staged_segments.iter().flat_map(|staged| &staged.stripes).collect();
@@ -57,6 +58,7 @@ impl Repairer {
             |planner: &Planner, stripe: &Stripe| planner.compute_durable_margin(stripe) < 2 * FAULT_BOUND as i32;
         let mut candidates: Vec<&Arc<Stripe>> = manifest
             .iter_stripes()
+            .filter(|stripe| is_local(stripe.hash()))
             .filter(|stripe| staged.contains(&stripe.hash()) || planner.needs_repair(stripe))
             .collect();
         candidates.sort_by_cached_key(|stripe| {

@@ -33,7 +33,7 @@ pub(super) fn start_seal_if_due(
             // The batches hold only chunks of an abandoned write. The seal lets their holders delete them.
             RareState::SealWithoutWrites.record();
             let job = jobs.create_job(context, purpose);
-            jobs.on_built(context, manifest, job, Vec::new(), 0);
+            jobs.on_built(context, manifest, job, Vec::new(), 0, 0);
         } else {
             jobs.start_build(context, purpose, Work::BuildSegment(positions));
         }

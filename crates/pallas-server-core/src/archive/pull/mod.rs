@@ -162,6 +162,10 @@ impl Puller {
         self.requests.detect_stalls(context);
     }
 
+    pub fn blocked_count(&self) -> usize {
+        self.blocked.len()
+    }
+
     /// Returns whether stripes are left, and all of them wait for holders.
     pub fn is_blocked(&self) -> bool {
         !self.blocked.is_empty() && self.queued.is_empty() && self.open.is_empty() && self.submitted.is_empty()

@@ -1,0 +1,80 @@
+//! Replaces the cached copies of erased records with their current state (rule E3).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pallas_codec::entry::{Operation, WritePosition};
+use pallas_wire::client_message::SiteState;
+use pallas_wire::erasure::{ErasureMarker, compute_key_digest};
+use pallas_wire::query::{ChangeFilter, Query, QueryResult};
+use pallas_wire::record::ERASURE_COLLECTION;
+use pallas_wire::time::Instant;
+
+use super::Client;
+use super::observation::Observation;
+use super::reads::Purpose;
+use crate::storage::{Storage, StorageError};
+
+/// A page stays small enough for a saturated link.
+const PAGE_ITEM_COUNT: u32 = 8;
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+impl Client {
+    /// Asks for the markers that the cache has not applied, and returns the time of the next attempt.
+    pub(super) fn poll_erasures(&mut self, now: Instant) -> Option<Instant> {
+        let session = self.session.as_ref()?;
+        let notice = session.notice.filter(|notice| notice.state == SiteState::Serving)?;
+        // An own write from before an erasure enters the cache when it leaves the outbox, so it must leave first.
+        let oldest_receipt = self.outbox.get_receipt(self.outbox.indexes().start);
+        if notice.erased_position <= self.cache.erased_position
+            || session.upload.is_inquiring()
+            || oldest_receipt.is_some_and(|receipt| receipt.position < notice.erased_position)
+            || self.reads.has_sent_read(Purpose::Erasures)
+            || self.access.check(|_| true).is_err()
+        {
+            return None;
+        }
+        if now >= self.next_erasure_poll {
+            self.next_erasure_poll = now + RETRY_INTERVAL;
+            let filter = ChangeFilter { collection: Some(ERASURE_COLLECTION.into()), ..ChangeFilter::default() };
+            self.polled_erased_position = notice.erased_position;
+            self.send_read(
+                Query::Changes { filter, after: self.cache.erased_position, limit: PAGE_ITEM_COUNT },
+                Purpose::Erasures,
+            );
+        }
+        Some(self.next_erasure_poll)
+    }
+
+    /// Fetches the records of which a marker in `observation` outdates a copy. The page counts once there is none.
+    pub(super) fn apply_erasures(
+        &mut self,
+        storage: &mut dyn Storage,
+        observation: Observation,
+    ) -> Result<(), StorageError> {
+        let QueryResult::Entries(page) = observation.result else { return Ok(()) };
+        let mut positions: BTreeMap<String, WritePosition> = BTreeMap::new();
+        for entry in page.items.iter().filter(|entry| entry.operation == Operation::Put && entry.outcome.is_effective())
+        {
+            let digests =
+                serde_json::from_slice::<ErasureMarker>(&entry.value).into_iter().flat_map(|marker| marker.key_digests);
+            positions.extend(digests.map(|digest| (digest, entry.position)));
+        }
+        let keys = self.cache.find_keys(storage, |entry| {
+            entry.state.value().is_some()
+                && positions
+                    .get(&compute_key_digest(&entry.key))
+                    .is_some_and(|&position| entry.snapshot.position < position)
+        })?;
+        if keys.is_empty() {
+            return self.cache.set_erased_position(
+                storage,
+                page.next.unwrap_or(observation.snapshot.position).min(self.polled_erased_position),
+            );
+        }
+        for key in keys.into_iter().take(self.reads.count_free_fetches(0)) {
+            self.send_read(Query::Get { key }, Purpose::Subscription);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,80 @@
+//! How an attachment is stored: a run of immutable chunks and a descriptor, all ordinary records.
+
+use pallas_codec::entry::{Operation, RecordKey};
+use pallas_codec::hash::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::record::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
+use crate::write::Change;
+
+pub const ATTACHMENT_CHUNK_BYTES: usize = 256 << 10;
+pub const MAX_ATTACHMENT_BYTES: usize = 1 << 30;
+/// The limit on an attachment's name and on its content type.
+pub const MAX_NAME_BYTES: usize = 255;
+
+/// Names an attachment. Its record need not exist, and deleting the record does not delete it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachmentKey {
+    pub collection: String,
+    pub id: String,
+    pub name: String,
+}
+
+/// The descriptor of one version of an attachment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    #[serde(flatten)]
+    pub key: AttachmentKey,
+    pub content_type: String,
+    pub size: usize,
+    /// Random for each version.
+    pub upload_id: String,
+}
+
+impl AttachmentKey {
+    pub fn new(collection: &str, id: &str, name: &str) -> Self {
+        Self { collection: collection.into(), id: id.into(), name: name.into() }
+    }
+
+    pub fn create_descriptor_key(&self) -> RecordKey {
+        RecordKey {
+            collection: ATTACHMENT_COLLECTION.into(),
+            id: create_descriptor_prefix(&self.collection, &self.id) + &self.name,
+        }
+    }
+
+    /// Returns the key under which an upload records its progress. The ids of its chunks add a slash and a number.
+    pub fn create_progress_key(&self, upload_id: &str) -> RecordKey {
+        RecordKey { collection: CHUNK_COLLECTION.into(), id: format!("{}\0{upload_id}", self.collection) }
+    }
+}
+
+impl Attachment {
+    pub fn create_change(&self, key: RecordKey) -> Change {
+        Change::new(key, Operation::Put, serde_json::to_vec(self).expect("a descriptor has only strings and integers"))
+    }
+
+    pub fn create_progress_key(&self) -> RecordKey {
+        self.key.create_progress_key(&self.upload_id)
+    }
+
+    pub fn create_chunk_key(&self, offset: usize) -> RecordKey {
+        let mut key = self.create_progress_key();
+        key.id += &format!("/{}", offset / ATTACHMENT_CHUNK_BYTES);
+        key
+    }
+}
+
+/// The record's id is hashed, because with the collection and a name it could exceed the limit on ids.
+pub fn create_descriptor_prefix(collection: &str, id: &str) -> String {
+    format!("{collection}\0{}/", &Hash::compute(id.as_bytes()).to_string()[..32])
+}
+
+/// Returns the id of the progress record of the upload that `chunk_key` belongs to.
+pub fn get_progress_id(chunk_key: &RecordKey) -> &str {
+    chunk_key
+        .id
+        .rsplit_once('/')
+        .filter(|(progress_id, _)| progress_id.contains('\0'))
+        .map_or(&chunk_key.id, |(progress_id, _)| progress_id)
+}

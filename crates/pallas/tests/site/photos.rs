@@ -1,0 +1,66 @@
+//! Attachments in rebuilds.
+
+use serde_json::json;
+
+use crate::harness::{Node, Site, wait_until};
+use crate::space::generate_photo;
+
+const PHOTO_BYTES: usize = 700_000;
+
+fn format_photo_key(index: u64) -> String {
+    format!("patients/{index}/attachments/photo")
+}
+
+/// Seals each photo on its own, so that merges follow.
+fn save_photos(server: &Node, author: &Node, indexes: std::ops::Range<u64>) {
+    for index in indexes {
+        author.save_write("PUT", &format!("patients/{index}"), &json!({"number": index}));
+        author.save_attachment(&format_photo_key(index), generate_photo(PHOTO_BYTES, index));
+        server.wait_until_sealed();
+    }
+}
+
+fn get_restored_bytes(server: &Node) -> usize {
+    server.wait_for_state("serving");
+    server.get_status()["archive"]["restored_bytes"].as_u64().unwrap() as usize
+}
+
+#[test]
+fn deferred_attachments_answer_restoring_while_records_are_served() {
+    let (mut site, mut primary, devices) = Site::start(7);
+    save_photos(&primary, &devices[0], 0..6);
+    primary.kill();
+    let mut spare = site.create_server("spare", "--seal-interval 1s --defer-attachments");
+    spare.start();
+
+    assert!(get_restored_bytes(&spare) < PHOTO_BYTES / 10);
+    assert_eq!(devices[1].read_confirmed("patients/5"), json!({"number": 5}));
+    let (code, body) = devices[1].send_get(&format!("/v1/records/{}", format_photo_key(5)));
+    assert_eq!((code, &body["error"]), (503, &json!("restoring")));
+    assert!(devices[1].read_attachment(&format_photo_key(5)) == Some(generate_photo(PHOTO_BYTES, 5)));
+
+    save_photos(&spare, &devices[0], 6..8);
+    wait_until("every attachment is restored", || spare.get_status()["archive"]["deferred_attachments"].is_null());
+    for index in 0..8 {
+        assert!(devices[2].read_attachment(&format_photo_key(index)) == Some(generate_photo(PHOTO_BYTES, index)));
+    }
+    site.run_command("drill --data-dir spare");
+}
+
+#[test]
+fn an_old_disk_supplies_its_photos_after_merges() {
+    let (mut site, mut primary, devices) = Site::start(7);
+    save_photos(&primary, &devices[0], 0..3);
+    primary.kill();
+    let mut spare = site.start_spare("spare");
+    save_photos(&spare, &devices[0], 3..7);
+    wait_until("the old segments are merged with new ones", || {
+        spare.get_status()["archive"]["segment_count"].as_u64() <= Some(3)
+    });
+    spare.kill();
+
+    primary.start();
+
+    assert!((4 * PHOTO_BYTES..4 * PHOTO_BYTES * 105 / 100).contains(&get_restored_bytes(&primary)));
+    assert!(devices[1].read_attachment(&format_photo_key(0)) == Some(generate_photo(PHOTO_BYTES, 0)));
+}
