@@ -189,7 +189,12 @@ impl SpaceBudget {
             for member in roster.list_online_members() {
                 roster.send_body(context, member, ServerBody::Holder(HolderRequest::ReportCapacity));
             }
-            if let Some(&demand) = waiting.iter().min_by_key(|demand| demand.byte_count) {
+            let next_record = (status.shortage == Some(Shortage::Records)).then_some(Demand {
+                byte_count: MIN_RECORD_ROOM_BYTES,
+                is_bulk: false,
+                is_erasure: false,
+            });
+            if let Some(demand) = waiting.iter().copied().min_by_key(|demand| demand.byte_count).or(next_record) {
                 self.replace_full_members(context, replicator, demand);
             }
         }
