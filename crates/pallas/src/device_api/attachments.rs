@@ -4,7 +4,7 @@ use std::ops::{Bound, Range};
 use std::time::{Duration, Instant};
 
 use axum::Json;
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::IntoResponse;
@@ -21,6 +21,7 @@ use super::representation::respond_with_page;
 use super::writes::{AwaitedState, WaitParameters};
 use super::{ApiError, ApiResult};
 
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(60);
 const RESTORE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const DEFAULT_CONTENT_TYPE: &str = "application/octet-stream";
@@ -47,7 +48,8 @@ pub async fn put_attachment(
     headers: HeaderMap,
     body: Body,
 ) -> ApiResult {
-    let mut upload = device.begin_sized_attachment(key, get_content_type(&headers), get_min_size(&body)).await?;
+    let body = UploadBody(body.into_data_stream());
+    let mut upload = device.begin_sized_attachment(key, get_content_type(&headers), body.get_min_size()).await?;
     // A task of its own outlasts the request, so that a client that disconnects leaves no chunks behind.
     let task = tokio::spawn(async move {
         let result = append_body(&mut upload, 0, body).await;
@@ -80,7 +82,7 @@ pub async fn continue_upload(
     body: Body,
 ) -> ApiResult {
     let mut upload = device.resume_attachment(key, &path.upload_id).await?;
-    append_body(&mut upload, offset, body).await?;
+    append_body(&mut upload, offset, UploadBody(body.into_data_stream())).await?;
     if more {
         return respond_with_progress(&upload);
     }
@@ -192,22 +194,34 @@ fn parse_range(headers: &HeaderMap, tag: Option<ETag>, size: usize) -> ApiResult
 }
 
 /// Appends `body`, whose first byte belongs at `offset`. It skips the bytes that the upload already has.
-async fn append_body(upload: &mut AttachmentUpload, offset: usize, body: Body) -> ApiResult<()> {
+async fn append_body(upload: &mut AttachmentUpload, offset: usize, mut body: UploadBody) -> ApiResult<()> {
     let mut skip_count = upload.stored_bytes().checked_sub(offset).ok_or_else(|| {
         ApiError::from_invalid_request(format!("offset {offset} leaves a gap; continue at {}", upload.stored_bytes()))
     })?;
-    upload.declare_size(offset.saturating_add(get_min_size(&body))).await?;
-    let mut parts = body.into_data_stream();
-    while let Some(mut part) = read_chunk(&mut parts).await? {
+    upload.declare_size(offset.saturating_add(body.get_min_size())).await?;
+    while let Some(mut part) = read_chunk(&mut body.0).await? {
         skip_count -= part.split_to(skip_count.min(part.len())).len();
         upload.append_bytes(&part).await?;
     }
     Ok(())
 }
 
-/// Returns the Content-Length of `body`, or 0 if it has none.
-fn get_min_size(body: &Body) -> usize {
-    body.size_hint().lower().try_into().unwrap_or(usize::MAX)
+/// Discards its unread rest when dropped. Most clients read a response only after sending the whole body, and would
+/// otherwise report a broken pipe instead of the refusal.
+struct UploadBody(BodyDataStream);
+
+impl UploadBody {
+    /// Returns the Content-Length, or 0 if there is none.
+    fn get_min_size(&self) -> usize {
+        HttpBody::size_hint(&self.0).lower().try_into().unwrap_or(usize::MAX)
+    }
+}
+
+impl Drop for UploadBody {
+    fn drop(&mut self) {
+        let rest = std::mem::replace(&mut self.0, Body::empty().into_data_stream());
+        tokio::spawn(tokio::time::timeout(DISCARD_TIMEOUT, rest.try_for_each(async |_| Ok(()))));
+    }
 }
 
 fn get_content_type(headers: &HeaderMap) -> &str {

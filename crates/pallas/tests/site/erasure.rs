@@ -45,7 +45,7 @@ fn an_erased_record_leaves_every_copy_and_does_not_return() {
     let edited_position = [1, 2, 3, 4]
         .map(|ward| devices[1].save_write("PATCH", "patients/1", &json!({"ward": ward}))["position"].take())[3]
         .clone();
-    let old_list_path = format!("/v1/records/patients?as_of={edited_position}");
+    let past_export = format!("export --as-of {edited_position} --data-dir");
     old_server.wait_until_sealed();
     assert_eq!(devices[7].read_confirmed("patients/1")["note"], SECRET);
     assert!(has_cached_secret(&devices[7]));
@@ -58,7 +58,7 @@ fn an_erased_record_leaves_every_copy_and_does_not_return() {
     for directory in ["standby", "backup"] {
         wait_until("the copy has both photos", || measure_stripe_files(&site, directory) > 2 * PHOTO_BYTES);
     }
-    assert!(devices[2].retry_get(&old_list_path).1.to_string().contains(SECRET));
+    assert!(site.run_command(&format!("{past_export} server")).contains(SECRET));
 
     site.issue_credential("administrator", "nurse");
     site.run_command("site create south --fleet-dir fleet");
@@ -72,10 +72,11 @@ fn an_erased_record_leaves_every_copy_and_does_not_return() {
 
     let assert_erased = |directory: &str, reader: &Node| {
         assert!(reader.read_confirmed("patients/1").is_null());
-        for path in ["/v1/changes", "/v1/records/patients/1/history", &old_list_path] {
+        for path in ["/v1/changes", "/v1/records/patients/1/history"] {
             let (code, body) = reader.retry_get(path);
             assert!(code == 200 && !body.to_string().contains(SECRET), "{path}: {body}");
         }
+        assert!(!site.run_command(&format!("{past_export} {directory}")).contains(SECRET));
         let history = site.run_command(&format!("export --history --data-dir {directory}"));
         assert!(history.contains("kept") && !history.contains(SECRET));
         assert!(reader.read_attachment("patients/1/attachments/photo").is_none());

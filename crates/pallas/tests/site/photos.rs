@@ -35,6 +35,7 @@ fn deferred_attachments_answer_restoring_while_records_are_served() {
 
     assert!(get_restored_bytes(&spare) < PHOTO_BYTES / 10);
     assert_eq!(devices[1].read_confirmed("patients/5"), json!({"number": 5}));
+    eprintln!("DEBUG {}", spare.get_status()["archive"]["deferred_attachments"]);
     let (code, body) = devices[1].send_get(&format!("/v1/records/{}", format_photo_key(5)));
     assert_eq!((code, &body["error"]), (503, &json!("restoring")));
     assert!(devices[1].read_attachment(&format_photo_key(5)) == Some(generate_photo(PHOTO_BYTES, 5)));
@@ -61,6 +62,7 @@ fn an_old_disk_supplies_its_photos_after_merges() {
 
     primary.start();
 
-    assert!((4 * PHOTO_BYTES..4 * PHOTO_BYTES * 105 / 100).contains(&get_restored_bytes(&primary)));
+    let restored_bytes = get_restored_bytes(&primary);
+    assert!((4 * PHOTO_BYTES..4 * PHOTO_BYTES * 105 / 100).contains(&restored_bytes), "{restored_bytes}");
     assert!(devices[1].read_attachment(&format_photo_key(0)) == Some(generate_photo(PHOTO_BYTES, 0)));
 }
