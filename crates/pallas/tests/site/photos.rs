@@ -20,6 +20,12 @@ fn save_photos(server: &Node, author: &Node, indexes: std::ops::Range<u64>) {
     }
 }
 
+/// A server that started earlier would be a standby first, and prefetch the photos (rules S2 and S9).
+fn kill_and_wait_for_heartbeat_timeout(server: &mut Node) {
+    server.kill();
+    std::thread::sleep(std::time::Duration::from_secs(7));
+}
+
 fn get_restored_bytes(server: &Node) -> usize {
     server.wait_for_state("serving");
     server.get_status()["archive"]["restored_bytes"].as_u64().unwrap() as usize
@@ -29,13 +35,13 @@ fn get_restored_bytes(server: &Node) -> usize {
 fn deferred_attachments_answer_restoring_while_records_are_served() {
     let (mut site, mut primary, devices) = Site::start(7);
     save_photos(&primary, &devices[0], 0..6);
-    primary.kill();
+    kill_and_wait_for_heartbeat_timeout(&mut primary);
     let mut spare = site.create_server("spare", "--seal-interval 1s --defer-attachments");
     spare.start();
 
     assert!(get_restored_bytes(&spare) < PHOTO_BYTES / 10);
     assert_eq!(devices[1].read_confirmed("patients/5"), json!({"number": 5}));
-    eprintln!("DEBUG {}", spare.get_status()["archive"]["deferred_attachments"]);
+
     let (code, body) = devices[1].send_get(&format!("/v1/records/{}", format_photo_key(5)));
     assert_eq!((code, &body["error"]), (503, &json!("restoring")));
     assert!(devices[1].read_attachment(&format_photo_key(5)) == Some(generate_photo(PHOTO_BYTES, 5)));
@@ -58,7 +64,7 @@ fn an_old_disk_supplies_its_photos_after_merges() {
     wait_until("the old segments are merged with new ones", || {
         spare.get_status()["archive"]["segment_count"].as_u64() <= Some(3)
     });
-    spare.kill();
+    kill_and_wait_for_heartbeat_timeout(&mut spare);
 
     primary.start();
 
