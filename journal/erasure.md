@@ -15,3 +15,6 @@ Every role may read the markers, because every cache must apply them. They hold 
 
 An unfinished upload does not expire by time alone: its remaining chunks may be in the outbox of an absent device. Its author must also
 have written something else 30 days later.
+
+The first version staged a rewrite like a merge, until it was as widely placed as its input. With one of eight devices absent,
+`pallas erase` then never returned. A rewrite is now published at once, and repair widens it.

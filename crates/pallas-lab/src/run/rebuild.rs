@@ -126,12 +126,12 @@ impl Rebuild {
             self.measure_cpu_time().await;
         };
         tokio::join!(measure_drain, measure_readiness, self.measure_search(run));
-        self.is_complete.store(true, Ordering::Relaxed);
         read_own_writes(&run.load);
         if !run.preload.attachments.is_empty() {
             run.preload.attachments.verify_downloads(&run.site, &self.server).await;
             self.report.lock().time_to_attachments_read_s = self.get_elapsed_seconds();
         }
+        self.is_complete.store(true, Ordering::Relaxed);
     }
 
     async fn measure_search(&self, run: &LiveRun) {

@@ -242,8 +242,9 @@ impl Maintenance {
             }
             Purpose::Merge { positions, .. } => {
                 let placed = PlacedSegment { segment: create_segment(positions), new_stripes };
-                self.rewriter.on_merge_placed(&placed.segment);
-                self.merger.finish_merge(context, &self.manifest, &self.jobs, placed)
+                self.rewriter
+                    .finish_rewrite(&placed)
+                    .unwrap_or_else(|| self.merger.finish_merge(context, &self.manifest, &self.jobs, placed))
             }
             Purpose::Repair { originals } => repair::finish_repair(&originals, &new_stripes),
         };

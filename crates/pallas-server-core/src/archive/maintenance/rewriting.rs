@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 
-use super::edit::Edit;
+use super::edit::{Edit, PlacedSegment};
 use super::jobs::{Jobs, Purpose};
 use super::merging::choose_merge_data_count;
 use super::publisher::Publisher;
@@ -36,10 +36,11 @@ pub(super) struct Rewriter {
 }
 
 impl Rewriter {
-    pub fn on_merge_placed(&mut self, segment: &Segment) {
-        if let Some(rewrite) = &mut self.current {
-            rewrite.placed_stripes = Some(segment.stripes.clone());
-        }
+    /// Returns `None` if `placed` is the result of an ordinary merge. A rewrite is published at once, like a seal,
+    /// because staging it would keep the values readable until the absent devices return.
+    pub fn finish_rewrite(&mut self, placed: &PlacedSegment) -> Option<Vec<Edit>> {
+        self.current.as_mut()?.placed_stripes = Some(placed.segment.stripes.clone());
+        Some(vec![Edit::Stage(placed.clone()), Edit::Promote(placed.segment.positions.clone())])
     }
 
     /// Must be called only while the record store has the committed segments. Returns whether a rewrite has ended.
@@ -59,29 +60,26 @@ impl Rewriter {
             return false;
         }
         if !manifest.staged_segments.is_empty() {
-            // A merge that was built earlier would bring the values back. The rewrite's own result awaits its repair.
-            if self.current.is_none() && publisher.is_idle() {
+            // A merge that was built earlier would bring the values back.
+            if publisher.is_idle() {
                 let staged = manifest.staged_segments.iter();
                 publisher.queue_edits(None, staged.map(|staged| Edit::Unstage(staged.positions.clone())).collect());
             }
             return false;
         }
         let segment = manifest.segments.iter().find(|segment| segment.positions.contains(&request.position));
-        let result =
-            match (self.current.take(), segment) {
-                (None, Some(segment)) => {
-                    self.current = Some(start_rewrite(context, jobs, manifest, segment, request.marker_position));
-                    return false;
-                }
-                (Some(rewrite), Some(segment)) if rewrite.placed_stripes.as_ref() == Some(&segment.stripes) => {
-                    Ok(AdminReply::Sealed(WritePosition(rewrite.positions.start().0 - 1)))
-                }
-                _ => {
-                    Err(AdminError::Failed(context.state.last_error.clone().unwrap_or_else(|| {
-                        "the rewritten segment could not be placed as widely as the old one".into()
-                    })))
-                }
-            };
+        let result = match (self.current.take(), segment) {
+            (None, Some(segment)) => {
+                self.current = Some(start_rewrite(context, jobs, manifest, segment, request.marker_position));
+                return false;
+            }
+            (Some(rewrite), Some(segment)) if rewrite.placed_stripes.as_ref() == Some(&segment.stripes) => {
+                Ok(AdminReply::Sealed(WritePosition(rewrite.positions.start().0 - 1)))
+            }
+            _ => Err(AdminError::Failed(
+                context.state.last_error.clone().unwrap_or_else(|| "the rewritten segment could not be placed".into()),
+            )),
+        };
         context.send_reply(request.id, result);
         self.requests.pop_front();
         true
