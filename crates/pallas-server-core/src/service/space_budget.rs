@@ -261,8 +261,14 @@ impl SpaceBudget {
         {
             return;
         }
-        for &member in &replicator.extent().ensemble.members {
-            let holder = presence.get_holder_id(member);
+        let members = &replicator.extent().ensemble.members;
+        let mut holders: Vec<_> = members.iter().map(|&member| presence.get_holder_id(member)).collect();
+        if !demand.is_bulk {
+            // Otherwise one device without room for a record would replace another, again and again.
+            let eligible = presence.iter().filter(|(holder, device)| device.is_eligible() && !holders.contains(holder));
+            holders.extend(Vec::from_iter(eligible.map(|(holder, _)| holder)));
+        }
+        for holder in holders {
             if !has_room(presence, holder) {
                 presence.record_failure(context.now, holder);
             }
