@@ -41,3 +41,10 @@ admitting it (at 8%).
 - A photo of 1 MB took 1.7 s on a loaded loopback site, because its 110 chunks each waited for a paced round. A large write that is alone
   now fills the replication window.
 - The simulator's segments were not compressed while its batches were, which no budget can predict. They are compressed now.
+
+## Open
+
+- In about 1 of 10,000 seeds the status reports no room for records for 60 s, although 7 devices have 16 kB each. In the two seeds
+  that were traced, the ensemble changed repeatedly. Excluding all devices without room fixed 2 of 8 such seeds.
+- After a forced recovery on a full site, one device can repeat its reads without ever accepting an answer. The likely cause is that
+  it waits for an earlier write of its own, which waits for space.
