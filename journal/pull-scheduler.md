@@ -20,8 +20,8 @@ instead of 19.9 s. Latency should not identify them, because all packets wait in
 charged the gap since the previous one, and the holder with the smallest sum is asked next.
 
 The expectation was about 22 s. The result is 77.5 to 81.9 s, with `plain` unchanged. The likely reason is that a slow
-response arrives in several flights, so most of its airtime is charged to the fast responses between them. Not tried:
-timing the packets of each connection in the transport, or having devices report their Wi-Fi rate.
+response arrives in several flights, so most of its airtime is charged to the fast responses between them. The cure is in
+[airtime-costs.md](airtime-costs.md).
 
 ## Power loss halfway
 

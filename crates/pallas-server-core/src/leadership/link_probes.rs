@@ -20,7 +20,7 @@ const IDLE_LIFETIME: Duration = Duration::from_secs(3600);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// An unmeasured device may be slow, so few are probed at once until many in a row have been fast.
 const MIN_PROBES_PER_TICK: usize = 6;
-const MAX_PROBES_PER_TICK: usize = 24;
+const MAX_PROBES_PER_TICK: usize = 10;
 
 /// The shares of the link's time that probes may take.
 const SERVING_SHARE: f64 = 0.12;
