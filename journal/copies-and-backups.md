@@ -26,8 +26,21 @@ the value file, so one rename commits a backup.
 A fixed interval of 10 s would rewrite a tail of several MB each time, an estimated 40 GB a day at peak load. The interval
 therefore grows with the size of the last update.
 
+## Detecting a lost end
+
+An independent check got exit code 0 and 1 of 2 saved records from an offline export, both for a backup without its value
+file and for a data directory with a damaged write-ahead log. What remained was a valid older copy.
+
+| Option | Result |
+|---|---|
+| Validate SQLite's write-ahead log | Rejected: truncation at a commit, or deletion, leaves nothing invalid. |
+| The last position in a table of the log | Rejected: it is lost together with the batches. |
+| A separate file with an fsync per commit | Rejected: it doubles the fsyncs of the write path. |
+| A separate file, overwritten without fsync | Chosen: one 96-byte write per commit, not timed. It may lag after a power loss. |
+
 ## Wrong guesses
 
+- SQLite was expected to report a damaged write-ahead log. It discards the frames from the damage on, without an error.
 - Trusting local batches by the epoch of the open extent, as an ordinary rebuild does, misses those that a restore point
   rewrote. Under an order, the hash chain is now followed forward too.
 - The first version read batches only from a seed's value files. A test with an old data directory as the seed lost its

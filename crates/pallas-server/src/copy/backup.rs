@@ -15,6 +15,7 @@ use pallas_net::files::{self, FileError};
 use pallas_server_core::local_copy::list_retained_stripes;
 use serde::Serialize;
 
+use super::high_water_mark::HighWaterMark;
 use super::value_file::{ValueDirectory, ValueFile};
 use super::{CopyError, CopySnapshot};
 use crate::archive::{FileId, StripeFiles};
@@ -79,7 +80,8 @@ impl<'a> BackupWriter<'a> {
         if !newest.summary.is_complete {
             return Err(CopyError::Incomplete);
         }
-        if snapshot.is_batch_log_damaged {
+        let mark = check_mark(snapshot.mark, &snapshot.values, self.data_directory)?;
+        if snapshot.is_batch_log_damaged || mark.exceeds_attached_batches(newest) {
             return Err(CopyError::DamagedBatchLog(self.data_directory.into()));
         }
         if DataDirectory::is_bound(output) {
@@ -97,6 +99,7 @@ impl<'a> BackupWriter<'a> {
         for file in &snapshot.values {
             self.written_bytes += values.write_value(file.clone(), false)?;
         }
+        self.written_bytes += mark.with_values(&values.values).write_durably(output)?;
         values.remove_superseded_values()?;
         let retained = values.list_retained_stripes();
         stripes.retain_stripes(&retained).map_err(FileError::wrap("delete old stripes of", output))?;
@@ -135,6 +138,7 @@ pub fn verify_backup(directory: &Path) -> Result<BackupSummary, CopyError> {
     }
     let newest = values.iter().rfind(|file| file.summary.is_complete);
     let newest = newest.ok_or_else(|| CopyError::NoHistory(directory.into()))?;
+    check_mark(HighWaterMark::read(directory), &values, directory)?;
     let stripes = StripeFiles::open_seed(directory);
     let mut hashes = stripes.list_inventory().map_err(FileError::wrap("list the stripes of", directory))?.stripes;
     hashes.extend(&newest.summary.stripes.required);
@@ -142,6 +146,12 @@ pub fn verify_backup(directory: &Path) -> Result<BackupSummary, CopyError> {
         Some(hash) => Err(CopyError::DamagedStripe { directory: directory.into(), hash }),
         None => Ok(BackupSummary::new(newest, 0)),
     }
+}
+
+/// Returns `mark` if it is readable and `values` includes the value that it names.
+fn check_mark(mark: Option<HighWaterMark>, values: &[ValueFile], directory: &Path) -> Result<HighWaterMark, CopyError> {
+    let mark = mark.ok_or_else(|| CopyError::UnreadableMark(directory.into()))?;
+    if mark.exceeds_values(values) { Err(CopyError::MissingValue(directory.into())) } else { Ok(mark) }
 }
 
 /// Keeps writers out of a backup or a stopped server's data directory until the result is dropped.

@@ -98,6 +98,10 @@ impl BatchLog {
     }
 }
 
+pub(super) fn has_database(data_directory: &Path) -> bool {
+    data_directory.join(DIRECTORY_NAME).join(FILE_NAME).exists()
+}
+
 /// Returns the readable batches of a stopped server, and whether its log is damaged.
 pub(super) fn read_without_changes(data_directory: &Path) -> Result<(BTreeSet<StoredBatch>, bool), CopyError> {
     // SQLite writes to a database to recover its write-ahead log, so it gets a temporary copy.

@@ -5,6 +5,7 @@
 pub mod backup;
 pub(crate) mod backup_schedule;
 mod batch_log;
+mod high_water_mark;
 mod reader;
 mod value_file;
 mod writer;
@@ -18,6 +19,7 @@ use pallas_net::files::FileError;
 use serde::{Deserialize, Serialize};
 
 use self::batch_log::StoredBatch;
+use self::high_water_mark::HighWaterMark;
 pub use self::reader::{CopyGap, CopyReader};
 use self::value_file::{ValueDirectory, ValueFile};
 pub(crate) use self::writer::{CopyCommand, CopyWriter};
@@ -49,6 +51,10 @@ pub enum CopyError {
     InUse(PathBuf),
     #[error("value file {} is damaged", .0.display())]
     DamagedValue(PathBuf),
+    #[error("the newest value file in {} is missing or damaged", .0.display())]
+    MissingValue(PathBuf),
+    #[error("the file high-water-mark in {} is missing or damaged", .0.display())]
+    UnreadableMark(PathBuf),
 }
 
 /// The parts of a copy that change in place, as they were at one moment.
@@ -61,6 +67,8 @@ pub struct CopySnapshot {
     is_batch_log_damaged: bool,
     /// The value files that are damaged and have no intact mirror.
     damaged_values: Vec<PathBuf>,
+    /// `None` if its file is missing or damaged.
+    mark: Option<HighWaterMark>,
 }
 
 impl CopySnapshot {
@@ -69,7 +77,12 @@ impl CopySnapshot {
         directory.read_dir().map_err(FileError::wrap("list", directory))?;
         let ValueDirectory { values, damaged_paths: damaged_values, .. } = ValueDirectory::read(directory);
         let (batches, is_batch_log_damaged) = batch_log::read_without_changes(directory)?;
-        Ok(Self { values, batches, is_batch_log_damaged, damaged_values })
+        // Release 0.1.0 wrote a batch log, but neither values nor a mark.
+        let predates_mark = values.is_empty()
+            && batch_log::has_database(directory)
+            && !directory.join(high_water_mark::FILE_NAME).exists();
+        let mark = HighWaterMark::read(directory).or_else(|| predates_mark.then(HighWaterMark::default));
+        Ok(Self { values, batches, is_batch_log_damaged, damaged_values, mark })
     }
 
     /// Moves the batches into the newest complete value, so that the value files and stripes are a whole copy.

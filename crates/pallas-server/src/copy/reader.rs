@@ -7,6 +7,7 @@ use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::WritePosition;
 use pallas_net::files::FileError;
 use pallas_server_core::local_copy::{LocalManifest, LocalTail};
+use pallas_wire::ids::BatchPosition;
 use pallas_wire::register::RegisterValue;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,12 @@ pub enum CopyGap {
     Outdated { end: WritePosition, sealed: WritePosition },
     #[error("value file {} is damaged", .0.display())]
     DamagedValue(PathBuf),
+    #[error("the batches after position {}, up to batch {}, are missing or damaged", end.0, last_batch.0)]
+    MissingBatches { end: WritePosition, last_batch: BatchPosition },
+    #[error("its newest value file is missing or damaged")]
+    MissingValue,
+    #[error("its file high-water-mark is missing or damaged, so its last write is unknown")]
+    UnreadableMark,
 }
 
 pub struct CopyReader {
@@ -76,7 +83,14 @@ impl CopyReader {
         let end = store.get_position();
         let sealed = snapshot.values.last().map(|file| file.summary.sealed_position).unwrap_or_default();
         let unreadable_count = manifest.unreadable_stripes.len();
+        let mark = snapshot.mark.unwrap_or_default();
+        let lacks_batches = mark.exceeds_log(tail.end, value.as_ref().and_then(|value| value.epoch_history.last()));
+        // The longest manifest and a batch log that reaches the mark have every write, even without a value.
+        let has_whole_log = snapshot.values.is_empty() && !snapshot.batches.is_empty() && !lacks_batches;
         let gaps = [
+            snapshot.mark.is_none().then_some(CopyGap::UnreadableMark),
+            (mark.exceeds_values(&snapshot.values) && !has_whole_log).then_some(CopyGap::MissingValue),
+            lacks_batches.then_some(CopyGap::MissingBatches { end, last_batch: mark.last_batch }),
             (unreadable_count > 0).then_some(CopyGap::UnreadableStripes(unreadable_count)),
             (tail.is_truncated || snapshot.is_batch_log_damaged).then_some(CopyGap::TruncatedTail(end)),
             (end < sealed).then_some(CopyGap::Outdated { end, sealed }),

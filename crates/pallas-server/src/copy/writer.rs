@@ -10,9 +10,10 @@ use pallas_codec::hash::Hash;
 use pallas_net::files::FileError;
 use pallas_server_core::local_copy::{LocalValue, ValueSummary};
 use pallas_server_core::{EncryptedBatch, Event};
-use pallas_wire::ids::BatchPosition;
+use pallas_wire::ids::{BatchPosition, Epoch};
 
 use super::batch_log::{BatchLog, StoredBatch, read_without_changes};
+use super::high_water_mark::{MarkWriter, get_newest_version};
 use super::value_file::{ValueDirectory, ValueFile};
 use super::{CopyError, CopySnapshot};
 use crate::archive::StripeFiles;
@@ -61,10 +62,12 @@ impl CopyWriter {
 
     /// Returns a snapshot with every write that was saved before the call.
     pub fn take_snapshot(&self) -> Result<CopySnapshot, CopyError> {
-        let (values, batches) = self.call(|copy| {
-            copy.flush_value().and_then(|()| Ok((copy.values.values.clone(), copy.batch_log.load_batches()?)))
+        let (values, batches, mark) = self.call(|copy| {
+            copy.flush_value()
+                .and_then(|()| Ok((copy.values.values.clone(), copy.batch_log.load_batches()?, copy.mark_writer.mark)))
         })?;
-        let mut snapshot = CopySnapshot { values, batches, is_batch_log_damaged: false, damaged_values: Vec::new() };
+        let mut snapshot =
+            CopySnapshot { values, batches, is_batch_log_damaged: false, damaged_values: Vec::new(), mark: Some(mark) };
         snapshot.attach_batches(Some(&self.data_key));
         Ok(snapshot)
     }
@@ -102,6 +105,9 @@ struct LocalCopy {
     data_key: DataKey,
     batch_log: BatchLog,
     values: ValueDirectory,
+    mark_writer: MarkWriter,
+    /// The epoch of the newest value, even if its write has failed.
+    epoch: Epoch,
     /// The newest value, while its write keeps failing.
     unwritten_value: Option<Box<LocalValue>>,
     /// The stripes of a directory that had no value at the start, until it has one.
@@ -119,6 +125,8 @@ impl LocalCopy {
             seed_directory,
             data_key,
             batch_log: BatchLog::new(directory),
+            mark_writer: MarkWriter::open(directory),
+            epoch: get_newest_version(&values.values).epoch,
             unwritten_value: None,
             unlisted_stripes: if values.values.is_empty() { list_stripes(directory) } else { BTreeSet::new() },
             values,
@@ -136,11 +144,15 @@ impl LocalCopy {
                     batches.push(StoredBatch { position, ciphertext });
                     if !matches!(tasks.peek(), Some(Task::Command(CopyCommand::AppendBatch { .. }))) {
                         let result = self.batch_log.append_batches(&std::mem::take(&mut batches));
+                        if result.is_ok() {
+                            self.mark_writer.record_batch(self.epoch, position);
+                        }
                         report(result.map(|()| Event::BatchDurable(hash)));
                     }
                 }
                 Task::Command(CopyCommand::LoadBatches) => report(self.collect_batches().map(Event::BatchesLoaded)),
                 Task::Command(CopyCommand::StoreValue(local)) => {
+                    self.epoch = self.epoch.max(local.summary.version.epoch);
                     self.unwritten_value = Some(local);
                     // The devices hold the value, and the older one keeps its stripes and batches, so the server goes on.
                     if let Err(error) = self.flush_value() {
@@ -170,6 +182,10 @@ impl LocalCopy {
         let mut missing = Vec::from_iter(&attached - &logged);
         missing.retain(|batch| EncryptedBatch::decrypt(&self.data_key, batch.ciphertext.clone()).is_ok());
         self.batch_log.append_batches(&missing)?;
+        if let Some(last) = logged.last().max(missing.last()) {
+            // Any epoch may have discarded these batches, so they are recorded under the lowest.
+            self.mark_writer.record_batch(Epoch::default(), last.position);
+        }
         Ok(logged.into_iter().chain(missing).map(|batch| batch.ciphertext).collect())
     }
 
@@ -183,6 +199,7 @@ impl LocalCopy {
             self.detach_other_branches(&local.summary)?;
         }
         self.values.write_value(file, true)?;
+        self.mark_writer.record_values(&self.values.values);
         self.values.remove_superseded_values()?;
         if local.summary.is_complete {
             self.batch_log.trim_batches(local.summary.last_batch)?;

@@ -86,6 +86,50 @@ fn a_disk_exports_every_saved_write_without_devices() {
 }
 
 #[test]
+fn an_offline_export_fails_if_the_end_of_the_copy_is_lost() {
+    let (site, mut primary, devices) = start_site("");
+    let expected = site.run_command("export --data-dir primary");
+    primary.kill();
+    drop(devices);
+    site.run_command("backup --data-dir primary --output backup");
+    let truncate_file = |path: &Path| {
+        let contents = fs::read(path).unwrap();
+        fs::write(path, &contents[..contents.len() / 2]).unwrap();
+    };
+    let damage_functions: [fn(&Path); 3] = [flip_bit, truncate_file, |path| fs::remove_file(path).unwrap()];
+    for directory in ["backup", "primary"] {
+        let mut files = read_files(&site.get_path(directory));
+        files.retain(|path, contents| !contents.is_empty() && !path.starts_with(site.get_path("primary/records")));
+        for (path, contents) in files {
+            for damage_file in damage_functions {
+                damage_file(&path);
+                let output = site.create_command(&format_offline_export(directory)).output().unwrap();
+                assert!(!output.status.success() || output.stdout == expected.as_bytes(), "{}", path.display());
+                fs::write(&path, &contents).unwrap();
+            }
+        }
+        assert_eq!(site.run_command(&format_offline_export(directory)), expected);
+    }
+
+    fs::remove_dir_all(site.get_path("backup/values")).unwrap();
+    site.assert_command_fails(&format_offline_export("backup"), "newest value file is missing");
+    fs::remove_file(site.get_path("backup/high-water-mark")).unwrap();
+    site.assert_command_fails(&format_offline_export("backup"), "high-water-mark is missing");
+
+    fs::remove_dir_all(site.get_path("primary/batches")).unwrap();
+    let expected_error = format!("the batches after position {SEALED_COUNT}");
+    site.assert_command_fails(&format_offline_export("primary"), &expected_error);
+    site.assert_command_fails("backup --data-dir primary --output backup", "batch log");
+    let partial_export = site.run_command(&format_offline_export("primary --allow-incomplete"));
+    assert_eq!(partial_export.lines().count(), SEALED_COUNT);
+
+    // A restart without devices cannot repair the log, and must not lower the mark.
+    primary.start();
+    primary.wait_for_state("electing");
+    site.assert_command_fails("export --data-dir primary", &expected_error);
+}
+
+#[test]
 fn a_site_continues_from_its_disk_and_places_its_history_on_new_devices() {
     let (mut site, mut primary, devices) = start_site("");
     let expected = site.run_command("export --data-dir primary");

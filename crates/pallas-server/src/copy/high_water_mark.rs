@@ -1,0 +1,134 @@
+//! The file that records how far a copy has been written.
+//!
+//! Without it, a copy that has lost its newest value file or the end of its batch log is indistinguishable from an older,
+//! intact one: SQLite treats a damaged write-ahead log as an interrupted commit, and reports no error.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use pallas_codec::hash::Hash;
+use pallas_codec::versioned::Format;
+use pallas_net::files::{self, FileError};
+use pallas_wire::ids::{BatchPosition, Epoch, LogPoint};
+use pallas_wire::register::{EpochStart, Version};
+use serde::{Deserialize, Serialize};
+
+use super::value_file::ValueFile;
+
+pub(super) const FILE_NAME: &str = "high-water-mark";
+const FORMAT: Format = Format::new("the high-water mark", 1);
+/// The file has a constant size below one sector, so that it can be overwritten in place.
+const PADDED_BYTES: usize = 63;
+
+/// A lower bound on the contents of a copy. It is written only after the data that it describes is durable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct HighWaterMark {
+    /// The version of the newest value file.
+    value_version: Version,
+    /// The newest epoch that the server had a value of when it logged `last_batch`.
+    batch_epoch: Epoch,
+    pub last_batch: BatchPosition,
+}
+
+impl HighWaterMark {
+    /// Returns `None` if the file is missing or damaged.
+    pub fn read(directory: &Path) -> Option<Self> {
+        let contents = std::fs::read(directory.join(FILE_NAME)).ok()?;
+        let (body, checksum) = contents.split_last_chunk()?;
+        let encoded = body.get(..usize::from(*body.last()?))?;
+        (Hash::compute(body).0 == *checksum).then(|| FORMAT.decode(encoded).ok())?
+    }
+
+    /// Returns the number of bytes written, which is 0 if `directory` already has this mark.
+    pub fn write_durably(&self, directory: &Path) -> Result<u64, FileError> {
+        if Self::read(directory) == Some(*self) {
+            return Ok(0);
+        }
+        let contents = self.encode();
+        files::replace_file(&directory.join(FILE_NAME), &contents).map(|()| contents.len() as u64)
+    }
+
+    pub fn with_values(self, values: &[ValueFile]) -> Self {
+        Self { value_version: get_newest_version(values), ..self }
+    }
+
+    pub fn exceeds_values(&self, values: &[ValueFile]) -> bool {
+        self.value_version > get_newest_version(values)
+    }
+
+    /// Returns whether a log that ends at `end` has lost batches, other than those that `last_epoch` has discarded.
+    pub fn exceeds_log(&self, end: LogPoint, last_epoch: Option<&EpochStart>) -> bool {
+        let is_discarded =
+            last_epoch.is_some_and(|last| last.epoch > self.batch_epoch && end.write >= last.restore_point);
+        self.last_batch > end.batch && !is_discarded
+    }
+
+    /// The part of [`Self::exceeds_log`] that needs no key, for a value whose batches are attached.
+    pub fn exceeds_attached_batches(&self, file: &ValueFile) -> bool {
+        self.batch_epoch >= file.summary.version.epoch && self.last_batch > file.summary.last_batch
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut contents = FORMAT.encode(self);
+        let encoded_length = contents.len() as u8;
+        contents.resize(PADDED_BYTES, 0);
+        contents.push(encoded_length);
+        contents.extend(Hash::compute(&contents).0);
+        contents
+    }
+}
+
+/// Keeps the mark of a running server current. Only the creation of the file needs an fsync.
+pub(super) struct MarkWriter {
+    directory: PathBuf,
+    file: Option<File>,
+    pub mark: HighWaterMark,
+}
+
+impl MarkWriter {
+    /// Replaces a missing or damaged file with the lowest mark.
+    pub fn open(directory: &Path) -> Self {
+        let mark = HighWaterMark::read(directory).unwrap_or_default();
+        let mut writer = Self { directory: directory.to_owned(), file: None, mark };
+        writer.store_mark(mark);
+        writer
+    }
+
+    /// A later `epoch` may lower the position, because it reuses the positions of discarded batches.
+    pub fn record_batch(&mut self, epoch: Epoch, position: BatchPosition) {
+        if (epoch, position) > (self.mark.batch_epoch, self.mark.last_batch) {
+            self.store_mark(HighWaterMark { batch_epoch: epoch, last_batch: position, ..self.mark });
+        }
+    }
+
+    pub fn record_values(&mut self, values: &[ValueFile]) {
+        self.store_mark(self.mark.with_values(values));
+    }
+
+    /// A failure is only logged, because the previous mark is still a lower bound.
+    fn store_mark(&mut self, mark: HighWaterMark) {
+        self.mark = mark;
+        if let Err(error) = self.overwrite_file() {
+            tracing::warn!(%error, "cannot update the high-water mark");
+        }
+    }
+
+    fn overwrite_file(&mut self) -> Result<(), FileError> {
+        let path = self.directory.join(FILE_NAME);
+        let file = match self.file.take() {
+            Some(file) => file,
+            None => {
+                self.mark.write_durably(&self.directory)?;
+                File::options().write(true).open(&path).map_err(FileError::wrap("open", &path))?
+            }
+        };
+        self.file.insert(file).write_all_at(&self.mark.encode(), 0).map_err(FileError::wrap("write", &path))?;
+        Ok(())
+    }
+}
+
+/// `values` is sorted from oldest to newest.
+pub(super) fn get_newest_version(values: &[ValueFile]) -> Version {
+    values.last().map(|file| file.summary.version).unwrap_or_default()
+}
