@@ -48,4 +48,19 @@ The new merge check found a real race in 2 of 8,000 seeds: a merge compared its 
 repair was widening them, and the margin fell from 7 to 4. The result is now staged while a repair is unfinished.
 
 Two checks were made aware of forks, for writes that a concurrent branch has logged only. Their author may have released
-them (W3), and does not read them between the rejoin and their salvage.
+them (W3), and may not read them between the rejoin and their salvage.
+
+## Reads before the salvage
+
+The counter check first dropped its lower bound to 0 for the rest of a seed with a fork. It now excludes only the forked
+writes that were not logged at the read's start, and the increments that precede a forked creation. That form failed 7 of
+about 2,000 flood seeds, each on a local answer. All 7 pass when a local answer is judged at its own position: the copy
+was cached before the salvage.
+
+| Option | Verdict |
+|---|---|
+| Refuse all reads until the salvage ends | Lost holders would stop the site's reads for ever. |
+| **Refuse the reads of a rejoined device while its branch's salvage progresses (F6)** | Chosen. It needs no format change, but only narrows the window; `docs/guarantees.md` lists the rest. Its gain by itself was not measured. |
+| The device stores its last released write, and rejects an answer that lacks it | Would close the window. Not built: it needs a rule for writes that never return. |
+
+With F6, 6 of 1,000 flood seeds still had a read that missed a forked write (`ReadMissesForkedWrite`).

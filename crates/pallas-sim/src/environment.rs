@@ -22,6 +22,7 @@ pub enum Situation {
     WriteSaved,
     ConfirmedRead,
     LocalReadOfOwnWrites,
+    ReadMissesForkedWrite,
     ReadRefusedWhileRestoring,
     EpochCertified,
     UncommittedValueAdopted,

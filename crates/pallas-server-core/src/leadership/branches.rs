@@ -68,6 +68,19 @@ impl Leadership {
         }
     }
 
+    /// Returns whether the device on `connection` comes from a branch whose sealed writes are being salvaged. It may have
+    /// released some of them from its outbox, so an answer could lack its own writes (rule F6).
+    pub(super) fn is_awaiting_salvage(&self, context: &Context, connection: ConnectionId) -> bool {
+        let (Some(&previous_branch), Phase::Serving(service)) = (self.previous_branches.get(&connection), &self.phase)
+        else {
+            return false;
+        };
+        let recorded = self.proposer.newest_value().branches.iter();
+        let unfinished = recorded.filter(|branch| !branch.is_base() && !branch.missing_ranges.is_empty());
+        let mut versions = unfinished.map(|branch| &branch.version).chain(self.proposer.unproposed_branches.keys());
+        versions.any(|version| version.epoch.branch() == previous_branch) && !service.salvage.is_stalled(context)
+    }
+
     pub(super) fn has_branch_changes(&self, context: &Context) -> bool {
         !self.proposer.unproposed_branches.is_empty() || context.archive.salvager().iter_finished().next().is_some()
     }

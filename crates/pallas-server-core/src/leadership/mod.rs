@@ -23,7 +23,7 @@ use pallas_wire::client_message::{ClientReply, ClientRequest, ReadRefusal, SiteS
 use pallas_wire::epoch_certificate::{AbridgedCertificate, EpochCertificate};
 use pallas_wire::forced_recovery::LossReport;
 use pallas_wire::holder_message::HolderResponse;
-use pallas_wire::ids::{ConnectionId, Epoch, Member};
+use pallas_wire::ids::{BranchId, ConnectionId, Epoch, Member};
 use pallas_wire::message::{DeviceBody, ServerBody};
 use pallas_wire::register::RegisterValue;
 use pallas_wire::simulation::RareState;
@@ -75,6 +75,8 @@ pub(crate) struct Leadership {
     retry_times: BTreeMap<Member, Instant>,
     /// The connections that were asked for their value of another branch, and whether each has answered.
     value_requests: BTreeMap<ConnectionId, bool>,
+    /// For each connection of a device that has rejoined from another branch, that branch.
+    previous_branches: BTreeMap<ConnectionId, BranchId>,
     started_at: Instant,
     /// The last time at which the restore did not wait for absent devices.
     unblocked_at: Instant,
@@ -110,6 +112,7 @@ impl Leadership {
             tail_holders: BTreeSet::new(),
             retry_times: BTreeMap::new(),
             value_requests: BTreeMap::new(),
+            previous_branches: BTreeMap::new(),
             started_at: context.now,
             unblocked_at: context.now,
             ensemble_available_at: context.now,
@@ -172,6 +175,10 @@ impl Leadership {
         let Some(report) = &session.report else { return };
         let is_foreign = report.genesis.is_some_and(|genesis| genesis != self.certificate.membership.genesis);
         if !is_foreign && std::mem::replace(&mut session.certified_epoch, epoch) != epoch {
+            let previous_branch = report.epochs.certified.branch();
+            if report.genesis.is_some() && previous_branch != epoch.branch() && !self.is_generation_unstarted() {
+                self.previous_branches.insert(connection, previous_branch);
+            }
             let request = if report.epochs.certified == epoch {
                 AcceptorRequest::Certify(None)
             } else if report.voter_sets_hash == Some(self.abridged_certificate.voter_sets_hash) {
@@ -243,6 +250,8 @@ impl Leadership {
 
     fn handle_client_request(&mut self, context: &mut Context, connection: ConnectionId, request: ClientRequest) {
         let is_revoked = self.is_revoked(context, connection);
+        let is_refused =
+            is_revoked || matches!(request, ClientRequest::Read(_)) && self.is_awaiting_salvage(context, connection);
         match (request, &mut self.phase, &self.replicator) {
             (ClientRequest::WatchSaved(position), ..) => {
                 self.notices.watch_saved(context, &self.roster, connection, position);
@@ -250,7 +259,7 @@ impl Leadership {
             (ClientRequest::WatchSealed(position), ..) => {
                 self.notices.watch_sealed(context, &self.roster, connection, position);
             }
-            (request, Phase::Serving(service), Some(replicator)) if !is_revoked => {
+            (request, Phase::Serving(service), Some(replicator)) if !is_refused => {
                 service.handle_request(context, &self.roster, replicator, connection, request);
             }
             (ClientRequest::Read(request), ..) => {
@@ -266,6 +275,7 @@ impl Leadership {
         self.roster.remove_connection(context, connection);
         self.notices.remove_connection(connection);
         self.value_requests.remove(&connection);
+        self.previous_branches.remove(&connection);
         if let Phase::Serving(service) = &mut self.phase {
             service.remove_connection(connection);
         }

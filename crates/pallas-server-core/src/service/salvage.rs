@@ -24,6 +24,9 @@ use crate::tail::{ExtentReader, LogBuilder, decrypt_batches, insert_local_batche
 /// Sealed writes go first for at most this long: they precede what the outboxes of their authors still hold.
 const SEALED_PRIORITY_PERIOD: Duration = Duration::from_secs(20);
 
+/// The salvage of sealed writes counts as stalled this long after it last found a branch or logged a write.
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+
 /// Surviving authors go before batches: their outboxes have no gaps, so their writes keep their order.
 const OUTBOX_PRIORITY_PERIOD: Duration = Duration::from_secs(30);
 
@@ -43,6 +46,7 @@ pub struct Salvage {
     /// The source of a loss report has the report's epoch and the counter 0, which no value has.
     sources: BTreeMap<Version, TailSource>,
     sealed_priority_end: Instant,
+    branch_found_at: Instant,
     current_plan: Option<u64>,
     /// The number of writes decoded from each extent.
     pub write_counts: BTreeMap<ExtentId, usize>,
@@ -103,6 +107,12 @@ impl Salvage {
 
     pub fn on_branch_found(&mut self, now: Instant) {
         self.sealed_priority_end = now + SEALED_PRIORITY_PERIOD;
+        self.branch_found_at = now;
+    }
+
+    pub fn is_stalled(&self, context: &Context) -> bool {
+        let last_progress_at = context.archive.salvager().last_progress_at.unwrap_or_default();
+        context.now >= self.branch_found_at.max(last_progress_at) + STALL_TIMEOUT
     }
 
     /// Reads what the committed `value` lists, and nothing else.

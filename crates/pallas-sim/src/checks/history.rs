@@ -73,7 +73,8 @@ pub(crate) struct PendingRead {
     consistency: Consistency,
     observed_positions: BTreeMap<BranchId, WritePosition>,
     /// The accepted writes to the record of `query`.
-    accepted_count: usize,
+    accepted_writes: Vec<WriteId>,
+    log_lengths: BTreeMap<BranchId, usize>,
 }
 
 #[derive(Default)]
@@ -252,11 +253,12 @@ impl History {
             query: read.query.clone(),
             consistency: read.consistency,
             observed_positions: self.logs.iter().map(|(&branch, log)| (branch, log.observed_position)).collect(),
-            accepted_count: writes
+            log_lengths: self.logs.iter().map(|(&branch, log)| (branch, log.entries.len())).collect(),
+            accepted_writes: writes
                 .into_iter()
                 .flatten()
-                .filter(|&obligation| obligation != Obligation::Unaccepted)
-                .count(),
+                .filter_map(|(id, obligation)| (obligation != Obligation::Unaccepted).then_some(id))
+                .collect(),
         }
     }
 
@@ -285,7 +287,11 @@ impl History {
         let prefix = log.entries.get(..position.0 as usize);
         let is_complete = match (&read.query, value) {
             (Query::Get { key }, ReadValue::Record(record)) if read.consistency != Consistency::Confirmed => {
-                return self.check_counter(environment, epoch.branch(), read, key, record);
+                let start_length = read.log_lengths.get(&epoch.branch()).copied().unwrap_or(0);
+                // A copy that was cached before a salvage lacks the salvaged writes until it is fetched again.
+                let length = if source == Source::Local { start_length.min(position.0 as usize) } else { start_length };
+                let min_count = self.count_visible_writes(epoch.branch(), length, read, key);
+                return self.check_counter(environment, min_count, read, key, record);
             }
             (Query::Get { key }, ReadValue::Record(record)) => prefix.is_some_and(|prefix| {
                 let Ok(state) = prefix.read_key_state(key, prefix.get_last_position());
@@ -303,22 +309,40 @@ impl History {
     fn check_counter(
         &self,
         environment: &mut Environment,
-        branch: BranchId,
+        min_count: usize,
         read: &PendingRead,
         key: &RecordKey,
         record: Option<RecordView>,
     ) {
-        if self.iter_obligations(key).any(|obligation| obligation == Obligation::Waived) {
+        if self.iter_obligations(key).any(|(_, obligation)| obligation == Obligation::Waived) {
             return;
         }
         let parse_count =
             |record: RecordView| serde_json::from_slice::<serde_json::Value>(&record.value).ok()?["count"].as_u64();
         let actual = record.and_then(parse_count).unwrap_or(0) as usize;
-        // A write that a concurrent branch has sealed is out of sight from the rejoin until its salvage.
-        let is_forked = self.iter_forked_entries(branch).any(|entry| entry.key == *key);
-        let expected = if is_forked { 0 } else { read.accepted_count }..=self.iter_obligations(key).count();
+        if actual < read.accepted_writes.len() {
+            environment.record_situation(Situation::ReadMissesForkedWrite);
+        }
+        let expected = min_count..=self.iter_obligations(key).count();
         let description = format_args!("counter {} reads {actual}, expected {expected:?}", key.id);
         environment.require(Check::OrderAndOwnWrites, expected.contains(&actual), description);
+    }
+
+    /// Counts the accepted writes to the counter `key` that `read` must include on `branch`.
+    ///
+    /// It excludes a write of a concurrent branch that the first `length` entries of `branch` lack. If the counter's
+    /// creation is on a concurrent branch, it also excludes the increments that precede it: they edit a missing record.
+    fn count_visible_writes(&self, branch: BranchId, length: usize, read: &PendingRead, key: &RecordKey) -> usize {
+        let log = &self.logs[&branch];
+        let find_index = |id: WriteId| log.first_indexes.get(&id).copied().filter(|&index| index < length);
+        let forked_entries = Vec::from_iter(self.iter_forked_entries(branch).filter(|entry| entry.key == *key));
+        let forked_creation = forked_entries.iter().find(|entry| entry.operation == Operation::Put);
+        let Some(min_index) = forked_creation.map_or(Some(0), |entry| find_index(entry.write_id)) else { return 0 };
+        let is_visible = |id: WriteId| match find_index(id) {
+            Some(index) => index >= min_index,
+            None => forked_entries.iter().all(|entry| entry.write_id != id),
+        };
+        read.accepted_writes.iter().filter(|&&id| is_visible(id)).count()
     }
 
     /// Requires that the log of `branch` has every accepted write. All outboxes must have drained.
@@ -333,7 +357,8 @@ impl History {
         }
     }
 
-    fn iter_obligations(&self, key: &RecordKey) -> impl Iterator<Item = Obligation> {
-        self.writes.values().filter(move |write| write.changes[0].key == *key).map(|write| write.obligation)
+    fn iter_obligations(&self, key: &RecordKey) -> impl Iterator<Item = (WriteId, Obligation)> {
+        let writes = self.writes.iter().filter(move |(_, write)| write.changes[0].key == *key);
+        writes.map(|(&id, write)| (id, write.obligation))
     }
 }
