@@ -44,7 +44,11 @@ admitting it (at 8%).
 
 ## Open
 
-- In about 1 of 10,000 seeds the status reports no room for records for 60 s, although 7 devices have 16 kB each. In the two seeds
-  that were traced, the ensemble changed repeatedly. Excluding all devices without room fixed 2 of 8 such seeds.
+- In about 1 of 10,000 seeds the status reports no room for records for 60 s, although 7 devices have 16 kB each. In the traced seeds
+  a seal had room, but the ensemble kept or regained a nearly full member: its selection ignores free space.
+  Excluding all devices without room fixed 2 of 8 such seeds.
 - After a forced recovery on a full site, one device can repeat its reads without ever accepting an answer. The likely cause is that
   it waits for an earlier write of its own, which waits for space.
+- The room for a seal is reserved on the devices that are online at admission. If only five or six remain, a full site may be unable
+  to seal until others return or get space (4 of 4,000 seeds). The simulator's operator adds space despite an unsealed tail only then,
+  or after a fault that takes space.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pallas_device_core::storage::Table;
 use pallas_server_core::ServerState;
-use pallas_server_core::archive::status::Shortage;
+use pallas_server_core::archive::status::{Shortage, SpaceStatus};
 
 use super::Scenario;
 use crate::checks::Check;
@@ -32,7 +32,7 @@ impl Scenario<'_> {
     }
 
     pub(super) fn provide_space(&mut self, reported: &mut ReportedShortage) {
-        let Some(shortage) = self.find_shortage() else {
+        let Some(SpaceStatus { shortage: Some(shortage), unsealed_bytes, .. }) = self.find_shortage() else {
             reported.start = None;
             return;
         };
@@ -45,6 +45,12 @@ impl Scenario<'_> {
         if self.world.environment.now < start_time + SHORTAGE_TIMEOUT {
             return;
         }
+        // Rule B2: the room to seal was reserved, so added space would hide a deadlock. If only a few devices
+        // remain, that room may have been on the others.
+        let lacks_holders = clients.len() < AMPLE_DEVICE_COUNT.min(self.world.devices.len());
+        if unsealed_bytes > 0 && !lacks_holders && !self.has_lost_promised_space() {
+            return;
+        }
         let ample_count = self.count_ample_devices(&clients, shortage);
         let description =
             format_args!("the status reports no room for {shortage:?}, but {ample_count} devices have it");
@@ -55,11 +61,16 @@ impl Scenario<'_> {
         reported.start = None;
     }
 
-    fn find_shortage(&self) -> Option<Shortage> {
+    fn find_shortage(&self) -> Option<SpaceStatus> {
         let mut serving = self.world.servers.iter().filter(|node| node.get_state() == Some(ServerState::Serving));
         serving.find_map(|node| {
             let process = node.process.as_ref()?;
-            process.machine.get_status(process.clock.get_local_time(self.world.environment.now)).archive.space?.shortage
+            process
+                .machine
+                .get_status(process.clock.get_local_time(self.world.environment.now))
+                .archive
+                .space
+                .filter(|space| space.shortage.is_some())
         })
     }
 
