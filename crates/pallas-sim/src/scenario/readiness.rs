@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use pallas_server_core::ServerState;
-use pallas_server_core::archive::AdminRequest;
 use pallas_wire::register::Version;
 use rand::seq::SliceRandom;
 
@@ -26,8 +25,12 @@ impl Scenario<'_> {
         };
         process.readiness = None;
         let (epoch, versions) = (process.machine.archive().epoch(), self.list_adoptable_versions());
-        self.world.send_admin_request(index, AdminRequest::CheckReadiness);
+        self.world.request_readiness_report(index);
         self.world.run_for(CHECK_DURATION)?;
+        // The request may be queued behind an earlier check.
+        if self.world.servers[index].process.as_ref().is_some_and(|process| process.readiness.is_none()) {
+            self.world.run_for(CHECK_DURATION)?;
+        }
         let report = self.world.servers[index].process.as_mut().and_then(|process| process.readiness.take());
         // A report describes one committed value.
         let is_current =

@@ -17,6 +17,7 @@ use crate::world::World;
 const IMPORT_SESSION: RequestId = RequestId(1);
 const IMPORT_SEGMENT: RequestId = RequestId(2);
 const OTHER_REQUEST: RequestId = RequestId(3);
+const VERIFIED_READINESS_CHECK: RequestId = RequestId(4);
 
 impl World {
     pub fn send_admin_request(&mut self, index: usize, body: AdminRequest) {
@@ -25,6 +26,15 @@ impl World {
             AdminRequest::ImportSegment { .. } => IMPORT_SEGMENT,
             _ => OTHER_REQUEST,
         };
+        self.schedule_admin_request(index, request, body);
+    }
+
+    /// Starts a check whose report the server's process keeps. The report of an earlier check may arrive first.
+    pub fn request_readiness_report(&mut self, index: usize) {
+        self.schedule_admin_request(index, VERIFIED_READINESS_CHECK, AdminRequest::CheckReadiness);
+    }
+
+    fn schedule_admin_request(&mut self, index: usize, request: RequestId, body: AdminRequest) {
         let event = Event::Archive(ArchiveEvent::Requested { request, body });
         self.schedule_server_task(index, Duration::ZERO, ServerTask::Complete(event));
     }
@@ -44,7 +54,7 @@ impl World {
                 }
                 self.send_admin_request(index, AdminRequest::EndImport { session: IMPORT_SESSION });
             }
-            (_, Ok(AdminReply::Readiness(report))) => {
+            (VERIFIED_READINESS_CHECK, Ok(AdminReply::Readiness(report))) => {
                 if let Some(process) = &mut self.servers[index].process {
                     process.readiness = Some(*report);
                 }
