@@ -304,10 +304,10 @@ impl Client {
             let mut overtaken_keys = self.find_overtaken_keys(storage, &held.observation)?;
             held.observation.entries.retain(|key, _| !overtaken_keys.contains(key));
             self.store_states(storage, &held.observation)?;
-            // Storing one record may have evicted the newer state of another.
-            overtaken_keys.extend(self.find_overtaken_keys(storage, &held.observation)?);
             let UnresolvedKeys { outdated, entering } =
                 self.reconcile_cache(storage, &app_read.read.query, &held.observation)?;
+            // Storing or reconciling one record may have evicted the newer state of another.
+            overtaken_keys.extend(self.find_overtaken_keys(storage, &held.observation)?);
             let has_overlay = app_read.read.consistency != Consistency::Confirmed;
             held.unsent_keys = outdated
                 .into_iter()
@@ -316,6 +316,19 @@ impl Client {
                 .unique()
                 .collect();
         }
+        let mut page = None;
+        if !held.is_waiting()
+            && !app_read.is_answered
+            && let Some(basis) = create_page_basis(&app_read.read, &held.observation)
+        {
+            // The overlay cannot rebuild an evicted state that included a later own write, such as a rejected `put`.
+            let records = self.overlay_collection(storage, &basis)?;
+            if records.unknown_keys.is_empty() {
+                page = Some(self.view_page(storage, &basis, records)?);
+            } else {
+                held.unsent_keys = records.unknown_keys;
+            }
+        }
         if held.is_waiting() {
             let count = held.unsent_keys.len().min(self.reads.count_free_fetches(held.sent_count));
             let keys = held.unsent_keys.split_off(held.unsent_keys.len() - count);
@@ -323,29 +336,23 @@ impl Client {
             self.reads.app_reads.insert(read_id, app_read);
             keys.into_iter().for_each(|key| _ = self.send_read(Query::Get { key }, Purpose::Fetch(read_id)));
         } else if !app_read.is_answered {
-            let result = Ok(self.create_output(storage, &app_read.read, held.observation)?);
-            self.events.push_back(Event::ReadFinished { read_id, result });
+            let output = page.map_or_else(|| self.create_output(storage, &app_read.read, held.observation), Ok)?;
+            self.events.push_back(Event::ReadFinished { read_id, result: Ok(output) });
         }
         Ok(())
     }
 
+    /// Answers a `read` that has no [`PageBasis`].
     fn create_output(
         &mut self,
         storage: &mut dyn Storage,
         read: &Read,
         Observation { result, snapshot, source, entries, evidence }: Observation,
     ) -> Result<ReadOutput, StorageError> {
-        let overlaid = match (&read.query, PageQuery::from_query(&read.query), &evidence) {
-            _ if read.consistency == Consistency::Confirmed => None,
-            (Query::Get { key }, ..) => self.view_record(storage, key, &entries, source)?,
-            (_, Some(PageQuery { limit, .. }), Some(Evidence::Page { range, .. })) => {
-                let basis =
-                    PageBasis { range, limit, scope: None, snapshot: Some(snapshot), fetched: &entries, source };
-                Some(self.view_page(storage, &basis)?)
-            }
-            _ => None,
-        };
-        if let Some(output) = overlaid {
+        if read.consistency != Consistency::Confirmed
+            && let Query::Get { key } = &read.query
+            && let Some(output) = self.view_record(storage, key, &entries, source)?
+        {
             return Ok(output);
         }
         for shown in entries.into_values().filter(|entry| match &evidence {
@@ -359,6 +366,14 @@ impl Client {
         }
         Ok(ReadOutput { value: convert_result(result), source, position: snapshot.position, is_complete: true })
     }
+}
+
+/// Returns `None` unless `read` is a list or index query that includes the device's own later writes.
+fn create_page_basis<'a>(read: &Read, observation: &'a Observation) -> Option<PageBasis<'a>> {
+    let &Observation { snapshot, source, ref entries, ref evidence, .. } = observation;
+    let Some(Evidence::Page { range, .. }) = evidence else { return None };
+    let limit = PageQuery::from_query(&read.query).filter(|_| read.consistency != Consistency::Confirmed)?.limit;
+    Some(PageBasis { range, limit, scope: None, snapshot: Some(snapshot), fetched: entries, source })
 }
 
 /// Returns `result` as the server gave it.

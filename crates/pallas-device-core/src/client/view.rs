@@ -67,10 +67,10 @@ impl PageBasis<'_> {
 }
 
 /// The records of a collection that are fetched or have writes in the outbox.
-struct OverlaidRecords {
+pub(super) struct OverlaidRecords {
     entries: BTreeMap<RecordKey, CacheEntry>,
-    /// Whether an edit may move a record into the page of which the device has no copy.
-    has_unknown_record: bool,
+    /// The records that an edit may move into the page, and of which the device has no copy.
+    pub unknown_keys: Vec<RecordKey>,
     /// That of the page's snapshot, or of the oldest copy that an edit may move into the page.
     position: WritePosition,
 }
@@ -155,9 +155,9 @@ impl Client {
         &mut self,
         storage: &mut dyn Storage,
         basis: &PageBasis<'_>,
+        OverlaidRecords { entries, unknown_keys, mut position }: OverlaidRecords,
     ) -> Result<ReadOutput, StorageError> {
         let PageBasis { range, limit, snapshot, source, .. } = *basis;
-        let OverlaidRecords { entries, has_unknown_record, mut position } = self.overlay_collection(storage, basis)?;
         let rows = entries.values().filter_map(|entry| basis.find_row(entry));
         let mut entry_rows = rows.sorted_by(|left, right| range.order.compare(left, right)).peekable();
         let mut cached_row = self.cache.find_next_row(storage, range, None)?;
@@ -191,7 +191,7 @@ impl Client {
         items.iter().try_for_each(|entry| self.cache.record_read(storage, entry))?;
         let items = items.into_iter().filter_map(CacheEntry::into_view).collect();
         let value = ReadValue::Records(Page { items, next: next.map(|row| range.selector.format_cursor(row)) });
-        Ok(ReadOutput { value, source, position, is_complete: snapshot.is_some() && !has_unknown_record })
+        Ok(ReadOutput { value, source, position, is_complete: snapshot.is_some() && unknown_keys.is_empty() })
     }
 
     fn view_local_page(
@@ -209,7 +209,8 @@ impl Client {
             return Ok(None);
         }
         let basis = PageBasis { range, limit, scope, snapshot, fetched: &FetchedEntries::new(), source: Source::Local };
-        let output = self.view_page(storage, &basis)?;
+        let records = self.overlay_collection(storage, &basis)?;
+        let output = self.view_page(storage, &basis, records)?;
         // A corrupt row may have restarted the subscription meanwhile.
         Ok((self.cache.find_covering_snapshot(selector) == snapshot).then_some(output))
     }
@@ -236,7 +237,7 @@ impl Client {
         Ok(entry)
     }
 
-    fn overlay_collection(
+    pub(super) fn overlay_collection(
         &mut self,
         storage: &mut dyn Storage,
         basis: &PageBasis<'_>,
@@ -247,7 +248,7 @@ impl Client {
         }
         let snapshot = basis.snapshot.unwrap_or_default();
         let mut records =
-            OverlaidRecords { entries: BTreeMap::new(), has_unknown_record: false, position: snapshot.position };
+            OverlaidRecords { entries: BTreeMap::new(), unknown_keys: Vec::new(), position: snapshot.position };
         for key in own_writes.keys().merge(basis.fetched.keys()).dedup() {
             let writes = own_writes.get(key).map_or(&[][..], Vec::as_slice);
             let mut entry = self.load_newest_entry(storage, key, basis.fetched)?;
@@ -257,8 +258,9 @@ impl Client {
             // A write that only awaits its receipt may have been superseded.
             entry.overlay.is_replaced &= included_writes.last().is_none_or(|write| write.receipt.is_some());
             if entry.state == CachedState::Unknown {
-                records.has_unknown_record |= selector.may_select_by_writes(later_writes)
+                let may_enter_page = selector.may_select_by_writes(later_writes)
                     && (basis.range.selector.index().is_some() || basis.range.covers_key(key));
+                records.unknown_keys.extend(may_enter_page.then(|| key.clone()));
             } else if !entry.overlay.is_replaced && selector.may_select_by_edits(later_writes) {
                 records.position = records.position.min(entry.snapshot.position);
             }

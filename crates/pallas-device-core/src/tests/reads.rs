@@ -1,10 +1,12 @@
 use std::time::Duration;
 
 use pallas_codec::entry::Operation::{Delete, Increment, Patch, Put};
-use pallas_codec::entry::WritePosition;
+use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_wire::client_message::ClientRequest;
 use pallas_wire::ids::Epoch;
+use pallas_wire::index::IndexCondition;
 use pallas_wire::query::Query;
+use pallas_wire::record::INDEX_COLLECTION;
 use pallas_wire::write::Change;
 use rand::Rng;
 use serde_json::{Value, json};
@@ -146,4 +148,31 @@ fn the_change_feed_does_not_repeat_a_released_increment_whose_receipt_is_lost() 
     fixture.exchange_messages();
     fixture.restart();
     assert_eq!(fixture.read_record("a"), Ok(json!({"n": 1})));
+}
+
+#[test]
+fn a_delayed_server_page_is_complete_after_a_newer_state_is_evicted() {
+    let mut fixture = Fixture::create_online();
+    fixture.storage.cache_capacity_bytes = Some(0);
+    let key = RecordKey { collection: INDEX_COLLECTION.into(), id: "ward".into() };
+    fixture.server.save_change(Change::new(key, Put, r#"{"collection": "patients", "field": "ward"}"#));
+    fixture.server.save_change(create_change("a", Put, json!({"ward": "y"})));
+    fixture.exchange_messages();
+    let condition = IndexCondition::Prefix("x".into());
+    let query = Query::Index { name: "ward".into(), condition, after: None, limit: 9, order: Default::default() };
+    let page_read_id = fixture.start_read(query, Consistency::Available);
+    let delayed_replies = fixture.take_replies();
+
+    // The server rejects the creation of "a", and the device gets no receipt.
+    let creation = Change { if_version: Some(WritePosition(0)), ..create_change("a", Put, json!({"ward": "x"})) };
+    fixture.submit_changes(vec![creation]).unwrap();
+    fixture.submit_write("b", Put, json!({"ward": "x"}));
+    fixture.take_replies();
+    fixture.start_read(Query::Get { key: create_key("a") }, Consistency::Available);
+    fixture.take_replies().into_iter().chain(delayed_replies).for_each(|reply| fixture.deliver_reply(reply));
+    fixture.exchange_messages();
+
+    let output = fixture.find_result(page_read_id).unwrap().unwrap();
+    assert_eq!((output.source, output.is_complete), (Source::Confirmed, true));
+    assert_eq!(convert_to_json(output), json!([["b", {"ward": "x"}]]));
 }

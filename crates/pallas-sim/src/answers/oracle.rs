@@ -117,7 +117,7 @@ impl Oracle {
         if !rows.is_some_and(|rows| rows.len() <= limit as usize && rows.is_sorted_by(precedes)) {
             return Err("the page is too long, unsorted, or has a record outside its range".into());
         }
-        if !output.is_complete && output.source != Source::Local && !self.has_evictions {
+        if !output.is_complete && output.source != Source::Local {
             return Err("a server's page is incomplete".into());
         }
         for id in IDS {
