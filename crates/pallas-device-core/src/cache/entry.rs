@@ -235,7 +235,9 @@ impl CacheEntry {
         match self.state {
             CachedState::Unknown => true,
             CachedState::Missing if expected.0 == 0 => true,
-            _ if self.overlay.has_pending_writes => false,
+            // The earlier writes were saved before `change` was submitted, and have lost their receipts. Another device
+            // may have deleted the record in between.
+            _ if self.overlay.has_pending_writes && expected.0 == 0 => true,
             _ => self.state.version() == Some(expected) || expected > self.snapshot.position,
         }
     }

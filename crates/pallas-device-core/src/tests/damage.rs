@@ -1,6 +1,7 @@
 use itertools::Itertools;
-use pallas_codec::entry::Operation::Put;
-use pallas_codec::entry::{Outcome, WriteId};
+use pallas_codec::entry::Operation::{Delete, Put};
+use pallas_codec::entry::{Outcome, WriteId, WritePosition};
+use pallas_wire::write::Change;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde_json::json;
@@ -87,4 +88,24 @@ fn mutated_rows_cause_no_panic() {
         }
     }
     assert!(loaded_count > 15_000, "only {loaded_count} stores were usable");
+}
+
+#[test]
+fn a_saved_conditional_put_is_read_after_its_receipts_are_lost() {
+    for (operation, value, version) in [(Put, json!({"dose": 2}), 2), (Delete, json!(null), 0)] {
+        let mut fixture = Fixture::create_online();
+        fixture.submit_write("a", Put, json!({"dose": 1}));
+        fixture.exchange_messages();
+        fixture.server.save_change(create_change("a", operation, value));
+        let change = Change { if_version: Some(WritePosition(version)), ..create_change("a", Put, json!({"dose": 3})) };
+        fixture.submit_changes(vec![change]).unwrap();
+        fixture.exchange_messages();
+        assert_eq!(fixture.server.log[2].outcome, Outcome::Applied);
+
+        fixture.storage.entries.retain(|(table, _), _| !matches!(table, Table::Receipts | Table::Cache));
+        fixture.restart();
+        let pending_writes = fixture.client.list_writes(&fixture.storage, WriteFilter::Pending, None, 9).unwrap();
+        assert_eq!(pending_writes.items.len(), 2);
+        assert_eq!(fixture.read_record("a"), Ok(json!({"dose": 3})), "if_version {version}");
+    }
 }
