@@ -41,12 +41,12 @@ admitting it (at 8%).
 - A photo of 1 MB took 1.7 s on a loaded loopback site, because its 110 chunks each waited for a paced round. A large write that is alone
   now fills the replication window.
 - The simulator's segments were not compressed while its batches were, which no budget can predict. They are compressed now.
+- The ensemble's selection first ignored free space. In about 1 of 10,000 seeds one nearly full member replaced another, and the site
+  reported a shortage although other devices had room. Devices with under 128 kB for batches now rank by their room.
 
 ## Open
 
-- In about 1 of 10,000 seeds the status reports no room for records for 60 s, although 7 devices have 16 kB each. In the traced seeds
-  a seal had room, but the ensemble kept or regained a nearly full member: its selection ignores free space.
-  Excluding all devices without room fixed 2 of 8 such seeds.
+- In 2 of 190,000 seeds, with a few kilobytes of room on each device, a seal left no room for its manifest, and the site stayed full.
 - After a forced recovery on a full site, one device can repeat its reads without ever accepting an answer. The likely cause is that
   it waits for an earlier write of its own, which waits for space.
 - The room for a seal is reserved on the devices that are online at admission. If only five or six remain, a full site may be unable

@@ -164,9 +164,10 @@ impl SpaceBudget {
         self.archive = context.archive.measure_space(&context.presence);
         (self.unmeasured_bytes, self.measured_unsealed_bytes) = (0, self.unsealed_bytes);
         let room = self.compute_room(&context.presence, replicator);
-        // Space may have shrunk under batches that were already admitted.
+        // Space may have shrunk under batches that were already admitted, or the devices with room to seal them left.
         let is_record_waiting = measure_tail_room(&context.presence, replicator)
             < replicator.sum_unsaved_bytes() as u64
+            || self.unsealed_bytes > self.archive.record_seal_bytes
             || waiting.iter().any(|demand| !demand.is_bulk);
         self.records_waiting_since = is_record_waiting.then(|| self.records_waiting_since.unwrap_or(context.now));
 

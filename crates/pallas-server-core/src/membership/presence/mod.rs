@@ -61,7 +61,7 @@ pub(super) struct SessionState {
     is_revoked: bool,
     pub is_in_background: bool,
     /// The space for fragments of new batches that the device last reported.
-    tail_free_bytes: u64,
+    pub(super) tail_free_bytes: Option<u64>,
     /// Whether the device counts as lost until it connects.
     is_given_up: bool,
     /// When `is_online` last changed, or the epoch started.
@@ -237,11 +237,11 @@ impl Presence {
     }
 
     pub fn set_tail_free_bytes(&mut self, holder: HolderId, free_bytes: u64) {
-        self.devices.entry(holder).and_modify(|device| device.session.tail_free_bytes = free_bytes);
+        self.devices.entry(holder).and_modify(|device| device.session.tail_free_bytes = Some(free_bytes));
     }
 
     pub fn get_tail_free_bytes(&self, holder: HolderId) -> u64 {
-        self.get_device(holder).map_or(0, |device| device.session.tail_free_bytes)
+        self.get_device(holder).and_then(|device| device.session.tail_free_bytes).unwrap_or(0)
     }
 
     /// Anticipates the space that a requested deletion frees.
