@@ -114,6 +114,7 @@ impl Scenario {
         let mut scenario: Self = toml::from_str(text)?;
         scenario.validate()?;
         let Some(faults) = scenario.random.take() else { return Ok(scenario) };
+        faults.apply_conditions(&mut scenario, seed)?;
         let events = faults.generate_events(&scenario, seed)?;
         scenario.with_events(events)
     }

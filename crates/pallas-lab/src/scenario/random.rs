@@ -3,14 +3,17 @@
 //! Every fault is undone later, and the damage to stores stays within the fault model, so that a correct system both
 //! keeps every promise and finishes.
 
-use anyhow::{Result, ensure};
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use toml::{Table, Value, toml};
 
-use super::{Event, Interval, PRIMARY_NAME, Scenario};
+use super::{BitRate, Event, Interval, PRIMARY_NAME, PowerState, Scenario};
 
 /// The fault bound f: how many stores may lose or forget data in one run.
 const MAX_DAMAGED_DEVICES: usize = 2;
@@ -26,9 +29,39 @@ pub(super) struct RandomFaults {
     until: Interval,
     /// The mean time from the beginning of one fault to that of the next.
     mean_gap: Interval,
+    /// By the name of a device group.
+    #[serde(default)]
+    conditions: BTreeMap<String, Conditions>,
+}
+
+/// In half of the seeds, one value of each list replaces the group's key of the same name.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Conditions {
+    storage_cap: Vec<ByteSize>,
+    rate: Vec<BitRate>,
+    power: Vec<PowerState>,
+}
+
+fn draw_condition<T: Copy>(rng: &mut ChaCha8Rng, values: &[T]) -> Option<T> {
+    values.choose(rng).copied().filter(|_| rng.random())
 }
 
 impl RandomFaults {
+    /// Uses a random stream of its own, so that the conditions do not change the events of `seed`.
+    pub(super) fn apply_conditions(&self, scenario: &mut Scenario, seed: u64) -> Result<()> {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(1);
+        for (name, conditions) in &self.conditions {
+            let group = scenario.devices.iter_mut().find(|group| group.group == *name);
+            let group = group.with_context(|| format!("random.conditions names the unknown group {name:?}"))?;
+            group.storage_cap = draw_condition(&mut rng, &conditions.storage_cap).or(group.storage_cap);
+            group.rate = draw_condition(&mut rng, &conditions.rate).or(group.rate);
+            group.power = draw_condition(&mut rng, &conditions.power).or(group.power);
+        }
+        Ok(())
+    }
+
     pub(super) fn generate_events(&self, scenario: &Scenario, seed: u64) -> Result<Vec<Event>> {
         let mean_gap_ms = self.mean_gap.0.as_millis() as u64;
         let until_ms = self.until.0.as_millis() as u64;
