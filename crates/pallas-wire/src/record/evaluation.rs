@@ -118,7 +118,7 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
             let key = &record_changes[0].0.key;
             let log = self.log;
             let record = self.open_record(admitted, record_changes)?;
-            is_effective = meets_preconditions(record, admitted, record_changes);
+            is_effective = meets_preconditions(record, log, admitted, record_changes)?;
             if is_effective {
                 keys.push(key);
                 is_effective = apply_record_changes(record, log, admitted, record_changes)?
@@ -167,13 +167,25 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
 type RecordChanges<'a> = [(&'a Change, &'a mut LogEntry)];
 
 /// An author cannot know the positions of its own batch, so a precondition refers to the state before it.
-fn meets_preconditions(record: &OpenRecord, admitted: &AdmittedWrite, changes: &RecordChanges<'_>) -> bool {
-    let is_met = |change: &Change| record.meets_precondition(change, &admitted.device, admitted.has_legacy_rules());
-    changes.iter().all(|&(change, _)| match is_resolution(admitted, change) {
-        // A conflict is resolved once.
-        true => is_met(&Change { if_version: Some(WritePosition(0)), read_version: None, ..change.clone() }),
-        false => is_met(change),
-    })
+fn meets_preconditions<L: LogReader + ?Sized>(
+    record: &mut OpenRecord,
+    log: &L,
+    admitted: &AdmittedWrite,
+    changes: &RecordChanges<'_>,
+) -> Result<bool, L::Error> {
+    let mut check_change =
+        |change: &Change| record.meets_precondition(log, change, &admitted.device, admitted.has_legacy_rules());
+    for &(change, _) in changes {
+        let is_met = match is_resolution(admitted, change) {
+            // A conflict is resolved once.
+            true => check_change(&Change { if_version: Some(WritePosition(0)), read_version: None, ..change.clone() })?,
+            false => check_change(change)?,
+        };
+        if !is_met {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Returns false at the first change that conflicts.

@@ -43,13 +43,61 @@ impl OpenRecord {
         self.first_change.map(|_| self.replay.into_state())
     }
 
-    pub fn meets_precondition(&self, change: &Change, device: &str, has_legacy_rules: bool) -> bool {
-        let Some(expected) = change.if_version else { return true };
-        let writes = &self.replay.provenance.writes;
-        let has_only_own_writes =
-            expected <= writes.last_position && !writes.has_unseen_write(Reader { device, read_version: expected });
-        expected == self.replay.document.as_ref().map_or(WritePosition(0), |_| writes.last_position)
-            || (change.follows_own_writes() && has_only_own_writes && !has_legacy_rules)
+    pub fn meets_precondition<L: LogReader + ?Sized>(
+        &mut self,
+        log: &L,
+        change: &Change,
+        device: &str,
+        has_legacy_rules: bool,
+    ) -> Result<bool, L::Error> {
+        let Some(expected) = change.if_version else { return Ok(true) };
+        let (writes, reader) = (&self.replay.provenance.writes, Reader { device, read_version: expected });
+        if expected == self.replay.document.as_ref().map_or(WritePosition(0), |_| writes.last_position) {
+            return Ok(true);
+        }
+        Ok(change.follows_own_writes()
+            && !has_legacy_rules
+            && expected <= writes.last_position
+            && !writes.has_unseen_write(reader)
+            && !self.has_replaced_unseen_write(log, &change.key, reader)?)
+    }
+
+    /// Returns whether a recent `put` or `delete` hides a write that `reader` has not seen. Version 0 also stands for
+    /// a pending `put`, so it says nothing about the writes before that.
+    fn has_replaced_unseen_write<L: LogReader + ?Sized>(
+        &mut self,
+        log: &L,
+        key: &RecordKey,
+        reader: Reader<'_>,
+    ) -> Result<bool, L::Error> {
+        let mut position = self.replay.provenance.origin.last_position;
+        for _ in 0..MAX_TRACED_PUTS {
+            if reader.read_version == WritePosition(0) || position <= reader.read_version {
+                break;
+            }
+            let earlier = &self.load_replaced_state(log, key, position)?.provenance;
+            if earlier.writes.has_unseen_write(reader) {
+                return Ok(true);
+            }
+            position = earlier.origin.last_position;
+        }
+        Ok(false)
+    }
+
+    /// Returns the record as it was before the `put` or `delete` at `position`.
+    fn load_replaced_state<L: LogReader + ?Sized>(
+        &mut self,
+        log: &L,
+        key: &RecordKey,
+        position: WritePosition,
+    ) -> Result<&mut RecordReplay, L::Error> {
+        Ok(match self.replaced.entry(position) {
+            Entry::Occupied(occupied) => occupied.into_mut(),
+            Entry::Vacant(vacant) => {
+                let as_of = WritePosition(position.0 - 1).min(log.get_last_position());
+                vacant.insert(RecordReplay::new(log.read_key_state(key, as_of)?))
+            }
+        })
     }
 
     /// Applies `entry`, which logs `change`, and returns its outcome. After a conflict, the caller must roll back.
@@ -183,13 +231,7 @@ impl OpenRecord {
             if !put.has_unseen_write(reader) {
                 break;
             }
-            let earlier = match self.replaced.entry(put.last_position) {
-                Entry::Occupied(occupied) => occupied.into_mut(),
-                Entry::Vacant(vacant) => {
-                    let as_of = WritePosition(put.last_position.0 - 1).min(log.get_last_position());
-                    vacant.insert(RecordReplay::new(log.read_key_state(key, as_of)?))
-                }
-            };
+            let earlier = self.load_replaced_state(log, key, put.last_position)?;
             let has_unseen_value = || {
                 has_changed_since(&mut diff, earlier.document.as_mut(), reader)
                     || earlier.provenance.has_unseen_edit(&diff, reader)

@@ -90,6 +90,19 @@ fn a_precondition_can_disregard_only_the_authors_own_writes() {
 }
 
 #[test]
+fn an_own_put_does_not_hide_a_foreign_write_from_a_precondition() {
+    for (editor, expected) in [("ana", Applied), ("bo", Conflict)] {
+        let mut log = Log::default();
+        for author in ["bo", editor, "ana", "ana"] {
+            log.append_write(author, [create_change("a", Put, "{}")]);
+        }
+        let version = Some(WritePosition(1));
+        let change = Change { if_version: version, read_version: version, ..create_change("a", Put, "{}") };
+        assert_eq!(log.append_write("ana", [change]), expected, "{editor}");
+    }
+}
+
+#[test]
 fn only_an_existing_conflict_is_resolved_only_once_and_only_by_a_role_that_could_write_it() {
     let mut log = Log::default();
     log.append_write("ana", [create_change("a", Put, r#"{"n":0}"#)]);
