@@ -32,3 +32,4 @@ pub use self::status::{
     BranchStatus, ForcedRecoveryStatus, MemberStatus, NeededDevices, ServerFault, ServerState, ServerStatus,
 };
 pub use self::tail::EncryptedBatch;
+pub use self::tail::LocalTail;

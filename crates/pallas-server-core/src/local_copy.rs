@@ -10,7 +10,6 @@ use pallas_wire::register::{RegisterValue, Version};
 use serde::{Deserialize, Serialize};
 
 pub use crate::archive::local_manifest::{LocalManifest, StripeList};
-pub use crate::tail::LocalTail;
 
 /// A register value for the server's disk.
 #[derive(Clone, Debug)]

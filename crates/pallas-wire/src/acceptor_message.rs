@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::airtime::LinkAdvice;
 use crate::epoch_certificate::{AbridgedCertificate, EpochCertificate, EpochCertificateError, Promise};
 use crate::ids::{BatchPosition, BranchId, CandidateId, Epoch, StoreId};
-use crate::message::Priority;
 use crate::position_set::PositionSet;
 use crate::register::{ExtentId, Membership, RegisterValue, Version};
+use crate::transport::Priority;
 
 /// Introduces a candidate on a new connection, and asks for a pre-vote (rules S1 and S2).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

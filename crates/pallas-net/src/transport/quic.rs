@@ -11,6 +11,7 @@ use ring::hmac;
 
 use super::congestion::LossTolerantCubicFactory;
 use super::connection::{MAX_QUEUED_BYTES, MAX_STREAMS};
+use super::hedging::MAX_ACK_DELAY;
 use super::{liveness, status_query, tls};
 use crate::Credential;
 
@@ -24,8 +25,6 @@ const BLACK_HOLE_COOLDOWN: Duration = Duration::from_secs(2);
 const INITIAL_RTT: Duration = Duration::from_millis(80);
 /// The receiver acknowledges at once when more than this many packets are unacknowledged.
 const ACK_ELICITING_THRESHOLD: u32 = 9;
-/// Adds to the time after which the loss of a message's last packet is noticed.
-pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(15);
 /// Limits the data that quinn buffers for one connection while the event channel is full.
 const RECEIVE_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_ID_BYTES: usize = 5;

@@ -11,9 +11,14 @@ use rand_chacha::ChaCha8Rng;
 
 use super::config::ArchiveConfig;
 use super::effect::{AdminError, AdminReply, ArchiveEffect, JobId, RequestId, Work, Workspace};
-use super::readiness::QuorumNeed;
 use super::status::SpaceStatus;
 use crate::membership::presence::Presence;
+
+/// A set of which a spare needs `required_count` members.
+pub(crate) struct QuorumNeed {
+    pub members: Vec<Member>,
+    pub required_count: usize,
+}
 
 /// The part of a [`Context`] that outlasts an input.
 pub(super) struct SharedState {

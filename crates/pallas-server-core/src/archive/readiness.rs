@@ -10,7 +10,7 @@ use pallas_wire::stripe::HolderId;
 use rustc_hash::FxHashSet;
 
 use super::airtime::{TRANSPORT_OVERHEAD_FACTOR, estimate_pull_airtime};
-use super::context::Context;
+use super::context::{Context, QuorumNeed};
 use super::coverage::{Shortfall, name_needed_devices};
 use super::manifest::Manifest;
 use super::placement::Redundancy;
@@ -26,12 +26,6 @@ const SESSION_BYTES: u64 = 18_000;
 const STORAGE_WARNING_DAYS: u64 = 42;
 /// A site is ready if it has the margin of promise 1.
 const READY_MARGIN: i32 = FAULT_BOUND as i32;
-
-/// A set of which a spare needs `required_count` members.
-pub(crate) struct QuorumNeed {
-    members: Vec<Member>,
-    required_count: usize,
-}
 
 impl QuorumNeed {
     pub fn find_shortfall(&self, presence: &Presence, is_present: impl Fn(HolderId) -> bool) -> Option<Shortfall> {

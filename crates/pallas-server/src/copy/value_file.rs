@@ -8,7 +8,8 @@ use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::Format;
 use pallas_net::files::{self, FileError};
-use pallas_server_core::local_copy::{LocalTail, LocalValue, ValueSummary, list_retained_stripes};
+use pallas_server_core::LocalTail;
+use pallas_server_core::local_copy::{LocalValue, ValueSummary, list_retained_stripes};
 use serde::{Deserialize, Serialize};
 
 use super::batch_log::StoredBatch;
