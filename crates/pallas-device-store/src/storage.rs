@@ -29,12 +29,20 @@ pub fn convert_io_error(error: io::Error) -> StorageError {
 impl<D: Disk> LogStorage<D> {
     /// Opens or creates the log, and repairs any damage.
     pub fn open(disk: D, config: LogConfig) -> Result<Self, StorageError> {
-        let log = Log::open(disk, config).map_err(convert_io_error)?;
+        Log::open(disk, config).map(Self::from_log).map_err(convert_io_error)
+    }
+
+    /// Opens the log for reads alone, which works on a full disk.
+    pub fn open_without_repair(disk: D, config: LogConfig) -> Result<Self, StorageError> {
+        Log::read_files(disk, config).map(|(log, _)| Self::from_log(log)).map_err(convert_io_error)
+    }
+
+    fn from_log(log: Log<D>) -> Self {
         let table_bytes = Table::ALL.map(|table| {
             let rows = log.index.iter_rows(table, &[]);
             rows.map(|(row_key, entry)| measure_row(table, &row_key[1..], entry.value_length as usize)).sum()
         });
-        Ok(Self { log, changes: Changes::new(), transaction_bytes: 0, table_bytes })
+        Self { log, changes: Changes::new(), transaction_bytes: 0, table_bytes }
     }
 
     pub fn disk(&self) -> &D {

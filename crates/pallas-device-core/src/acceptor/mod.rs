@@ -77,6 +77,11 @@ pub struct Acceptor {
     messages: VecDeque<(ConnectionId, DeviceMessage)>,
 }
 
+/// Returns the newest certified epoch, and changes no row.
+pub fn load_certified_epoch(storage: &dyn Storage) -> Result<Epoch, StorageError> {
+    Ok(PromiseRecord::load(storage)?.certified.epoch)
+}
+
 impl Acceptor {
     /// Loads the acceptor. A store that is new, or has lost any of its records, takes `fresh_store_id` (rule I2).
     pub fn load(

@@ -15,8 +15,17 @@ use super::{Changes, Log, LogConfig};
 use crate::disk::{Disk, FileName, Side};
 use crate::row_key::{SEGMENT_LIST_KEY, is_mirrored};
 
+/// The state in which [`Log::read_files`] found the files.
+pub struct Integrity {
+    marker: Option<SyncedCommits>,
+    is_new: bool,
+    is_main_intact: bool,
+    is_mirror_intact: bool,
+}
+
 impl<D: Disk> Log<D> {
-    pub fn open(disk: D, config: LogConfig) -> io::Result<Self> {
+    /// Needs no free space. The result must not be written to before it is repaired.
+    pub fn read_files(disk: D, config: LogConfig) -> io::Result<(Self, Integrity)> {
         let mut log = Self {
             disk,
             index: Index::default(),
@@ -38,6 +47,11 @@ impl<D: Disk> Log<D> {
             Side::BOTH.map(|side| list.as_ref().is_some_and(|list| log.is_side_intact(side, list, &files)));
         // If both logs are damaged, the newest list may be lost, so every file counts.
         log.load_files(files, list.filter(|_| is_main_intact || is_mirror_intact))?;
+        Ok((log, Integrity { marker, is_new, is_main_intact, is_mirror_intact }))
+    }
+
+    pub fn open(disk: D, config: LogConfig) -> io::Result<Self> {
+        let (mut log, Integrity { marker, is_new, is_main_intact, is_mirror_intact }) = Self::read_files(disk, config)?;
         if is_new {
             log.sync_marker()?;
         }

@@ -25,7 +25,7 @@ pub use self::host::HostEvent;
 use self::host::RunState;
 pub use self::network::NetworkMonitor;
 use self::network::{Network, is_permission_denied};
-use crate::store::StoreFiles;
+use crate::store::{Store, StoreFiles};
 use crate::{ConnectionState, DeviceOptions, OpenError, Status};
 
 /// Callers wait while the queue is full.
@@ -151,12 +151,14 @@ impl<'a> Driver<'a> {
             Err(StorageError::Full) => Err(StorageError::Full),
             result => Ok(result?),
         };
+        let stored_epoch = engine.is_err().then(|| Store::read_certified_epoch(&files)).and_then(Result::ok);
         let mut driver = Self {
             engine,
             network: Network::new(app_runtime, &options),
             status: Status {
                 site: config.site.name.as_str().into(),
                 device: credential.name().into(),
+                epoch: stored_epoch.unwrap_or_default().into(),
                 ..Status::default()
             },
             files,

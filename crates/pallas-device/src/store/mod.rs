@@ -12,8 +12,10 @@ mod tests;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use pallas_device_core::acceptor::load_certified_epoch;
 use pallas_device_core::storage::{Storage, StorageError, Table, Transaction};
 use pallas_device_store::{LogStorage, convert_io_error, measure_row};
+use pallas_wire::ids::Epoch;
 
 use self::disk::DirectoryDisk;
 pub use self::files::StoreFiles;
@@ -39,6 +41,13 @@ impl Store {
         files.repair_count.update(|count| count + u64::from(was_damaged));
         let mut store = Self { files: files.clone(), committed_bytes: log.table_bytes().iter().sum(), log };
         store.run_maintenance().map(|()| store)
+    }
+
+    /// Reads the epoch of a store that cannot be opened, because its repair needs space.
+    pub fn read_certified_epoch(files: &Rc<StoreFiles>) -> Result<Epoch, StorageError> {
+        let disk = DirectoryDisk::open(&files.directory, files.counters.clone()).map_err(convert_io_error)?;
+        let log = LogStorage::open_without_repair(disk, Quota::new(files.cap_bytes).create_log_config())?;
+        load_certified_epoch(&Self { files: files.clone(), committed_bytes: 0, log })
     }
 
     /// Prepares the files for the next commits. The caller first sends the results of the last one.

@@ -144,6 +144,21 @@ fn a_full_store_refuses_writes_until_the_outbox_drains() {
 }
 
 #[test]
+fn a_damaged_store_on_a_full_disk_still_reports_its_epoch() {
+    let (site, _primary, mut devices) = Site::start(8);
+    let mut device = devices.pop().unwrap();
+    let epoch = device.get_status()["epoch"].as_u64();
+    let shim = install_shim(&site, &mut device, 0);
+    std::fs::remove_file(device.data_directory.join("sync-marker")).unwrap();
+    shim.set_disk_fault(DiskFault::Full, true).unwrap();
+    device.start();
+    let status = device.get_status();
+    assert!(status["storage"]["error"].is_string() && status["epoch"].as_u64() >= epoch, "{status}");
+    shim.set_disk_fault(DiskFault::Full, false).unwrap();
+    device.wait_for_state("online");
+}
+
+#[test]
 fn a_failing_or_full_disk_gives_a_clear_error_and_keeps_the_outbox() {
     let (site, _primary, mut devices) = Site::start(8);
     let mut device = devices.pop().unwrap();
