@@ -48,7 +48,8 @@ impl HostConfig {
         let mut command = self.process_group.create_command(&self.binary);
         match node {
             NodeId::Server(_) => command
-                .arg("serve")
+                // A coordinator on another machine selects voters and ensemble members by name.
+                .args(["serve", "--public-device-names"])
                 .arg(format!("--beacon-target={}", self.beacon_target))
                 .args(&self.scenario.server.arguments),
             NodeId::Device(_) => command
