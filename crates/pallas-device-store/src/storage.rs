@@ -29,7 +29,9 @@ pub fn convert_io_error(error: io::Error) -> StorageError {
 impl<D: Disk> LogStorage<D> {
     /// Opens or creates the log, and repairs any damage.
     pub fn open(disk: D, config: LogConfig) -> Result<Self, StorageError> {
-        Log::open(disk, config).map(Self::from_log).map_err(convert_io_error)
+        // A commit wraps an error that leaves its result unknown. A repair can simply be repeated, so the cause counts.
+        let unwrap_cause = |error: io::Error| error.downcast().unwrap_or_else(|error| error);
+        Log::open(disk, config).map(Self::from_log).map_err(unwrap_cause).map_err(convert_io_error)
     }
 
     /// Opens the log for reads alone, which works on a full disk.
