@@ -7,7 +7,7 @@ use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::WritePosition;
 use pallas_net::files::FileError;
 use pallas_server_core::LocalTail;
-use pallas_server_core::local_copy::{LocalManifest};
+use pallas_server_core::local_copy::LocalManifest;
 use pallas_wire::ids::BatchPosition;
 use pallas_wire::register::RegisterValue;
 use rayon::prelude::*;
