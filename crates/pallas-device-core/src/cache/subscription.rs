@@ -96,12 +96,20 @@ impl Subscription {
         *self = Self::new(self.name.clone(), self.selection.clone());
     }
 
+    /// Returns the snapshot at which the subscription answers, now or at the end of its first load.
+    pub fn get_state(&self) -> Option<(&Selector, Snapshot)> {
+        let Progress { selector, phase, .. } = self.progress.as_ref()?;
+        match *phase {
+            Phase::Starting => None,
+            Phase::Loading { first_page: snapshot, .. } | Phase::Following { snapshot, .. } => {
+                Some((selector, snapshot))
+            }
+        }
+    }
+
     /// Returns `None` until the first load has finished.
     pub fn get_complete_state(&self) -> Option<(&Selector, Snapshot)> {
-        match self.progress.as_ref()? {
-            Progress { selector, phase: Phase::Following { snapshot, .. }, .. } => Some((selector, *snapshot)),
-            _ => None,
-        }
+        self.get_state().filter(|_| matches!(self.progress, Some(Progress { phase: Phase::Following { .. }, .. })))
     }
 
     /// An entry that is older than the subscription's position cannot join it: no update would ever remove it.
@@ -178,10 +186,5 @@ impl Subscription {
         let interval = if has_found_updates { Duration::ZERO } else { self.poll_interval * 2 };
         self.poll_interval = interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
         self.next_poll_time = now + self.poll_interval;
-    }
-
-    pub fn record_failure(&mut self, now: Instant, error: ClientError) {
-        self.error = Some(error);
-        self.schedule_poll(now, false);
     }
 }

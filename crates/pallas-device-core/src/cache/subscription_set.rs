@@ -53,16 +53,29 @@ impl Cache {
         Ok(store_row(storage, Table::ClientState, SELECTIONS_KEY, &Vec::from_iter(selections))?)
     }
 
-    /// Returns whether a working index subscription has yet to reach `position`. Until then, only the outbox shows
-    /// that an edit at that position may have moved a record into it.
+    /// Returns whether an index subscription has yet to reach `position`. Until then, only the outbox shows that an edit
+    /// at that position may have moved a record into it.
     pub fn is_awaiting_position(&self, position: WritePosition) -> bool {
-        let working = self
-            .subscriptions
-            .values()
-            .filter(|subscription| subscription.error.as_ref().is_none_or(ClientError::is_transient));
-        working
-            .filter_map(Subscription::get_complete_state)
-            .any(|(selector, snapshot)| selector.index().is_some() && snapshot.position < position)
+        let mut states = self.subscriptions.values().filter_map(Subscription::get_state);
+        states.any(|(selector, snapshot)| selector.index().is_some() && snapshot.position < position)
+    }
+
+    /// A permanent `error` resets the subscription, which then neither answers queries nor holds back the outbox.
+    pub fn record_failure(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+        slot: Slot,
+        error: ClientError,
+    ) -> Result<(), StorageError> {
+        if !error.is_transient() && self.subscriptions[&slot].get_state().is_some() {
+            self.store_inferred_states(storage)?;
+            self.release_entries(storage, slot)?;
+        }
+        let subscription = self.get_subscription_mut(slot);
+        subscription.error = Some(error);
+        subscription.schedule_poll(now, false);
+        Ok(())
     }
 
     /// Returns the newest snapshot at which a subscription holds all records of `selector`.

@@ -1,8 +1,10 @@
 //! The part of a device that serves its apps.
 
 mod access;
+mod app_reads;
 mod erasure;
 mod observation;
+mod output;
 mod overlay;
 mod progress;
 mod reads;
@@ -12,7 +14,7 @@ mod subscriber;
 mod view;
 mod writes;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::client_message::{ClientReply, ClientRequest, SiteState};
@@ -23,6 +25,7 @@ use pallas_wire::time::Instant;
 use rand::Rng;
 
 use self::access::ReadAccess;
+use self::app_reads::AppRead;
 use self::overlay::Overlay;
 use self::progress::UploadProgress;
 use self::reads::Reads;
@@ -47,6 +50,7 @@ pub struct Client {
     /// No server has been offered a write at or above this outbox index, except in the current session.
     offered_end_index: u64,
     reads: Reads,
+    app_reads: BTreeMap<ReadId, AppRead>,
     progress: UploadProgress,
     /// The first index of the outbox when the last write was refused for lack of space.
     full_outbox_start: Option<u64>,
@@ -77,6 +81,7 @@ impl Client {
             next_erasure_poll: Instant::default(),
             polled_erased_position: WritePosition::default(),
             reads: Reads::default(),
+            app_reads: BTreeMap::new(),
             watched_position: WritePosition::default(),
             events: VecDeque::new(),
             next_deadline: None,

@@ -51,7 +51,7 @@ impl Client {
                 let read_id = self.send_read(self.cache.subscriptions[&slot].create_query(), Purpose::Subscription);
                 self.cache.get_subscription_mut(slot).read_id = Some(read_id);
             }
-            Err(error) => self.cache.get_subscription_mut(slot).record_failure(now, error),
+            Err(error) => self.cache.record_failure(now, storage, slot, error)?,
         }
         Ok(())
     }
@@ -74,11 +74,15 @@ impl Client {
             return Ok(());
         };
         subscription.read_id = None;
-        let observation = answer.unwrap_or_else(|error| {
-            subscription.record_failure(now, error);
-            None
-        });
-        let Some(observation) = observation.filter(|_| !is_fetch) else { return Ok(()) };
+        let observation = match answer {
+            Err(error) => return self.cache.record_failure(now, storage, slot, error),
+            Ok(None) => {
+                subscription.schedule_poll(now, false);
+                return Ok(());
+            }
+            Ok(Some(_)) if is_fetch => return Ok(()),
+            Ok(Some(observation)) => observation,
+        };
         if let QueryResult::Matches(_, index) | QueryResult::Updates(_, Some(index)) = &observation.result
             && subscription.progress.as_ref().is_some_and(|progress| progress.selector.index() != Some(index))
         {

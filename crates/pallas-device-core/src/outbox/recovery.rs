@@ -1,6 +1,7 @@
 //! Loads an outbox of which any row may be damaged (rule W3).
 
 use pallas_codec::entry::{ProducerId, WriteId};
+use pallas_codec::hash::Hash;
 use pallas_wire::simulation::RareState;
 use rand::Rng;
 
@@ -21,6 +22,10 @@ impl Outbox {
             storage.delete(Table::Outbox, &index.to_be_bytes())?;
         }
         extend_head(storage, &mut head)?;
+        // An outbox that has lost its end reuses indexes, whose receipts must not identify the new entries.
+        for key in storage.list_keys(Table::Receipts, &head.end_index.to_be_bytes(), usize::MAX)? {
+            storage.delete(Table::Receipts, &key)?;
+        }
         let mut outbox =
             Self { head, producer: ProducerId(rng.random()), is_new: stored_head.is_none(), ..Self::default() };
         outbox.index_entries(storage, rng)?;
@@ -45,12 +50,26 @@ impl Outbox {
             }
             RareState::UnreadableOutboxEntry.record();
             self.unreadable_count += 1;
-            // An entry whose id is unknown too starts a new chain. Its placeholder reports the gap in the log.
-            let id = expected_id.unwrap_or_else(|| WriteId { producer: ProducerId(rng.random()), sequence: 1 });
+            let id = expected_id.map_or_else(|| self.identify_entry(storage, index, rng), Ok)?;
             self.producers.insert(index, id);
             expected_id = get_previous_sequence(id);
         }
         Ok(())
+    }
+
+    /// Returns an id for the unreadable entry at `index`, which neither its successor nor the head names. The id is the
+    /// same at every start; otherwise each start would log another placeholder, and discard all later receipts.
+    fn identify_entry(&self, storage: &dyn Storage, index: u64, rng: &mut impl Rng) -> Result<WriteId, StorageError> {
+        // The head stores the id of the last entry.
+        let mut producer = ProducerId(rng.random());
+        if let Some(row) = load_receipt_row(storage, index)? {
+            return Ok(row.receipt.write_id);
+        }
+        if let Some(successor_id) = self.producers.find_write_id(index + 1) {
+            let hash = Hash::compute(successor_id.to_string().as_bytes());
+            producer.0 = *hash.0.first_chunk().expect("a hash is longer than a producer id");
+        }
+        Ok(WriteId { producer, sequence: 1 })
     }
 
     fn load_receipts(&mut self, storage: &dyn Storage) -> Result<(), StorageError> {

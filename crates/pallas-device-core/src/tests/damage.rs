@@ -109,3 +109,27 @@ fn a_saved_conditional_put_is_read_after_its_receipts_are_lost() {
         assert_eq!(fixture.read_record("a"), Ok(json!({"dose": 3})), "if_version {version}");
     }
 }
+
+#[test]
+fn an_unreadable_entry_keeps_its_id_across_restarts() {
+    for (is_saved_before_damage, are_receipts_lost) in [(true, false), (false, false), (false, true)] {
+        let (mut fixture, _) = create_backlog();
+        if is_saved_before_damage {
+            fixture.connect();
+            fixture.exchange_messages();
+        }
+        // Entry 3 is the first of its producer, so no other row names the id of entry 2.
+        fixture.storage.corrupt_keys.extend([2_u64, 3].map(|index| (Table::Outbox, index.to_be_bytes().to_vec())));
+        for _ in 0..3 {
+            fixture.storage.entries.retain(|(table, _), _| !are_receipts_lost || *table != Table::Receipts);
+            fixture.restart();
+            fixture.connect();
+            fixture.exchange_messages();
+            assert_eq!(
+                fixture.server.log.len(),
+                7,
+                "saved {is_saved_before_damage}, receipts lost {are_receipts_lost}"
+            );
+        }
+    }
+}

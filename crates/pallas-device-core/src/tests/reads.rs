@@ -12,6 +12,7 @@ use rand::Rng;
 use serde_json::{Value, json};
 
 use super::fixture::{Fixture, convert_to_json, create_change, create_key};
+use super::subscriptions::subscribe_to_prefix;
 use crate::storage::Table;
 use crate::{ClientError, Consistency, Read, Source};
 
@@ -131,6 +132,42 @@ fn a_write_is_read_although_only_its_successor_was_salvaged() {
     fixture.send_notice();
 
     assert_eq!(fixture.read_record("a"), Ok(json!({"n": 1})));
+}
+
+#[test]
+fn unusable_answers_are_requested_again_with_a_backoff() {
+    let mut fixture = Fixture::create_offline();
+    fixture.submit_write("a", Put, json!({"n": 1}));
+    fixture.submit_write("b", Put, json!({"n": 2}));
+    fixture.connect();
+    let [ClientRequest::Offer { writes, .. }] = &fixture.take_requests()[..] else { panic!("expected one offer") };
+    fixture.server.save_write(writes[1].clone(), "own");
+    fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 2 })).unwrap();
+    fixture.send_notice();
+    subscribe_to_prefix(&mut fixture, "");
+    let read_id = fixture.start_read(Query::Get { key: create_key("a") }, Consistency::Confirmed);
+
+    // For 10 s, the server answers each read within 1 ms, and nothing else.
+    let (mut read_count, mut delayed_requests) = (0, Vec::new());
+    for _ in 0..10_000 {
+        fixture.now = fixture.now + Duration::from_millis(1);
+        for request in fixture.take_requests() {
+            if matches!(request, ClientRequest::Read(_)) {
+                read_count += 1;
+                let reply = fixture.server.create_reply(request).unwrap();
+                fixture.deliver_reply(reply);
+            } else {
+                delayed_requests.push(request);
+            }
+        }
+    }
+    assert!(read_count < 50, "one read and two subscriptions sent {read_count} requests");
+
+    for request in delayed_requests {
+        fixture.server.create_reply(request).into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    }
+    fixture.exchange_messages();
+    assert_eq!(fixture.find_result(read_id).unwrap().map(convert_to_json), Ok(json!({"n": 1})));
 }
 
 #[test]

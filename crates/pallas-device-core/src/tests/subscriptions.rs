@@ -1,5 +1,8 @@
+use std::time::Duration;
+
 use pallas_codec::entry::Operation::{Delete, Patch, Put};
 use pallas_codec::entry::{Outcome, RecordKey};
+use pallas_wire::client_message::{ClientReply, ReadRefusal};
 use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{Query, Selection};
 use pallas_wire::record::INDEX_COLLECTION;
@@ -161,4 +164,57 @@ fn a_subscription_that_outgrows_the_cap_answers_nothing_until_space_returns() {
     fixture.now = fixture.client.next_deadline.unwrap();
     fixture.exchange_messages();
     assert_eq!(fixture.client.list_subscriptions()[0].position, Some(fixture.server.get_position()));
+}
+
+/// Returns a device that is about to load ward "x", which has `record_count` records. Record "moved" is in ward "y".
+fn create_ward_subscriber(record_count: usize) -> Fixture {
+    let mut fixture = Fixture::create_online();
+    let key = RecordKey { collection: INDEX_COLLECTION.into(), id: "ward".into() };
+    fixture.server.save_change(Change::new(key, Put, r#"{"collection": "patients", "field": "ward"}"#));
+    fixture.server.save_change(create_change("moved", Put, json!({"ward": "y"})));
+    for index in 0..record_count {
+        fixture.server.save_change(create_change(&index.to_string(), Put, json!({"ward": "x"})));
+    }
+    subscribe_to_prefix(&mut fixture, "none");
+    fixture.exchange_messages();
+    let selection = Selection::Index { name: "ward".into(), condition: IndexCondition::Prefix("x".into()) };
+    fixture.client.set_subscription(&mut fixture.storage, "ward", Some(selection)).unwrap();
+    fixture
+}
+
+/// Saves and seals a patch that moves a record into ward "x", and requires that no offline page omits it unnoticed.
+fn assert_moved_record_is_not_omitted(mut fixture: Fixture, delayed_replies: Vec<ClientReply>) {
+    fixture.submit_write("moved", Patch, json!({"ward": "x"}));
+    fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    fixture.announce_seal();
+    fixture.take_requests();
+    delayed_replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    fixture.restart();
+    let condition = IndexCondition::Prefix("x".into());
+    let query = Query::Index { name: "ward".into(), condition, after: None, limit: 999, order: Default::default() };
+    let read_id = fixture.start_read(query, Default::default());
+    assert_ne!(fixture.find_result(read_id).unwrap().map(|output| output.is_complete), Ok(true));
+}
+
+#[test]
+fn a_subscription_with_a_permanent_error_is_not_complete() {
+    let mut fixture = create_ward_subscriber(1);
+    fixture.exchange_messages();
+    fixture.server.save_change(create_change("other", Put, json!({})));
+    fixture.send_notice();
+    fixture.now = fixture.now + Duration::from_secs(10);
+    let mut replies = fixture.take_replies();
+    let Some(ClientReply::Read { result, .. }) = replies.last_mut() else { panic!("expected a poll") };
+    *result = Err(ReadRefusal::Forbidden);
+    replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    assert_eq!(fixture.client.list_subscriptions()[0].error, Some(ReadRefusal::Forbidden.into()));
+    assert_moved_record_is_not_omitted(fixture, Vec::new());
+}
+
+#[test]
+fn an_edit_that_is_sealed_during_the_first_load_is_not_omitted() {
+    let mut fixture = create_ward_subscriber(300);
+    fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    let last_page = fixture.take_replies();
+    assert_moved_record_is_not_omitted(fixture, last_page);
 }

@@ -1,0 +1,61 @@
+//! Converts a server's answer into what the app gets.
+
+use pallas_wire::query::{Page, Query, QueryResult, Record};
+
+use super::Client;
+use super::observation::{Evidence, Observation};
+use super::view::{PageBasis, PageQuery};
+use crate::storage::{Storage, StorageError};
+use crate::{Consistency, Read, ReadOutput, ReadValue, RecordView};
+
+impl Client {
+    /// Answers a `read` that has no [`PageBasis`].
+    pub(super) fn create_output(
+        &mut self,
+        storage: &mut dyn Storage,
+        read: &Read,
+        Observation { result, snapshot, source, entries, evidence }: Observation,
+    ) -> Result<ReadOutput, StorageError> {
+        if read.consistency != Consistency::Confirmed
+            && let Query::Get { key } = &read.query
+            && let Some(output) = self.view_record(storage, key, &entries, source)?
+        {
+            return Ok(output);
+        }
+        for shown in entries.into_values().filter(|entry| match &evidence {
+            Some(Evidence::Page { ids, .. }) => ids.contains(&entry.key.id),
+            Some(Evidence::Entries(_)) => false,
+            None => true,
+        }) {
+            self.cache.update_entry(storage, &shown.key, |entry| {
+                entry.marks.version = shown.get_marks_after_read().version
+            })?;
+        }
+        Ok(ReadOutput { value: convert_result(result), source, position: snapshot.position, is_complete: true })
+    }
+}
+
+/// Returns `None` unless `read` is a list or index query that includes the device's own later writes.
+pub(super) fn create_page_basis<'a>(read: &Read, observation: &'a Observation) -> Option<PageBasis<'a>> {
+    let &Observation { snapshot, source, ref entries, ref evidence, .. } = observation;
+    let Some(Evidence::Page { range, .. }) = evidence else { return None };
+    let limit = PageQuery::from_query(&read.query).filter(|_| read.consistency != Consistency::Confirmed)?.limit;
+    Some(PageBasis { range, limit, scope: None, snapshot: Some(snapshot), fetched: entries, source })
+}
+
+/// Returns `result` as the server gave it.
+fn convert_result(result: QueryResult) -> ReadValue {
+    let create_page = |records: Vec<Record>, next| {
+        ReadValue::Records(Page { items: records.into_iter().map(RecordView::from).collect(), next })
+    };
+    match result {
+        QueryResult::Record(record) => ReadValue::Record(record.map(RecordView::from)),
+        QueryResult::Records(page) => create_page(page.items, page.next),
+        QueryResult::Matches(page, _) => create_page(page.items, page.next.map(|cursor| cursor.to_string())),
+        QueryResult::Entries(page) => ReadValue::Entries(page),
+        QueryResult::Conflicts(page) => ReadValue::Conflicts(page),
+        QueryResult::Collections(page) => ReadValue::Collections(page),
+        QueryResult::Receipt(receipt) => ReadValue::Receipt(receipt),
+        QueryResult::Position | QueryResult::Updates(..) => ReadValue::Position,
+    }
+}
