@@ -29,10 +29,10 @@ pub struct Register {
 
 impl Default for Register {
     fn default() -> Self {
-        let (format_version, genesis, version, revocations) = Default::default();
+        let (format_level, genesis, version, revocations) = Default::default();
         Self {
             value: RegisterValue::from_genesis(Membership {
-                format_version,
+                format_level,
                 genesis,
                 version,
                 voter_sets: Vec::new(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use pallas_wire::acceptor_message::DeviceReport;
 use pallas_wire::airtime::ByteCost;
+use pallas_wire::compatibility::Release;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::{CandidateId, ConnectionId, Epoch, Member};
 use pallas_wire::message::{ServerBody, ServerMessage};
@@ -36,6 +37,8 @@ pub(crate) struct Session {
     pub certified_epoch: Epoch,
     /// The names of the standbys that the device is in contact with.
     pub standbys: Vec<Arc<str>>,
+    /// The names and releases of all other servers that the device is connected to.
+    pub other_servers: Vec<(Arc<str>, Release)>,
 }
 
 impl Session {
@@ -47,6 +50,7 @@ impl Session {
             claimed_epoch: Epoch::default(),
             certified_epoch: Epoch::default(),
             standbys: Vec::new(),
+            other_servers: Vec::new(),
         }
     }
 

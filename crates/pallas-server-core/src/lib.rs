@@ -29,7 +29,8 @@ pub use self::effect::{Effect, Event, ReceiptLookup, StopReason, StoreEffect, St
 pub use self::saved_log::{SavedLog, run_store_effect};
 pub use self::server::{AdministrationError, Server};
 pub use self::status::{
-    BranchStatus, ForcedRecoveryStatus, MemberStatus, NeededDevices, ServerFault, ServerState, ServerStatus,
+    BranchStatus, ForcedRecoveryStatus, MemberStatus, NeededDevices, ReleaseStatus, ServerFault, ServerState,
+    ServerStatus,
 };
 pub use self::tail::EncryptedBatch;
 pub use self::tail::LocalTail;

@@ -1,5 +1,6 @@
 //! What a [`Server`](crate::Server) reports to its operators.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -54,6 +55,21 @@ pub struct ServerStatus {
     pub archive: ArchiveStatus,
     /// Present while the server has no epoch.
     pub prefetch: Option<PrefetchStatus>,
+    #[serde(default)]
+    pub releases: ReleaseStatus,
+}
+
+/// The release series of the site's nodes, such as `0.3`. A node that is newer than the server shows the server's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleaseStatus {
+    pub server: String,
+    /// The site's format level (rule U2), or 0 while it is unknown.
+    pub format_level: u32,
+    pub max_format_level: u32,
+    /// The number of connected devices of each release.
+    pub device_counts: BTreeMap<String, usize>,
+    /// The release of each other running server, if a voter has reported it.
+    pub other_servers: BTreeMap<Arc<str>, Option<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,10 +1,14 @@
 //! Access to the state machine from other tasks and threads.
 
+use std::time::Duration;
+
 use pallas_server_core::{Server, ServerStatus};
 use pallas_wire::time::Instant;
 use tokio::sync::{mpsc, oneshot};
 
 const MAX_QUEUED_CALLS: usize = 64;
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) type Call = Box<dyn FnOnce(&mut Server, Instant) + Send>;
 
@@ -34,5 +38,19 @@ impl ServerHandle {
 
     pub async fn get_status(&self) -> Result<ServerStatus, ServerStopped> {
         self.call(|server, now| server.get_status(now)).await
+    }
+
+    /// Returns whether the status satisfies `is_committed` within [`COMMIT_TIMEOUT`].
+    pub(crate) async fn wait_for_commit(
+        &self,
+        is_committed: impl Fn(&ServerStatus) -> bool,
+    ) -> Result<bool, ServerStopped> {
+        let poll_status = async {
+            while !is_committed(&self.get_status().await?) {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            Ok(true)
+        };
+        tokio::time::timeout(COMMIT_TIMEOUT, poll_status).await.unwrap_or(Ok(false))
     }
 }

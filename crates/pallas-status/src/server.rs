@@ -3,7 +3,7 @@
 use pallas_server_core::archive::status::{
     Advice, DrillOutcome, HolderStatus, PrefetchStatus, ReadinessReport, Shortage, Verdict,
 };
-use pallas_server_core::{BranchStatus, MemberStatus, ServerState, ServerStatus};
+use pallas_server_core::{BranchStatus, MemberStatus, ReleaseStatus, ServerState, ServerStatus};
 use serde::{Deserialize, Serialize};
 
 use crate::finding::{Finding, Headline, format_bytes, format_count, format_duration};
@@ -98,7 +98,7 @@ impl ServerOverview {
         let format_members = |members: &[MemberStatus]| {
             format!("{} of {}", members.iter().filter(|member| member.is_online).count(), members.len())
         };
-        vec![
+        let mut figures = vec![
             ("State", format!("{:?}", status.state).to_lowercase()),
             ("Epoch", status.epoch.to_string()),
             ("Saved position", status.saved_position.0.to_string()),
@@ -114,8 +114,33 @@ impl ServerOverview {
             ),
             ("Standbys", if status.standbys.is_empty() { "none".into() } else { status.standbys.join(", ") }),
             ("Revoked keys", status.revoked_keys.len().to_string()),
-        ]
+        ];
+        // The status of a server of 0.2 has no releases.
+        if !status.releases.server.is_empty() {
+            figures.extend(list_release_figures(&status.releases));
+        }
+        figures
     }
+}
+
+fn list_release_figures(releases: &ReleaseStatus) -> [(&'static str, String); 3] {
+    let others = releases.other_servers.iter();
+    let others = others.map(|(name, release)| format!("; {name}: {}", release.as_deref().unwrap_or("unknown")));
+    let format_level = match releases.format_level {
+        0 => "unknown".into(),
+        level if level < releases.max_format_level => format!("{level}; see `pallas site upgrade`"),
+        level => level.to_string(),
+    };
+    [
+        ("Server release", releases.server.clone() + &others.collect::<String>()),
+        ("Device releases", format_device_releases(releases)),
+        ("Format level", format_level),
+    ]
+}
+
+pub fn format_device_releases(releases: &ReleaseStatus) -> String {
+    let counts = Vec::from_iter(releases.device_counts.iter().map(|(release, count)| format!("{count} on {release}")));
+    if counts.is_empty() { "none".into() } else { counts.join(", ") }
 }
 
 fn describe_state(status: &ServerStatus) -> Finding {

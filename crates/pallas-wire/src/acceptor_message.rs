@@ -7,6 +7,7 @@ use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::airtime::LinkAdvice;
+use crate::compatibility::Release;
 use crate::epoch_certificate::{AbridgedCertificate, EpochCertificate, EpochCertificateError, Promise};
 use crate::ids::{BatchPosition, BranchId, CandidateId, Epoch, StoreId};
 use crate::position_set::PositionSet;
@@ -197,6 +198,8 @@ pub enum AcceptorResponse {
     StorageFull,
     /// The names of the other servers that ask this device for pre-votes. It precedes a `Heartbeat` when they change.
     Standbys(Vec<Arc<str>>),
+    /// Like [`Self::Standbys`], but with every other connected server and its release, at most the receiver's.
+    OtherServers(Vec<(Arc<str>, Release)>),
 }
 
 impl AcceptorRequest {

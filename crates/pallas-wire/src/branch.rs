@@ -90,6 +90,7 @@ impl RegisterValue {
             return;
         }
         self.membership.revocations.merge(&other.membership.revocations);
+        self.membership.format_level = self.membership.format_level.max(other.membership.format_level);
         let (fork_position, sealed) = (self.find_fork_position(other), other.archive.sealed.write);
         for inherited in &other.branches {
             let has_sources = !inherited.missing_ranges.is_empty() || !inherited.extents.is_empty();

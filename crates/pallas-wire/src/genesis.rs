@@ -5,6 +5,7 @@ use pallas_codec::signing::{PublicKey, Signature, SigningKey};
 use pallas_codec::versioned::{DecodeError, Format};
 use serde::{Deserialize, Serialize};
 
+use crate::compatibility::FormatLevel;
 use crate::identity::RevocationList;
 use crate::ids::CandidateId;
 use crate::register::{Membership, Version, VoterSet};
@@ -47,7 +48,7 @@ impl Genesis {
             version: Version::default(),
             voter_sets: vec![self.voters.clone()],
             revocations: RevocationList::default(),
-            format_version: 0,
+            format_level: FormatLevel::UNSET,
         }
     }
 }

@@ -6,6 +6,7 @@ pub mod attachment;
 mod bounded;
 pub mod branch;
 pub mod client_message;
+pub mod compatibility;
 pub mod epoch_certificate;
 pub mod erasure;
 pub mod execution;

@@ -8,6 +8,7 @@ use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::branch::Branch;
+use crate::compatibility::FormatLevel;
 use crate::forced_recovery::LossReport;
 use crate::identity::RevocationList;
 use crate::ids::{BatchPosition, Epoch, LogPoint, Member};
@@ -32,8 +33,8 @@ pub struct Membership {
     /// One set, or the old and the new set during a change (rule R3).
     pub voter_sets: Vec<VoterSet>,
     pub revocations: RevocationList,
-    /// The history format version of the last server that committed a restore point. An older server claims no epoch.
-    pub format_version: u32,
+    /// A server that does not support this level claims no epoch (rule U2).
+    pub format_level: FormatLevel,
 }
 
 impl Membership {

@@ -15,6 +15,7 @@ use pallas_codec::signing::SigningKey;
 use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse, KnownEpochs, Refusal};
 use pallas_wire::airtime::LinkAdvice;
 use pallas_wire::client_message::ClientReply;
+use pallas_wire::compatibility::{Feature, Release};
 use pallas_wire::epoch_certificate::Claim;
 use pallas_wire::holder_message::{HolderRequest, HolderResponse};
 use pallas_wire::identity::{Peer, Site};
@@ -59,6 +60,8 @@ struct Session {
     probed_at: Option<Instant>,
     /// What this server was last told in [`AcceptorResponse::Standbys`].
     reported_standbys: Vec<Arc<str>>,
+    /// The same for [`AcceptorResponse::OtherServers`].
+    reported_servers: Vec<(Arc<str>, Release)>,
 }
 
 #[derive(Debug)]
@@ -129,6 +132,12 @@ impl Acceptor {
         self.certified_server
     }
 
+    /// Returns whether the connection to the certified server has negotiated `feature`.
+    pub fn server_supports(&self, feature: Feature) -> bool {
+        let session = self.certified_server.and_then(|server| self.sessions.get(&server.connection));
+        session.is_some_and(|session| session.peer.supports(feature))
+    }
+
     pub fn link_advice(&self) -> LinkAdvice {
         self.link_advice
     }
@@ -145,7 +154,13 @@ impl Acceptor {
     pub fn on_connected(&mut self, connection: ConnectionId, server: Peer) {
         self.sessions.insert(
             connection,
-            Session { peer: server, claim: Claim::default(), probed_at: None, reported_standbys: Vec::new() },
+            Session {
+                peer: server,
+                claim: Claim::default(),
+                probed_at: None,
+                reported_standbys: Vec::new(),
+                reported_servers: Vec::new(),
+            },
         );
     }
 
@@ -263,6 +278,7 @@ impl Acceptor {
                     shown_at: now,
                     is_restore_blocked,
                 });
+                self.report_other_servers(connection, claim.epoch);
                 self.report_standbys(now, connection, claim.epoch);
                 Some(AcceptorResponse::Heartbeat)
             }

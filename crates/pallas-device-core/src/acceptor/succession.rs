@@ -5,6 +5,7 @@ use std::time::Duration;
 use pallas_codec::hash::Hash;
 use pallas_codec::signing::PublicKey;
 use pallas_wire::acceptor_message::{AcceptorResponse, DeviceReport, Probe, Refusal};
+use pallas_wire::compatibility::Feature;
 use pallas_wire::epoch_certificate::{AbridgedCertificate, Claim, EpochCertificate, EpochCertificateError, Promise};
 use pallas_wire::ids::{CandidateId, ConnectionId, Epoch};
 use pallas_wire::message::{DeviceBody, DeviceMessage};
@@ -74,6 +75,24 @@ impl Acceptor {
         if let Some(session) = self.sessions.get_mut(&connection).filter(|session| session.reported_standbys != names) {
             session.reported_standbys.clone_from(&names);
             let body = DeviceBody::Acceptor(AcceptorResponse::Standbys(names));
+            self.messages.push_back((connection, DeviceMessage::Fenced { epoch, body }));
+        }
+    }
+
+    /// A spare that is too old for the site stays connected but stops probing, so it is no standby (rule U2).
+    pub(super) fn report_other_servers(&mut self, connection: ConnectionId, epoch: Epoch) {
+        let server = &self.sessions[&connection].peer;
+        if !server.supports(Feature::ServerReleases) {
+            return;
+        }
+        let others = self.sessions.values().map(|session| &session.peer).filter(|other| {
+            other.key != server.key && self.revocations().is_none_or(|revocations| !revocations.is_revoked(other))
+        });
+        let servers = Vec::from_iter(others.map(|other| (other.name.clone(), other.release.min(server.release))));
+        if let Some(session) = self.sessions.get_mut(&connection).filter(|session| session.reported_servers != servers)
+        {
+            session.reported_servers.clone_from(&servers);
+            let body = DeviceBody::Acceptor(AcceptorResponse::OtherServers(servers));
             self.messages.push_back((connection, DeviceMessage::Fenced { epoch, body }));
         }
     }

@@ -1,13 +1,15 @@
 //! Mutual TLS 1.3 over site certificate chains, with no clock and no system trust store.
 //!
 //! TLS treats a certificate as opaque bytes, so each side presents its encoded chain in place of X.509. The protocol
-//! version is negotiated by ALPN.
+//! version and the release, which implies the features, are negotiated by ALPN.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use pallas_codec::versioned::Format;
+use pallas_wire::compatibility::Release;
 use pallas_wire::identity::{Certificate, Peer, Role, Site};
+use quinn::crypto::rustls::HandshakeData;
 use ring::signature::{ED25519, UnparsedPublicKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::CryptoProvider;
@@ -52,10 +54,14 @@ pub fn build_client_config(credential: &Credential, versions: RangeInclusive<u16
     config
 }
 
-/// Returns the identity that the other side of `connection` proved in the handshake.
+/// Returns the identity that the other side of `connection` proved in the handshake, and the negotiated release.
 pub fn get_peer(connection: &quinn::Connection, site: &Site) -> Option<Peer> {
     let certificates = connection.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
-    site.verify_chain(&decode_chain(certificates.first()?).ok()?).ok()
+    let peer = site.verify_chain(&decode_chain(certificates.first()?).ok()?).ok()?;
+    let protocol = connection.handshake_data()?.downcast::<HandshakeData>().ok()?.protocol?;
+    let release =
+        Release::iter_newest_first().find(|&release| protocol.ends_with(format_alpn_suffix(release).as_bytes()))?;
+    Some(Peer { release, ..peer })
 }
 
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, which would add 2 kB to each handshake")]
@@ -71,7 +77,12 @@ fn build_resolver(credential: &Credential) -> Arc<SingleCertAndKey> {
 
 /// The server selects the first entry of its own list that the client offers, so the newest version comes first.
 fn list_alpn_protocols(versions: RangeInclusive<u16>) -> Vec<Vec<u8>> {
-    versions.rev().map(|version| format!("pallas/{version}").into_bytes()).collect()
+    let pairs = versions.rev().flat_map(|version| Release::iter_newest_first().map(move |release| (version, release)));
+    pairs.map(|(version, release)| format!("pallas/{version}{}", format_alpn_suffix(release)).into_bytes()).collect()
+}
+
+fn format_alpn_suffix(release: Release) -> String {
+    if release == Release::V0_2 { String::new() } else { format!("+{release}") }
 }
 
 fn decode_chain(encoded: &CertificateDer) -> Result<Vec<Certificate>, CertificateError> {

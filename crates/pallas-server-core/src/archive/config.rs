@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use pallas_wire::compatibility::FormatLevel;
+
 use crate::merge_policy::MergePolicy;
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -9,9 +11,8 @@ const HOUR: Duration = Duration::from_secs(60 * 60);
 
 #[derive(Clone, Debug)]
 pub struct ArchiveConfig {
-    /// Covers every format that a server stores on devices: batches, stripes, blocks and the manifest. A release that
-    /// writes anything which the release before it cannot read must raise the default.
-    pub format_version: u32,
+    /// The highest level that this server supports.
+    pub max_format_level: FormatLevel,
     /// How long a saved write waits for its seal.
     pub seal_interval: Duration,
     /// The raw size of unsealed batches that starts a seal early. It bounds the tail that a spare must recover.
@@ -53,7 +54,7 @@ pub struct ArchiveConfig {
 impl Default for ArchiveConfig {
     fn default() -> Self {
         Self {
-            format_version: 2,
+            max_format_level: FormatLevel::CURRENT,
             seal_interval: MINUTE,
             seal_raw_bytes: 16 << 20,
             merge_policy: MergePolicy::default(),

@@ -1,7 +1,9 @@
 //! What every part of the archive shares: the time, the devices and the queues of outputs.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::{LogPoint, Member};
 use pallas_wire::stripe::HolderId;
@@ -33,6 +35,10 @@ pub(super) struct SharedState {
     pub drained_at: Instant,
     pub space: Option<SpaceStatus>,
     pub quorum_needs: Vec<QuorumNeed>,
+    /// The level of the last committed value.
+    pub format_level: FormatLevel,
+    /// The names of the running servers that are too old for `format_level`.
+    pub outdated_servers: Vec<Arc<str>>,
     /// Whether a device has come or gone, or a value was committed, since the last evaluation of readiness.
     pub is_readiness_outdated: bool,
     next_job: JobId,
@@ -80,6 +86,8 @@ impl SharedState {
             drained_at: Instant::default(),
             space: None,
             quorum_needs: Vec::new(),
+            format_level: FormatLevel::V0_2,
+            outdated_servers: Vec::new(),
             is_readiness_outdated: false,
             next_job: first_job,
             next_request_id: 0,

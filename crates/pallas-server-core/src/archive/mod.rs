@@ -34,6 +34,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pallas_codec::hash::Hash;
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::holder_message::{HolderRequest, HolderResponse};
 use pallas_wire::ids::{Epoch, LogPoint, Member};
 use pallas_wire::register::RegisterValue;
@@ -335,6 +336,18 @@ impl Archive {
     pub fn set_register_value(&mut self, value: &RegisterValue) {
         self.state.is_readiness_outdated = true;
         self.state.quorum_needs = readiness::list_quorum_needs(value);
+        self.state.format_level = value.membership.format_level;
+    }
+
+    /// Returns the committed level, which bounds the formats that may be written (rule U2).
+    pub fn get_format_level(&self) -> FormatLevel {
+        self.state.format_level
+    }
+
+    /// Records the `names` of the running servers that could not rebuild the site.
+    pub fn set_outdated_servers(&mut self, names: Vec<Arc<str>>) {
+        self.state.is_readiness_outdated |= names != self.state.outdated_servers;
+        self.state.outdated_servers = names;
     }
 
     /// Returns whether a bulk load needs the log to itself, or the committed manifest still lists lost stripes.
@@ -400,6 +413,7 @@ impl Archive {
             fragment_bytes: self.manifest().map_or(0, |manifest| manifest.get_listed_bytes(holder)),
             free_bytes: device.free_bytes,
             link_bits_per_second: presence.link_costs.get_bit_rate(holder),
+            release: None,
         });
         rows.collect()
     }

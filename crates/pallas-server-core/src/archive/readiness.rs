@@ -79,6 +79,9 @@ pub(super) fn evaluate_readiness(
         let count = RECOMMENDED_STABLE_COUNT.saturating_sub(stable_device_count);
         advice.push(if count > 0 { Advice::AddStableDevices { count } } else { Advice::AwaitRepair });
     }
+    if !context.state.outdated_servers.is_empty() {
+        advice.push(Advice::UpgradeSpares { names: context.state.outdated_servers.clone() });
+    }
     advice.extend(list_storage_advice(redundancy, context.state.space));
     let expected_rebuild_seconds = estimate_rebuild_time(presence, manifest, present).as_secs();
     ReadinessReport {
@@ -97,6 +100,7 @@ pub(super) fn evaluate_readiness(
             redundancy.stored_bytes,
         ),
         stable_device_count,
+        min_spare_release: context.state.format_level.get_first_release().to_string(),
         stored_bytes: redundancy.stored_bytes,
         capacity_bytes: redundancy.capacity_bytes,
         expansion: redundancy.expansion(),

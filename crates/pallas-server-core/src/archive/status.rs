@@ -1,6 +1,7 @@
 //! What the archive reports to operators.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -149,6 +150,9 @@ pub struct ReadinessReport {
     /// What `--defer-attachments` would take off that, if it is minutes. It has no effect on the verdict.
     pub deferrable_seconds: Option<u64>,
     pub stable_device_count: usize,
+    /// The oldest release that supports the site's format level.
+    #[serde(default)]
+    pub min_spare_release: String,
     pub stored_bytes: u64,
     /// The space for fragments, used and free, on all devices that are not lost.
     pub capacity_bytes: u64,
@@ -172,6 +176,10 @@ pub enum Advice {
     },
     /// There are enough stable devices, but they do not hold every stripe yet.
     AwaitRepair,
+    /// These servers are too old for the site's format level.
+    UpgradeSpares {
+        names: Vec<Arc<str>>,
+    },
     AddStorage {
         bytes: u64,
     },
@@ -193,6 +201,9 @@ impl std::fmt::Display for Advice {
             Self::AddStableDevices { count: 1 } => write!(formatter, "Keep 1 more tablet on a charger, day and night."),
             Self::AddStableDevices { count } => {
                 write!(formatter, "Keep {count} more tablets on chargers, day and night.")
+            }
+            Self::UpgradeSpares { names } => {
+                write!(formatter, "Upgrade these spares, which are too old to rebuild the site: {}.", names.join(", "))
             }
             Self::AwaitRepair => {
                 write!(
@@ -252,4 +263,6 @@ pub struct HolderStatus {
     /// The measured rate of the device's link, up to 50 Mbit/s.
     #[serde(default)]
     pub link_bits_per_second: Option<u64>,
+    /// Present while the device is connected.
+    pub release: Option<String>,
 }

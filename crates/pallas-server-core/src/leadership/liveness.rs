@@ -1,6 +1,5 @@
 //! Arriving devices, heartbeats, and the site state that follows from who is online (rules I2 and S1).
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -96,6 +95,7 @@ impl Leadership {
     }
 
     pub fn on_tick(&mut self, context: &mut Context) {
+        context.archive.set_outdated_servers(self.list_outdated_servers(context));
         let now = context.now;
         self.roster.expire_pings(context);
         self.check_restore_blocked(context);
@@ -212,13 +212,6 @@ impl Leadership {
             (Phase::Serving(_), _) => ServerState::Electing,
             _ => ServerState::Restoring,
         }
-    }
-
-    /// Lists the standbys that online voters have reported. Other devices get no heartbeats, so their reports go stale.
-    pub fn list_standbys(&self, context: &Context) -> Vec<Arc<str>> {
-        let is_current = |member: Member| self.is_online(&member) && self.value().membership.is_voter(&member);
-        let sessions = context.sessions.values().filter(|session| session.member().is_some_and(is_current));
-        BTreeSet::from_iter(sessions.flat_map(|session| &session.standbys)).into_iter().cloned().collect()
     }
 
     pub fn find_write_stall(&self, now: Instant) -> Option<Duration> {

@@ -10,6 +10,7 @@ mod liveness;
 mod notices;
 mod proposer;
 mod reconfiguration;
+mod releases;
 mod restore;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -215,6 +216,10 @@ impl Leadership {
             DeviceBody::Acceptor(AcceptorResponse::Standbys(names)) => {
                 context.sessions.entry(connection).and_modify(|session| session.standbys = names);
             }
+            DeviceBody::Acceptor(AcceptorResponse::OtherServers(servers)) => {
+                context.sessions.entry(connection).and_modify(|session| session.other_servers = servers);
+                context.archive.set_outdated_servers(self.list_outdated_servers(context));
+            }
             DeviceBody::Acceptor(response) => self.handle_response(context, member, response),
             DeviceBody::Holder(HolderResponse::Padding(padding)) => {
                 self.link_prober.finish_probe(context, member, padding.len())
@@ -231,7 +236,10 @@ impl Leadership {
 
     fn handle_response(&mut self, context: &mut Context, member: Member, response: AcceptorResponse) {
         match response {
-            AcceptorResponse::Promised(_) | AcceptorResponse::Standbys(_) | AcceptorResponse::Certified => {}
+            AcceptorResponse::Promised(_)
+            | AcceptorResponse::Standbys(_)
+            | AcceptorResponse::OtherServers(_)
+            | AcceptorResponse::Certified => {}
             AcceptorResponse::Heartbeat => self.roster.record_heartbeat_response(context, member),
             AcceptorResponse::Accepted(version) => self.proposer.on_accepted(member, version),
             AcceptorResponse::Appended { extent, round, positions } => {

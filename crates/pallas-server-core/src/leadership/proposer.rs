@@ -35,6 +35,7 @@ pub enum Change {
     FinalVoters,
     Revocations,
     Branches,
+    FormatLevel,
 }
 
 #[derive(Debug)]

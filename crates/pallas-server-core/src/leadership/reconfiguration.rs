@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use pallas_wire::acceptor_message::{AcceptorRequest, TailTrim};
 use pallas_wire::client_message::ClientReply;
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::identity::{Revocation, RevocationList};
 use pallas_wire::ids::{ConnectionId, LogPoint, Member};
 use pallas_wire::message::ServerBody;
@@ -69,6 +70,8 @@ pub(super) struct Reconfiguration {
     /// The committed revocations and those that wait for a commit. All of them block clients at once.
     revocations: RevocationList,
     has_new_revocations: bool,
+    /// The committed level, or a higher one that waits for a commit.
+    pub format_level: FormatLevel,
     extent_count: u64,
     /// The connections that have not been sent the last change of membership.
     uninformed_connections: Vec<ConnectionId>,
@@ -83,6 +86,7 @@ impl Reconfiguration {
             voters: None,
             revocations: adopted_value.membership.revocations.clone(),
             has_new_revocations: false,
+            format_level: adopted_value.membership.format_level,
             extent_count: 0,
             uninformed_connections: Vec::new(),
             last_membership_change: Version::default(),
@@ -146,6 +150,10 @@ impl Leadership {
             self.proposer.propose(context, &self.roster, Change::Revocations, |value| {
                 value.membership.revocations = self.reconfiguration.revocations.clone();
             });
+        } else if self.reconfiguration.format_level > self.value().membership.format_level {
+            self.proposer.propose(context, &self.roster, Change::FormatLevel, |value| {
+                value.membership.format_level = self.reconfiguration.format_level;
+            });
         } else if self.has_branch_changes(context) {
             self.propose_branches(context);
         } else if let Some(root) = context.archive.take_proposal(context.now, &mut context.presence) {
@@ -192,6 +200,7 @@ impl Leadership {
     pub(super) fn on_committed(&mut self, context: &mut Context, change: Change) {
         tracing::debug!(?change, counter = self.value().version().counter, "committed a register value");
         context.archive.set_register_value(self.value());
+        context.archive.set_outdated_servers(self.list_outdated_servers(context));
         if let Phase::Serving(service) = &mut self.phase {
             service.salvage.update_sources(context, &self.roster, self.proposer.value());
         }
@@ -209,7 +218,7 @@ impl Leadership {
                 }
             }
             Change::JointVoters => RareState::VotersChanged.record(),
-            Change::FinalVoters | Change::Revocations => self.announce_membership(context),
+            Change::FinalVoters | Change::Revocations | Change::FormatLevel => self.announce_membership(context),
         }
     }
 

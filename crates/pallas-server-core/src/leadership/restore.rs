@@ -87,10 +87,10 @@ impl Leadership {
             quarantined_extents: tail.abandoned_extents.clone(),
         });
         let base = request.map(|request| Branch::from_base(self.value(), &request.lost_stripes));
-        let format_version = context.config.archive.format_version;
+        let format_level = self.select_first_format_level(context);
         self.proposer.propose(context, &self.roster, Change::RestorePoint, |value| {
             value.membership.voter_sets = voter_sets;
-            value.membership.format_version = format_version;
+            value.membership.format_level = format_level;
             value.open_extent(tail.placed_end, extent);
             value.epoch_history.push(start);
             value.epoch_history.drain(..value.epoch_history.len().saturating_sub(MAX_EPOCH_HISTORY));

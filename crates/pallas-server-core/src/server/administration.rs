@@ -1,7 +1,8 @@
-//! The operator's commands to a running server: revocation (rule I4) and forced recovery.
+//! The operator's commands to a running server: revocation (rule I4), the format level (rule U2) and forced recovery.
 
 use std::collections::BTreeSet;
 
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::forced_recovery::{LostStripes, RecoveryOrder, RecoveryRequest};
 use pallas_wire::identity::{CertificateError, Revocation};
 use pallas_wire::ids::Member;
@@ -45,6 +46,13 @@ impl Server {
         }
         let leadership = self.leadership.as_mut().ok_or(AdministrationError::NoEpoch)?;
         leadership.add_revocation(&mut self.context, revocation).then_some(()).ok_or(AdministrationError::RevokedSigner)
+    }
+
+    /// Lets the site use every format of this release. The status shows the new level once the register holds it.
+    pub fn raise_format_level(&mut self) -> Result<FormatLevel, AdministrationError> {
+        let level = self.context.config.archive.max_format_level;
+        self.leadership.as_mut().ok_or(AdministrationError::NoEpoch)?.raise_format_level(level);
+        Ok(level)
     }
 
     /// Returns a request to give up every voter and tail holder that is not connected, and every blocked stripe.

@@ -258,7 +258,7 @@ impl Server {
             }
             return;
         }
-        if let Some(fault) = self.check_format_version() {
+        if let Some(fault) = self.check_format_level() {
             return self.record_fault(fault);
         }
         self.discard_spent_order();
@@ -276,6 +276,8 @@ impl Server {
         self.context.archive.standby_bytes = std::mem::take(&mut self.standby.prefetcher.standby_bytes);
         self.discovery.probe_unreported_devices(&mut self.context);
         let leadership = self.leadership.insert(Leadership::start(&mut self.context, election_result));
+        // A rollback adopts an older value, but may continue it with local batches of the newest value's level.
+        self.discovery.membership.iter().for_each(|newest| leadership.raise_format_level(newest.format_level));
         for value in self.discovery.branch_values.values() {
             leadership.record_branch(&mut self.context, value.clone());
         }
@@ -294,9 +296,9 @@ impl Server {
         self.standby.update_prefetch(&mut self.context, value);
     }
 
-    fn check_format_version(&self) -> Option<ServerFault> {
-        let required = self.discovery.membership.as_ref()?.format_version;
-        let supported = self.context.config.archive.format_version;
+    fn check_format_level(&self) -> Option<ServerFault> {
+        let required = self.discovery.membership.as_ref()?.format_level.0;
+        let supported = self.context.config.archive.max_format_level.0;
         (required > supported).then_some(ServerFault::TooOld { required, supported })
     }
 

@@ -1,9 +1,10 @@
 //! Assembles a server's status from its parts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_wire::branch::Branch;
+use pallas_wire::compatibility::Release;
 use pallas_wire::forced_recovery::LossReport;
 use pallas_wire::ids::Member;
 use pallas_wire::register::VoterSet;
@@ -14,7 +15,7 @@ use crate::archive::Archive;
 use crate::archive::status::HolderStatus;
 use crate::leadership::Leadership;
 use crate::status::{
-    BranchStatus, ForcedRecoveryStatus, NeededDevices, ServerState, ServerStatus, find_needed_voters,
+    BranchStatus, ForcedRecoveryStatus, NeededDevices, ReleaseStatus, ServerState, ServerStatus, find_needed_voters,
     list_member_statuses,
 };
 
@@ -37,7 +38,29 @@ impl ForcedRecoveryStatus {
 impl Server {
     /// Returns one row for each known device. The list is too large for [`ServerStatus`].
     pub fn list_holders(&self) -> Vec<HolderStatus> {
-        self.context.archive.list_holders(&self.context.presence)
+        let mut releases = self.list_device_releases();
+        let holders = self.context.archive.list_holders(&self.context.presence).into_iter();
+        holders.map(|holder| HolderStatus { release: releases.remove(&holder.key), ..holder }).collect()
+    }
+
+    /// Maps the key of each connected device to its release.
+    fn list_device_releases(&self) -> BTreeMap<String, String> {
+        let peers = self.context.sessions.values().map(|session| &session.peer);
+        peers.map(|peer| (peer.key.to_string(), peer.release.to_string())).collect()
+    }
+
+    fn get_release_status(&self) -> ReleaseStatus {
+        let peers = self.context.sessions.values().map(|session| (session.peer.key, session.peer.release));
+        let mut device_counts = BTreeMap::new();
+        BTreeMap::from_iter(peers).into_values().for_each(|release| *device_counts.entry(release).or_default() += 1);
+        let servers = self.leadership.iter().flat_map(|leadership| leadership.list_other_servers(&self.context));
+        ReleaseStatus {
+            server: Release::CURRENT.to_string(),
+            format_level: self.get_newest_value().map_or(0, |value| value.membership.format_level.0),
+            max_format_level: self.context.config.archive.max_format_level.0,
+            device_counts: device_counts.into_iter().map(|(release, count)| (release.to_string(), count)).collect(),
+            other_servers: servers.map(|(name, release)| (name, release.map(|release| release.to_string()))).collect(),
+        }
     }
 
     /// See [`Archive::list_stripe_margins`].
@@ -91,6 +114,7 @@ impl Server {
             foreign_devices: foreign_sessions.map(|session| session.peer.name.clone()).collect(),
             archive: self.context.archive.get_status(now, &self.context.presence),
             prefetch: self.leadership.is_none().then(|| self.standby.prefetcher.get_status(now)),
+            releases: self.get_release_status(),
             ..ServerStatus::default()
         };
         let order = self.recovery_order.as_ref();

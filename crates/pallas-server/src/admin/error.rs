@@ -36,6 +36,8 @@ pub enum AdminError {
          when the server is serving"
     )]
     RevocationTimeout,
+    #[error("too few voters are online to store the format level; bring more devices online, and repeat the command")]
+    FormatLevelTimeout,
     #[error("the erasure is not signed by the fleet key or by an unrevoked administrator of this site")]
     UnauthorizedErasure,
     #[error(transparent)]

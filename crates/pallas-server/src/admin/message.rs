@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::SegmentLayout;
 
-const FORMAT: Format = Format::new("an admin message", 2);
+const FORMAT: Format = Format::new("an admin message", 3);
 
 /// The response to each request is a `Result<T, AdminError>`, with the `T` that the client's method for it returns.
 #[derive(Serialize, Deserialize)]
@@ -24,6 +24,7 @@ pub(super) enum AdminRequest {
     StageWrites(Vec<AdmittedWrite>),
     CheckReadiness,
     RunDrill,
+    RaiseFormatLevel,
     CommitStagedWrites(SegmentLayout),
     RunQuery(Query),
     HashRecords(Vec<RecordKey>),

@@ -4,6 +4,7 @@ mod client;
 mod erasure;
 mod error;
 mod forced_recovery;
+mod format_level;
 mod import;
 mod message;
 mod reads;

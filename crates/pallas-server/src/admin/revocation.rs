@@ -1,15 +1,10 @@
 //! The admin requests of `pallas revoke` (rule I4).
 
-use std::time::Duration;
-
 use pallas_server_core::archive::status::HolderStatus;
 use pallas_wire::identity::Revocation;
 
 use super::error::{AdminError, Result};
 use crate::handle::ServerHandle;
-
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Ignores letter case, unless a device has exactly this `name`.
 pub(super) async fn find_devices(handle: &ServerHandle, name: &str) -> Result<Vec<HolderStatus>> {
@@ -27,12 +22,9 @@ pub(super) async fn find_devices(handle: &ServerHandle, name: &str) -> Result<Ve
 pub(super) async fn revoke_key(handle: &ServerHandle, revocation: Revocation) -> Result<()> {
     let key = revocation.key.to_string();
     handle.call(move |server, _| server.revoke_key(revocation)).await??;
-    let wait_for_commit = async {
-        while !handle.get_status().await?.revoked_keys.contains(&key) {
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-        tracing::info!(key, "revoked a key");
-        Ok(())
-    };
-    tokio::time::timeout(COMMIT_TIMEOUT, wait_for_commit).await.map_err(|_| AdminError::RevocationTimeout)?
+    if !handle.wait_for_commit(|status| status.revoked_keys.contains(&key)).await? {
+        return Err(AdminError::RevocationTimeout);
+    }
+    tracing::info!(key, "revoked a key");
+    Ok(())
 }

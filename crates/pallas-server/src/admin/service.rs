@@ -11,6 +11,7 @@ use serde::Serialize;
 use super::erasure::Eraser;
 use super::error::Result;
 use super::forced_recovery::{apply_order, create_request};
+use super::format_level::raise_format_level;
 use super::import::{IDLE_TIMEOUT, Importer};
 use super::message::{AdminRequest, read_message, write_message};
 use super::reads::StoreReader;
@@ -80,6 +81,9 @@ impl AdminService {
                 }
                 AdminRequest::RevokeKey(revocation) => {
                     send_response(stream, self.runtime.block_on(revocation::revoke_key(&self.server, *revocation)))
+                }
+                AdminRequest::RaiseFormatLevel => {
+                    send_response(stream, self.runtime.block_on(raise_format_level(&self.server)))
                 }
                 AdminRequest::StageWrites(writes) => {
                     send_response(stream, self.importer.stage_writes(&mut bulk_load, writes))

@@ -4,6 +4,7 @@ mod device;
 mod faults;
 mod network;
 mod process;
+mod releases;
 mod server;
 mod trace;
 mod workload;
@@ -20,6 +21,7 @@ pub(crate) use self::device::{DeviceNode, DeviceTask, SimulatedStorage};
 pub use self::faults::Fault;
 use self::faults::FaultPlan;
 pub(crate) use self::network::{Cut, Network, NetworkAction, Side};
+use self::releases::ReleasePlan;
 pub use self::server::Phase;
 pub(crate) use self::server::{ServerDisk, ServerNode, ServerTask};
 pub(crate) use self::trace::Summary;
@@ -74,6 +76,7 @@ pub(crate) struct World {
     pub fleet_key: SigningKey,
     pub site: Site,
     pub fault_plan: FaultPlan,
+    release_plan: ReleasePlan,
     pub has_workload: bool,
     pub step_count: u64,
     /// A digest of all messages and their times, by which two runs of one seed are compared.
@@ -85,6 +88,8 @@ impl World {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut environment = Environment::new(seed, options);
         environment.print_trace(format_args!("{:?}", environment.settings));
+        let release_plan = ReleasePlan::generate(seed, &environment.settings);
+        environment.print_trace(format_args!("{release_plan:?}"));
         environment.schedule_action(Duration::ZERO, Action::Tick);
         environment.schedule_action(Duration::ZERO, Action::ClientRequest);
         let fleet_key = SigningKey::from_seed(&environment.rng.random());
@@ -99,6 +104,7 @@ impl World {
             site: Site { fleet_key: fleet_key.public_key(), id: SiteId([1; 16]), name: "simulated".into() },
             fleet_key,
             fault_plan: FaultPlan::default(),
+            release_plan,
             has_workload: true,
             step_count: 0,
             fingerprint: 0,
@@ -145,6 +151,12 @@ impl World {
         for process in self.servers.iter().flat_map(|node| &node.process) {
             let local_time = process.clock.get_local_time(self.environment.now);
             process.stall_monitor.check_status(&mut self.environment, &self.history, local_time, &process.machine);
+        }
+        if self.environment.now >= self.release_plan.format_raise_time {
+            for process in self.servers.iter_mut().flat_map(|node| &mut node.process) {
+                // A server without an epoch refuses the command.
+                let _ = process.machine.raise_format_level();
+            }
         }
         self.discover_servers(TICK_INTERVAL);
         self.environment.schedule_action(TICK_INTERVAL, Action::Tick);

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use pallas_device_core::Input;
 use pallas_server_core::Event;
 use pallas_wire::airtime::{ByteCost, CostSample};
+use pallas_wire::identity::Peer;
 use pallas_wire::ids::{ConnectionId, Member};
 use pallas_wire::message::{DeviceMessage, ServerMessage};
 use pallas_wire::transport::DiscoveryMode;
@@ -176,8 +177,9 @@ impl World {
         });
         self.network.open_connections.push(connection);
         self.environment.print_trace(format_args!("d{device} connects to s{server}"));
-        let (server_peer, peer) =
-            (self.servers[server].credential.peer.clone(), self.devices[device].credential.peer.clone());
+        let release = self.release_plan.negotiate_release(self.environment.now, server, device);
+        let [server_peer, peer] = [&self.servers[server].credential, &self.devices[device].credential]
+            .map(|credential| Peer { release, ..credential.peer.clone() });
         self.pass_device_input(device, Input::Connected { connection, server: server_peer });
         self.pass_server_event(server, Event::Connected { connection, peer });
     }

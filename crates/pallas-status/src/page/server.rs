@@ -100,7 +100,8 @@ fn describe_presence(status: &ServerStatus, device: &HolderStatus) -> (Option<Le
     if status.revoked_keys.contains(&device.key) {
         (Some(Level::Critical), "revoked".to_owned())
     } else if device.is_online {
-        (None, "online".to_owned())
+        let older_release = device.release.as_ref().filter(|&release| *release != status.releases.server);
+        (None, older_release.map_or("online".to_owned(), |release| format!("online, release {release}")))
     } else {
         (device.is_lost.then_some(Level::Warning), format!("away {}", format_duration(device.absent_seconds)))
     }

@@ -15,6 +15,8 @@ use pallas_codec::signing::PublicKey;
 pub use revocation::{Revocation, RevocationList};
 use serde::{Deserialize, Serialize};
 
+use crate::compatibility::{Feature, Release};
+
 define_byte_id!(
     /// Random at the creation of a site, so that two sites of the same name share nothing.
     SiteId,
@@ -62,11 +64,26 @@ pub struct Peer {
     pub invitation: Option<PublicKey>,
     /// The key of the administrator who signed that invitation, if one did.
     pub administrator: Option<PublicKey>,
+    /// On a connection, the older of its two sides' releases.
+    pub release: Release,
 }
 
 impl Peer {
     /// Returns a peer with unrestricted access whose certificate the fleet key signed.
     pub fn new(key: PublicKey, name: impl Into<Arc<str>>, role: Role) -> Self {
-        Self { key, name: name.into(), role, access: Access::default(), invitation: None, administrator: None }
+        Self {
+            key,
+            name: name.into(),
+            role,
+            access: Access::default(),
+            invitation: None,
+            administrator: None,
+            release: Release::CURRENT,
+        }
+    }
+
+    /// Returns whether both sides of the connection to this peer have `feature`.
+    pub fn supports(&self, feature: Feature) -> bool {
+        self.release.supports(feature)
     }
 }

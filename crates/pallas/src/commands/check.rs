@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::Args;
 use pallas_server::admin::AdminClient;
-use pallas_server_core::archive::status::{Coverage, DrillOutcome, DrillReport, ReadinessReport, Verdict};
+use pallas_server_core::archive::status::{Advice, Coverage, DrillOutcome, DrillReport, ReadinessReport, Verdict};
 use serde::Serialize;
 
 /// The exit codes that Nagios-style monitoring expects.
@@ -66,6 +66,8 @@ fn print_readiness(report: &ReadinessReport) {
         "{}\n",
         match report.verdict {
             Verdict::Ready => "Ready: a spare could rebuild this site now.",
+            Verdict::AtRisk if report.advice.iter().any(|advice| matches!(advice, Advice::UpgradeSpares { .. })) =>
+                "At risk: a running spare is too old to rebuild this site.",
             Verdict::AtRisk => "At risk: a spare could rebuild this site now, but the margin is too small.",
             Verdict::Blocked => "Blocked: a spare would have to wait for absent devices.",
         }
@@ -81,6 +83,7 @@ fn print_readiness(report: &ReadinessReport) {
         "Rebuild time   about {}",
         humantime::format_duration(Duration::from_secs(report.expected_rebuild_seconds))
     );
+    println!("Spare release  {} or later", report.min_spare_release);
     println!("Stable devices {}", report.stable_device_count);
     let [stored, capacity] = [report.stored_bytes, report.capacity_bytes].map(|size| ByteSize(size).display().si());
     println!("Storage        {stored} of history; the devices offer {capacity}");

@@ -16,6 +16,7 @@ mod revoke;
 mod serve;
 mod site;
 mod status;
+mod upgrade;
 
 use std::io::Write;
 

@@ -1,9 +1,11 @@
-//! `pallas site`: creating a site and starting its history.
+//! `pallas site`: creating a site, starting its history and raising its format level.
 
 use std::path::PathBuf;
 
 use clap::Subcommand;
 use pallas_net::fleet::FleetDirectory;
+
+use super::upgrade::UpgradeArguments;
 
 #[derive(Subcommand, Debug)]
 pub enum SiteCommand {
@@ -24,11 +26,14 @@ pub enum SiteCommand {
         #[arg(long, value_name = "DIR")]
         data_dir: PathBuf,
     },
+    /// Let a running site use the storage formats of this release, which older spares cannot rebuild
+    Upgrade(UpgradeArguments),
 }
 
 impl SiteCommand {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Upgrade(arguments) => arguments.run(),
             Self::Init { credential, data_dir } => {
                 pallas_server::runtime::initialize_site(&credential, &data_dir)?;
                 println!(

@@ -17,6 +17,7 @@ mod forced_recovery;
 mod handover;
 mod harness;
 mod import_export;
+mod mixed_releases;
 mod photos;
 mod quick_start;
 mod readiness;

@@ -3,6 +3,7 @@
 use pallas_net::{Credential, DeviceNetworkOptions, ServerNetworkOptions};
 use pallas_server::runtime::{ServerOptions, run_server};
 use pallas_server_core::archive::ArchiveConfig;
+use pallas_wire::compatibility::FormatLevel;
 use serde_json::json;
 
 use crate::harness::{Node, Site, wait_until};
@@ -112,7 +113,7 @@ fn spare_that_is_too_old_for_the_history_says_so_and_claims_no_epoch() {
             has_public_device_names: false,
             seed_directory: None,
             backup_directory: None,
-            archive: ArchiveConfig { format_version: 99, ..ArchiveConfig::default() },
+            archive: ArchiveConfig { max_format_level: FormatLevel(99), ..ArchiveConfig::default() },
         };
         let runtime = tokio::runtime::Runtime::new().unwrap();
         runtime.spawn(run_server(options, std::future::pending()));
@@ -120,6 +121,7 @@ fn spare_that_is_too_old_for_the_history_says_so_and_claims_no_epoch() {
     };
     let later_release = start_later_release(&mut site, "later-1");
     devices[0].save_write("PUT", "patients/p-2", &json!({"name": "Eva"}));
+    site.run_command("site upgrade --data-dir later-1 --yes");
     let epoch = devices[0].get_status()["epoch"].as_u64().unwrap();
     drop(later_release);
 

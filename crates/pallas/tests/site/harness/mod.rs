@@ -40,6 +40,8 @@ pub fn wait_until(description: &str, mut predicate: impl FnMut() -> bool) {
 pub struct Site {
     root: TempDir,
     ports: PortAllocator,
+    /// The `pallas` program of the commands and nodes that are created next.
+    pub program: PathBuf,
     /// The addresses that every device probes.
     pub server_addresses: Vec<String>,
     server_count: usize,
@@ -51,6 +53,7 @@ impl Site {
         let mut site = Self {
             root: TempDir::with_prefix("pallas-test-").unwrap(),
             ports: PortAllocator::default(),
+            program: env!("CARGO_BIN_EXE_pallas").into(),
             server_addresses: Vec::new(),
             server_count: 0,
             device_count: 0,
@@ -91,7 +94,7 @@ impl Site {
 
     /// Builds a `pallas` command from whitespace-separated `arguments`.
     pub fn create_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_pallas"));
+        let mut command = Command::new(&self.program);
         command.args(arguments.split_whitespace()).current_dir(&self.root);
         command
     }

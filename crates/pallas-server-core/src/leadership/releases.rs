@@ -1,0 +1,57 @@
+//! The releases of the site's other servers, and the site's format level (rule U2).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use pallas_wire::compatibility::{FormatLevel, Release};
+use pallas_wire::ids::Member;
+
+use super::Leadership;
+use crate::context::{Context, Session};
+
+impl Leadership {
+    /// Proposes `level`, unless the site has it or a higher one. Its formats are written only after the commit.
+    pub fn raise_format_level(&mut self, level: FormatLevel) {
+        self.reconfiguration.format_level = self.reconfiguration.format_level.max(level);
+    }
+
+    /// Returns the level of the epoch's first value. A new site with any node of an older release gets that release's
+    /// level, because its spares may be as old.
+    pub(super) fn select_first_format_level(&self, context: &Context) -> FormatLevel {
+        if self.reconfiguration.format_level != FormatLevel::UNSET {
+            return self.reconfiguration.format_level.max(FormatLevel::V0_2);
+        }
+        let servers = self.list_other_servers(context).into_values().flatten();
+        let oldest = context.sessions.values().map(|session| session.peer.release).chain(servers).min();
+        let older = oldest.filter(|&release| release < Release::CURRENT);
+        older.map_or(context.config.archive.max_format_level, Release::get_format_level)
+    }
+
+    /// Other devices than online voters get no heartbeats, so their reports of servers go stale.
+    fn iter_voter_sessions<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = &'a Session> {
+        let is_current = |member: Member| self.is_online(&member) && self.value().membership.is_voter(&member);
+        context.sessions.values().filter(move |session| session.member().is_some_and(is_current))
+    }
+
+    /// Lists the servers that are ready to take over.
+    pub fn list_standbys(&self, context: &Context) -> Vec<Arc<str>> {
+        let outdated = self.list_outdated_servers(context);
+        let names = BTreeSet::from_iter(self.iter_voter_sessions(context).flat_map(|session| &session.standbys));
+        names.into_iter().filter(|name| !outdated.contains(name)).cloned().collect()
+    }
+
+    /// Lists the servers that voters are connected to. A release is `None` if only voters of 0.2 report the server.
+    pub fn list_other_servers(&self, context: &Context) -> BTreeMap<Arc<str>, Option<Release>> {
+        let names = self.iter_voter_sessions(context).flat_map(|session| &session.standbys);
+        let releases = self.iter_voter_sessions(context).flat_map(|session| &session.other_servers);
+        let releases = releases.map(|(name, release)| (name.clone(), Some(*release)));
+        names.map(|name| (name.clone(), None)).chain(releases).collect()
+    }
+
+    /// Lists the running servers that are too old for the site's format level.
+    pub(super) fn list_outdated_servers(&self, context: &Context) -> Vec<Arc<str>> {
+        let is_outdated = |release: Release| release.get_format_level() < self.value().membership.format_level;
+        let servers = self.list_other_servers(context).into_iter();
+        servers.filter(|(_, release)| release.is_some_and(is_outdated)).map(|(name, _)| name).collect()
+    }
+}

@@ -1,0 +1,70 @@
+//! What nodes of different releases may send to each other, and what a site may store (rules U1 and U2).
+
+use serde::{Deserialize, Serialize};
+
+/// A release series that extended protocol version 2. A handshake selects the newest one that both sides know.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display, strum::VariantArray,
+)]
+pub enum Release {
+    #[strum(to_string = "0.2")]
+    V0_2,
+    #[strum(to_string = "0.3")]
+    V0_3,
+}
+
+impl Release {
+    pub const CURRENT: Self = Self::V0_3;
+
+    pub fn iter_newest_first() -> impl Iterator<Item = Self> {
+        <Self as strum::VariantArray>::VARIANTS.iter().rev().copied()
+    }
+
+    pub fn supports(self, feature: Feature) -> bool {
+        self >= feature.get_first_release()
+    }
+
+    /// Returns the highest level of a site that a server of this release can rebuild.
+    pub const fn get_format_level(self) -> FormatLevel {
+        match self {
+            Self::V0_2 => FormatLevel::V0_2,
+            Self::V0_3 => FormatLevel::V0_3,
+        }
+    }
+}
+
+/// A message or behaviour that a node uses only on a connection that has negotiated it. It is never serialized.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {
+    /// `AcceptorResponse::OtherServers`.
+    ServerReleases,
+}
+
+impl Feature {
+    fn get_first_release(self) -> Release {
+        Release::V0_3
+    }
+}
+
+/// Bounds the formats that a site's servers store on its devices: batches, stripes, blocks and the manifest.
+///
+/// Devices hold all of these as ciphertext, so a level excludes only servers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FormatLevel(pub u32);
+
+impl FormatLevel {
+    /// The level of a genesis value. The site's first commit replaces it.
+    pub const UNSET: Self = Self(0);
+    /// The lowest level that this build writes.
+    pub const V0_2: Self = Self(2);
+    pub const V0_3: Self = Self(3);
+    pub const CURRENT: Self = Release::CURRENT.get_format_level();
+
+    /// Returns the oldest release that can rebuild a site of this level.
+    pub fn get_first_release(self) -> Release {
+        Release::iter_newest_first()
+            .filter(|release| release.get_format_level() >= self)
+            .min()
+            .unwrap_or(Release::CURRENT)
+    }
+}

@@ -1,0 +1,142 @@
+//! Sites that mix this build with the previous release, whose program `PALLAS_PREVIOUS` names (rules U1 and U2).
+//!
+//! `.ci/steps/mixed-releases` builds that program and runs these tests.
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Node, Site, wait_until};
+
+const DEVICE_COUNT: usize = 8;
+
+#[derive(Clone, Copy)]
+enum Release {
+    Previous,
+    Current,
+}
+
+impl Release {
+    fn get_program(self) -> PathBuf {
+        match self {
+            Self::Previous => std::env::var_os("PALLAS_PREVIOUS").expect("PALLAS_PREVIOUS is set").into(),
+            Self::Current => env!("CARGO_BIN_EXE_pallas").into(),
+        }
+    }
+}
+
+struct MixedSite {
+    devices: Vec<Node>,
+    site: Site,
+    saved_keys: Vec<String>,
+}
+
+fn create_value(key: &str) -> Value {
+    json!({"key": key, "readings": Vec::from_iter(0..200)})
+}
+
+/// Starts `node` with the program of `release`, on the data directory that it has.
+fn restart_node(node: &mut Node, release: Release) {
+    node.kill();
+    let mut command = Command::new(release.get_program());
+    command.args(node.command.get_args()).current_dir(node.command.get_current_dir().unwrap());
+    node.command = command;
+    node.start();
+}
+
+impl MixedSite {
+    fn start(server_release: Release, device_release: Release) -> (Self, Node) {
+        let mut site = Site::create();
+        site.program = device_release.get_program();
+        let devices = Vec::from_iter((0..DEVICE_COUNT).map(|_| site.start_device("")));
+        site.program = server_release.get_program();
+        let mut primary = site.create_server("primary", "--seal-interval 1s");
+        site.run_command("site init --credential primary.credential --data-dir primary");
+        primary.start();
+        primary.wait_for_state("serving");
+        site.program = Release::Current.get_program();
+        (Self { site, devices, saved_keys: Vec::new() }, primary)
+    }
+
+    fn start_spare(&mut self, name: &str, release: Release, seal_interval: &str) -> Node {
+        let mut spare = self.site.create_server(name, &format!("--seal-interval {seal_interval}"));
+        restart_node(&mut spare, release);
+        spare
+    }
+
+    /// Saves one record on each device, and reads all records so far on the first and the last device.
+    fn save_and_read_records(&mut self) {
+        for device in &self.devices {
+            let key = format!("visits/v-{}", self.saved_keys.len());
+            device.save_write("PUT", &key, &create_value(&key));
+            self.saved_keys.push(key);
+        }
+        for device in [&self.devices[0], &self.devices[DEVICE_COUNT - 1]] {
+            self.saved_keys.iter().for_each(|key| assert_eq!(device.read_confirmed(key), create_value(key)));
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs PALLAS_PREVIOUS"]
+fn servers_of_both_releases_rebuild_each_others_history_from_mixed_devices() {
+    let (mut site, mut primary) = MixedSite::start(Release::Previous, Release::Previous);
+    site.save_and_read_records();
+    site.devices[..DEVICE_COUNT / 2].iter_mut().for_each(|device| restart_node(device, Release::Current));
+    site.save_and_read_records();
+    site.devices[0].wait_for_page_text("Voters online");
+    primary.wait_until_sealed();
+    primary.kill();
+
+    let mut sealing_spare = site.start_spare("sealing", Release::Current, "1s");
+    site.save_and_read_records();
+    site.devices[DEVICE_COUNT - 1].wait_for_page_text("Voters online");
+    let releases = sealing_spare.get_status()["releases"].take();
+    assert_eq!((&releases["format_level"], &releases["device_counts"]), (&json!(2), &json!({"0.2": 4, "0.3": 4})));
+    sealing_spare.wait_until_sealed();
+    sealing_spare.kill();
+
+    for (name, release) in [("unsealed", Release::Current), ("previous", Release::Previous)] {
+        let _spare = site.start_spare(name, release, "1h");
+        site.save_and_read_records();
+    }
+}
+
+#[test]
+#[ignore = "needs PALLAS_PREVIOUS"]
+fn raising_the_format_level_excludes_the_previous_spare_and_no_device() {
+    let (mut site, mut primary) = MixedSite::start(Release::Current, Release::Previous);
+    site.devices[..2].iter_mut().for_each(|device| restart_node(device, Release::Current));
+    site.save_and_read_records();
+    let mut spare = site.start_spare("spare", Release::Previous, "1s");
+    wait_until("the command lists the spare as excluded", || {
+        site.site.run_command("site upgrade --data-dir primary").contains("Excluded: spare (release 0.2)")
+    });
+    assert_eq!(primary.get_status()["releases"]["format_level"], 2);
+
+    assert!(site.site.run_command("site upgrade --data-dir primary --yes").contains("now has format level 3"));
+    let check = site.site.create_command("check --data-dir primary").output().unwrap();
+    assert_eq!(check.status.code(), Some(1));
+    assert!(String::from_utf8(check.stdout).unwrap().contains("too old to rebuild the site: spare."));
+    assert_eq!(primary.get_status()["standbys"], json!([]));
+    spare.wait_for_page_text("format version 3");
+    site.save_and_read_records();
+    primary.wait_until_sealed();
+    site.save_and_read_records();
+    primary.kill();
+
+    restart_node(&mut spare, Release::Current);
+    site.save_and_read_records();
+    assert_eq!(spare.get_status()["releases"]["format_level"], 3);
+}
+
+#[test]
+#[ignore = "needs PALLAS_PREVIOUS"]
+fn new_site_has_the_current_format_level_and_admits_previous_devices() {
+    let (mut site, primary) = MixedSite::start(Release::Current, Release::Current);
+    assert_eq!(primary.get_status()["releases"]["format_level"], 3);
+    site.site.program = Release::Previous.get_program();
+    site.devices.insert(0, site.site.start_device(""));
+    site.save_and_read_records();
+}
