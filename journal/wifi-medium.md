@@ -33,3 +33,30 @@ number of failures in a row after which the contention window returns to its min
 
 `link.loss` stays a loss that the transport sees. Hiding it behind link-layer retries would have made every scenario easier
 on this medium.
+
+## Hidden stations and several cells (0.3.0)
+
+Each group of stations now has its own backoff clock, and a transmission's outcome is decided at its end, frame by frame. The
+reference is 24 more ns-3 figures, for paced and granted pulls in a clean cell, with three hidden groups, and with slow stations
+and 10% frame errors as well ("worst"). The granted rows of 256 KiB and more matched at once. The others needed rules that were
+read from ns-3's transmission traces. Each row adds one rule to those above it; all figures are Mbit/s.
+
+| Rule | Paced, hidden | Paced with RTS, worst | 200 saturated stations |
+|---|--:|--:|--:|
+| ns-3 | 18.8 | 26.2 | 15.7 |
+| First version | 7.8 | 33.6 | 14.2 |
+| Block ACK requests keep their contention window; a hidden group can miss a CTS | 16.0 | 31.0 | 17.9 |
+| EDCA decrements the backoff once more for each busy period | 15.7 | 31.1 | 15.5 |
+| Lone frames, and frames behind an RTS, are dropped after 7 attempts | 15.8 | 29.2 | 15.5 |
+| A block ACK does not reset the retry count | 16.5 | 28.6 | 15.5 |
+| Interference after the first 4 µs does not destroy a preamble | 17.9 | 28.5 | 15.5 |
+
+So the reset after 8 failures, chosen above, was a wrong guess that compensated for the missing EDCA decrement. All 60 figures are
+now within 10%; the largest deviation of the new ones is 9%.
+
+- **Where the delay lies.** The lab added half a round trip after the transmission, and ns-3 before it. Turns of phones with
+  different round trips then overlap on the air although they arrive in sequence, so the lab now does as ns-3 does.
+- **A phone's send queue** held 100 ms, and dropped the last 40% of a burst of 1 MB. It now holds 1,000 packets for 500 ms, as in
+  ns-3 and in a Linux interface queue. A real socket also blocks its sender, which a relay on loopback cannot imitate.
+- **The subnet sweep** is not charged. The lab's nodes do not sweep, because they may address only the relay.
+- **Not calibrated:** ns-3's service and handshake patterns.

@@ -1,8 +1,10 @@
-//! The link emulator: a UDP relay that carries all packets of one site across one shared medium.
+//! The link emulator: a UDP relay that carries all packets of one site across its medium.
 //!
 //! Nodes never learn each other's real addresses. A server sends its beacon to the relay, which passes it to each
 //! device from that server's proxy socket; the device dials that socket.
 
+#[cfg(test)]
+mod calibration;
 mod cell;
 mod medium;
 mod phone_radio;
@@ -86,14 +88,14 @@ impl Link {
 
     pub fn set_config(&self, config: LinkConfig) {
         let mut relay = self.relay.lock();
-        relay.medium.config = config;
+        relay.medium.set_config(config);
         relay.is_bypassed = false;
     }
 
     /// Lifts the rate limit, delay and loss. Partitions and disconnections still apply.
     pub fn bypass_medium(&self) {
         let mut relay = self.relay.lock();
-        relay.medium.config = LinkConfig::default();
+        relay.medium.set_config(LinkConfig::default());
         relay.is_bypassed = true;
     }
 

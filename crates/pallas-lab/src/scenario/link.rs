@@ -7,6 +7,9 @@ use serde::Deserialize;
 
 use super::units::{BitRate, Interval};
 
+/// The limit on `cells` and on `hidden_groups`.
+const MAX_DIVISION_COUNT: usize = 64;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LossScope {
@@ -31,9 +34,16 @@ pub struct LinkConfig {
     pub medium: MediumKind,
     /// Whether [`MediumKind::Wifi`] protects large transmissions with RTS/CTS.
     pub rts: bool,
+    /// The number of access points, each with a channel of its own.
+    pub cells: usize,
+    /// The number of station groups in each cell that sense the access point but not each other.
+    pub hidden_groups: usize,
+    /// The share of frames that noise corrupts. Unlike `loss`, it is repaired by Wi-Fi's retries.
+    pub frame_error_rate: f64,
+    /// The capacity of each cell.
     pub rate: BitRate,
     pub round_trip: RoundTrip,
-    /// A packet that would wait longer than this for the medium is dropped.
+    /// The airtime of the packets that a queue holds.
     pub queue: Interval,
     pub loss: f64,
     /// The mean number of packets in a loss burst.
@@ -48,8 +58,11 @@ impl Default for LinkConfig {
     /// An ideal link: no rate limit, delay or loss.
     fn default() -> Self {
         Self {
-            medium: MediumKind::Fifo,
+            medium: MediumKind::Wifi,
             rts: false,
+            cells: 1,
+            hidden_groups: 1,
+            frame_error_rate: 0.0,
             rate: BitRate::UNLIMITED,
             round_trip: RoundTrip::Fixed(Interval::default()),
             queue: Interval(Duration::from_millis(100)),
@@ -67,14 +80,30 @@ impl LinkConfig {
     /// Parses and validates `keys`. A missing key has its value on an ideal link.
     pub fn from_keys(keys: &toml::Table) -> Result<Self> {
         let config: Self = keys.clone().try_into()?;
-        for (key, value) in [("loss", config.loss), ("duplicate", config.duplicate), ("reorder", config.reorder)] {
+        for (key, value) in [
+            ("loss", config.loss),
+            ("duplicate", config.duplicate),
+            ("reorder", config.reorder),
+            ("frame_error_rate", config.frame_error_rate),
+        ] {
             ensure!((0.0..=1.0).contains(&value), "{key} = {value} is not between 0 and 1");
+        }
+        for (key, count) in [("cells", config.cells), ("hidden_groups", config.hidden_groups)] {
+            ensure!(
+                (1..=MAX_DIVISION_COUNT).contains(&count),
+                "{key} = {count} is not between 1 and {MAX_DIVISION_COUNT}"
+            );
         }
         ensure!(config.loss_burst >= 1.0, "loss_burst = {} is below 1", config.loss_burst);
         if let RoundTrip::Range([minimum, maximum]) = config.round_trip {
             ensure!(minimum <= maximum, "the first value of round_trip exceeds the second");
         }
         Ok(config)
+    }
+
+    /// Returns whether radios contend for the channel. An unlimited rate makes any medium ideal.
+    pub fn has_contention(&self) -> bool {
+        self.medium == MediumKind::Wifi && self.rate != BitRate::UNLIMITED
     }
 }
 

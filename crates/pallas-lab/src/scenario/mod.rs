@@ -18,7 +18,7 @@ use serde::Deserialize;
 
 pub use event::{Action, Backlog, DeviceAction, Event, Selection, SelectorKeyword, SelectorTerm, ServerAction};
 pub use fleet::{Fleet, SiteSpec};
-pub use link::{LinkConfig, LossScope, MediumKind};
+pub use link::{LinkConfig, LossScope};
 pub use units::{BitRate, Interval, TimeOffset};
 
 /// The name of the server that a site starts with.

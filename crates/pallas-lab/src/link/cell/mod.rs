@@ -1,266 +1,315 @@
-//! Channel access in one 802.11n cell: a queue per station, random backoff, aggregation, collisions and retries.
+//! Channel access in one 802.11n cell: random backoff, aggregation, collisions and retries.
 //!
-//! Every radio hears every other one. Times count from any fixed origin.
+//! A station senses the access point and the stations of its own group. The receiver has no capture effect: it misses
+//! a transmission that begins during another, and loses those frames of the earlier one that the later one overlaps.
+//! Times count from any fixed origin.
 
-#[cfg(test)]
-mod calibration;
+mod backoff;
+mod frame;
+mod queue;
+mod radio;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
-const SLOT: Duration = Duration::from_micros(9);
+use backoff::{AIFS, RadioId, SensingDomain};
+#[cfg(test)]
+pub use frame::MODULATION_RATE_FACTOR;
+pub use frame::{Direction, Frame};
+use radio::{PREAMBLE, Radio, TransmissionKind};
+
 const SIFS: Duration = Duration::from_micros(16);
-/// The idle time before a best-effort backoff counts down.
-const AIFS: Duration = Duration::from_micros(43);
-const PREAMBLE: Duration = Duration::from_micros(38);
-const MAX_TRANSMISSION_TIME: Duration = Duration::from_micros(5484);
-const MAX_AGGREGATE_FRAMES: usize = 64;
-/// The LLC and MAC headers, the checksum, and the delimiter and padding of an aggregate.
-const FRAME_OVERHEAD_BYTES: usize = 44;
-const RTS_THRESHOLD_BYTES: usize = 2000;
+/// A receiver locks on to a transmission whose beginning is clear for this long. The rest of the preamble survives.
+const PREAMBLE_DETECTION_TIME: Duration = Duration::from_micros(4);
 const MIN_CONTENTION_WINDOW: u64 = 16;
 const MAX_BACKOFF_STAGE: u32 = 6;
-/// The contention window returns to its minimum after a first attempt and seven retries.
-const ATTEMPTS_PER_WINDOW_RESET: u32 = 8;
+/// After this many failures, a lone frame or the frames behind an RTS are dropped. An aggregate has no such limit.
+const MAX_ATTEMPT_COUNT: u32 = 7;
 /// The slots that a sender loses while it waits for a missing acknowledgement.
 const ACK_TIMEOUT_SLOTS: u64 = 5;
-/// The modulation rate divided by the IP throughput of a lone station: 58.5 and 54.7 Mbit/s at MCS 6.
-const MODULATION_RATE_FACTOR: f64 = 1.07;
+/// A frame is dropped after this time in its queue, or after [`CellOptions::max_queue_airtime`] if that is longer.
+const MIN_FRAME_LIFETIME: Duration = Duration::from_millis(500);
+/// The sensing domains of the station groups follow it.
+const ACCESS_POINT_DOMAIN: usize = 0;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Direction {
-    ToServer,
-    ToDevice,
-}
-
-/// The station and the direction of a queue.
-type QueueId = (usize, Direction);
-/// A station, or `None` for the access point.
-type RadioId = Option<usize>;
-
-#[derive(Debug)]
-pub struct Frame<P> {
-    pub station: usize,
-    pub direction: Direction,
-    /// The size of the IP packet.
-    pub bytes: usize,
-    /// The IP throughput that the sender would reach alone.
-    pub bits_per_second: f64,
-    pub packet: P,
-}
-
-impl<P> Frame<P> {
-    fn compute_airtime(&self) -> Duration {
-        let bits = 8.0 * (self.bytes + FRAME_OVERHEAD_BYTES) as f64;
-        Duration::from_secs_f64(bits / (self.bits_per_second * MODULATION_RATE_FACTOR))
-    }
-
-    /// Returns the time of one control frame, which uses 24 Mbit/s or, on a slower link, 6 Mbit/s.
-    fn compute_control_airtime(&self) -> Duration {
-        Duration::from_micros(if self.bits_per_second >= 24e6 { 30 } else { 50 })
-    }
-}
-
-#[derive(Debug)]
-struct Queue<P> {
-    /// Each frame comes with its sequence number.
-    frames: VecDeque<(u64, Frame<P>)>,
-    airtime: Duration,
-}
-
-#[derive(Debug, Default)]
-struct Radio {
-    /// The queues that have frames, by the sequence number of their oldest.
-    backlog: BTreeSet<(u64, QueueId)>,
-    retry_count: u32,
-    /// After an aggregate has collided, its sender first asks which frames arrived.
-    needs_block_ack: bool,
-}
-
-/// What a radio sends when it wins the channel.
-struct Attempt {
-    frame_count: usize,
-    success_time: Duration,
-    collision_time: Duration,
-    needs_block_ack_after_collision: bool,
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CellOptions {
+    /// Whether an RTS/CTS exchange precedes each large transmission.
+    pub uses_rts: bool,
+    /// The probability that noise corrupts a data or control frame.
+    pub frame_error_rate: f64,
+    pub max_queue_airtime: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ChannelUse {
+    /// The time in which any radio transmitted or waited for the channel.
     pub airtime: Duration,
     pub access_count: u64,
     pub collision_count: u64,
 }
 
 #[derive(Debug)]
+struct Transmission {
+    sender: RadioId,
+    kind: TransmissionKind,
+    period: Range<Duration>,
+    /// The periods of the transmissions that overlap this one.
+    interference: Vec<Range<Duration>>,
+}
+
+impl Transmission {
+    fn is_clear_during(&self, period: Range<Duration>) -> bool {
+        self.interference.iter().all(|other| other.end <= period.start || period.end <= other.start)
+    }
+
+    /// Returns when the receiver begins its response, if it sends one.
+    fn get_response_time(&self) -> Duration {
+        self.period.end + SIFS
+    }
+}
+
+#[derive(Debug)]
 pub struct Cell<P> {
-    /// Whether an RTS/CTS exchange precedes each large transmission.
-    pub uses_rts: bool,
+    pub options: CellOptions,
     pub channel_use: ChannelUse,
-    /// The frames whose transmission has begun, with the time at which it ends.
+    /// The frames that have been received, with the time at which the receiver passes them on.
     pub departures: VecDeque<(Duration, Frame<P>)>,
-    queues: FxHashMap<QueueId, Queue<P>>,
-    radios: FxHashMap<RadioId, Radio>,
-    /// The radios that have frames, by the idle slot in which their backoff ends.
-    contenders: BTreeSet<(u64, RadioId)>,
-    /// The number of idle slots before `countdown_start`.
-    idle_slot_count: u64,
-    countdown_start: Duration,
-    next_sequence: u64,
+    /// The frames that found their queue full, or exceeded their lifetime or the retry limit.
+    pub dropped_frames: Vec<Frame<P>>,
+    radios: FxHashMap<RadioId, Radio<P>>,
+    domains: Vec<SensingDomain>,
+    transmissions: Vec<Transmission>,
+    /// The time up to which `channel_use.airtime` is complete.
+    accounted_until: Duration,
     rng: SmallRng,
 }
 
 impl<P> Cell<P> {
     pub fn new(seed: u64) -> Self {
         Self {
-            uses_rts: false,
+            options: CellOptions::default(),
             channel_use: ChannelUse::default(),
             departures: VecDeque::new(),
-            queues: FxHashMap::default(),
+            dropped_frames: Vec::new(),
             radios: FxHashMap::default(),
-            contenders: BTreeSet::new(),
-            idle_slot_count: 0,
-            countdown_start: Duration::ZERO,
-            next_sequence: 0,
+            domains: vec![SensingDomain::default()],
+            transmissions: Vec::new(),
+            accounted_until: Duration::ZERO,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
 
-    /// Returns false, and drops `frame`, if its queue already holds more than `max_queue_airtime`.
-    pub fn enqueue_frame(&mut self, now: Duration, frame: Frame<P>, max_queue_airtime: Duration) -> bool {
+    /// Queues a frame to or from a station of `group`, unless its queue is full.
+    pub fn enqueue_frame(&mut self, now: Duration, group: usize, frame: Frame<P>) {
         self.run_until(now);
-        let queue_id = (frame.station, frame.direction);
         let radio_id = (frame.direction == Direction::ToServer).then_some(frame.station);
-        let queue = self.queues.entry(queue_id).or_insert(Queue { frames: VecDeque::new(), airtime: Duration::ZERO });
-        if queue.airtime > max_queue_airtime {
-            return false;
+        let radio = self.radios.entry(radio_id).or_default();
+        let was_idle = !radio.has_backlog();
+        self.dropped_frames.extend(radio.push_frame(now, frame, self.options.max_queue_airtime).err());
+        if was_idle {
+            radio.domain = radio_id.map_or(ACCESS_POINT_DOMAIN, |_| ACCESS_POINT_DOMAIN + 1 + group);
+            self.domains.resize_with(self.domains.len().max(radio.domain + 1), SensingDomain::default);
+            self.start_backoff(now, radio_id, 0);
         }
-        self.next_sequence += 1;
-        queue.airtime += frame.compute_airtime();
-        queue.frames.push_back((self.next_sequence, frame));
-        if queue.frames.len() == 1 {
-            let backlog = &mut self.radios.entry(radio_id).or_default().backlog;
-            backlog.insert((self.next_sequence, queue_id));
-            if backlog.len() == 1 {
-                self.start_backoff(radio_id, 0);
-            }
-        }
-        true
     }
 
     /// Occupies the channel without contention, as a broadcast does after a beacon. Returns when it ends.
     pub fn reserve_channel(&mut self, now: Duration, airtime: Duration) -> Duration {
         self.run_until(now);
-        self.occupy_channel(PREAMBLE + airtime)
-    }
-
-    /// Returns when the next transmission begins, unless another frame is queued first.
-    pub fn get_next_access_time(&self) -> Option<Duration> {
-        self.contenders.first().map(|(slot, _)| self.countdown_start + SLOT * (slot - self.idle_slot_count) as u32)
-    }
-
-    /// Begins every transmission that is due at `now`.
-    pub fn run_until(&mut self, now: Duration) {
-        while let Some(access_time) = self.get_next_access_time().filter(|time| *time <= now) {
-            self.count_idle_slots(access_time);
-            let mut senders = Vec::new();
-            while self.contenders.first().is_some_and(|(slot, _)| *slot == self.idle_slot_count) {
-                senders.extend(self.contenders.pop_first().map(|(_, radio_id)| radio_id));
-            }
-            match senders[..] {
-                [sender] => self.transmit_frames(sender),
-                _ => self.collide_frames(&senders),
-            }
-        }
-        self.count_idle_slots(now);
-    }
-
-    fn count_idle_slots(&mut self, now: Duration) {
-        let slot_count = (now.saturating_sub(self.countdown_start).as_nanos() / SLOT.as_nanos()) as u64;
-        let elapsed = Duration::from_nanos(slot_count * SLOT.as_nanos() as u64);
-        self.idle_slot_count += slot_count;
-        self.countdown_start += elapsed;
-        if !self.contenders.is_empty() {
-            self.channel_use.airtime += elapsed;
-        }
-    }
-
-    fn start_backoff(&mut self, radio_id: RadioId, delay_slots: u64) {
-        let window = MIN_CONTENTION_WINDOW << self.radios[&radio_id].retry_count.min(MAX_BACKOFF_STAGE);
-        self.contenders.insert((self.idle_slot_count + delay_slots + self.rng.random_range(0..window), radio_id));
-    }
-
-    fn occupy_channel(&mut self, duration: Duration) -> Duration {
+        let end = now.max(self.domains[ACCESS_POINT_DOMAIN].countdown_start) + PREAMBLE + airtime;
         self.channel_use.access_count += 1;
-        self.channel_use.airtime += duration + AIFS;
-        self.countdown_start += duration + AIFS;
-        self.countdown_start - AIFS
+        self.occupy_channel(now, end, ACCESS_POINT_DOMAIN);
+        end
     }
 
-    fn plan_attempt(&self, radio_id: RadioId) -> Attempt {
-        let radio = &self.radios[&radio_id];
-        let frames = &self.queues[&radio.backlog.first().expect("a contender has a backlog").1].frames;
-        let control_time = frames[0].1.compute_control_airtime();
-        let handshake_time = 2 * control_time + SIFS;
-        if radio.needs_block_ack {
-            return Attempt {
-                frame_count: 0,
-                success_time: handshake_time,
-                collision_time: control_time,
-                needs_block_ack_after_collision: true,
-            };
-        }
-        let (mut frame_count, mut bytes, mut data_time) = (0, 0, PREAMBLE);
-        for (_, frame) in frames.iter().take(MAX_AGGREGATE_FRAMES) {
-            let extended_time = data_time + frame.compute_airtime();
-            if frame_count > 0 && extended_time > MAX_TRANSMISSION_TIME {
+    /// Returns when the next transmission begins or is answered, unless another frame is queued first.
+    pub fn get_next_event_time(&self) -> Option<Duration> {
+        let access_times = self.domains.iter().filter_map(SensingDomain::get_next_access_time);
+        access_times.chain(self.transmissions.iter().map(Transmission::get_response_time)).min()
+    }
+
+    pub fn run_until(&mut self, now: Duration) {
+        while let Some(time) = self.get_next_event_time() {
+            self.count_airtime(time.min(now));
+            if time > now {
                 break;
             }
-            (frame_count, bytes, data_time) = (frame_count + 1, bytes + frame.bytes, extended_time);
+            match self.transmissions.iter().position(|transmission| transmission.get_response_time() == time) {
+                Some(index) => {
+                    let transmission = self.transmissions.swap_remove(index);
+                    self.finish_transmission(time, &transmission);
+                }
+                None => self.access_channel(time),
+            }
         }
-        let is_protected = self.uses_rts && bytes > RTS_THRESHOLD_BYTES;
-        let protection_time = if is_protected { handshake_time + SIFS } else { Duration::ZERO };
-        Attempt {
-            frame_count,
-            success_time: protection_time + data_time + SIFS + control_time,
-            collision_time: if is_protected { control_time } else { data_time },
-            needs_block_ack_after_collision: !is_protected && frame_count > 1,
+        self.accounted_until = self.accounted_until.max(now);
+    }
+
+    fn count_airtime(&mut self, busy_until: Duration) {
+        self.channel_use.airtime += busy_until.saturating_sub(self.accounted_until);
+        self.accounted_until = self.accounted_until.max(busy_until);
+    }
+
+    fn get_radio(&mut self, radio_id: RadioId) -> &mut Radio<P> {
+        self.radios.entry(radio_id).or_default()
+    }
+
+    fn start_backoff(&mut self, now: Duration, radio_id: RadioId, delay_slots: u64) {
+        let radio = &self.radios[&radio_id];
+        if radio.has_backlog() {
+            let window = MIN_CONTENTION_WINDOW << radio.backoff_stage.min(MAX_BACKOFF_STAGE);
+            self.domains[radio.domain].add_contender(now, radio_id, delay_slots + self.rng.random_range(0..window));
         }
     }
 
-    fn transmit_frames(&mut self, radio_id: RadioId) {
-        let attempt = self.plan_attempt(radio_id);
-        let end = self.occupy_channel(attempt.success_time);
-        let radio = self.radios.entry(radio_id).or_default();
-        (radio.retry_count, radio.needs_block_ack) = (0, false);
-        let (_, queue_id) = radio.backlog.pop_first().expect("a contender has a backlog");
-        let queue = self.queues.get_mut(&queue_id).expect("a backlog names existing queues");
-        for (_, frame) in queue.frames.drain(..attempt.frame_count) {
-            queue.airtime -= frame.compute_airtime();
-            self.departures.push_back((end, frame));
-        }
-        radio.backlog.extend(queue.frames.front().map(|(sequence, _)| (*sequence, queue_id)));
-        if !radio.backlog.is_empty() {
-            self.start_backoff(radio_id, 0);
+    /// Suspends the backoff of every radio that senses a sender of `sender_domain`.
+    fn occupy_channel(&mut self, now: Duration, busy_until: Duration, sender_domain: usize) {
+        self.count_airtime(busy_until + AIFS);
+        for (index, domain) in self.domains.iter_mut().enumerate() {
+            if index == sender_domain || [index, sender_domain].contains(&ACCESS_POINT_DOMAIN) {
+                domain.suspend_countdown(now, busy_until);
+            }
         }
     }
 
-    /// The frames stay queued, and each sender retries them with a doubled contention window.
-    fn collide_frames(&mut self, senders: &[RadioId]) {
-        let mut duration = Duration::ZERO;
-        for &radio_id in senders {
-            let attempt = self.plan_attempt(radio_id);
-            duration = duration.max(attempt.collision_time);
-            let radio = self.radios.entry(radio_id).or_default();
-            radio.retry_count = (radio.retry_count + 1) % ATTEMPTS_PER_WINDOW_RESET;
-            radio.needs_block_ack = attempt.needs_block_ack_after_collision;
-            self.start_backoff(radio_id, ACK_TIMEOUT_SLOTS);
+    /// Begins the transmissions of all radios whose backoff ends at `now`.
+    fn access_channel(&mut self, now: Duration) {
+        let domains = self.domains.iter_mut();
+        let senders: Vec<_> = domains.flat_map(|domain| std::iter::from_fn(move || domain.pop_sender(now))).collect();
+        for sender in senders {
+            self.drop_expired_frames(now, sender);
+            if self.get_radio(sender).has_backlog() {
+                self.channel_use.access_count += u64::from(self.transmissions.is_empty());
+                let is_first_overlap = matches!(&self.transmissions[..], [only] if only.interference.is_empty());
+                self.channel_use.collision_count += u64::from(is_first_overlap);
+                let end = self.start_transmission(now, sender, self.options.uses_rts);
+                self.occupy_channel(now, end, self.radios[&sender].domain);
+            }
         }
-        self.channel_use.collision_count += 1;
-        self.occupy_channel(duration);
+    }
+
+    fn drop_expired_frames(&mut self, now: Duration, sender: RadioId) {
+        let min_queued_at = now.saturating_sub(MIN_FRAME_LIFETIME.max(self.options.max_queue_airtime));
+        while let radio = self.get_radio(sender)
+            && radio.has_backlog()
+            && let Some(expired) = radio.get_current_queue().pop_front_if(|front| front.queued_at < min_queued_at)
+        {
+            (radio.backoff_stage, radio.retry_count, radio.needs_block_ack) = (0, 0, false);
+            self.dropped_frames.push(expired.frame);
+            self.release_frames(now, sender);
+        }
+    }
+
+    /// Passes on the received frames at the front of the current queue of `sender`.
+    fn release_frames(&mut self, now: Duration, sender: RadioId) {
+        let radio = self.radios.entry(sender).or_default();
+        let queue = radio.get_current_queue();
+        while let Some(queued) = queue.pop_front_if(|front| front.is_received) {
+            self.departures.push_back((now, queued.frame));
+        }
+        radio.select_queue();
+    }
+
+    /// Returns when the transmission ends.
+    fn start_transmission(&mut self, start: Duration, sender: RadioId, uses_rts: bool) -> Duration {
+        let (kind, duration) = self.get_radio(sender).plan_transmission(uses_rts);
+        let end = start + duration;
+        self.transmissions.iter_mut().for_each(|other| other.interference.push(start..end));
+        let interference = self.transmissions.iter().map(|other| other.period.clone());
+        self.transmissions.push(Transmission {
+            sender,
+            kind,
+            period: start..end,
+            interference: interference.collect(),
+        });
+        end
+    }
+
+    /// Marks the frames of `transmission` that arrive intact. Returns whether the receiver responds.
+    fn receive_transmission(&mut self, transmission: &Transmission) -> bool {
+        let mut is_intact =
+            |period| transmission.is_clear_during(period) && !self.rng.random_bool(self.options.frame_error_rate);
+        let TransmissionKind::Data { frame_count } = transmission.kind else {
+            return is_intact(transmission.period.clone());
+        };
+        let mut start = transmission.period.start + PREAMBLE;
+        if !transmission.is_clear_during(transmission.period.start..transmission.period.start + PREAMBLE_DETECTION_TIME)
+        {
+            return false;
+        }
+        let mut is_any_received = false;
+        let queue = self.radios.entry(transmission.sender).or_default().get_current_queue();
+        for queued in queue.iter_sendable_frames().take(frame_count) {
+            queued.is_received = is_intact(start..start + queued.airtime);
+            is_any_received |= queued.is_received;
+            start += queued.airtime;
+        }
+        is_any_received
+    }
+
+    /// A hidden group misses the CTS to `sender` through noise, or while one of its stations transmits.
+    fn announce_reservation(&mut self, now: Duration, busy_until: Duration, sender: RadioId) {
+        self.occupy_channel(now, busy_until, self.radios[&sender].domain);
+        for (index, domain) in self.domains.iter_mut().enumerate() {
+            let is_transmitting = self.transmissions.iter().any(|other| self.radios[&other.sender].domain == index);
+            if !is_transmitting && !self.rng.random_bool(self.options.frame_error_rate) {
+                domain.suspend_countdown(now, busy_until);
+            }
+        }
+    }
+
+    fn finish_transmission(&mut self, now: Duration, transmission: &Transmission) {
+        let Transmission { sender, kind, .. } = *transmission;
+        let response_end = now + self.get_radio(sender).get_control_airtime();
+        let has_response = self.receive_transmission(transmission);
+        if has_response {
+            self.transmissions.iter_mut().for_each(|other| other.interference.push(now..response_end));
+            // The access point sends the response, or has announced its duration to all stations.
+            self.occupy_channel(now, response_end, ACCESS_POINT_DOMAIN);
+        }
+        let is_acknowledged = has_response && !self.rng.random_bool(self.options.frame_error_rate);
+        if is_acknowledged && kind.count_droppable_frames().is_some() {
+            self.get_radio(sender).retry_count = 0;
+        }
+        if is_acknowledged && matches!(kind, TransmissionKind::RequestToSend { .. }) {
+            let end = self.start_transmission(response_end + SIFS, sender, false);
+            return self.announce_reservation(now, end, sender);
+        }
+
+        if is_acknowledged {
+            let radio = self.get_radio(sender);
+            (radio.backoff_stage, radio.needs_block_ack) = (0, false);
+        } else {
+            self.record_failure(now, sender, kind);
+        }
+        self.release_frames(now, sender);
+        self.start_backoff(now, sender, if is_acknowledged { 0 } else { ACK_TIMEOUT_SLOTS });
+    }
+
+    fn record_failure(&mut self, now: Duration, sender: RadioId, kind: TransmissionKind) {
+        let radio = self.radios.entry(sender).or_default();
+        radio.needs_block_ack = kind.count_droppable_frames().is_none();
+        radio.backoff_stage += 1;
+        radio.retry_count += 1;
+        let Some(mut droppable_count) =
+            kind.count_droppable_frames().filter(|_| radio.retry_count >= MAX_ATTEMPT_COUNT)
+        else {
+            return;
+        };
+        (radio.backoff_stage, radio.retry_count) = (0, 0);
+        while let Some(queued) = radio.get_current_queue().pop_front_if(|_| droppable_count > 0) {
+            droppable_count -= 1;
+            if queued.is_received {
+                self.departures.push_back((now, queued.frame));
+            } else {
+                self.dropped_frames.push(queued.frame);
+            }
+        }
     }
 }

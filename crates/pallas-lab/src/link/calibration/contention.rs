@@ -1,15 +1,17 @@
-//! Compares the cell with ns-3.37's model of 802.11n: 20 MHz, MCS 6, A-MPDU, and slow stations that send at MCS 0.
+//! Saturated and pulled stations that all sense each other.
 
-use super::*;
+use std::time::Duration;
 
-const FAST_RATE: f64 = 58.5e6 / MODULATION_RATE_FACTOR;
-const SLOW_RATE: f64 = 6.5e6 / MODULATION_RATE_FACTOR;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::{CONTROL_BYTES, DATA_BYTES, FAST_RATE, PACKETS_PER_ACK, assert_within_a_tenth, compute_goodput};
+use crate::link::cell::{Cell, CellOptions, Direction, Frame};
+
+const SLOW_RATE: f64 = FAST_RATE / 9.0;
 const WARM_UP: Duration = Duration::from_secs(2);
 const MEASUREMENT: Duration = Duration::from_secs(30);
-const DATA_BYTES: usize = 1500;
-const CONTROL_BYTES: usize = 80;
 const RESPONSE_PACKET_COUNT: usize = 23;
-const PACKETS_PER_ACK: usize = 10;
 
 /// UDP goodput in Mbit/s, without and with RTS/CTS, for: saturated, saturated with 20% slow, pull, pull with 20% slow.
 /// Each figure is from one run of 5 s, except 19.9, the mean of five runs that gave 18.0 to 22.2.
@@ -22,7 +24,7 @@ const NS3_GOODPUT: [(usize, [[f64; 2]; 4]); 5] = [
 ];
 
 enum Packet {
-    /// Its station queues another one as soon as it is sent.
+    /// Its station queues another one as soon as it is sent or dropped.
     Saturating,
     Request,
     Response {
@@ -41,7 +43,8 @@ struct Experiment {
 
 impl Experiment {
     fn new(station_count: usize, slow_fraction: f64, uses_rts: bool) -> Self {
-        let cell = Cell { uses_rts, ..Cell::new(1) };
+        let mut cell = Cell::new(1);
+        cell.options = CellOptions { uses_rts, frame_error_rate: 0.0, max_queue_airtime: Duration::MAX };
         let slow_count = (slow_fraction * station_count as f64).round() as usize;
         Self { cell, now: Duration::ZERO, station_count, slow_count, rng: SmallRng::seed_from_u64(2) }
     }
@@ -49,7 +52,8 @@ impl Experiment {
     fn send_packet(&mut self, station: usize, direction: Direction, bytes: usize, packet: Packet) {
         let is_slow = station < self.slow_count && direction == Direction::ToServer;
         let bits_per_second = if is_slow { SLOW_RATE } else { FAST_RATE };
-        self.cell.enqueue_frame(self.now, Frame { station, direction, bytes, bits_per_second, packet }, Duration::MAX);
+        let frame = Frame { station, direction, bytes, bits_per_second, added_airtime: Duration::ZERO, packet };
+        self.cell.enqueue_frame(self.now, 0, frame);
     }
 
     fn send_request(&mut self) {
@@ -68,14 +72,18 @@ impl Experiment {
         let mut packet_count = 0;
         while self.now < WARM_UP + MEASUREMENT {
             let Some((end, frame)) = self.cell.departures.pop_front() else {
-                self.cell.run_until(self.cell.get_next_access_time().unwrap());
+                self.now = self.cell.get_next_event_time().unwrap().max(self.now);
+                self.cell.run_until(self.now);
+                for frame in std::mem::take(&mut self.cell.dropped_frames) {
+                    self.answer_packet(frame.station, frame.packet);
+                }
                 continue;
             };
             self.now = end;
             packet_count += usize::from(end >= WARM_UP && frame.bytes == DATA_BYTES);
             self.answer_packet(frame.station, frame.packet);
         }
-        (8 * packet_count * (DATA_BYTES - 28)) as f64 / MEASUREMENT.as_secs_f64() / 1e6
+        compute_goodput(packet_count, MEASUREMENT)
     }
 
     fn answer_packet(&mut self, station: usize, packet: Packet) {
@@ -99,19 +107,16 @@ impl Experiment {
 
 #[test]
 fn goodput_is_within_a_tenth_of_ns3() {
-    let mut deviations = Vec::new();
+    let mut rows = Vec::new();
     for (station_count, columns) in NS3_GOODPUT {
         for (index, expected) in columns.into_iter().flatten().enumerate() {
             let (is_pull, slow_fraction, uses_rts) = (index >= 4, [0.0, 0.2][index / 2 % 2], index % 2 == 1);
             let actual = Experiment::new(station_count, slow_fraction, uses_rts).measure_goodput(is_pull);
-            let row = format!(
-                "{station_count} stations, pull {is_pull}, slow {slow_fraction}, RTS {uses_rts}: {actual:.1} for {expected}"
-            );
-            println!("{row}");
-            deviations.extend(((actual / expected - 1.0).abs() > 0.1).then_some(row));
+            let description = format!("{station_count} stations, pull {is_pull}, slow {slow_fraction}, RTS {uses_rts}");
+            rows.push((description, actual, expected));
         }
     }
-    assert!(deviations.is_empty(), "{deviations:#?}");
+    assert_within_a_tenth(rows);
 }
 
 #[test]
