@@ -1,6 +1,7 @@
 //! The kinds of data that the generator produces. Their output is frozen: add a profile instead of changing one.
 
 mod attachments;
+mod counters;
 mod field;
 mod held_out;
 mod irregular;
@@ -39,6 +40,8 @@ pub enum Profile {
     Attachments,
     /// Kept out of all tuning; use it only to report results
     HeldOut,
+    /// Stock counters with long chains of increments and patches
+    Counters,
 }
 
 impl Profile {
@@ -51,6 +54,7 @@ impl Profile {
             Self::Text => &text::SCHEMA,
             Self::Attachments => &attachments::SCHEMA,
             Self::HeldOut => &held_out::SCHEMA,
+            Self::Counters => &counters::SCHEMA,
         }
     }
 }
