@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
 use std::process::{Child, Command};
 
 use anyhow::Result;
@@ -44,8 +45,17 @@ impl HostConfig {
         }
     }
 
+    fn select_binary(&self, node: NodeId, launch: Launch) -> &Path {
+        let other = &self.scenario.other_binary;
+        let runs_other = match node {
+            NodeId::Server(_) => !launch.is_live || other.servers.contains(&self.format_name(node)),
+            NodeId::Device(_) => other.includes_device(launch.original),
+        };
+        other.get_preload_path().filter(|_| runs_other).unwrap_or(&self.binary)
+    }
+
     fn create_command(&self, node: NodeId, launch: Launch, addresses: NodeAddresses) -> Command {
-        let mut command = self.process_group.create_command(&self.binary);
+        let mut command = self.process_group.create_command(self.select_binary(node, launch));
         match node {
             NodeId::Server(_) => command
                 // A coordinator on another machine selects voters and ensemble members by name.

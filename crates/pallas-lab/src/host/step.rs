@@ -63,6 +63,8 @@ pub enum NodeAction {
 pub struct Launch {
     /// The index of a device's group.
     pub group: usize,
+    /// The number of a device, or of a clone's original.
+    pub original: usize,
     pub clock_offset_s: i64,
     /// Whether the live phase has begun. During the preload, servers have no resource limits.
     pub is_live: bool,

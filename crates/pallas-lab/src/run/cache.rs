@@ -39,7 +39,11 @@ impl CacheEntry {
             spec.get_workload_seed(),
             &scenario.workload.index,
         );
-        let key = format!("{:?}", (&spec.name, history, &scenario.devices, preload_events, &scenario.server.arguments));
+        let mut key =
+            format!("{:?}", (&spec.name, history, &scenario.devices, preload_events, &scenario.server.arguments));
+        if let Some(path) = scenario.other_binary.get_preload_path() {
+            key = format!("{:?}", (key, path, scenario.other_binary.device_share));
+        }
         files::create_directory(cache_directory)?;
         Ok(Self { directory: cache_directory.join(format!("v{FORMAT_VERSION}-{:016x}", xxh3_64(key.as_bytes()))) })
     }

@@ -3,6 +3,7 @@
 mod event;
 mod fleet;
 mod link;
+mod other_binary;
 mod random;
 #[cfg(test)]
 mod tests;
@@ -39,6 +40,8 @@ pub struct Scenario {
     /// Kept as a table so that `set_link` can override single keys; see [`LinkConfig::from_keys`].
     #[serde(default)]
     pub link: toml::Table,
+    #[serde(default)]
+    pub other_binary: other_binary::OtherBinary,
     pub devices: Vec<DeviceGroup>,
     #[serde(default)]
     pub events: Vec<Event>,
@@ -114,9 +117,11 @@ impl Scenario {
         let mut scenario: Self = toml::from_str(text)?;
         scenario.validate()?;
         let Some(faults) = scenario.random.take() else { return Ok(scenario) };
-        faults.apply_conditions(&mut scenario, seed)?;
         let events = faults.generate_events(&scenario, seed)?;
-        scenario.with_events(events)
+        let mut scenario = scenario.with_events(events)?;
+        faults.apply_conditions(&mut scenario, seed)?;
+        scenario.validate()?;
+        Ok(scenario)
     }
 
     fn with_events(mut self, events: Vec<Event>) -> Result<Self> {

@@ -32,6 +32,15 @@ pub(super) struct RandomFaults {
     /// By the name of a device group.
     #[serde(default)]
     conditions: BTreeMap<String, Conditions>,
+    /// In half of the seeds, one value of each list replaces the key of `[link]`.
+    #[serde(default)]
+    link: BTreeMap<String, Vec<Value>>,
+    /// If `other_binary.path` is set, half of the seeds run it on one of these shares, and on random servers.
+    #[serde(default)]
+    other_binary_shares: Vec<f64>,
+    /// Whether each device whose store may be damaged also gets a `damage_file` event in half of the seeds.
+    #[serde(default)]
+    damage_file: bool,
 }
 
 /// In half of the seeds, one value of each list replaces the group's key of the same name.
@@ -43,8 +52,8 @@ struct Conditions {
     power: Vec<PowerState>,
 }
 
-fn draw_condition<T: Copy>(rng: &mut ChaCha8Rng, values: &[T]) -> Option<T> {
-    values.choose(rng).copied().filter(|_| rng.random())
+fn draw_condition<T: Clone>(rng: &mut ChaCha8Rng, values: &[T]) -> Option<T> {
+    values.choose(rng).cloned().filter(|_| rng.random())
 }
 
 impl RandomFaults {
@@ -59,6 +68,15 @@ impl RandomFaults {
             group.rate = draw_condition(&mut rng, &conditions.rate).or(group.rate);
             group.power = draw_condition(&mut rng, &conditions.power).or(group.power);
         }
+        for (key, values) in &self.link {
+            scenario.link.extend(draw_condition(&mut rng, values).map(|value| (key.clone(), value)));
+        }
+        if scenario.other_binary.path.is_some()
+            && let Some(share) = draw_condition(&mut rng, &self.other_binary_shares)
+        {
+            scenario.other_binary.device_share = share;
+            scenario.other_binary.servers = scenario.list_server_names().into_iter().filter(|_| rng.random()).collect();
+        }
         Ok(())
     }
 
@@ -70,13 +88,18 @@ impl RandomFaults {
         ensure!(has_time_to_undo, "random.until must be at least {MAX_FAULT_MS}ms below `duration`");
 
         let mut schedule = Schedule::new(scenario, seed);
+        let damageable_devices = schedule.damageable_devices.clone();
         loop {
             schedule.start_ms += schedule.rng.random_range(1..=2 * mean_gap_ms);
             if schedule.start_ms > until_ms {
-                return schedule.events.into_iter().map(Event::try_from).collect();
+                break;
             }
             schedule.add_fault();
         }
+        if self.damage_file {
+            damageable_devices.into_iter().for_each(|device| schedule.add_file_damage(device, until_ms));
+        }
+        schedule.events.into_iter().map(Event::try_from).collect()
     }
 }
 
@@ -211,6 +234,16 @@ impl<'a> Schedule<'a> {
             self.add_event(self.start_ms / 2, toml! { action = "snapshot" devices = device });
         }
         self.add_event(self.start_ms, toml! { action = action devices = device });
+    }
+
+    fn add_file_damage(&mut self, device: u32, until_ms: u64) {
+        // Together with `corrupt`, it could destroy both copies of a write on a device that is stopped in between.
+        let is_corrupted =
+            self.events.iter().any(|event| event["action"] == "corrupt".into() && event["devices"] == device.into());
+        if !is_corrupted && self.rng.random() {
+            let at_ms = self.rng.random_range(0..=until_ms);
+            self.add_event(at_ms, toml! { action = "damage_file" devices = device });
+        }
     }
 
     fn add_link_fault(&mut self) {

@@ -32,6 +32,10 @@ fn errors_name_their_cause() {
         ("online = '1s'", "`online` and `offline`"),
         ("[link]; rat = '1Mbit'", "unknown field `rat`"),
         ("[link]; rate = '1MB'", "not a rate"),
+        ("[link]; cells = 0", "cells = 0"),
+        ("[other_binary]; device_share = 0.5", "missing key `path`"),
+        ("[other_binary]; path = 'no-such-file'", "is not a file"),
+        ("[other_binary]; servers = ['spare']", "no event starts server"),
         ("[link]; loss = 2", "loss = 2"),
         ("[[events]]; at = '1s'; action = 'heal'; count = 2", "unknown key `count`"),
         ("[[events]]; at = '1s'; action = 'set_link'; los = 0.1", "unknown field `los`"),
@@ -86,6 +90,29 @@ fn random_schedules_depend_only_on_the_seed_and_damage_at_most_two_stores() {
         };
         assert!(events.iter().filter(is_damage).count() <= 2);
     }
+}
+
+#[test]
+fn random_runs_draw_hidden_stations_damaged_files_and_another_binary() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/random.toml");
+    let overrides = [toml::toml! { other_binary = { path = "Cargo.toml" } }];
+    let scenarios =
+        Vec::from_iter((0..100).map(|seed| Fleet::load(&path, seed, &overrides).unwrap().sites.remove(0).scenario));
+    let predicates: [fn(&&Scenario) -> bool; 4] = [
+        |scenario| LinkConfig::from_keys(&scenario.link).unwrap().hidden_groups > 1,
+        |scenario| scenario.events.iter().any(|event| event.description.starts_with("damage_file")),
+        |scenario| (0..20).filter(|number| scenario.other_binary.includes_device(*number)).count() >= 10,
+        |scenario| !scenario.other_binary.servers.is_empty(),
+    ];
+    let counts = predicates.map(|predicate| scenarios.iter().filter(predicate).count());
+    assert!(counts.iter().all(|count| (20..90).contains(count)), "{counts:?}");
+}
+
+#[test]
+fn the_fleet_has_40_sites_and_12000_devices() {
+    let fleet = Fleet::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/fleet.toml"), 1, &[]).unwrap();
+    let device_count: usize = fleet.sites.iter().map(|site| site.scenario.count_devices()).sum();
+    assert_eq!((fleet.sites.len(), device_count), (40, 12_000));
 }
 
 #[test]

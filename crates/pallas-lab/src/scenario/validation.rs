@@ -23,6 +23,7 @@ impl Scenario {
         let device_count = self.count_devices();
         ensure!(device_count >= MIN_DEVICE_COUNT, "a site needs {MIN_DEVICE_COUNT} devices, but has {device_count}");
         let server_names = self.list_server_names();
+        self.other_binary.validate(&server_names).context("invalid [other_binary]")?;
         self.events.iter().try_for_each(|event| {
             self.validate_event(event, &server_names).with_context(|| format!("invalid event `{}`", event.description))
         })

@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use super::host_app::SleepCounters;
 use super::{Node, Site};
 use crate::checker::{DeviceStatus, Event, Fault};
-use crate::host::{NodeAction, NodeId};
+use crate::host::{Launch, NodeAction, NodeId};
 use crate::scenario::{BitRate, DeviceAction, DeviceGroup};
 use crate::statistics::draw_exponential;
 
@@ -85,7 +85,7 @@ impl Site {
         let number = devices.len();
         let (id, original) = (NodeId::Device(number), NodeId::Device(settings.original));
         let node = Node::new(id, id.format_name(&[]), original.format_name(&[]), self.layout.find_host(original));
-        node.process.lock().launch.group = settings.group;
+        node.process.lock().launch = Launch { group: settings.group, original: settings.original, ..Launch::default() };
         let (node, settings) = (Arc::new(node), Mutex::new(settings));
         let (peak_storage_bytes, is_cycle_offline, cycle_changed) = Default::default();
         let device = Arc::new(Device {

@@ -97,9 +97,10 @@ impl Site {
         let link = Link::start(ip, spec.seed)?;
         let directories = SiteDirectories::new(output_directory);
         let (binary, process_group) = (std::env::current_exe()?, Arc::new(ProcessGroup::create()?));
+        let preload_binary = spec.scenario.other_binary.get_preload_path().unwrap_or(&binary).to_owned();
         let host_config = HostConfig {
             scenario: spec.scenario.clone(),
-            binary: binary.clone(),
+            binary,
             process_group: process_group.clone(),
             directories: directories.clone(),
             ip,
@@ -120,7 +121,7 @@ impl Site {
             host_usage: Mutex::new(vec![HostUsage::default(); layout.host_count]),
             rng: Mutex::new(ChaCha8Rng::seed_from_u64(spec.seed)),
             http_client: crate::http::create_client()?,
-            fleet: Fleet::new(spec.name.clone(), directories.clone(), binary, process_group),
+            fleet: Fleet::new(spec.name.clone(), directories.clone(), preload_binary, process_group),
             spec,
             directories,
             link,
