@@ -17,6 +17,7 @@ mod topology;
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -52,6 +53,8 @@ pub struct Link {
     thread: Mutex<Option<JoinHandle<io::Result<()>>>>,
     /// The port to which servers send their beacons.
     pub beacon_port: u16,
+    /// The socket drops before the last reset of the statistics.
+    earlier_drop_count: AtomicU64,
 }
 
 impl Link {
@@ -63,7 +66,7 @@ impl Link {
         let relay = Arc::new(Mutex::new(Relay::new(Medium::new(seed), sockets)));
         let weak_relay = Arc::downgrade(&relay);
         let thread = std::thread::Builder::new().name("link".to_owned()).spawn(move || run_relay(poll, &weak_relay))?;
-        Ok(Self { relay, thread: Mutex::new(Some(thread)), beacon_port })
+        Ok(Self { relay, thread: Mutex::new(Some(thread)), beacon_port, earlier_drop_count: AtomicU64::new(0) })
     }
 
     /// Returns the error that ended the relay thread, if any.
@@ -131,7 +134,14 @@ impl Link {
         self.relay.lock().lateness.compute_percentiles()
     }
 
+    /// Counts the datagrams that never reached the medium, because the relay read them too late.
+    pub fn count_socket_drops(&self) -> u64 {
+        let ports = self.relay.lock().sockets.list_ports();
+        sockets::count_receive_drops(&ports).saturating_sub(self.earlier_drop_count.load(Ordering::Relaxed))
+    }
+
     pub fn reset_statistics(&self) {
+        self.earlier_drop_count.fetch_add(self.count_socket_drops(), Ordering::Relaxed);
         let mut relay = self.relay.lock();
         relay.lateness = Histogram::default();
         relay.medium.counters = LinkCounters::default();

@@ -1,6 +1,6 @@
 //! The relay's UDP sockets, which use segmentation offload where the kernel has it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 
@@ -11,8 +11,8 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use crate::host::NodeId;
 use crate::ports::PortAllocator;
 
-/// Absorbs a sender's bursts, so that the medium's queue decides what is dropped. The kernel may grant less.
-const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+/// Absorbs unpaced bursts, so that the medium's queues decide what is dropped. Without privileges, Linux may grant less.
+const RECEIVE_BUFFER_BYTES: usize = 32 << 20;
 
 /// What a socket of the relay stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -69,7 +69,9 @@ impl SocketTable {
             _ => (self.bind_ip, 0).into(),
         })?;
         let state = UdpSocketState::new((&socket).into())?;
-        state.set_recv_buffer_size((&socket).into(), RECEIVE_BUFFER_BYTES)?;
+        let _ = state.set_recv_buffer_size((&socket).into(), RECEIVE_BUFFER_BYTES);
+        #[cfg(target_os = "linux")]
+        let _ = rustix::net::sockopt::set_socket_recv_buffer_size_force(&socket, RECEIVE_BUFFER_BYTES);
         let token = Token(self.next_token);
         self.next_token += 1;
         self.registry.register(&mut socket, token, Interest::READABLE)?;
@@ -79,6 +81,10 @@ impl SocketTable {
 
     pub fn get_port(&mut self, role: SocketRole) -> io::Result<u16> {
         Ok(self.get_or_bind(role)?.socket.local_addr()?.port())
+    }
+
+    pub fn list_ports(&self) -> HashSet<u16> {
+        self.sockets.values().filter_map(|relay| Some(relay.socket.local_addr().ok()?.port())).collect()
     }
 
     /// Closes the socket of `role`. Its next use binds a new address.
@@ -111,4 +117,14 @@ impl SocketTable {
         let [RecvMeta { addr, len, stride, .. }] = metadata;
         Some((*role, addr, PacketBatch { contents: &buffer[..len], packet_bytes: stride.max(1) }))
     }
+}
+
+/// Returns how many datagrams Linux has dropped at the full receive buffers of the UDP sockets on `ports`.
+pub fn count_receive_drops(ports: &HashSet<u16>) -> u64 {
+    let parse_drops = |line: &str| {
+        let mut columns = line.split_whitespace();
+        let port = u16::from_str_radix(columns.nth(1)?.split_once(':')?.1, 16).ok()?;
+        columns.next_back()?.parse::<u64>().ok().filter(|_| ports.contains(&port))
+    };
+    std::fs::read_to_string("/proc/net/udp").unwrap_or_default().lines().filter_map(parse_drops).sum()
 }

@@ -38,3 +38,17 @@ fn device_reaches_server_through_the_source_of_its_beacon() {
     assert!(start.elapsed() >= Duration::from_millis(30));
     assert_eq!(link.get_counters().sum_bytes(), 6 + 4 + 4 + 3 * 28);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn datagrams_beyond_a_receive_buffer_are_counted_as_drops() {
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let address = socket.local_addr().unwrap();
+    rustix::net::sockopt::set_socket_recv_buffer_size(&socket, 4096).unwrap();
+    assert_eq!(sockets::count_receive_drops(&[address.port()].into()), 0);
+    let overflows = |_| {
+        socket.send_to(&[0; 1000], address).unwrap();
+        sockets::count_receive_drops(&[address.port()].into()) > 0
+    };
+    assert!((0..1000).any(overflows));
+}

@@ -51,8 +51,18 @@ pub struct HostReport {
 }
 
 impl HostReport {
-    pub fn new(machines: Vec<HostUsage>, link_lateness_ms: Percentiles, load_lag_ms: Percentiles) -> Self {
+    pub fn new(
+        machines: Vec<HostUsage>,
+        link_lateness_ms: Percentiles,
+        load_lag_ms: Percentiles,
+        socket_drop_count: u64,
+    ) -> Self {
         let mut reasons = Vec::new();
+        if socket_drop_count > 0 {
+            reasons.push(format!(
+                "the link emulator's sockets dropped {socket_drop_count} datagrams; raise net.core.rmem_max"
+            ));
+        }
         if let Some(lateness) = link_lateness_ms.p99.filter(|lateness| *lateness > MAX_LINK_LATENESS_MS) {
             reasons.push(format!("the link emulator delivered 1% of the packets over {lateness:.0} ms late"));
         }
@@ -95,7 +105,7 @@ mod tests {
         }
         let mut lateness = Histogram::default();
         lateness.record_duration(Duration::from_millis(lateness_ms));
-        HostReport::new(vec![usage], lateness.compute_percentiles(), Histogram::default().compute_percentiles())
+        HostReport::new(vec![usage], lateness.compute_percentiles(), Histogram::default().compute_percentiles(), 0)
             .is_bottleneck
     }
 

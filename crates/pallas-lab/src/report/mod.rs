@@ -131,7 +131,7 @@ impl Measurements {
             requests: *load.counters.lock(),
             max_device_storage_bytes: groups.iter().map(|group| group.storage_bytes.max).max().unwrap_or(0),
             max_device_upload_bytes: groups.iter().map(|group| group.upload_bytes.max).max().unwrap_or(0),
-            host: HostReport::new(site.host_usage.lock().clone(), lateness, lag),
+            host: HostReport::new(site.host_usage.lock().clone(), lateness, lag, site.link.count_socket_drops()),
             epochs: site.epochs.lock().clone(),
             archive: site.get_last_serving_observation().map(|observation| observation.archive.details.clone()),
             groups,
