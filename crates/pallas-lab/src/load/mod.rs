@@ -46,6 +46,7 @@ pub struct LoadCounters {
     pub scheduled_writes: u64,
     pub sent_writes: u64,
     pub saved_writes: u64,
+    pub answered_reads: u64,
     /// Writes that were refused, got no response, or vanished with their device's store.
     pub failed_writes: u64,
     /// Requests that the lab dropped because its queues were full. They count as unfinished.
@@ -193,6 +194,7 @@ impl Load {
         let load = self.clone();
         self.site.spawn_task(async move {
             if api::read_record(&load.site, &device, key, consistency).await {
+                load.counters.lock().answered_reads += 1;
                 load.finish_measurement(measurement);
             }
             drop(permit);

@@ -66,6 +66,8 @@ pub struct Measurements {
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct LinkSample {
     pub time_s: u64,
+    pub saved_writes: u64,
+    pub answered_reads: u64,
     #[serde(flatten)]
     pub counters: LinkCounters,
 }

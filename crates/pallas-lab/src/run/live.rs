@@ -63,12 +63,18 @@ impl LiveRun {
     }
 
     async fn sample_link(&self) {
-        let mut previous = self.site.link.get_counters();
+        let read_counters = || (self.site.link.get_counters(), *self.load.counters.lock());
+        let (mut previous_link, mut previous_load) = read_counters();
         for time in (1..).map(|index| index * LINK_SAMPLE_PERIOD) {
             self.sleep_until(time).await;
-            let counters = self.site.link.get_counters();
-            let sample = LinkSample { time_s: time.as_secs(), counters: counters - previous };
-            previous = counters;
+            let (link, load) = read_counters();
+            let sample = LinkSample {
+                time_s: time.as_secs(),
+                saved_writes: load.saved_writes - previous_load.saved_writes,
+                answered_reads: load.answered_reads - previous_load.answered_reads,
+                counters: link - previous_link,
+            };
+            (previous_link, previous_load) = (link, load);
             self.site.observer.on_second(&self.load, &sample);
             self.link_samples.lock().push(sample);
         }
