@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pallas_codec::hash::Hash;
-use pallas_codec::versioned::{Corruption, DecodeError, Format, Migration};
-use pallas_wire::forced_recovery::{RecoveryOrder, RecoveryRequest};
+use pallas_codec::versioned::{Corruption, DecodeError, Format, Migration, migrate};
+use pallas_wire::forced_recovery::{OrderWithRevocations, RecoveryOrder, RecoveryRequest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -78,6 +78,11 @@ impl Document for RecoveryRequest {
 
 impl Document for RecoveryOrder {
     const FORMAT: Format = Format::new("recovery order", 1);
+}
+
+impl Document for OrderWithRevocations {
+    const FORMAT: Format = Format::new(RecoveryOrder::FORMAT.name, 2);
+    const MIGRATIONS: &'static [Migration<Self>] = &[migrate::<RecoveryOrder, _>];
 }
 
 fn format_prefix(format: Format) -> String {

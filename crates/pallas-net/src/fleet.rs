@@ -185,6 +185,19 @@ impl FleetDirectory {
         self.path.join(REVOKED_DIRECTORY).join(key.to_string()).exists()
     }
 
+    /// Returns the revocations that this directory has signed for `site`.
+    pub fn list_revocations(&self, site: &Site) -> Result<Vec<Revocation>, FleetError> {
+        let paths = match files::list_directory(&self.path.join(REVOKED_DIRECTORY)) {
+            Err(error) if error.cause.kind() == ErrorKind::NotFound => Vec::new(),
+            result => result?,
+        };
+        let is_key = |path: &&PathBuf| path.file_name().is_some_and(|name| name.len() == 2 * size_of::<PublicKey>());
+        let mut revocations: Vec<_> =
+            paths.iter().filter(is_key).map(|path| Revocation::read_from(path)).collect::<Result<_, _>>()?;
+        revocations.retain(|revocation| revocation.verify(site).is_ok());
+        Ok(revocations)
+    }
+
     /// Signs `request` under a generation above that of every earlier order for its site, and records the order.
     ///
     /// A certificate under an order may need no promise, so only the signer can keep two spares out of one epoch.

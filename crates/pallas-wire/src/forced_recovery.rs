@@ -10,6 +10,7 @@ use pallas_codec::signing::{PublicKey, Signature, SigningKey};
 use pallas_codec::versioned::Format;
 use serde::{Deserialize, Serialize};
 
+use crate::identity::Revocation;
 use crate::ids::{BranchId, CandidateId, Epoch, Member};
 use crate::register::{Extent, Version};
 
@@ -80,6 +81,19 @@ pub struct RecoveryOrder {
 impl RecoveryOrder {
     pub fn is_signed_by(&self, fleet_key: &PublicKey) -> bool {
         fleet_key.verify(SIGNATURE_DOMAIN, &FORMAT.encode(&self.request), &self.signature)
+    }
+}
+
+/// What headquarters sends to the site. The spare's newest value may predate the revocations.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OrderWithRevocations {
+    pub order: RecoveryOrder,
+    pub revocations: Vec<Revocation>,
+}
+
+impl From<RecoveryOrder> for OrderWithRevocations {
+    fn from(order: RecoveryOrder) -> Self {
+        Self { order, revocations: Vec::new() }
     }
 }
 

@@ -68,7 +68,7 @@ pub(super) struct Reconfiguration {
     ensemble: Option<Nomination>,
     voters: Option<Nomination>,
     /// The committed revocations and those that wait for a commit. All of them block clients at once.
-    revocations: RevocationList,
+    pub(super) revocations: RevocationList,
     has_new_revocations: bool,
     /// The committed level, or a higher one that waits for a commit.
     pub format_level: FormatLevel,
@@ -286,7 +286,7 @@ impl Leadership {
         self.reconfiguration.revocations.contains(key)
     }
 
-    pub(super) fn merge_revocations(&mut self, context: &mut Context, revocations: &RevocationList) {
+    pub fn merge_revocations(&mut self, context: &mut Context, revocations: &RevocationList) {
         if self.reconfiguration.revocations.merge(revocations) {
             self.reconfiguration.has_new_revocations = true;
             self.authorize_devices(context);

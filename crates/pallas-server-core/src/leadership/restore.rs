@@ -91,6 +91,10 @@ impl Leadership {
         self.proposer.propose(context, &self.roster, Change::RestorePoint, |value| {
             value.membership.voter_sets = voter_sets;
             value.membership.format_level = format_level;
+            if request.is_some() {
+                // The order is spent with this value, so a successor could not learn its revocations otherwise.
+                value.membership.revocations = self.reconfiguration.revocations.clone();
+            }
             value.open_extent(tail.placed_end, extent);
             value.epoch_history.push(start);
             value.epoch_history.drain(..value.epoch_history.len().saturating_sub(MAX_EPOCH_HISTORY));

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use pallas_wire::compatibility::FormatLevel;
-use pallas_wire::forced_recovery::{LostStripes, RecoveryOrder, RecoveryRequest};
+use pallas_wire::forced_recovery::{LostStripes, OrderWithRevocations, RecoveryRequest};
 use pallas_wire::identity::{CertificateError, Revocation};
 use pallas_wire::ids::Member;
 use pallas_wire::register::{RegisterValue, Version};
@@ -34,6 +34,8 @@ pub enum AdministrationError {
     InvalidOrderSignature,
     #[error("the recovery order is for another server start or history, or was used before; request a new one")]
     OutdatedOrder,
+    #[error("headquarters has revoked this server's credential; recover with another one")]
+    RevokedByOrder,
 }
 
 /// A command only changes state. Its effects follow with the next event, at the latest with the next timer.
@@ -113,7 +115,8 @@ impl Server {
     }
 
     /// Starts an election in which the members that `order` excludes are not waited for.
-    pub fn force_recovery(&mut self, order: RecoveryOrder) -> Result<(), AdministrationError> {
+    pub fn force_recovery(&mut self, order: impl Into<OrderWithRevocations>) -> Result<(), AdministrationError> {
+        let OrderWithRevocations { order, revocations } = order.into();
         if !order.is_signed_by(&self.context.config.site.fleet_key) {
             return Err(AdministrationError::InvalidOrderSignature);
         }
@@ -125,6 +128,13 @@ impl Server {
         {
             return Err(AdministrationError::OutdatedOrder);
         }
+        for revocation in &revocations {
+            revocation.verify(&self.context.config.site)?;
+            if revocation.key == self.context.config.signing_key.public_key() {
+                return Err(AdministrationError::RevokedByOrder);
+            }
+        }
+        revocations.into_iter().for_each(|revocation| _ = self.ordered_revocations.insert(revocation));
         self.end_leadership();
         self.recovery_order = Some(order);
         self.election = Election::start_pre_vote(self.context.now, &mut self.discovery, false);

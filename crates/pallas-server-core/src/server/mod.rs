@@ -17,6 +17,7 @@ use pallas_wire::airtime::CostSample;
 use pallas_wire::epoch_certificate::Promise;
 use pallas_wire::forced_recovery::RecoveryOrder;
 use pallas_wire::genesis::Genesis;
+use pallas_wire::identity::RevocationList;
 use pallas_wire::ids::{ConnectionId, Epoch};
 use pallas_wire::message::{DeviceBody, DeviceMessage};
 use pallas_wire::simulation::RareState;
@@ -51,6 +52,8 @@ pub struct Server {
     leadership: Option<Leadership>,
     /// An order whose forced recovery has not been committed yet.
     recovery_order: Option<RecoveryOrder>,
+    /// The revocations that came with orders. Each epoch of this server commits those that its value lacks.
+    ordered_revocations: RevocationList,
     fault: Option<ServerFault>,
     challenges: Challenges,
     next_tick: Instant,
@@ -69,6 +72,7 @@ impl Server {
             discovery,
             leadership: None,
             recovery_order: None,
+            ordered_revocations: RevocationList::default(),
             fault: None,
             challenges: Challenges::default(),
             next_tick: now + TICK_INTERVAL,
@@ -155,6 +159,9 @@ impl Server {
             }
             Event::Archive(ArchiveEvent::Finished { job, result }) if Prefetcher::owns_job(job) => {
                 self.standby.prefetcher.on_finished(self.context.now, job, result);
+            }
+            Event::Archive(ArchiveEvent::StripeNeeded(hash)) if self.leadership.is_none() => {
+                self.standby.prefetcher.invalidate_stripe(hash);
             }
             Event::Archive(event) => self.context.archive.on_event(self.context.now, &mut self.context.presence, event),
             Event::DiskFailed(error) => self.record_fault(ServerFault::Disk(error)),
@@ -278,6 +285,7 @@ impl Server {
         let leadership = self.leadership.insert(Leadership::start(&mut self.context, election_result));
         // A rollback adopts an older value, but may continue it with local batches of the newest value's level.
         self.discovery.membership.iter().for_each(|newest| leadership.raise_format_level(newest.format_level));
+        leadership.merge_revocations(&mut self.context, &self.ordered_revocations);
         for value in self.discovery.branch_values.values() {
             leadership.record_branch(&mut self.context, value.clone());
         }

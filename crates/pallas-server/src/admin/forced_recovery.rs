@@ -2,7 +2,7 @@
 
 use pallas_server_core::ServerStatus;
 use pallas_server_core::local_copy::LocalValue;
-use pallas_wire::forced_recovery::{RecoveryOrder, RecoveryRequest};
+use pallas_wire::forced_recovery::{OrderWithRevocations, RecoveryRequest};
 
 use super::AdminClient;
 use super::error::Result;
@@ -20,7 +20,7 @@ impl AdminClient {
     }
 
     /// Returns once the server has accepted `order`, which is before it serves.
-    pub fn force_recovery(&mut self, order: RecoveryOrder) -> Result<()> {
+    pub fn force_recovery(&mut self, order: OrderWithRevocations) -> Result<()> {
         self.send_request(&AdminRequest::ForceRecovery(Box::new(order)))
     }
 }
@@ -34,6 +34,6 @@ pub(super) async fn create_request(handle: &ServerHandle, local_values: Vec<Loca
     Ok(request.await??)
 }
 
-pub(super) async fn apply_order(handle: &ServerHandle, order: RecoveryOrder) -> Result<()> {
+pub(super) async fn apply_order(handle: &ServerHandle, order: OrderWithRevocations) -> Result<()> {
     Ok(handle.call(move |server, _| server.force_recovery(order)).await??)
 }

@@ -1,11 +1,13 @@
 //! The requests of the admin socket, and their framing.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 
 use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_codec::hash::Hash;
 use pallas_codec::versioned::Format;
 use pallas_wire::erasure::ErasureOrder;
-use pallas_wire::forced_recovery::RecoveryOrder;
+use pallas_wire::forced_recovery::OrderWithRevocations;
 use pallas_wire::identity::Revocation;
 use pallas_wire::query::{ChangeFilter, Query};
 use pallas_wire::write::AdmittedWrite;
@@ -30,14 +32,14 @@ pub(super) enum AdminRequest {
     HashRecords(Vec<RecordKey>),
     GetStatus,
     CreateRecoveryRequest,
-    ForceRecovery(Box<RecoveryOrder>),
+    ForceRecovery(Box<OrderWithRevocations>),
     BeginErasure { order: Box<ErasureOrder>, is_dry_run: bool },
     CompleteErasures,
     BeginExport,
     StartHistoryScan { filter: ChangeFilter, after: WritePosition, last_position: WritePosition },
     ReadHistoryPage,
     SummarizeHistories(Vec<RecordKey>),
-    TakeCopySnapshot,
+    TakeCopySnapshot { damaged_stripes: BTreeSet<Hash> },
 }
 
 /// Writes the length of the encoded `message` as 4 little-endian bytes, then the encoding.

@@ -14,7 +14,7 @@ use pallas_net::fleet::FleetDirectory;
 use pallas_server::admin::AdminClient;
 use pallas_server_core::{ForcedRecoveryStatus, NeededDevices, ServerState, ServerStatus};
 use pallas_status::finding::format_count;
-use pallas_wire::forced_recovery::{LostStripes, RecoveryOrder, RecoveryRequest};
+use pallas_wire::forced_recovery::{LostStripes, OrderWithRevocations, RecoveryRequest};
 use pallas_wire::ids::Epoch;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -46,6 +46,9 @@ pub enum RestoreCommand {
         /// Sign although saved writes may be lost. Without this flag, the request is only printed
         #[arg(long)]
         accept_loss: bool,
+        /// Leave out the site's revocations, which a spare of release 0.2 cannot read. Apply them there afterwards
+        #[arg(long)]
+        without_revocations: bool,
     },
     /// Step 3, at the site: apply the signed order, wait until the spare serves, and print the loss report
     Force {
@@ -82,11 +85,18 @@ impl RestoreCommand {
                 );
                 Ok(())
             }
-            Self::Sign { request, fleet_dir, output, accept_loss } => {
+            Self::Sign { request, fleet_dir, output, accept_loss, without_revocations } => {
                 let (request, fleet) = (RecoveryRequest::read_from(&request)?, FleetDirectory::open(&fleet_dir)?);
                 print_request(&request);
                 ensure!(accept_loss, "nothing was signed; if those devices cannot be brought back, add --accept-loss");
-                fleet.sign_recovery_request(request)?.write_new(&output)?;
+                let revocations = fleet.list_revocations(&fleet.get_site(&request.site_name)?)?;
+                let order = fleet.sign_recovery_request(request)?;
+                if revocations.is_empty() || without_revocations {
+                    order.write_new(&output)?;
+                } else {
+                    println!("The order carries {}.", format_count(revocations.len() as u64, "revocation"));
+                    OrderWithRevocations { order, revocations }.write_new(&output)?;
+                }
                 println!("Send {} to the site for `pallas restore force`.", output.display());
                 Ok(())
             }
@@ -98,8 +108,8 @@ impl RestoreCommand {
 
 /// Returns the status once the server is serving in the order's generation.
 fn force_recovery(order_path: &Path, data_directory: &Path) -> Result<ServerStatus> {
-    let order = RecoveryOrder::read_from(order_path)?;
-    let first_epoch = u64::from(Epoch { generation: order.request.generation, number: 0 });
+    let order = OrderWithRevocations::read_from(order_path)?;
+    let first_epoch = u64::from(Epoch { generation: order.order.request.generation, number: 0 });
     let mut server = AdminClient::connect(data_directory)?;
     server.force_recovery(order)?;
     eprintln!("The spare has accepted the order. It continues even if this command is interrupted.");
