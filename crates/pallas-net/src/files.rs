@@ -9,6 +9,8 @@ use tempfile::NamedTempFile;
 
 /// Starts the name of a file that an interrupted [`replace_file`] or [`create_new_file`] leaves behind.
 const TEMPORARY_PREFIX: &str = ".tmp";
+/// The length of the random part of such a name, which is the default of `tempfile`.
+const TEMPORARY_SUFFIX_LENGTH: usize = 6;
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot {operation} {}: {cause}", path.display())]
@@ -73,8 +75,11 @@ pub fn remove_temporary_files(directory: &Path) -> Result<(), FileError> {
     remove_files().map_err(FileError::wrap("delete the temporary files in", directory))
 }
 
+/// Other programs use the prefix too, as in `.tmp.driveupload`.
 fn is_temporary(entry: &fs::DirEntry) -> bool {
-    entry.file_name().to_string_lossy().starts_with(TEMPORARY_PREFIX)
+    let is_random = |text: &str| text.len() == TEMPORARY_SUFFIX_LENGTH && text.chars().all(char::is_alphanumeric);
+    entry.file_name().to_string_lossy().strip_prefix(TEMPORARY_PREFIX).is_some_and(is_random)
+        && !entry.file_type().is_ok_and(|file_type| file_type.is_dir())
 }
 
 /// Treats the `removal_result` of a file or directory that does not exist as a success.

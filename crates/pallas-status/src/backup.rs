@@ -6,16 +6,22 @@ use crate::finding::{Finding, Headline, format_duration};
 use crate::server::ServerOverview;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct BackupStatus {
     /// The time since the start of this server's last complete backup.
     pub age_seconds: Option<u64>,
     /// Why the last update of `backup_dir` failed.
     pub error: Option<String>,
+    /// Whether this server has a `backup_dir`.
+    pub is_scheduled: bool,
+    /// Whether `backup_dir` is on the file system of the data directory or of the operating system.
+    pub is_on_server_disk: bool,
 }
 
 impl BackupStatus {
     pub(crate) fn format_age(&self) -> String {
-        self.age_seconds.map_or("none".to_owned(), |seconds| format!("{} ago", format_duration(seconds)))
+        let location = if self.is_on_server_disk { ", on the server's own disk" } else { "" };
+        self.age_seconds.map_or("none".to_owned(), |seconds| format!("{} ago{location}", format_duration(seconds)))
     }
 }
 

@@ -62,7 +62,7 @@ impl SiteReport {
     }
 }
 
-pub(crate) fn convert_to_unix_time(time: SystemTime) -> u64 {
+pub fn convert_to_unix_time(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 

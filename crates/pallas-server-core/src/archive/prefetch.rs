@@ -121,6 +121,13 @@ impl Prefetcher {
         }
     }
 
+    /// Has the next pass verify the stripe `hash`, and pull it again if its file is damaged.
+    pub fn invalidate_stripe(&mut self, hash: Hash) {
+        if self.prefetched_stripes.required.remove(&hash) {
+            self.prefetched_root.manifest = None;
+        }
+    }
+
     /// What the pass has written to disk stays.
     pub fn abandon_pass(&mut self) {
         (self.pass, self.state.deadline) = (None, None);

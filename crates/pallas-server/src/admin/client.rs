@@ -1,5 +1,6 @@
 //! The client side of the admin socket.
 
+use std::collections::BTreeSet;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
@@ -78,9 +79,10 @@ impl AdminClient {
         Ok(|| self.send_request(&AdminRequest::ReadHistoryPage))
     }
 
-    /// Returns a snapshot of the server's disk with every write that was saved before the call.
-    pub fn take_copy_snapshot(&mut self) -> Result<CopySnapshot> {
-        self.send_request(&AdminRequest::TakeCopySnapshot)
+    /// Returns a snapshot of the server's disk with every write that was saved before the call. The server starts to
+    /// pull `damaged_stripes` from the devices again.
+    pub fn take_copy_snapshot(&mut self, damaged_stripes: BTreeSet<Hash>) -> Result<CopySnapshot> {
+        self.send_request(&AdminRequest::TakeCopySnapshot { damaged_stripes })
     }
 
     /// Answers `query` from the saved state. Before [`Self::begin_export`], it fails unless the server is serving.

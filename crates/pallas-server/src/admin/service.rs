@@ -20,6 +20,7 @@ use super::revocation;
 use super::socket::bind_socket;
 use crate::archive::ArchiveExecutor;
 use crate::copy::CopyWriter;
+use crate::copy::backup::source::BackupSource;
 use crate::handle::ServerHandle;
 use crate::store::{HistoryScan, RecordStore};
 
@@ -29,6 +30,7 @@ pub(crate) struct AdminService {
     eraser: Eraser,
     archive: ArchiveExecutor,
     copy: CopyWriter,
+    backup: BackupSource,
     server: ServerHandle,
     runtime: tokio::runtime::Handle,
     reader: StoreReader,
@@ -43,6 +45,7 @@ impl AdminService {
         server: ServerHandle,
     ) -> Self {
         Self {
+            backup: BackupSource::new(copy.clone(), store.clone(), server.clone()),
             reader: StoreReader::new(store.clone(), copy.clone(), server.clone()),
             eraser: Eraser::new(store.clone(), archive.clone(), server.clone()),
             importer: Importer::new(store, archive.clone(), merge_policy),
@@ -111,7 +114,9 @@ impl AdminService {
                     send_response(stream, self.reader.read_store(|store| history_scan.read_page(store)))
                 }
                 AdminRequest::BeginExport => send_response(stream, self.reader.begin_export()),
-                AdminRequest::TakeCopySnapshot => send_response(stream, self.copy.take_snapshot().map_err(Into::into)),
+                AdminRequest::TakeCopySnapshot { damaged_stripes } => {
+                    send_response(stream, self.backup.take_snapshot(damaged_stripes).map_err(Into::into))
+                }
                 AdminRequest::CheckReadiness => {
                     send_response(stream, self.archive.check_readiness().map_err(Into::into))
                 }

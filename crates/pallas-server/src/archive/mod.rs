@@ -13,8 +13,9 @@ use std::sync::Arc;
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
+use pallas_net::files::FileError;
 use pallas_server_core::archive::worker::run_work;
-use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, JobId, Work, Workspace};
+use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, JobId, Work, WorkError, Workspace};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 
@@ -22,7 +23,7 @@ pub use self::requests::ImportSession;
 use self::requests::PendingRequests;
 use self::salvage::SalvageWorkspace;
 use self::scratch::ScratchWorkspace;
-pub(crate) use self::stripe_files::{FileId, StripeFiles};
+pub(crate) use self::stripe_files::{StripeFiles, read_uncached};
 use self::workspace::DiskWorkspace;
 use crate::store::{Priority, RecordStore};
 
@@ -47,7 +48,7 @@ struct SharedState {
     drill_pool: ThreadPool,
     requests: Mutex<PendingRequests>,
     /// Returns the stripes of the stored register values, which are never deleted (rule C2).
-    list_retained_stripes: Box<dyn Fn() -> BTreeSet<Hash> + Send + Sync>,
+    list_retained_stripes: Box<dyn Fn() -> Result<BTreeSet<Hash>, FileError> + Send + Sync>,
     on_event: Box<dyn Fn(ArchiveEvent) + Send + Sync>,
 }
 
@@ -57,7 +58,7 @@ impl ArchiveExecutor {
         seed_directory: Option<&Path>,
         data_key: DataKey,
         store: Arc<RecordStore>,
-        list_retained_stripes: impl Fn() -> BTreeSet<Hash> + Send + Sync + 'static,
+        list_retained_stripes: impl Fn() -> Result<BTreeSet<Hash>, FileError> + Send + Sync + 'static,
         on_event: impl Fn(ArchiveEvent) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         // One thread more than there are cores keeps them busy during an fsync.
@@ -101,7 +102,10 @@ impl ArchiveExecutor {
         let state = self.0.clone();
         let task = move || {
             if let Work::RetainStripes(hashes) = &mut work {
-                hashes.extend((state.list_retained_stripes)());
+                match (state.list_retained_stripes)().map_err(WorkError::from_cause) {
+                    Ok(retained) => hashes.extend(retained),
+                    Err(error) => return (state.on_event)(ArchiveEvent::Finished { job, result: Err(error) }),
+                }
             }
             let result = match workspace {
                 Workspace::Live => run_work(&mut state.live.clone(), &state.data_key, work),

@@ -3,7 +3,8 @@
 //! Each file is verified when it is read. A backup has a directory of the same form.
 
 use std::collections::BTreeSet;
-use std::io::{self, Write};
+use std::fs::{File, Metadata};
+use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -15,6 +16,9 @@ use pallas_wire::stripe::{FragmentId, verify_stripe};
 use tempfile::NamedTempFile;
 
 const DIRECTORY_NAME: &str = "stripes";
+/// A FAT32 directory holds about 10,900 names of stripes. A backup with more files than this therefore puts each new one
+/// into a subdirectory that is named after the first byte of its hash.
+const MAX_FLAT_FILE_COUNT: usize = 2_000;
 
 #[derive(Clone, Copy)]
 pub(crate) enum FileId {
@@ -33,7 +37,7 @@ impl FileId {
     fn parse_name(name: &str) -> Option<Self> {
         let parts: Vec<_> = name.split('.').collect();
         let stripe = Hash(FromHex::from_hex(parts[0]).ok()?);
-        match parts[1..] {
+        let id = match parts[1..] {
             [] => Some(Self::Stripe(stripe)),
             [data_count, index] => Some(Self::Fragment(FragmentId {
                 stripe,
@@ -41,7 +45,8 @@ impl FileId {
                 index: index.parse().ok()?,
             })),
             _ => None,
-        }
+        };
+        id.filter(|id| id.format_name() == name)
     }
 }
 
@@ -62,7 +67,7 @@ impl StripeFiles {
     /// Opens a copy of another server's data directory, or of only its stripe directory, without changing it.
     pub fn open_seed(directory: &Path) -> Self {
         let nested = directory.join(DIRECTORY_NAME);
-        Self { directory: if nested.is_dir() { nested } else { directory.to_owned() } }
+        Self { directory: if matches!(nested.try_exists(), Ok(false)) { directory.to_owned() } else { nested } }
     }
 
     /// Returns the stripe only if it has this hash.
@@ -72,7 +77,7 @@ impl StripeFiles {
 
     pub fn list_inventory(&self) -> io::Result<LocalInventory> {
         let mut inventory = LocalInventory::default();
-        for id in self.list_files()?.into_iter().filter_map(|(_, id)| id) {
+        for id in self.list_files()?.into_iter().map(|(_, id)| id) {
             match id {
                 FileId::Stripe(hash) => _ = inventory.stripes.insert(hash),
                 FileId::Fragment(id) => inventory.add_fragment(id),
@@ -82,41 +87,112 @@ impl StripeFiles {
     }
 
     pub fn read_file(&self, id: FileId) -> Option<Bytes> {
-        std::fs::read(self.directory.join(id.format_name())).ok().map(Bytes::from)
+        self.access_file(id, |path| std::fs::read(path)).ok().map(Bytes::from)
+    }
+
+    pub fn read_metadata(&self, hash: Hash) -> io::Result<Metadata> {
+        self.access_file(FileId::Stripe(hash), Path::metadata)
+    }
+
+    /// Returns whether the bytes on the disk, not those in the page cache, have this hash.
+    pub fn verify_on_disk(&self, hash: Hash) -> io::Result<bool> {
+        Ok(verify_stripe(hash, self.access_file(FileId::Stripe(hash), read_uncached)?).is_some())
     }
 
     /// A concurrent reader sees the old or the new content.
     pub fn write_file(&self, id: FileId, content: &[u8]) -> io::Result<()> {
-        let mut file = NamedTempFile::new_in(&self.directory)?;
-        file.write_all(content)?;
-        if matches!(id, FileId::Stripe(_)) {
-            // Without this, a power loss discards the last 30 s of a rebuild, which is half of it.
-            file.as_file().sync_data()?;
-        }
-        file.persist(self.directory.join(id.format_name()))?;
-        Ok(())
+        write_file_in(&self.directory, id, content)
     }
 
-    /// Makes the names of all written files durable.
+    /// Adds or replaces a stripe in a backup that has `file_count` stripes.
+    pub fn write_backup_stripe(&self, hash: Hash, content: &[u8], file_count: usize) -> io::Result<()> {
+        let (id, subdirectory) = (FileId::Stripe(hash), self.get_subdirectory(hash.0[0]));
+        let is_in = |directory: &Path| directory.join(id.format_name()).try_exists();
+        if is_in(&self.directory)? || file_count < MAX_FLAT_FILE_COUNT && !is_in(&subdirectory)? {
+            return self.write_file(id, content);
+        }
+        if !subdirectory.try_exists()? {
+            std::fs::create_dir(&subdirectory)?;
+        }
+        write_file_in(&subdirectory, id, content)
+    }
+
+    /// Makes the names of the files from [`Self::write_file`] durable.
     pub fn sync_directory(&self) -> io::Result<()> {
-        std::fs::File::open(&self.directory)?.sync_all()
+        File::open(&self.directory)?.sync_all()
+    }
+
+    /// Makes the names of the files from [`Self::write_backup_stripe`] durable.
+    pub fn sync_directories(&self) -> io::Result<()> {
+        self.list_directories()?.into_iter().try_for_each(|directory| File::open(directory)?.sync_all())
     }
 
     /// Deletes all other stripes and all fragments.
     pub fn retain_stripes(&self, hashes: &BTreeSet<Hash>) -> io::Result<()> {
-        self.remove_files(|id| id.is_some_and(|id| !matches!(id, FileId::Stripe(hash) if hashes.contains(&hash))))
-    }
-
-    fn remove_files(&self, is_obsolete: impl Fn(Option<FileId>) -> bool) -> io::Result<()> {
-        let mut obsolete_files = self.list_files()?.into_iter().filter(|(_, id)| is_obsolete(*id));
+        let is_retained = |id: &FileId| matches!(id, FileId::Stripe(hash) if hashes.contains(hash));
+        let mut obsolete_files = self.list_files()?.into_iter().filter(|(_, id)| !is_retained(id));
         obsolete_files.try_for_each(|(path, _)| std::fs::remove_file(path))
     }
 
-    fn list_files(&self) -> io::Result<Vec<(PathBuf, Option<FileId>)>> {
-        let describe_entry =
-            |entry: std::fs::DirEntry| (entry.path(), entry.file_name().to_str().and_then(FileId::parse_name));
-        std::fs::read_dir(&self.directory)?.map(|entry| entry.map(describe_entry)).collect()
+    fn access_file<T>(&self, id: FileId, access: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
+        match (access(&self.directory.join(id.format_name())), id) {
+            (Err(error), FileId::Stripe(hash)) if error.kind() == ErrorKind::NotFound => {
+                access(&self.get_subdirectory(hash.0[0]).join(id.format_name()))
+            }
+            (result, _) => result,
+        }
     }
+
+    fn get_subdirectory(&self, first_byte: u8) -> PathBuf {
+        self.directory.join(hex::encode([first_byte]))
+    }
+
+    fn list_directories(&self) -> io::Result<Vec<PathBuf>> {
+        let mut directories = Vec::new();
+        for entry in std::fs::read_dir(&self.directory)? {
+            let entry = entry?;
+            if <[u8; 1]>::from_hex(entry.file_name().as_encoded_bytes()).is_ok() && entry.file_type()?.is_dir() {
+                directories.push(entry.path());
+            }
+        }
+        directories.push(self.directory.clone());
+        Ok(directories)
+    }
+
+    /// Omits whatever other programs have added.
+    fn list_files(&self) -> io::Result<Vec<(PathBuf, FileId)>> {
+        let mut files = Vec::new();
+        for directory in self.list_directories()? {
+            for entry in std::fs::read_dir(directory)? {
+                let entry = entry?;
+                let id = entry.file_name().to_str().and_then(FileId::parse_name);
+                let is_directory = entry.file_type().is_ok_and(|file_type| file_type.is_dir());
+                files.extend(id.filter(|_| !is_directory).map(|id| (entry.path(), id)));
+            }
+        }
+        Ok(files)
+    }
+}
+
+fn write_file_in(directory: &Path, id: FileId, content: &[u8]) -> io::Result<()> {
+    let mut file = NamedTempFile::new_in(directory)?;
+    file.as_file_mut().write_all(content)?;
+    if matches!(id, FileId::Stripe(_)) {
+        // Without this, a power loss discards the last 30 s of a rebuild, which is half of it.
+        file.as_file().sync_data()?;
+    }
+    file.persist(directory.join(id.format_name()))?;
+    Ok(())
+}
+
+/// Reads `path` after evicting it from the page cache, which would hide a disk that has failed or been unplugged.
+pub(crate) fn read_uncached(path: &Path) -> io::Result<Vec<u8>> {
+    let (mut file, mut contents) = (File::open(path)?, Vec::new());
+    // The advice is optional for a file system.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+    file.read_to_end(&mut contents)?;
+    Ok(contents)
 }
 
 #[cfg(test)]

@@ -7,13 +7,13 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use pallas_codec::hash::Hash;
 use pallas_codec::versioned::Format;
 use pallas_net::files::{self, FileError};
 use pallas_wire::ids::{BatchPosition, Epoch, LogPoint};
 use pallas_wire::register::{EpochStart, Version};
 use serde::{Deserialize, Serialize};
 
+use super::checked_file::{ReadError, append_checksum, read_checked_file};
 use super::value_file::ValueFile;
 
 pub(super) const FILE_NAME: &str = "high-water-mark";
@@ -33,16 +33,17 @@ pub(super) struct HighWaterMark {
 
 impl HighWaterMark {
     /// Returns `None` if the file is missing or damaged.
-    pub fn read(directory: &Path) -> Option<Self> {
-        let contents = std::fs::read(directory.join(FILE_NAME)).ok()?;
-        let (body, checksum) = contents.split_last_chunk()?;
-        let encoded = body.get(..usize::from(*body.last()?))?;
-        (Hash::compute(body).0 == *checksum).then(|| FORMAT.decode(encoded).ok())?
+    pub fn read(directory: &Path) -> Result<Option<Self>, FileError> {
+        match read_checked_file(&directory.join(FILE_NAME)) {
+            Ok(body) => Ok(body.last().and_then(|&length| FORMAT.decode(body.get(..length.into())?).ok())),
+            Err(ReadError::Missing | ReadError::Damaged) => Ok(None),
+            Err(ReadError::Unreadable(error)) => Err(error),
+        }
     }
 
     /// Returns the number of bytes written, which is 0 if `directory` already has this mark.
     pub fn write_durably(&self, directory: &Path) -> Result<u64, FileError> {
-        if Self::read(directory) == Some(*self) {
+        if Self::read(directory).is_ok_and(|stored| stored == Some(*self)) {
             return Ok(0);
         }
         let contents = self.encode();
@@ -74,8 +75,7 @@ impl HighWaterMark {
         let encoded_length = contents.len() as u8;
         contents.resize(PADDED_BYTES, 0);
         contents.push(encoded_length);
-        contents.extend(Hash::compute(&contents).0);
-        contents
+        append_checksum(contents)
     }
 }
 
@@ -83,47 +83,61 @@ impl HighWaterMark {
 pub(super) struct MarkWriter {
     directory: PathBuf,
     file: Option<File>,
-    pub mark: HighWaterMark,
+    /// `None` while the file is unreadable, and no newer batch has been logged.
+    mark: Option<HighWaterMark>,
 }
 
 impl MarkWriter {
     /// Replaces a missing or damaged file with the lowest mark.
     pub fn open(directory: &Path) -> Self {
-        let mark = HighWaterMark::read(directory).unwrap_or_default();
-        let mut writer = Self { directory: directory.to_owned(), file: None, mark };
-        writer.store_mark(mark);
+        let mut writer = Self { directory: directory.to_owned(), file: None, mark: None };
+        if let Some(mark) = writer.load_mark() {
+            writer.store_mark(mark);
+        }
         writer
+    }
+
+    pub fn load_mark(&mut self) -> Option<HighWaterMark> {
+        self.mark = self.mark.or_else(|| HighWaterMark::read(&self.directory).ok().map(Option::unwrap_or_default));
+        self.mark
     }
 
     /// A later `epoch` may lower the position, because it reuses the positions of discarded batches.
     pub fn record_batch(&mut self, epoch: Epoch, position: BatchPosition) {
-        if (epoch, position) > (self.mark.batch_epoch, self.mark.last_batch) {
-            self.store_mark(HighWaterMark { batch_epoch: epoch, last_batch: position, ..self.mark });
+        // A batch that this process has logged is above any stored mark, so it may replace an unreadable one.
+        if let Some(mark) = self.load_mark().or((epoch > Epoch::default()).then(HighWaterMark::default))
+            && (epoch, position) > (mark.batch_epoch, mark.last_batch)
+        {
+            self.store_mark(HighWaterMark { batch_epoch: epoch, last_batch: position, ..mark });
         }
     }
 
+    /// A complete value follows a restore, which has logged every batch, so it may replace an unreadable mark.
     pub fn record_values(&mut self, values: &[ValueFile]) {
-        self.store_mark(self.mark.with_values(values));
+        let is_complete = values.last().is_some_and(|file| file.summary.is_complete);
+        if let Some(mark) = self.load_mark().or(is_complete.then(HighWaterMark::default)) {
+            self.store_mark(mark.with_values(values));
+        }
     }
 
     /// A failure is only logged, because the previous mark is still a lower bound.
     fn store_mark(&mut self, mark: HighWaterMark) {
-        self.mark = mark;
-        if let Err(error) = self.overwrite_file() {
+        self.mark = Some(mark);
+        if let Err(error) = self.overwrite_file(mark) {
             tracing::warn!(%error, "cannot update the high-water mark");
         }
     }
 
-    fn overwrite_file(&mut self) -> Result<(), FileError> {
+    fn overwrite_file(&mut self, mark: HighWaterMark) -> Result<(), FileError> {
         let path = self.directory.join(FILE_NAME);
         let file = match self.file.take() {
             Some(file) => file,
             None => {
-                self.mark.write_durably(&self.directory)?;
+                mark.write_durably(&self.directory)?;
                 File::options().write(true).open(&path).map_err(FileError::wrap("open", &path))?
             }
         };
-        self.file.insert(file).write_all_at(&self.mark.encode(), 0).map_err(FileError::wrap("write", &path))?;
+        self.file.insert(file).write_all_at(&mark.encode(), 0).map_err(FileError::wrap("write", &path))?;
         Ok(())
     }
 }

@@ -1,19 +1,19 @@
 //! Restores a copy into a temporary record store, with no device and no change to the copy.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::WritePosition;
 use pallas_net::files::FileError;
 use pallas_server_core::LocalTail;
-use pallas_server_core::local_copy::LocalManifest;
+use pallas_server_core::local_copy::{LocalManifest, LocalValue};
 use pallas_wire::ids::BatchPosition;
-use pallas_wire::register::RegisterValue;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
+use super::value_directory::parse_path;
+use super::value_file::ValueFile;
 use super::{CopyError, CopySnapshot};
 use crate::archive::StripeFiles;
 use crate::store::RecordStore;
@@ -27,7 +27,7 @@ pub enum CopyGap {
     TruncatedTail(WritePosition),
     #[error("it ends at position {}, but the site has sealed position {}", end.0, sealed.0)]
     Outdated { end: WritePosition, sealed: WritePosition },
-    #[error("value file {} is damaged", .0.display())]
+    #[error("value file {} is damaged or unreadable", .0.display())]
     DamagedValue(PathBuf),
     #[error("the batches after position {}, up to batch {}, are missing or damaged", end.0, last_batch.0)]
     MissingBatches { end: WritePosition, last_batch: BatchPosition },
@@ -53,7 +53,7 @@ impl CopyReader {
         scratch_parent: &Path,
     ) -> Result<Self, CopyError> {
         let stripes = StripeFiles::open_seed(directory);
-        let (manifest, value) = select_base(snapshot, &stripes, data_key).ok_or_else(|| {
+        let (manifest, base) = select_base(snapshot, &stripes, data_key).ok_or_else(|| {
             let is_foreign = snapshot.values.last().is_some_and(|file| file.decrypt(data_key).is_none());
             if is_foreign { CopyError::WrongKey(directory.into()) } else { CopyError::NoHistory(directory.into()) }
         })?;
@@ -69,9 +69,15 @@ impl CopyReader {
         })?;
         store.install_segments(&manifest.segments)?;
 
-        let batches = snapshot.values.iter().flat_map(|file| &file.batches).chain(&snapshot.batches);
+        // A checkpoint may hold batches that a later epoch has discarded.
+        let is_checkpoint = |file: &ValueFile| {
+            base.as_ref().is_some_and(|base| base.summary != file.summary && base.summary.supersedes(&file.summary))
+        };
+        let files = snapshot.values.iter().filter(|file| !is_checkpoint(file));
+        let batches = files.flat_map(|file| &file.batches).chain(&snapshot.batches);
+        let value = base.as_ref().map(|base| &base.value);
         let ciphertexts = batches.map(|batch| batch.ciphertext.clone());
-        let mut tail = match &value {
+        let mut tail = match value {
             Some(value) => LocalTail::read(data_key, value, ciphertexts),
             None => LocalTail::read_without_value(data_key, ciphertexts),
         };
@@ -85,7 +91,7 @@ impl CopyReader {
         let sealed = snapshot.values.last().map(|file| file.summary.sealed_position).unwrap_or_default();
         let unreadable_count = manifest.unreadable_stripes.len();
         let mark = snapshot.mark.unwrap_or_default();
-        let lacks_batches = mark.exceeds_log(tail.end, value.as_ref().and_then(|value| value.epoch_history.last()));
+        let lacks_batches = mark.exceeds_log(tail.end, value.and_then(|value| value.epoch_history.last()));
         // The longest manifest and a batch log that reaches the mark have every write, even without a value.
         let has_whole_log = snapshot.values.is_empty() && !snapshot.batches.is_empty() && !lacks_batches;
         let gaps = [
@@ -96,7 +102,8 @@ impl CopyReader {
             (tail.is_truncated || snapshot.is_batch_log_damaged).then_some(CopyGap::TruncatedTail(end)),
             (end < sealed).then_some(CopyGap::Outdated { end, sealed }),
         ];
-        let damaged_values = snapshot.damaged_values.iter().cloned().map(CopyGap::DamagedValue);
+        let is_needed = |path: &&PathBuf| parse_path(path).is_none_or(|name| !name.is_superseded_by(&snapshot.values));
+        let damaged_values = snapshot.damaged_values.iter().filter(is_needed).cloned().map(CopyGap::DamagedValue);
         Ok(Self { store, gaps: gaps.into_iter().flatten().chain(damaged_values).collect(), _scratch: scratch })
     }
 }
@@ -108,7 +115,7 @@ fn select_base(
     snapshot: &CopySnapshot,
     stripes: &StripeFiles,
     data_key: &DataKey,
-) -> Option<(LocalManifest, Option<Arc<RegisterValue>>)> {
+) -> Option<(LocalManifest, Option<LocalValue>)> {
     let read_manifest = |root| LocalManifest::read(data_key, root, |hash| stripes.read_verified_stripe(hash));
     let newest = snapshot.values.last();
     let mut fallback = None;
@@ -119,8 +126,8 @@ fn select_base(
         }
         let root = local.value.archive.manifest.as_ref();
         match root.map_or(Some(LocalManifest::default()), |root| read_manifest(root.hash())) {
-            Some(manifest) if manifest.unreadable_stripes.is_empty() => return Some((manifest, Some(local.value))),
-            Some(manifest) => _ = fallback.get_or_insert((manifest, Some(local.value))),
+            Some(manifest) if manifest.unreadable_stripes.is_empty() => return Some((manifest, Some(local))),
+            Some(manifest) => _ = fallback.get_or_insert((manifest, Some(local))),
             None => {}
         }
     }

@@ -1,24 +1,24 @@
 //! The files in `values/`. Each holds one register value.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::fmt;
+use std::path::Path;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
-use pallas_codec::versioned::Format;
-use pallas_net::files::{self, FileError};
+use pallas_codec::versioned::{Corruption, DecodeError, Format};
 use pallas_server_core::LocalTail;
-use pallas_server_core::local_copy::{LocalValue, ValueSummary, list_retained_stripes};
+use pallas_server_core::local_copy::{LocalValue, ValueSummary};
+use pallas_wire::ids::BranchId;
 use serde::{Deserialize, Serialize};
 
 use super::batch_log::StoredBatch;
+use super::checked_file::{ReadError, append_checksum, decode_checked_file};
 
 const FORMAT: Format = Format::new("a value file", 1);
 const ENCRYPTION_DOMAIN: &str = "pallas value file";
-const DIRECTORY_NAME: &str = "values";
-const EXTENSION: &str = "value";
-const MIRROR_EXTENSION: &str = "mirror";
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ValueFile {
@@ -65,86 +65,81 @@ impl ValueFile {
         }
     }
 
-    /// Names sort from oldest to newest.
-    fn format_name(&self) -> String {
+    pub fn get_name(&self) -> ValueName {
         let ValueSummary { genesis, version, last_batch, is_complete, .. } = self.summary;
-        let (epoch, genesis) = (u64::from(version.epoch), hex::encode(&genesis.0[..4]));
-        format!(
-            "{epoch:015}-{:012}-{}-{:012}-{genesis}.{EXTENSION}",
-            version.counter,
-            u8::from(is_complete),
-            last_batch.0
-        )
+        let genesis_prefix = u32::from_be_bytes(*genesis.0.first_chunk().expect("a hash has 32 bytes"));
+        let (epoch, counter, last_batch) = (version.epoch.into(), version.counter, last_batch.0);
+        ValueName { epoch, counter, is_complete, last_batch, genesis_prefix }
     }
 
-    fn read(path: &Path) -> Option<Self> {
-        let contents = std::fs::read(path).ok()?;
-        let (encoded, checksum) = contents.split_last_chunk()?;
-        (Hash::compute(encoded).0 == *checksum).then(|| FORMAT.decode(encoded).ok())?
+    pub fn is_superseded_by(&self, later_files: &[Self]) -> bool {
+        later_files.iter().any(|later| later.summary.supersedes(&self.summary))
+    }
+
+    /// Returns whether a directory with `present_stripes` can restore this value.
+    pub fn is_whole(&self, present_stripes: &BTreeSet<Hash>) -> bool {
+        self.summary.is_complete && self.summary.stripes.required.is_subset(present_stripes)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        append_checksum(FORMAT.encode(self))
+    }
+
+    pub fn read(path: &Path) -> Result<Self, ReadError> {
+        decode_checked_file(path, FORMAT)
+    }
+
+    /// Returns whether the file at `path` ends before the end of its checksum.
+    pub fn is_truncated(path: &Path) -> bool {
+        std::fs::read(path).is_ok_and(|contents| match FORMAT.decode::<Self>(&contents) {
+            Err(DecodeError::Corrupt { reason, .. }) => match reason {
+                Corruption::TrailingBytes(count) => count < size_of::<Hash>(),
+                Corruption::Empty | Corruption::Deserialization(postcard::Error::DeserializeUnexpectedEnd) => true,
+                _ => false,
+            },
+            result => result.is_ok(),
+        })
     }
 }
 
-pub(super) struct ValueDirectory {
-    path: PathBuf,
-    /// Oldest first.
-    pub values: Vec<ValueFile>,
-    /// The files that are damaged and have no intact mirror.
-    pub damaged_paths: Vec<PathBuf>,
+/// The name of a value's files, without extension. Names sort from oldest to newest, also as text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ValueName {
+    epoch: u64,
+    counter: u64,
+    is_complete: bool,
+    last_batch: u64,
+    pub genesis_prefix: u32,
 }
 
-impl ValueDirectory {
-    /// A missing or unreadable directory has no values.
-    pub fn read(parent: &Path) -> Self {
-        let mut directory = Self { path: parent.join(DIRECTORY_NAME), values: Vec::new(), damaged_paths: Vec::new() };
-        for path in BTreeSet::from_iter(directory.list_paths().map(|path| path.with_extension(EXTENSION))) {
-            match ValueFile::read(&path).or_else(|| ValueFile::read(&path.with_extension(MIRROR_EXTENSION))) {
-                Some(file) => directory.values.push(file),
-                None => directory.damaged_paths.push(path),
-            }
-        }
-        directory
+impl ValueName {
+    pub fn parse(text: &str) -> Option<Self> {
+        let [epoch, counter, is_complete, last_batch, genesis_prefix] = text.split('-').collect_array()?;
+        let name = Self {
+            epoch: epoch.parse().ok()?,
+            counter: counter.parse().ok()?,
+            is_complete: is_complete == "1",
+            last_batch: last_batch.parse().ok()?,
+            genesis_prefix: u32::from_str_radix(genesis_prefix, 16).ok()?,
+        };
+        (name.to_string() == text).then_some(name)
     }
 
-    /// Durably adds `file` and returns its size, or 0 if the directory already has it.
-    pub fn write_value(&mut self, file: ValueFile, is_mirrored: bool) -> Result<u64, FileError> {
-        if self.values.contains(&file) {
-            return Ok(0);
-        }
-        let (name, mut contents) = (file.format_name(), FORMAT.encode(&file));
-        contents.extend(Hash::compute(&contents).0);
-        files::create_private_directory(&self.path)?;
-        files::replace_file(&self.path.join(&name), &contents)?;
-        if is_mirrored {
-            // The mirror covers later damage, not a power loss, so it needs no fsync.
-            let path = self.path.join(&name).with_extension(MIRROR_EXTENSION);
-            std::fs::write(&path, &contents).map_err(FileError::wrap("write", &path))?;
-        }
-        self.values.retain(|other| other.format_name() != name);
-        self.values.push(file);
-        self.values.sort_by_cached_key(ValueFile::format_name);
-        Ok(contents.len() as u64)
+    /// The part of [`ValueFile::is_superseded_by`] that needs only the name: a complete successor on the same branch.
+    pub fn is_superseded_by(self, files: &[ValueFile]) -> bool {
+        let get_branch = |name: Self| (name.genesis_prefix, (name.epoch >> u32::BITS) as BranchId);
+        // Epoch 0 is that of a quarantine.
+        self.epoch > 0
+            && files.iter().map(ValueFile::get_name).any(|later| {
+                let has_all_writes = later > self && later.is_complete && later.last_batch >= self.last_batch;
+                has_all_writes && get_branch(later) == get_branch(self)
+            })
     }
+}
 
-    /// Deletes the files that are damaged, unfinished, or superseded by a later one (rule C2).
-    pub fn remove_superseded_values(&mut self) -> Result<(), FileError> {
-        for file in std::mem::take(&mut self.values) {
-            self.values.retain(|older| !file.summary.supersedes(&older.summary));
-            self.values.push(file);
-        }
-        let retained = BTreeSet::from_iter(self.values.iter().map(|file| self.path.join(file.format_name())));
-        for path in self.list_paths().filter(|path| !retained.contains(&path.with_extension(EXTENSION))) {
-            files::remove_file_if_present(&path).map_err(FileError::wrap("delete", &path))?;
-        }
-        self.damaged_paths.clear();
-        files::remove_temporary_files(&self.path)
-    }
-
-    pub fn list_retained_stripes(&self) -> BTreeSet<Hash> {
-        list_retained_stripes(self.values.iter().map(|file| &file.summary))
-    }
-
-    fn list_paths(&self) -> impl Iterator<Item = PathBuf> + use<> {
-        let paths = files::list_directory(&self.path).unwrap_or_default().into_iter();
-        paths.filter(|path| path.extension().is_some_and(|name| name == EXTENSION || name == MIRROR_EXTENSION))
+impl fmt::Display for ValueName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { epoch, counter, is_complete, last_batch, genesis_prefix } = *self;
+        write!(formatter, "{epoch:015}-{counter:012}-{}-{last_batch:012}-{genesis_prefix:08x}", u8::from(is_complete))
     }
 }

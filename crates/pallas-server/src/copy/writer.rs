@@ -14,8 +14,9 @@ use pallas_wire::ids::{BatchPosition, Epoch};
 
 use super::batch_log::{BatchLog, StoredBatch, read_without_changes};
 use super::high_water_mark::{MarkWriter, get_newest_version};
-use super::value_file::{ValueDirectory, ValueFile};
-use super::{CopyError, CopySnapshot};
+use super::value_directory::ValueDirectory;
+use super::value_file::ValueFile;
+use super::{CopyError, CopySnapshot, is_transferred_backup, list_stripes};
 use crate::archive::StripeFiles;
 use crate::timing::run_timed_step;
 
@@ -46,7 +47,8 @@ impl CopyWriter {
         on_event: impl Fn(Event) + Send + 'static,
     ) -> std::io::Result<Self> {
         let (tasks, receiver) = mpsc::channel();
-        let mut copy = LocalCopy::open(data_directory, seed_directory, data_key.clone());
+        let mut copy =
+            LocalCopy::open(data_directory, seed_directory, data_key.clone()).map_err(std::io::Error::other)?;
         std::thread::Builder::new().name("batch-log".into()).spawn(move || {
             while let Ok(first_task) = receiver.recv() {
                 let tasks = std::iter::once(first_task).chain(receiver.try_iter()).collect();
@@ -62,24 +64,25 @@ impl CopyWriter {
 
     /// Returns a snapshot with every write that was saved before the call.
     pub fn take_snapshot(&self) -> Result<CopySnapshot, CopyError> {
-        let (values, batches, mark) = self.call(|copy| {
-            copy.flush_value()
-                .and_then(|()| Ok((copy.values.values.clone(), copy.batch_log.load_batches()?, copy.mark_writer.mark)))
-        })?;
-        let mut snapshot =
-            CopySnapshot { values, batches, is_batch_log_damaged: false, damaged_values: Vec::new(), mark: Some(mark) };
+        let mut snapshot = self.call(LocalCopy::take_snapshot)?;
         snapshot.attach_batches(Some(&self.data_key));
         Ok(snapshot)
     }
 
     /// Returns the values of the data directory and then of the seed directory, the newest of each first.
     pub fn list_local_values(&self) -> Vec<LocalValue> {
-        let files = self.call(|copy| copy.list_value_files());
+        let files = self.call(LocalCopy::list_value_files);
         files.iter().filter_map(|file| file.decrypt(&self.data_key)).collect()
     }
 
-    pub fn list_retained_stripes(&self) -> BTreeSet<Hash> {
-        self.call(|copy| &copy.values.list_retained_stripes() | &copy.unlisted_stripes)
+    pub fn list_retained_stripes(&self) -> Result<BTreeSet<Hash>, FileError> {
+        self.call(|copy| {
+            // An unreadable value may list any stripe.
+            if !copy.reread_values() {
+                return list_stripes(&copy.directory);
+            }
+            Ok(&copy.values.list_retained_stripes() | &copy.unlisted_stripes)
+        })
     }
 
     /// Blocks until all earlier commands have run.
@@ -115,12 +118,12 @@ struct LocalCopy {
 }
 
 impl LocalCopy {
-    fn open(directory: &Path, seed_directory: Option<PathBuf>, data_key: DataKey) -> Self {
+    fn open(directory: &Path, seed_directory: Option<PathBuf>, data_key: DataKey) -> Result<Self, FileError> {
         let values = ValueDirectory::read(directory);
-        for path in &values.damaged_paths {
-            tracing::warn!(path = %path.display(), "ignoring a damaged value file");
+        for path in values.list_faulty_paths() {
+            tracing::warn!(path = %path.display(), "ignoring a damaged or unreadable value file");
         }
-        Self {
+        Ok(Self {
             directory: directory.to_owned(),
             seed_directory,
             data_key,
@@ -128,9 +131,32 @@ impl LocalCopy {
             mark_writer: MarkWriter::open(directory),
             epoch: get_newest_version(&values.values).epoch,
             unwritten_value: None,
-            unlisted_stripes: if values.values.is_empty() { list_stripes(directory) } else { BTreeSet::new() },
+            unlisted_stripes: if values.values.is_empty() { list_stripes(directory)? } else { BTreeSet::new() },
             values,
+        })
+    }
+
+    /// Reads the value files again after an I/O error, and returns whether all are known.
+    fn reread_values(&mut self) -> bool {
+        if self.values.require_readable().is_err() {
+            let values = ValueDirectory::read(&self.directory);
+            if self.values.values.iter().all(|file| values.values.contains(file)) {
+                self.values = values;
+            }
         }
+        self.values.require_readable().is_ok()
+    }
+
+    fn take_snapshot(&mut self) -> Result<CopySnapshot, CopyError> {
+        self.reread_values();
+        self.flush_value()?;
+        Ok(CopySnapshot {
+            values: self.values.values.clone(),
+            batches: self.batch_log.load_batches()?,
+            damaged_values: self.values.list_faulty_paths(),
+            mark: self.mark_writer.load_mark(),
+            ..CopySnapshot::default()
+        })
     }
 
     fn run_tasks(&mut self, tasks: Vec<Task>, on_event: &impl Fn(Event)) {
@@ -164,8 +190,9 @@ impl LocalCopy {
         }
     }
 
-    fn list_value_files(&self) -> Vec<ValueFile> {
-        let seed_files = self.seed_directory.iter().flat_map(|directory| ValueDirectory::read(directory).values);
+    fn list_value_files(&mut self) -> Vec<ValueFile> {
+        self.reread_values();
+        let seed_files = self.seed_directory.iter().flat_map(|directory| read_seed_values(directory));
         seed_files.chain(self.values.values.clone()).rev().collect()
     }
 
@@ -192,6 +219,8 @@ impl LocalCopy {
     fn flush_value(&mut self) -> Result<(), CopyError> {
         let Some(local) = self.unwritten_value.clone() else { return Ok(()) };
         let file = ValueFile::encrypt(&self.data_key, &local);
+        self.reread_values();
+        self.values.create_directory()?;
         self.quarantine_unlisted_stripes(&local)?;
         if local.summary.is_complete {
             let stripes = StripeFiles::open_seed(&self.directory);
@@ -200,8 +229,9 @@ impl LocalCopy {
         }
         self.values.write_value(file, true)?;
         self.mark_writer.record_values(&self.values.values);
-        self.values.remove_superseded_values()?;
-        if local.summary.is_complete {
+        self.values.remove_superseded_values(&BTreeSet::new())?;
+        // An unreadable value of another branch may need the batches.
+        if local.summary.is_complete && self.values.require_readable().is_ok() {
             self.batch_log.trim_batches(local.summary.last_batch)?;
         }
         self.unwritten_value = None;
@@ -217,7 +247,7 @@ impl LocalCopy {
         for mut file in files {
             file.attach_batches(&self.batch_log.load_batches()?, Some(&self.data_key));
             if !file.summary.is_complete {
-                file.summary.stripes.optional = list_stripes(&self.directory);
+                file.summary.stripes.optional = list_stripes(&self.directory)?;
             }
             self.values.write_value(file, true)?;
         }
@@ -235,6 +265,25 @@ impl LocalCopy {
     }
 }
 
-fn list_stripes(directory: &Path) -> BTreeSet<Hash> {
-    StripeFiles::open_seed(directory).list_inventory().unwrap_or_default().stripes
+/// Returns the values of a seed directory, oldest first. A checkpoint counts only if no later value is whole.
+fn read_seed_values(directory: &Path) -> Vec<ValueFile> {
+    let mut values = ValueDirectory::read(directory);
+    let present_stripes = match values.require_readable().and_then(|()| list_stripes(directory)) {
+        Ok(stripes) => stripes,
+        Err(error) => {
+            tracing::warn!(%error, "cannot read all of the seed directory");
+            return values.values;
+        }
+    };
+    if is_transferred_backup(directory) {
+        values.ignore_partial_states(&present_stripes);
+    }
+    let mut selected = Vec::<ValueFile>::new();
+    for file in values.values.into_iter().rev() {
+        let mut successors = selected.iter().filter(|later| later.summary.supersedes(&file.summary));
+        if successors.all(|later| !later.is_whole(&present_stripes) && file.is_whole(&present_stripes)) {
+            selected.insert(0, file);
+        }
+    }
+    selected
 }

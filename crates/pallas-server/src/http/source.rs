@@ -9,7 +9,7 @@ use pallas_status::privacy::redact_status;
 use pallas_status::report::{SignedReport, SiteReport};
 use pallas_status::server::{DEFAULT_DEVICE_ROWS, ServerOverview, ServerSnapshot};
 
-use crate::copy::backup_schedule::BackupSchedule;
+use crate::copy::backup::schedule::BackupSchedule;
 use crate::handle::{ServerHandle, ServerStopped};
 
 /// However many devices ask, the event loop builds one snapshot for them in this time.

@@ -23,7 +23,8 @@ use self::store_worker::StoreWorker;
 use crate::admin::AdminService;
 use crate::archive::ArchiveExecutor;
 use crate::copy::CopyWriter;
-use crate::copy::backup_schedule::BackupSchedule;
+use crate::copy::backup::schedule::BackupSchedule;
+use crate::copy::backup::source::BackupSource;
 use crate::handle::ServerHandle;
 use crate::http::StatusSource;
 use crate::store::RecordStore;
@@ -126,7 +127,8 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
 
     let (endpoint, network_events) = pallas_net::start_server(&credential, network)?;
     let (handle, calls) = ServerHandle::create();
-    let backup = BackupSchedule::start(copy.clone(), backup_directory)?;
+    let backup =
+        BackupSchedule::start(BackupSource::new(copy.clone(), store.clone(), handle.clone()), backup_directory)?;
     let source = StatusSource {
         handle: handle.clone(),
         endpoint: endpoint.clone(),

@@ -5,8 +5,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::Args;
 use pallas_server::admin::AdminClient;
-use pallas_server::copy::backup::{BackupSummary, BackupWriter, lock_for_reading, verify_backup};
-use pallas_server::copy::{CopyError, CopySnapshot};
+use pallas_server::copy::CopyError;
+use pallas_server::copy::backup::{
+    BackupSummary, BackupWriter, PARTIAL_TRANSFER_WARNING, Trigger, lock_for_reading, verify_backup,
+};
 use pallas_server_core::ServerState;
 use pallas_status::finding::{format_bytes, format_count};
 
@@ -46,6 +48,12 @@ impl BackupCommand {
     }
 
     fn print_summary(&self, summary: &BackupSummary) -> Result<()> {
+        if summary.is_partial_transfer {
+            eprintln!("{PARTIAL_TRANSFER_WARNING}");
+        }
+        if summary.is_on_server_disk {
+            eprintln!("warning: {} is on the server's own disk; copy it to another one", self.output.display());
+        }
         if self.json {
             println!("{}", serde_json::to_string(summary)?);
             return Ok(());
@@ -68,15 +76,15 @@ impl BackupCommand {
 fn write_backup(data_directory: &Path, output_directory: &Path) -> Result<BackupSummary> {
     let resolve_path = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.to_owned());
     anyhow::ensure!(resolve_path(data_directory) != resolve_path(output_directory), "--output equals --data-dir");
-    let mut writer = BackupWriter::new(data_directory, output_directory);
+    let mut writer = BackupWriter::new(data_directory, output_directory, Trigger::Command);
     match lock_for_reading(data_directory) {
-        Ok(_lock) => Ok(writer.update_backup(|| CopySnapshot::read_directory(data_directory))?),
+        Ok(_lock) => Ok(writer.copy_stopped_server()?),
         Err(CopyError::InUse(_)) => {
             let mut client = AdminClient::connect(data_directory)?;
             if client.get_status()?.state != ServerState::Serving {
                 eprintln!("warning: this server is not serving; the backup lacks what only another server has saved");
             }
-            writer.update_backup(|| Ok(client.take_copy_snapshot()?))
+            writer.copy_running_server(|damaged_stripes| Ok(client.take_copy_snapshot(damaged_stripes)?))
         }
         Err(error) => Err(error.into()),
     }

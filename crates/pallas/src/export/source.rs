@@ -7,7 +7,7 @@ use anyhow::Result;
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_net::Credential;
 use pallas_server::admin::{AdminClient, AdminError, ExportSource};
-use pallas_server::copy::backup::lock_for_reading;
+use pallas_server::copy::backup::{PARTIAL_TRANSFER_WARNING, lock_for_reading};
 use pallas_server::copy::{CopyGap, CopyReader, CopySnapshot};
 use pallas_server::store::HistoryScan;
 use pallas_wire::identity::Role;
@@ -32,6 +32,9 @@ impl Source {
     pub fn open_directory(directory: &Path, credential_path: &Path) -> Result<Self> {
         let (credential, _lock) = (Credential::load(credential_path, Role::Server)?, lock_for_reading(directory)?);
         let snapshot = CopySnapshot::read_directory(directory)?;
+        if snapshot.is_partial_transfer {
+            eprintln!("{PARTIAL_TRANSFER_WARNING}");
+        }
         let reader = CopyReader::open(&snapshot, directory, credential.data_key()?, &std::env::temp_dir())?;
         Ok(Self::Directory { reader: Box::new(reader), _lock })
     }

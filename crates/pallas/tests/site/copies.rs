@@ -26,7 +26,7 @@ fn start_site(arguments: &str) -> (Site, Node, Vec<Node>) {
     (site, primary, devices)
 }
 
-fn format_offline_export(directory: &str) -> String {
+pub fn format_offline_export(directory: &str) -> String {
     format!("export --offline --credential primary.credential --data-dir {directory}")
 }
 
@@ -39,14 +39,14 @@ fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     paths.flat_map(read_path).collect()
 }
 
-fn flip_bit(path: &Path) {
+pub fn flip_bit(path: &Path) {
     let mut contents = fs::read(path).unwrap();
     let offset = contents.len() / 2;
     contents[offset] ^= 1;
     fs::write(path, contents).unwrap();
 }
 
-fn start_new_devices(site: &mut Site, server: &Node) -> Vec<Node> {
+pub fn start_new_devices(site: &mut Site, server: &Node) -> Vec<Node> {
     let devices = Vec::from_iter((0..DEVICE_COUNT).map(|_| site.start_device("")));
     wait_until("the new devices are connected", || {
         server.get_status()["connected_device_count"].as_u64() >= Some(DEVICE_COUNT as u64)
@@ -54,7 +54,7 @@ fn start_new_devices(site: &mut Site, server: &Node) -> Vec<Node> {
     devices
 }
 
-fn force_recovery(site: &Site, server: &Node) {
+pub fn force_recovery(site: &Site, server: &Node) {
     site.run_command(&format!("restore request --data-dir {} --output request", server.name));
     site.run_command("restore sign request --fleet-dir fleet --output order --accept-loss");
     site.run_command(&format!("restore force order --data-dir {}", server.name));

@@ -1,6 +1,7 @@
 //! Tests that run whole sites of real `pallas` processes, through the command line and the HTTP APIs.
 
 mod answers;
+mod backups;
 mod bad_input;
 mod branches;
 mod compatibility;

@@ -4,37 +4,26 @@ use std::process::Command;
 
 use serde_json::json;
 
+use super::namespaces::enter_namespaces;
 use crate::device_sleep::update_host;
 use crate::harness::{Node, Site, wait_until};
 
-const ISOLATION_VARIABLE: &str = "PALLAS_TEST_IS_ISOLATED";
 const MULTICAST_MATCH: &str = "ip daddr 224.0.0.0/4";
 const BROADCAST_MATCH: &str = "ip daddr 10.74.0.255";
 const SWEEP_MATCH: &str = "ip daddr != 10.74.0.255 udp dport 7421";
 
 /// Runs the calling test again in new user, network and mount namespaces, and runs `body` only there.
 fn run_isolated(body: impl FnOnce()) {
-    if std::env::var_os(ISOLATION_VARIABLE).is_some() {
+    if enter_namespaces() {
         run_script(
             "mount -t tmpfs tmpfs /run
-             ip link set lo up
              ip link add site type bridge mcast_snooping 0
              ip address add 10.74.0.254/24 dev site
              ip link set site up
              nft 'table bridge site { chain forward { type filter hook forward priority 0; }; }'",
         );
-        return body();
+        body();
     }
-    let output = Command::new("unshare")
-        .args(["--map-root-user", "--net", "--mount"])
-        .arg(std::env::current_exe().unwrap())
-        .args(["--ignored", "--nocapture", "--exact", std::thread::current().name().unwrap()])
-        .env(ISOLATION_VARIABLE, "1")
-        .output()
-        .unwrap();
-    let text = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
-    println!("{text}");
-    assert!(text.contains("ok. 1 passed"));
 }
 
 #[track_caller]

@@ -1,0 +1,231 @@
+//! Backups of a synthetic server, whose stripes are arbitrary bytes.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use pallas_codec::cipher::DataKey;
+use pallas_codec::entry::WritePosition;
+use pallas_codec::hash::Hash;
+use pallas_net::files::list_directory;
+use pallas_wire::ids::Epoch;
+use pallas_wire::register::Version;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::TempDir;
+
+use super::{BackupSummary, BackupWriter, Trigger, verify_backup};
+use crate::copy::value_file::ValueFile;
+use crate::copy::{CopyError, CopySnapshot, CopyWriter, list_stripes};
+
+struct Fixture {
+    root: TempDir,
+    server: PathBuf,
+    backup: PathBuf,
+    value: ValueFile,
+    erasure_digest: Option<Hash>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let (server, backup) = (root.path().join("server"), root.path().join("backup"));
+        fs::create_dir_all(server.join("stripes")).unwrap();
+        let mut value = ValueFile::create_quarantine(BTreeSet::new(), BTreeSet::new());
+        value.summary.is_complete = true;
+        value.summary.version = Version { epoch: Epoch { generation: 0, number: 1 }, counter: 0 };
+        Self { root, server, backup, value, erasure_digest: Some(Hash::default()) }
+    }
+
+    /// Gives the server a value at the next position, which lists exactly the stripes with `stripe_numbers`.
+    fn seal_stripes(&mut self, stripe_numbers: impl IntoIterator<Item = u64>) {
+        list_files(&self.server.join("stripes")).iter().for_each(|path| fs::remove_file(path).unwrap());
+        let write_stripe = |number: u64| {
+            fs::write(get_stripe_path(&self.server, number), number.to_le_bytes()).unwrap();
+            Hash::compute(&number.to_le_bytes())
+        };
+        let summary = &mut self.value.summary;
+        summary.stripes.required = stripe_numbers.into_iter().map(write_stripe).collect();
+        summary.version.counter += 1;
+        summary.sealed_position = WritePosition(summary.version.counter);
+    }
+
+    fn run_writer(&self, writer: &mut BackupWriter) -> Result<BackupSummary, CopyError> {
+        let (mark, erasure_digest) = (Some(Default::default()), self.erasure_digest);
+        writer.copy_running_server(|_| {
+            Ok(CopySnapshot { values: vec![self.value.clone()], mark, erasure_digest, ..CopySnapshot::default() })
+        })
+    }
+
+    fn update_backup(&self) -> Result<BackupSummary, CopyError> {
+        self.run_writer(&mut BackupWriter::new(&self.server, &self.backup, Trigger::Schedule))
+    }
+
+    fn seal_and_back_up(&mut self, stripe_numbers: impl IntoIterator<Item = u64>) {
+        self.seal_stripes(stripe_numbers);
+        self.update_backup().unwrap();
+    }
+}
+
+fn get_stripe_path(directory: &Path, number: u64) -> PathBuf {
+    directory.join("stripes").join(Hash::compute(&number.to_le_bytes()).to_string())
+}
+
+fn list_files(path: &Path) -> Vec<PathBuf> {
+    list_directory(path).map_or(vec![path.into()], |paths| paths.iter().flat_map(|path| list_files(path)).collect())
+}
+
+fn get_verified_position(directory: &Path) -> u64 {
+    verify_backup(directory).unwrap().sealed_position.0
+}
+
+/// Copies new files in random order, lists each directory only when it reaches it, and calls `after_file` after each.
+fn copy_tree(source: &Path, target: &Path, rng: &mut ChaCha8Rng, after_file: &mut dyn FnMut(&mut ChaCha8Rng)) {
+    let Ok(mut paths) = list_directory(source) else {
+        fs::copy(source, target).unwrap();
+        return after_file(rng);
+    };
+    fs::create_dir_all(target).unwrap();
+    paths.shuffle(rng);
+    paths.iter().for_each(|path| copy_tree(path, &target.join(path.file_name().unwrap()), rng, after_file));
+}
+
+#[test]
+fn a_transfer_in_any_order_during_updates_always_leaves_a_restorable_copy() {
+    for seed in 0..12 {
+        let (mut fixture, mut rng) = (Fixture::new(), ChaCha8Rng::seed_from_u64(seed));
+        let (source, target) = (fixture.backup.clone(), fixture.root.path().join("headquarters"));
+        fixture.seal_and_back_up([0, 1]);
+        copy_tree(&source, &target, &mut rng, &mut |_| {});
+        fixture.seal_and_back_up([0, 2, 3]);
+        copy_tree(&source, &target, &mut rng, &mut |rng| {
+            assert!(get_verified_position(&target) >= 1);
+            if rng.random_bool(0.4) {
+                fixture.seal_and_back_up([0, rng.random()]);
+            }
+        });
+        assert!(get_verified_position(&target) >= 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_missing_or_truncated_file_is_damage_in_the_original_and_a_partial_transfer_in_a_copy() {
+    let mut fixture = Fixture::new();
+    [1, 2].into_iter().for_each(|number| fixture.seal_and_back_up([number]));
+    let copy = fixture.root.path().join("copy");
+    copy_tree(&fixture.backup, &copy, &mut ChaCha8Rng::seed_from_u64(0), &mut |_| {});
+    for (directory, expected) in [(&fixture.backup, None), (&copy, Some((1, true)))] {
+        let verify =
+            || verify_backup(directory).ok().map(|actual| (actual.sealed_position.0, actual.is_partial_transfer));
+        fs::remove_file(get_stripe_path(directory, 2)).unwrap();
+        assert_eq!(verify(), expected);
+        let path = list_files(&directory.join("values")).pop().unwrap();
+        let contents = fs::read(&path).unwrap();
+        for length in 0..contents.len() {
+            fs::write(&path, &contents[..length]).unwrap();
+            assert_eq!(verify(), expected, "length {length}");
+        }
+    }
+}
+
+#[test]
+fn an_erasure_or_an_unknown_log_removes_the_checkpoints() {
+    for digest in [Some(Hash([1; 32])), None] {
+        let mut fixture = Fixture::new();
+        [1, 2].into_iter().for_each(|number| fixture.seal_and_back_up([number]));
+        fixture.erasure_digest = None;
+        fixture.update_backup().unwrap();
+        assert_eq!(list_stripes(&fixture.backup).unwrap().len(), 2, "the manifest is unchanged");
+        fixture.erasure_digest = digest;
+        fixture.seal_and_back_up([3]);
+        assert_eq!(list_stripes(&fixture.backup).unwrap(), fixture.value.summary.stripes.required);
+        assert_eq!(list_files(&fixture.backup.join("values")).len(), 1);
+    }
+}
+
+#[test]
+fn the_scrub_finds_damage_that_changes_neither_size_nor_time() {
+    let mut fixture = Fixture::new();
+    [1, 2].into_iter().for_each(|number| fixture.seal_and_back_up([number]));
+    let mut writer = BackupWriter::new(&fixture.server, &fixture.backup, Trigger::Schedule);
+    fixture.run_writer(&mut writer).unwrap();
+    // Only the backup still has stripe 1, so its checkpoint is given up.
+    for path in [1, 2].map(|number| get_stripe_path(&fixture.backup, number)) {
+        let time = path.metadata().unwrap().modified().unwrap();
+        fs::write(&path, u64::MAX.to_le_bytes()).unwrap();
+        fs::File::open(&path).unwrap().set_modified(time).unwrap();
+    }
+    assert!(verify_backup(&fixture.backup).is_err());
+    assert!((0..1000).any(|_| fixture.run_writer(&mut writer).is_ok() && verify_backup(&fixture.backup).is_ok()));
+}
+
+#[test]
+fn files_of_other_programs_are_ignored_and_kept() {
+    let mut fixture = Fixture::new();
+    fixture.seal_and_back_up([1]);
+    let mut foreign_paths = Vec::new();
+    for path in list_files(&fixture.backup) {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        let names = [&format!("._{name}"), &format!("Copy of {name}"), &format!(".{name}.aB3dE9"), ".DS_Store"];
+        let names = names.into_iter().chain([".tmp.driveupload/1", ".tmpbackup/1", "@eaDir/x.value", "ab/notes"]);
+        foreign_paths.extend(names.map(|name| path.with_file_name(name)));
+    }
+    for path in &foreign_paths {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, "foreign").unwrap();
+    }
+    assert_eq!(get_verified_position(&fixture.backup), 1);
+    fixture.erasure_digest = None;
+    fixture.seal_and_back_up([2]);
+    assert_eq!(get_verified_position(&fixture.backup), 2);
+    assert!(foreign_paths.iter().all(|path| path.exists()));
+}
+
+#[test]
+fn a_large_backup_spreads_its_stripes_over_directories_that_fat32_can_hold() {
+    const STRIPE_COUNT: u64 = 2_400;
+    let mut fixture = Fixture::new();
+    fixture.seal_and_back_up(0..STRIPE_COUNT);
+    assert_eq!(verify_backup(&fixture.backup).unwrap().stripe_count as u64, STRIPE_COUNT);
+    let stripes = fixture.backup.join("stripes");
+    assert!(list_directory(&stripes).unwrap().len() <= 2_000 + 256);
+
+    let nested = list_files(&stripes).into_iter().find(|path| path.parent() != Some(&stripes)).unwrap();
+    fs::write(&nested, "damaged").unwrap();
+    assert_eq!(fixture.update_backup().unwrap().written_bytes, 8);
+    fixture.erasure_digest = None;
+    fixture.seal_and_back_up([0]);
+    assert_eq!(list_files(&stripes).len(), 1);
+}
+
+#[test]
+fn an_unreadable_value_of_another_branch_keeps_its_file_and_stripes() {
+    let mut fixture = Fixture::new();
+    fixture.seal_and_back_up([1]);
+    let (path, moved_path) = (list_files(&fixture.backup.join("values")).remove(0), fixture.root.path().join("moved"));
+    fs::rename(&path, &moved_path).unwrap();
+    // Opening a link to itself fails with ELOOP, also for root.
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    (fixture.value.summary.version.epoch.generation, fixture.erasure_digest) = (1, None);
+    fixture.seal_stripes([2]);
+    assert!(fixture.update_backup().unwrap_err().to_string().contains("cannot read"));
+    assert!(verify_backup(&fixture.backup).unwrap_err().to_string().contains("cannot read"));
+    let server = CopyWriter::start(&fixture.backup, None, &DataKey([1; 32]), drop).unwrap();
+    assert_eq!(server.list_retained_stripes().unwrap().len(), 2);
+    assert!(path.is_symlink());
+
+    fs::rename(&moved_path, &path).unwrap();
+    fixture.update_backup().unwrap();
+    assert!(path.exists() && get_stripe_path(&fixture.backup, 1).exists());
+}
+
+#[test]
+fn a_damaged_backup_of_another_history_is_not_replaced() {
+    let mut fixture = Fixture::new();
+    fixture.seal_and_back_up([1]);
+    fs::write(list_files(&fixture.backup.join("values")).remove(0), "damaged").unwrap();
+    fixture.value.summary.genesis = Hash([9; 32]);
+    fixture.seal_stripes([2]);
+    assert!(matches!(fixture.update_backup(), Err(CopyError::OtherHistory(_))));
+}

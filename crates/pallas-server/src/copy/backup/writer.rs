@@ -1,0 +1,131 @@
+//! Brings a backup up to a snapshot of the server's disk.
+//!
+//! A value file is written after its stripes, and older files are deleted after that, so a backup that is interrupted at
+//! any point still holds its previous state.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
+
+use pallas_codec::hash::Hash;
+use pallas_net::files::FileError;
+
+use super::BackupSummary;
+use super::destination::{Destination, Trigger, record_backup_time, remove_backup_time};
+use super::directory::BackupDirectory;
+use super::stripe_checks::StripeChecks;
+use crate::archive::StripeFiles;
+use crate::copy::{CopyError, CopySnapshot};
+
+/// How long a running server may take to pull one of its damaged stripes from the devices.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct BackupWriter<'a> {
+    data_directory: &'a Path,
+    output_directory: &'a Path,
+    trigger: Trigger,
+    checks: StripeChecks,
+    /// The stripes that the last attempt found intact in neither directory.
+    unavailable_stripes: BTreeSet<Hash>,
+    written_bytes: u64,
+}
+
+impl<'a> BackupWriter<'a> {
+    pub fn new(data_directory: &'a Path, output_directory: &'a Path, trigger: Trigger) -> Self {
+        let (checks, unavailable_stripes) = (StripeChecks::new(), BTreeSet::new());
+        Self { data_directory, output_directory, trigger, checks, unavailable_stripes, written_bytes: 0 }
+    }
+
+    pub fn copy_stopped_server(&mut self) -> Result<BackupSummary, CopyError> {
+        self.written_bytes = 0;
+        self.write_snapshot(SystemTime::now(), CopySnapshot::read_directory(self.data_directory)?)
+    }
+
+    /// `take_snapshot` receives the stripes that the server could not supply. It has either deleted them together with
+    /// their manifest, or must pull them again. Each attempt keeps what it has copied.
+    pub fn copy_running_server<Error: From<CopyError>>(
+        &mut self,
+        mut take_snapshot: impl FnMut(BTreeSet<Hash>) -> Result<CopySnapshot, Error>,
+    ) -> Result<BackupSummary, Error> {
+        self.written_bytes = 0;
+        let mut progress_at = Instant::now();
+        loop {
+            let unavailable = self.unavailable_stripes.clone();
+            match self.write_snapshot(SystemTime::now(), take_snapshot(unavailable.clone())?) {
+                Err(CopyError::DamagedStripe { .. }) if unavailable != self.unavailable_stripes => {
+                    progress_at = Instant::now();
+                }
+                Err(CopyError::DamagedStripe { .. }) if progress_at.elapsed() < REPAIR_TIMEOUT => {
+                    std::thread::sleep(REPAIR_POLL_INTERVAL);
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    fn write_snapshot(&mut self, time: SystemTime, mut snapshot: CopySnapshot) -> Result<BackupSummary, CopyError> {
+        let destination = Destination::recognize(self.data_directory, self.output_directory, self.trigger)?;
+        snapshot.attach_batches(None);
+        let newest = snapshot.get_restorable_value(self.data_directory)?;
+        let mut backup = BackupDirectory::open(self.output_directory, &snapshot)?;
+        destination.record_use(self.data_directory);
+
+        let mut result = self.write_state(&mut backup, &snapshot);
+        if is_disk_full(&result) {
+            backup.remove_checkpoints(&snapshot)?;
+            result = self.write_state(&mut backup, &snapshot);
+        }
+        if is_disk_full(&result) && backup.fits_in_place(&snapshot, &StripeFiles::open_seed(self.data_directory)) {
+            tracing::warn!("the backup's disk cannot hold two states; replacing the previous state in place");
+            remove_backup_time(self.data_directory)?;
+            backup.remove_replaced_state(&snapshot)?;
+            result = self.write_state(&mut backup, &snapshot);
+        }
+        result?;
+        backup.require_same_directory()?;
+        record_backup_time(self.data_directory, time);
+        let (written_bytes, is_on_server_disk) = (self.written_bytes, destination.is_on_server_disk);
+        Ok(BackupSummary { written_bytes, is_on_server_disk, ..BackupSummary::new(newest) })
+    }
+
+    fn write_state(&mut self, backup: &mut BackupDirectory, snapshot: &CopySnapshot) -> Result<(), CopyError> {
+        self.copy_stripes(&(&snapshot.list_retained_stripes() | &backup.values.list_retained_stripes()), backup)?;
+        if let Some(&hash) = self.unavailable_stripes.iter().find(|&&hash| snapshot.is_required(hash)) {
+            return Err(CopyError::DamagedStripe { directory: self.data_directory.into(), hash });
+        }
+        self.written_bytes += backup.commit_state(snapshot, &self.unavailable_stripes)?;
+        Ok(())
+    }
+
+    /// Copies each stripe of `listed` that is not intact in `backup`, if the server has it.
+    fn copy_stripes(&mut self, listed: &BTreeSet<Hash>, backup: &BackupDirectory) -> Result<(), CopyError> {
+        let wrap_error = || FileError::wrap("write stripes to", self.output_directory);
+        let (source, target) = (StripeFiles::open_seed(self.data_directory), &backup.stripes);
+        let mut file_count = target.list_inventory().map_err(wrap_error())?.stripes.len();
+        self.checks.expire_checks(listed);
+        self.unavailable_stripes.clear();
+        for &hash in listed {
+            if self.checks.is_intact(target, hash) {
+                continue;
+            }
+            let Some(stripe) = source.read_verified_stripe(hash) else {
+                self.unavailable_stripes.insert(hash);
+                continue;
+            };
+            target.write_backup_stripe(hash, &stripe, file_count).map_err(wrap_error())?;
+            self.written_bytes += stripe.len() as u64;
+            file_count += 1;
+            if !self.checks.is_intact(target, hash) {
+                return Err(CopyError::FaultyDisk(self.output_directory.into()));
+            }
+        }
+        Ok(target.sync_directories().map_err(wrap_error())?)
+    }
+}
+
+fn is_disk_full(result: &Result<(), CopyError>) -> bool {
+    let Err(CopyError::File(error)) = result else { return false };
+    matches!(error.cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}

@@ -1,0 +1,41 @@
+//! Small files that end with the hash of their contents.
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use pallas_codec::hash::Hash;
+use pallas_codec::versioned::Format;
+use pallas_net::files::FileError;
+use serde::de::DeserializeOwned;
+
+use crate::archive::read_uncached;
+
+#[derive(Debug)]
+pub(super) enum ReadError {
+    Missing,
+    /// The file was read to its end, and fails its checksum. Only such a file may be discarded.
+    Damaged,
+    /// The disk reported an error, or the format is newer than this build. The file may be intact.
+    Unreadable(FileError),
+}
+
+pub(super) fn append_checksum(mut contents: Vec<u8>) -> Vec<u8> {
+    contents.extend(Hash::compute(&contents).0);
+    contents
+}
+
+/// Returns the contents of `path` without their checksum.
+pub(super) fn read_checked_file(path: &Path) -> Result<Vec<u8>, ReadError> {
+    let mut contents = read_uncached(path).map_err(|error| match error.kind() {
+        ErrorKind::NotFound => ReadError::Missing,
+        _ => ReadError::Unreadable(FileError::wrap("read", path)(error)),
+    })?;
+    let intact = contents.split_last_chunk().filter(|(body, checksum)| Hash::compute(body).0 == **checksum);
+    contents.truncate(intact.ok_or(ReadError::Damaged)?.0.len());
+    Ok(contents)
+}
+
+pub(super) fn decode_checked_file<T: DeserializeOwned>(path: &Path, format: Format) -> Result<T, ReadError> {
+    let result = format.decode(&read_checked_file(path)?);
+    result.map_err(|error| ReadError::Unreadable(FileError::wrap("decode", path)(io::Error::other(error))))
+}
