@@ -26,6 +26,7 @@ mod tail;
 
 pub use self::config::{GenesisState, ServerConfig};
 pub use self::effect::{Effect, Event, ReceiptLookup, StopReason, StoreEffect, StoreEvent};
+pub use self::membership::presence::BackupRecord;
 pub use self::saved_log::{SavedLog, run_store_effect};
 pub use self::server::{AdministrationError, Server};
 pub use self::status::{

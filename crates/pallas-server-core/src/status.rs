@@ -44,6 +44,9 @@ pub struct ServerStatus {
     pub write_stall_seconds: Option<u64>,
     /// The devices that the server is waiting for, and those that it will need after them.
     pub needed_devices: Option<NeededDevices>,
+    /// Whether devices are still finding this new server, so that `needed_devices` may name some that are on.
+    #[serde(default)]
+    pub are_devices_arriving: bool,
     pub fault: Option<ServerFault>,
     /// Connected devices that have pinned another genesis hash (rule I3).
     pub foreign_devices: Vec<Arc<str>>,

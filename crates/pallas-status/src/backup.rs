@@ -1,9 +1,15 @@
 //! The state of a server's backup.
 
+use pallas_server_core::ServerState;
 use serde::{Deserialize, Serialize};
 
 use crate::finding::{Finding, Headline, format_duration};
 use crate::server::ServerOverview;
+
+/// `backup_dir` is updated at least every 5 minutes.
+const MAX_SCHEDULED_AGE_SECONDS: u64 = 30 * 60;
+/// Allows for a weekly `pallas backup`.
+pub(crate) const MAX_MANUAL_AGE_SECONDS: u64 = 8 * 24 * 60 * 60;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -16,6 +22,12 @@ pub struct BackupStatus {
     pub is_scheduled: bool,
     /// Whether `backup_dir` is on the file system of the data directory or of the operating system.
     pub is_on_server_disk: bool,
+    /// For how long the site has had no new backup that this server knows of. `None` if it never had one or a schedule.
+    pub unprotected_seconds: Option<u64>,
+    /// Whether the previous server had a `backup_dir`, and this one has neither that nor a later backup.
+    pub has_stopped: bool,
+    /// Whether the last backup is dated in the future, so that its age is unknown.
+    pub is_future_dated: bool,
 }
 
 impl BackupStatus {
@@ -23,16 +35,36 @@ impl BackupStatus {
         let location = if self.is_on_server_disk { ", on the server's own disk" } else { "" };
         self.age_seconds.map_or("none".to_owned(), |seconds| format!("{} ago{location}", format_duration(seconds)))
     }
+
+    fn describe_problem(&self, state: ServerState) -> Option<Finding> {
+        if let Some(error) = &self.error {
+            let details = [Headline::BackupFailing.get_definition().action, &format!("Cause: {error}.")];
+            return Some(Finding::new(Headline::BackupFailing).with_details(details));
+        }
+        // The serving server answers for the site's backups.
+        if state != ServerState::Serving {
+            return None;
+        }
+        if self.has_stopped {
+            let advice = "Move the backup disk to this server, and set `backup_dir` in its configuration.";
+            return Some(Finding::new(Headline::BackupStopped).with_details([advice]));
+        }
+        let (max_seconds, advice) = match self.is_scheduled {
+            true => (MAX_SCHEDULED_AGE_SECONDS, "Check the backup disk: it may be slow, or have stopped responding."),
+            false => (MAX_MANUAL_AGE_SECONDS, "Run `pallas backup`, or set `backup_dir`."),
+        };
+        let cause = match self.unprotected_seconds {
+            _ if self.is_future_dated => "The last backup is dated in the future, so its age is unknown.".to_owned(),
+            Some(seconds) if seconds > max_seconds => format!("There has been none for {}.", format_duration(seconds)),
+            _ => return None,
+        };
+        Some(Finding::new(Headline::BackupStale).with_details([&cause, advice]))
+    }
 }
 
 impl ServerOverview {
     pub fn with_backup(mut self, backup: BackupStatus) -> Self {
-        self.findings.extend(backup.error.as_ref().map(|error| {
-            Finding::new(Headline::BackupFailing).with_details([
-                "Check that the backup disk is plugged in and has space.".to_owned(),
-                format!("Cause: {error}."),
-            ])
-        }));
+        self.findings.extend(backup.describe_problem(self.status.state));
         Self { backup, ..self }
     }
 }

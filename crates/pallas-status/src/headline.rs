@@ -20,6 +20,7 @@ pub(crate) const PLACEHOLDER: char = '…';
 pub enum Headline {
     Saving,
     NotSaving,
+    SiteFull,
     Rebuilding,
     DevicesNeeded,
     ServerFault,
@@ -36,6 +37,8 @@ pub enum Headline {
     ReadinessUnknown,
     StorageLow,
     BackupFailing,
+    BackupStale,
+    BackupStopped,
     RestoringAttachments,
     DrillFailed,
     DrillBlocked,
@@ -62,6 +65,11 @@ impl Headline {
                 Critical,
                 "Work is not being saved.",
                 "Check the router, the server's cable and the tablets. If the server is dead, switch on the spare.",
+            ),
+            Self::SiteFull => (
+                Critical,
+                "The devices of the site are full.",
+                "Add storage: enrol more devices, or free space on those that you have.",
             ),
             Self::Rebuilding => (Warning, "The server is rebuilding: … done.", "Wait. It usually takes a few minutes."),
             Self::DevicesNeeded => (Critical, "The server needs ….", BRING_DEVICES),
@@ -122,6 +130,14 @@ impl Headline {
             Self::BackupFailing => {
                 (Warning, "The backup is failing.", "Check that the backup disk is plugged in and has space.")
             }
+            Self::BackupStale => {
+                (Warning, "The backup is out of date.", "Ask the site's administrator to make a backup.")
+            }
+            Self::BackupStopped => (
+                Warning,
+                "Backups stopped when this server took over.",
+                "Move the backup disk to this server, and ask the site's administrator to switch backups on.",
+            ),
             Self::DrillFailed => {
                 (Critical, "The last rebuild drill failed.", "Keep the server on, and read the cause to headquarters.")
             }
@@ -150,13 +166,17 @@ impl Headline {
     }
 
     /// Returns the action of each headline in `summary` that calls for one.
-    pub(crate) fn list_actions(summary: &str) -> Vec<&'static str> {
-        let definitions = Self::VARIANTS.iter().map(|headline| headline.get_definition());
-        let shown =
-            definitions.filter(|definition| definition.text.split(PLACEHOLDER).all(|part| summary.contains(part)));
-        let mut actions =
-            Vec::from_iter(shown.filter(|definition| definition.level > Level::Ok).map(|definition| definition.action));
-        actions.dedup();
+    pub fn list_actions(summary: &str) -> Vec<&'static str> {
+        let is_shown =
+            |headline: Self| headline.get_definition().text.split(PLACEHOLDER).all(|part| summary.contains(part));
+        let mut actions = Vec::new();
+        for &headline in Self::VARIANTS.iter().filter(|&&headline| is_shown(headline)) {
+            let Definition { level, action, .. } = headline.get_definition();
+            let has_known_cause = headline == Self::NotSaving && is_shown(Self::SiteFull);
+            if level > Level::Ok && !has_known_cause && !actions.contains(&action) {
+                actions.push(action);
+            }
+        }
         actions
     }
 }

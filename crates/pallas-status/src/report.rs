@@ -1,5 +1,6 @@
 //! The signed report that a server sends to headquarters. It contains no record data and no device name.
 
+use std::cmp::Reverse;
 use std::time::SystemTime;
 
 use pallas_codec::signing::{PublicKey, Signature};
@@ -10,18 +11,20 @@ use pallas_server_core::ServerState;
 use pallas_wire::identity::{Certificate, CertificateError, Peer, Role, Site};
 use serde::{Deserialize, Serialize};
 
-use crate::finding::Level;
+use crate::finding::{Headline, Level};
 use crate::server::ServerOverview;
 
-const MAX_HEADLINE_COUNT: usize = 3;
+/// A report from further in the future has an unknown age.
+const MAX_CLOCK_SKEW_SECONDS: u64 = 600;
 const SIGNATURE_DOMAIN: &str = "pallas site report 1";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SiteReport {
     /// Seconds since 1970, by the server's clock.
     pub unix_time: u64,
-    /// The level and the headlines of the server's worst findings.
+    /// The level of the server's worst finding.
     pub level: Level,
+    /// The headlines of all findings that need attention, worst first, or else of the first finding.
     pub headline: String,
     pub state: ServerState,
     pub epoch: u64,
@@ -35,12 +38,20 @@ pub struct SiteReport {
 
 impl SiteReport {
     pub fn new(ServerOverview { findings, status, .. }: &ServerOverview, time: SystemTime) -> Self {
-        let level = findings.iter().map(|finding| finding.level).max().expect("the state is always a finding");
-        let worst = findings.iter().filter(|finding| finding.level == level).map(|finding| &*finding.headline);
+        let mut sorted = Vec::from_iter(findings);
+        sorted.sort_by_key(|finding| Reverse(finding.level));
+        sorted.truncate(sorted.partition_point(|finding| finding.level > Level::Ok).max(1));
+        let level = sorted.first().expect("the state is always a finding").level;
+        // A cause that has an action of its own travels with its headline.
+        let is_cause = |detail: &&String| *detail == Headline::SiteFull.get_definition().text;
+        let sentences =
+            sorted.iter().flat_map(|finding| [Some(&finding.headline), finding.details.iter().find(is_cause)]);
+        let mut headlines = Vec::from_iter(sentences.flatten().map(String::as_str));
+        headlines.dedup();
         Self {
             unix_time: convert_to_unix_time(time),
             level,
-            headline: Vec::from_iter(worst.take(if level == Level::Ok { 1 } else { MAX_HEADLINE_COUNT })).join(" "),
+            headline: headlines.join(" "),
             state: status.state,
             epoch: status.epoch,
             saved_position: status.saved_position.0,
@@ -51,9 +62,9 @@ impl SiteReport {
         }
     }
 
-    /// Returns whether this report replaces `other` of the same server, which may have restarted and forgotten its epoch.
-    pub fn replaces(&self, other: &Self) -> bool {
-        self.unix_time >= other.unix_time || (self.epoch > other.epoch && other.epoch > 0)
+    /// Returns `None` if the report is dated after the Unix time `now`.
+    pub(crate) fn get_age(&self, now: u64) -> Option<u64> {
+        (self.unix_time <= now + MAX_CLOCK_SKEW_SECONDS).then(|| now.saturating_sub(self.unix_time))
     }
 
     /// Returns whether the server has found no device, and so cannot know the site's epoch.
@@ -103,6 +114,26 @@ pub struct VerifiedReport {
     pub server: Peer,
     pub report: SiteReport,
     pub backup_age_seconds: Option<u64>,
+    /// Orders the reports of a site. It is `report.unix_time`, unless [`Self::with_arrival_time`] has disproved that.
+    pub sort_time: u64,
+}
+
+impl VerifiedReport {
+    /// Orders a report that is dated in the future by its `arrival_time` at headquarters.
+    pub fn with_arrival_time(self, arrival_time: SystemTime, now: SystemTime) -> Self {
+        let is_plausible = self.report.get_age(convert_to_unix_time(now)).is_some();
+        if is_plausible { self } else { Self { sort_time: convert_to_unix_time(arrival_time.min(now)), ..self } }
+    }
+
+    /// Returns whether this report replaces `stored` of the same server, whose clock or epoch may have been reset since.
+    pub fn replaces(&self, stored: &Self) -> bool {
+        let (new, old) = (&self.report, &stored.report);
+        let has_advanced = (new.epoch, new.saved_position) > (old.epoch, old.saved_position);
+        self.sort_time >= stored.sort_time
+            || stored.sort_time != old.unix_time
+            || (new.epoch > old.epoch && old.epoch > 0)
+            || (has_advanced && old.state == ServerState::Serving)
+    }
 }
 
 impl SignedReport {
@@ -123,6 +154,10 @@ impl SignedReport {
         &self.report
     }
 
+    pub fn has_backup(&self) -> bool {
+        self.backup_age_seconds.is_some()
+    }
+
     /// Checks that a server of a site of the fleet signed the report.
     pub fn verify(self, fleet_key: PublicKey) -> Result<VerifiedReport, CertificateError> {
         let site = Site { fleet_key, ..self.site };
@@ -134,7 +169,8 @@ impl SignedReport {
         ) {
             return Err(CertificateError::InvalidSignature);
         }
-        Ok(VerifiedReport { site, server, report: self.report, backup_age_seconds: self.backup_age_seconds })
+        let Self { report, backup_age_seconds, .. } = self;
+        Ok(VerifiedReport { site, server, sort_time: report.unix_time, report, backup_age_seconds })
     }
 }
 

@@ -151,7 +151,7 @@ fn describe_state(status: &ServerStatus) -> Finding {
         (None, ServerState::Serving)
             if status.archive.space.and_then(|space| space.shortage) == Some(Shortage::Records) =>
         {
-            Finding::describe_outage("The devices of the site are full.")
+            Finding::describe_outage(Headline::SiteFull.get_definition().text)
         }
         (None, ServerState::Serving) => match status.write_stall_seconds {
             None => Finding::new(Headline::Saving),
@@ -160,6 +160,8 @@ fn describe_state(status: &ServerStatus) -> Finding {
                 format_duration(seconds)
             )),
         },
+        (None, ServerState::Electing) if status.are_devices_arriving => Finding::describe_rebuild(0, 0, None)
+            .with_details([format!("The server has found {connected_devices} so far.")]),
         (None, ServerState::Electing) => {
             Finding::describe_outage(&format!("The server is looking for devices, and has found {connected_devices}."))
         }
@@ -173,7 +175,7 @@ fn describe_state(status: &ServerStatus) -> Finding {
                 return Finding::describe_outage(&format!("The rebuild failed, and the server will retry: {error}."));
             }
             let restore = status.archive.restore.clone().unwrap_or_default();
-            let is_blocked = status.needed_devices.is_some();
+            let is_blocked = status.needed_devices.is_some() && !status.are_devices_arriving;
             if is_blocked && restore.verified_bytes >= restore.total_bytes {
                 return Finding::describe_outage("The rebuild is waiting for more devices.");
             }
@@ -191,7 +193,10 @@ fn describe_prefetch(prefetch: &PrefetchStatus) -> Option<&'static str> {
 }
 
 fn request_devices(status: &ServerStatus) -> Option<Finding> {
-    let needed = status.needed_devices.as_ref().filter(|_| status.state != ServerState::Standby)?;
+    let needed = status
+        .needed_devices
+        .as_ref()
+        .filter(|_| status.state != ServerState::Standby && !status.are_devices_arriving)?;
     let mut finding = Finding::request_devices(needed.count, &needed.names)?;
     if !needed.is_sufficient {
         finding

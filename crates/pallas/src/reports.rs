@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use axum::Router;
@@ -38,7 +39,8 @@ pub fn read_reports(fleet: &FleetDirectory, paths: &[PathBuf]) -> anyhow::Result
 }
 
 fn read_report(path: &Path, fleet_key: PublicKey) -> anyhow::Result<VerifiedReport> {
-    Ok(SignedReport::read_from(path)?.verify(fleet_key)?)
+    let verified = SignedReport::read_from(path)?.verify(fleet_key)?;
+    Ok(verified.with_arrival_time(path.metadata()?.modified()?, SystemTime::now()))
 }
 
 /// Stores each server's newest report in `directory`, until a shutdown signal. The single thread serializes the updates.
@@ -58,9 +60,10 @@ pub async fn run_collector(fleet_key: PublicKey, directory: PathBuf, address: So
 fn store_report(fleet_key: PublicKey, directory: &Path, text: &str) -> Result<StatusCode, (StatusCode, String)> {
     let signed = SignedReport::from_text(text).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
     let verified = signed.clone().verify(fleet_key).map_err(|error| (StatusCode::FORBIDDEN, error.to_string()))?;
+    let verified = verified.with_arrival_time(SystemTime::now(), SystemTime::now());
     let path = directory.join(format!("{}.report", verified.server.key));
     // A replayed report must not replace a newer one.
-    if !read_report(&path, fleet_key).is_ok_and(|stored| !verified.report.replaces(&stored.report)) {
+    if !read_report(&path, fleet_key).is_ok_and(|stored| !verified.replaces(&stored)) {
         signed.write_to(&path).map_err(|error| {
             tracing::error!(%error, "cannot store a report");
             (StatusCode::INTERNAL_SERVER_ERROR, "the collector cannot write to its disk".to_owned())

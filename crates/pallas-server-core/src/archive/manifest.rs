@@ -17,7 +17,6 @@ use super::effect::SegmentListing;
 
 const ROOT_FORMAT: Format = Format::new("manifest root", 1);
 const PAGE_FORMAT: Format = Format::new("manifest page", 2);
-pub(super) const PRESENCE_FORMAT: Format = Format::new("presence statistics", 1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {

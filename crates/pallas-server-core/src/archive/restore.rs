@@ -16,7 +16,7 @@ use pallas_wire::time::Instant;
 use super::context::Context;
 use super::coverage::{Shortfall, StripeShortfalls, name_needed_devices};
 use super::effect::{JobId, LocalInventory, Work, WorkError, WorkOutput, Workspace};
-use super::manifest::{Manifest, PRESENCE_FORMAT};
+use super::manifest::Manifest;
 use super::progress::ProgressMeter;
 use super::pull::Puller;
 use super::status::RestoreStatus;
@@ -315,7 +315,7 @@ impl Restore {
                     self.acquire_stripe(context, stripe, StripeKind::Data);
                 }
             }
-            Some((_, StripeKind::Presence)) => context.presence.restore_snapshot(PRESENCE_FORMAT.decode(payload)?),
+            Some((_, StripeKind::Presence)) => context.presence.restore_page(payload)?,
             Some((_, StripeKind::Data)) | None => {}
         }
         Ok(())

@@ -246,6 +246,16 @@ pub struct DrillReport {
     pub faulty_devices: Vec<String>,
 }
 
+/// How a device's real absence relates to the reported one. They differ if it began under an earlier server.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AbsenceBound {
+    #[default]
+    Exact,
+    AtLeast,
+    AtMost,
+}
+
 /// One row of the list of devices.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HolderStatus {
@@ -258,6 +268,8 @@ pub struct HolderStatus {
     /// The share of the past week in which the device was online.
     pub availability: f64,
     pub absent_seconds: u64,
+    #[serde(default)]
+    pub absence_bound: AbsenceBound,
     pub fragment_bytes: u64,
     pub free_bytes: u64,
     /// The measured rate of the device's link, up to 50 Mbit/s.

@@ -11,6 +11,7 @@ use pallas_wire::register::VoterSet;
 use pallas_wire::time::Instant;
 
 use super::Server;
+use crate::BackupRecord;
 use crate::archive::Archive;
 use crate::archive::status::HolderStatus;
 use crate::leadership::Leadership;
@@ -36,11 +37,20 @@ impl ForcedRecoveryStatus {
 }
 
 impl Server {
-    /// Returns one row for each known device. The list is too large for [`ServerStatus`].
+    /// Returns one row for each known device; without an epoch, for each connected one.
+    /// The list is too large for [`ServerStatus`].
     pub fn list_holders(&self) -> Vec<HolderStatus> {
         let mut releases = self.list_device_releases();
-        let holders = self.context.archive.list_holders(&self.context.presence).into_iter();
-        holders.map(|holder| HolderStatus { release: releases.remove(&holder.key), ..holder }).collect()
+        let has_epoch = self.leadership.is_some();
+        let presence = if has_epoch { &self.context.presence } else { self.standby.prefetcher.presence() };
+        let holders = self.context.archive.list_holders(presence).into_iter();
+        let holders = holders.map(|holder| HolderStatus { release: releases.remove(&holder.key), ..holder });
+        if has_epoch {
+            return holders.collect();
+        }
+        // The prefetcher counts a device that declines its requests as offline.
+        let connected = holders.filter(|holder| holder.release.is_some());
+        connected.map(|holder| HolderStatus { is_online: true, absent_seconds: 0, ..holder }).collect()
     }
 
     /// Maps the key of each connected device to its release.
@@ -61,6 +71,11 @@ impl Server {
             device_counts: device_counts.into_iter().map(|(release, count)| (release.to_string(), count)).collect(),
             other_servers: servers.map(|(name, release)| (name, release.map(|release| release.to_string()))).collect(),
         }
+    }
+
+    /// Records the wall clock and this server's `own` backups for its successors, and returns the site's backup record.
+    pub fn update_site_notes(&mut self, unix_time: u64, own: BackupRecord) -> BackupRecord {
+        self.context.presence.update_notes(unix_time, own)
     }
 
     /// See [`Archive::list_stripe_margins`].
@@ -117,6 +132,8 @@ impl Server {
             releases: self.get_release_status(),
             ..ServerStatus::default()
         };
+        let has_served = status.archive.restored_bytes.is_some();
+        status.are_devices_arriving = !has_served && self.standby.expects_arrivals(now);
         let order = self.recovery_order.as_ref();
         let is_excluded = |member: &Member| order.is_some_and(|order| order.request.excluded.contains_key(member));
         let leadership_membership = self.leadership.as_ref().map(|leadership| &leadership.value().membership);

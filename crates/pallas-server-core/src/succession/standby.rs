@@ -17,6 +17,9 @@ use crate::context::Context;
 
 /// A candidate without a quorum starts to prefetch once no device has connected for this long.
 const SETTLING_DELAY: Duration = Duration::from_secs(3);
+/// Devices that are on find a new server within this time of each other, and all of them within the second.
+const MAX_ARRIVAL_GAP: Duration = Duration::from_secs(7);
+const MAX_ARRIVAL_PERIOD: Duration = Duration::from_secs(20);
 
 pub(crate) struct Standby {
     pub prefetcher: Prefetcher,
@@ -26,6 +29,7 @@ pub(crate) struct Standby {
     declined: VecDeque<(Instant, ConnectionId)>,
     /// The newest value with the manifest of the prefetcher's current pass.
     pass_value: Option<Arc<RegisterValue>>,
+    first_arrival_at: Option<Instant>,
     last_arrival_at: Instant,
 }
 
@@ -37,12 +41,14 @@ impl Standby {
             connections: BTreeMap::new(),
             declined: VecDeque::new(),
             pass_value: None,
+            first_arrival_at: None,
             last_arrival_at: context.now,
         }
     }
 
     pub fn on_report(&mut self, context: &Context, connection: ConnectionId, member: Member) {
         if self.connections.insert(member, connection) != Some(connection) {
+            self.first_arrival_at.get_or_insert(context.now);
             self.last_arrival_at = context.now;
             self.prefetcher.on_offline(context.now, member);
             self.prefetcher.on_online(context.now, member, context.sessions[&connection].peer.name.clone());
@@ -51,6 +57,12 @@ impl Standby {
 
     pub fn have_arrivals_ended(&self, now: Instant) -> bool {
         now - self.last_arrival_at >= SETTLING_DELAY
+    }
+
+    /// Returns whether the first devices have just found this process, and more may be about to.
+    pub fn expects_arrivals(&self, now: Instant) -> bool {
+        self.first_arrival_at.is_some_and(|time| now - time < MAX_ARRIVAL_PERIOD)
+            && now - self.last_arrival_at < MAX_ARRIVAL_GAP
     }
 
     /// Must be called before the session is removed.

@@ -32,7 +32,7 @@ impl StatusSource {
             redact_status(&mut status);
         }
         Ok(ServerOverview::new(&self.credential.site().name, self.credential.name(), status, refusal)
-            .with_backup(self.backup.get_status()))
+            .with_backup(self.backup.get_status().await?))
     }
 
     pub async fn get_snapshot(&self, max_device_rows: usize) -> Result<ServerSnapshot, ServerStopped> {

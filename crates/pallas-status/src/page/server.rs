@@ -2,7 +2,7 @@
 
 use maud::{Markup, html};
 use pallas_server_core::ServerStatus;
-use pallas_server_core::archive::status::HolderStatus;
+use pallas_server_core::archive::status::{AbsenceBound, HolderStatus};
 use pallas_wire::quorum::FAULT_BOUND;
 
 use super::{render_figures, render_live_page, render_table};
@@ -93,6 +93,11 @@ fn render_devices(ServerSnapshot { overview, devices, .. }: &ServerSnapshot) -> 
             (overview.list_duties(device).join(", "), format!("{:.0}%", 100.0 * device.availability));
         (level, [device.name.clone(), presence, duties, availability, format_bytes(device.fragment_bytes)])
     });
+    // A server without an epoch has neither statistics nor a manifest.
+    if overview.status.prefetch.is_some() {
+        let rows = rows.map(|(level, [name, presence, duties, ..])| (level, [name, presence, duties]));
+        return render_table(["Name", "Now", "Duties"], rows);
+    }
     render_table(["Name", "Now", "Duties", "Week", "Holds"], rows)
 }
 
@@ -103,6 +108,11 @@ fn describe_presence(status: &ServerStatus, device: &HolderStatus) -> (Option<Le
         let older_release = device.release.as_ref().filter(|&release| *release != status.releases.server);
         (None, older_release.map_or("online".to_owned(), |release| format!("online, release {release}")))
     } else {
-        (device.is_lost.then_some(Level::Warning), format!("away {}", format_duration(device.absent_seconds)))
+        let bound = match device.absence_bound {
+            AbsenceBound::Exact => "",
+            AbsenceBound::AtLeast => "at least ",
+            AbsenceBound::AtMost => "up to ",
+        };
+        (device.is_lost.then_some(Level::Warning), format!("away {bound}{}", format_duration(device.absent_seconds)))
     }
 }

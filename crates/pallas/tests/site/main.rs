@@ -27,5 +27,6 @@ mod server_disk;
 mod server_faults;
 mod space;
 mod status;
+mod status_findings;
 mod system;
 mod wrong_peers;

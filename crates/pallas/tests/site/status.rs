@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Node, Site, wait_for_value, wait_until};
 
-fn read_fleet_table(site: &Site, reports: &str) -> Value {
+pub fn read_fleet_table(site: &Site, reports: &str) -> Value {
     site.run_command(&format!("fleet status --fleet-dir fleet --reports {reports} --json")).parse().unwrap()
 }
 

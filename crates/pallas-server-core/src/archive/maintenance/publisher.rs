@@ -13,7 +13,7 @@ use super::garbage::Garbage;
 use super::jobs::{Jobs, Purpose};
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work};
-use crate::archive::manifest::{Manifest, PRESENCE_FORMAT};
+use crate::archive::manifest::Manifest;
 use crate::archive::status::JobKind;
 
 /// Edits, and the jobs whose placements they list.
@@ -88,7 +88,7 @@ impl Publisher {
 
         let changed_segments = manifest.iter_all_segments().filter(|segment| segment.page.is_none());
         let mut payloads: Vec<Vec<u8>> = changed_segments.map(|segment| manifest.encode_page(segment)).collect();
-        payloads.extend(context.presence.take_changed_snapshot().map(|snapshot| PRESENCE_FORMAT.encode(&snapshot)));
+        payloads.extend(context.presence.encode_changed_page(context.state.format_level));
         self.current = Some(Publication { changes, manifest, sealed, step: Step::PlacingPages });
         jobs.start_build(context, Purpose::Manifest, Work::BuildMetadata(payloads));
     }

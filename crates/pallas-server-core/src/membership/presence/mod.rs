@@ -5,6 +5,7 @@
 
 mod history;
 mod holder_ids;
+mod notes;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -19,6 +20,8 @@ use pallas_wire::time::Instant;
 use serde::{Deserialize, Serialize};
 
 use self::history::{AttendanceHistory, SLOT_COUNT, SlotSet};
+pub use self::notes::BackupRecord;
+use self::notes::SiteNotes;
 use super::ensemble_rank;
 use super::link_costs::LinkCosts;
 
@@ -131,6 +134,9 @@ pub struct Presence {
     charging_count: usize,
     /// The slot of the last snapshot, or `None` if a device has been added since.
     snapshot_slot: Option<u64>,
+    notes: SiteNotes,
+    /// The record of the server that wrote the restored page.
+    inherited_backup: BackupRecord,
 }
 
 impl Presence {
@@ -147,6 +153,8 @@ impl Presence {
             online_count: 0,
             charging_count: 0,
             snapshot_slot: None,
+            notes: SiteNotes::default(),
+            inherited_backup: BackupRecord::default(),
         }
     }
 
@@ -193,6 +201,7 @@ impl Presence {
 
     pub fn set_online(&mut self, now: Instant, member: Member, name: Arc<str>) {
         self.advance_time(now);
+        self.notes.end_absence(member);
         for device in self.devices.values_mut().filter(|device| device.member.device_key == member.device_key) {
             device.is_replaced = device.member != member;
         }

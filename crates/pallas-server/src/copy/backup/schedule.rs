@@ -2,9 +2,11 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
+use pallas_server_core::BackupRecord;
 use pallas_status::backup::BackupStatus;
+use pallas_status::report::convert_to_unix_time;
 use parking_lot::Mutex;
 
 use super::destination::read_backup_time;
@@ -12,17 +14,22 @@ use super::label::BackupLabel;
 use super::source::BackupSource;
 use super::{BackupWriter, Trigger};
 use crate::copy::CopyError;
+use crate::handle::{ServerHandle, ServerStopped};
 
 /// Also the interval at which the disk's presence is checked.
 const MIN_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_INTERVAL: Duration = Duration::from_secs(300);
 /// The interval grows with the size of the last update to keep this average, which spares a flash drive.
 const TARGET_BYTES_PER_SECOND: u64 = 20_000;
+const NOTES_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_CLOCK_STEP_SECONDS: u64 = 600;
 
 /// The backup thread ends once every clone is dropped.
 #[derive(Clone)]
 pub struct BackupSchedule {
     data_directory: PathBuf,
+    server: ServerHandle,
+    started_at: Instant,
     /// The result of the last update. It has no age.
     status: Arc<Mutex<BackupStatus>>,
 }
@@ -31,19 +38,50 @@ impl BackupSchedule {
     /// Without `backup_directory`, it only reports the backups of `pallas backup`.
     pub fn start(source: BackupSource, backup_directory: Option<PathBuf>) -> std::io::Result<Self> {
         let status = BackupStatus { is_scheduled: backup_directory.is_some(), ..BackupStatus::default() };
-        let schedule = Self { data_directory: source.copy.data_directory.clone(), status: Arc::new(status.into()) };
+        let schedule = Self {
+            data_directory: source.copy.data_directory.clone(),
+            server: source.server.clone(),
+            started_at: Instant::now(),
+            status: Arc::new(status.into()),
+        };
         if let Some(directory) = backup_directory {
             let (directory, status) = (std::path::absolute(directory)?, Arc::downgrade(&schedule.status));
             std::thread::Builder::new()
                 .name("backup".into())
                 .spawn(move || run_backups(&source, &directory, &status))?;
         }
+        tokio::spawn(schedule.clone().update_site_notes_periodically());
         Ok(schedule)
     }
 
-    pub fn get_status(&self) -> BackupStatus {
-        let age = read_backup_time(&self.data_directory).and_then(|time| time.elapsed().ok());
-        BackupStatus { age_seconds: age.map(|age| age.as_secs()), ..self.status.lock().clone() }
+    pub async fn get_status(&self) -> Result<BackupStatus, ServerStopped> {
+        let ((own, site), now) = (self.update_site_notes().await?, convert_to_unix_time(SystemTime::now()));
+        let is_future = |time: u64| time > now + MAX_CLOCK_STEP_SECONDS;
+        let get_age = |record: BackupRecord| {
+            record.unix_time.filter(|&time| !is_future(time)).map(|time| now.saturating_sub(time))
+        };
+        Ok(BackupStatus {
+            age_seconds: get_age(own),
+            unprotected_seconds: get_age(site).or(own.is_scheduled.then(|| self.started_at.elapsed().as_secs())),
+            has_stopped: site.is_scheduled && !own.is_scheduled,
+            is_future_dated: site.unix_time.is_some_and(is_future),
+            ..self.status.lock().clone()
+        })
+    }
+
+    /// Returns this server's record, and the site's, which may be that of an earlier server.
+    async fn update_site_notes(&self) -> Result<(BackupRecord, BackupRecord), ServerStopped> {
+        let unix_time = read_backup_time(&self.data_directory).map(convert_to_unix_time);
+        let own = BackupRecord { is_scheduled: self.status.lock().is_scheduled, unix_time };
+        let site =
+            self.server.call(move |server, _| server.update_site_notes(convert_to_unix_time(SystemTime::now()), own));
+        Ok((own, site.await?))
+    }
+
+    async fn update_site_notes_periodically(self) {
+        while self.update_site_notes().await.is_ok() {
+            tokio::time::sleep(NOTES_INTERVAL).await;
+        }
     }
 }
 

@@ -4,7 +4,8 @@ use std::process::Command;
 
 use serde_json::json;
 
-use crate::harness::{Node, Site};
+use crate::harness::{Node, Site, wait_until};
+use crate::status::read_fleet_table;
 
 const YEAR_MS: u64 = 365 * 86_400_000;
 
@@ -43,4 +44,36 @@ fn spare_and_devices_with_wrong_clocks_connect_and_keep_the_order_of_writes() {
         assert_eq!(devices[0].read_confirmed("transfers/t-1"), json!({"step": 3}));
         spare.wait_until_sealed();
     }
+}
+
+#[test]
+#[ignore = "needs faketime"]
+fn headquarters_shows_the_reports_of_a_server_whose_fast_clock_was_corrected() {
+    let (mut site, mut primary, mut devices) = Site::start(7);
+    let mut collector = site.create_device("collector", "");
+    let address = collector.http_address;
+    std::fs::create_dir(site.get_path("sent")).unwrap();
+    let arguments = format!("fleet collect --public-key fleet/fleet-public-key --reports sent --listen {address}");
+    collector.process = Some(site.create_command(&arguments).spawn().unwrap());
+    let set_offset =
+        |offset: &str| pallas_net::files::replace_file(&site.get_path("offset"), offset.as_bytes()).unwrap();
+    set_offset("+365d");
+    start_at_date(&mut primary, "2099-01-01");
+    primary.kill();
+    primary.command.env_remove("FAKETIME").env("FAKETIME_TIMESTAMP_FILE", site.get_path("offset"));
+    primary.command.env("FAKETIME_CACHE_DURATION", "1").env("NO_PROXY", "127.0.0.1");
+    primary.command.args(["--report-url", &format!("http://{address}/")]);
+    primary.start();
+    let wait_for_row = |state: &str, has_age: bool| {
+        wait_until(&format!("headquarters shows {state}"), || {
+            let row = read_fleet_table(&site, "sent")[0].take();
+            row["report"]["state"] == state && row["age_seconds"].is_u64() == has_age
+        });
+    };
+    wait_for_row("serving", false);
+    set_offset("+0d");
+    wait_for_row("serving", true);
+    devices.truncate(1);
+    devices[0].enqueue_write("PUT", "patients/1", &json!({}));
+    wait_for_row("electing", true);
 }

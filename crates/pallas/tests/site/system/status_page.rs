@@ -16,6 +16,10 @@ fn assert_self_contained_and_fits_screen(browser: &Browser) {
     let counts = "[document.documentElement.scrollWidth, document.querySelectorAll('[src], script').length, \
                   performance.getEntriesByType('resource').length]";
     assert_eq!(browser.evaluate_expression(counts), json!([SCREEN_WIDTH, 0, 0]));
+    let hidden_cells = format!(
+        "[...document.querySelectorAll('td')].filter(cell => cell.getBoundingClientRect().right > {SCREEN_WIDTH}).length"
+    );
+    assert_eq!(browser.evaluate_expression(&hidden_cells), 0);
 }
 
 /// Set `PALLAS_SCREENSHOT` to a path to save the image of docs/images/status-page.png.

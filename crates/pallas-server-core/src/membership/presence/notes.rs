@@ -1,0 +1,152 @@
+//! What the next server needs for its status pages, stored beside the presence statistics. No decision depends on it.
+
+use std::collections::BTreeMap;
+
+use pallas_codec::versioned::{DecodeError, Format, migrate};
+use pallas_wire::compatibility::FormatLevel;
+use pallas_wire::ids::Member;
+use serde::{Deserialize, Serialize};
+
+use super::{DeviceRecord, Presence, PresenceSnapshot};
+use crate::archive::status::AbsenceBound;
+
+const PAGE_FORMAT: Format = Format::new("presence statistics", 2);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupRecord {
+    /// Whether the server keeps a backup current by itself.
+    pub is_scheduled: bool,
+    /// The start of the last complete backup.
+    pub unix_time: Option<u64>,
+}
+
+/// The part of a device's current absence in which no server observed the site.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct UnobservedAbsence {
+    seconds: u64,
+    bound: AbsenceBound,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct SiteNotes {
+    /// The server's wall clock.
+    unix_time: Option<u64>,
+    backup: BackupRecord,
+    absences: BTreeMap<Member, UnobservedAbsence>,
+}
+
+impl SiteNotes {
+    pub fn end_absence(&mut self, member: Member) {
+        self.absences.remove(&member);
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct PresencePage(PresenceSnapshot, SiteNotes);
+
+/// Version 1 has no notes.
+impl From<PresenceSnapshot> for PresencePage {
+    fn from(snapshot: PresenceSnapshot) -> Self {
+        Self(snapshot, SiteNotes::default())
+    }
+}
+
+impl Presence {
+    /// Records this server's wall clock and its `own` backups, and returns the site's backup record.
+    pub fn update_notes(&mut self, unix_time: u64, own: BackupRecord) -> BackupRecord {
+        let inherited_time = self.inherited_backup.unix_time.filter(|&time| time <= unix_time);
+        let backup = if own.is_scheduled || own.unix_time > inherited_time { own } else { self.inherited_backup };
+        // A later time is stored with the next hourly snapshot.
+        let classify_record =
+            |record: BackupRecord| (record.is_scheduled, record.is_scheduled || record.unix_time.is_some());
+        if classify_record(backup) != classify_record(self.notes.backup) {
+            self.invalidate_snapshot();
+        }
+        (self.notes.unix_time, self.notes.backup) = (Some(unix_time), backup);
+        backup
+    }
+
+    /// Returns the payload of a new presence page, if the statistics have changed.
+    pub fn encode_changed_page(&mut self, level: FormatLevel) -> Option<Vec<u8>> {
+        let snapshot = self.take_changed_snapshot()?;
+        Some(if level >= FormatLevel::V0_3 {
+            PAGE_FORMAT.encode(&PresencePage(snapshot, self.notes.clone()))
+        } else {
+            Format::new(PAGE_FORMAT.name, 1).encode(&snapshot)
+        })
+    }
+
+    pub fn restore_page(&mut self, payload: &[u8]) -> Result<(), DecodeError> {
+        let PresencePage(snapshot, stored) =
+            PAGE_FORMAT.decode_migrating(payload, &[migrate::<PresenceSnapshot, _>])?;
+        // A drill or a salvage reads a page that is no newer than one that this server has read or written.
+        if self.inherited_backup == BackupRecord::default() || snapshot.site_second > self.site_second {
+            self.inherited_backup = stored.backup;
+            if self.notes.backup == BackupRecord::default() {
+                self.notes.backup = stored.backup;
+            }
+        }
+        let elapsed_seconds = self.notes.unix_time.zip(stored.unix_time).map(|(now, then)| now.saturating_sub(then));
+        let observed_seconds = self.site_second.saturating_sub(snapshot.site_second);
+        for device in &snapshot.devices {
+            if self.get_device(self.get_holder_id(device.member)).is_some() {
+                continue;
+            }
+            let mut absence = stored.absences.get(&device.member).copied().unwrap_or_default();
+            absence.seconds += elapsed_seconds.unwrap_or(0).saturating_sub(observed_seconds);
+            if elapsed_seconds.is_none() {
+                absence.bound = AbsenceBound::AtLeast;
+            } else if device.last_seen_second == snapshot.site_second {
+                absence.bound = AbsenceBound::AtMost;
+            }
+            self.notes.absences.insert(device.member, absence);
+        }
+        self.restore_snapshot(snapshot);
+        Ok(())
+    }
+
+    /// Returns the absence of `device` in seconds of real time, which passes also while no server runs.
+    pub fn estimate_real_absence(&self, device: &DeviceRecord) -> (u64, AbsenceBound) {
+        let unobserved = self.notes.absences.get(&device.member).copied().unwrap_or_default();
+        (self.get_absence(device).as_secs().saturating_add(unobserved.seconds), unobserved.bound)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use pallas_wire::time::Instant;
+
+    use super::super::tests::create_member;
+    use super::*;
+
+    const HOUR: u64 = 3600;
+
+    fn start_presence(unix_time: u64, page: Option<Vec<u8>>) -> Presence {
+        let mut presence = Presence::new(Duration::from_secs(HOUR));
+        presence.update_notes(unix_time, BackupRecord::default());
+        page.into_iter().for_each(|page| presence.restore_page(&page).unwrap());
+        presence
+    }
+
+    #[test]
+    fn an_absence_includes_the_time_without_a_server_across_two_rebuilds() {
+        let get_time = |hour| Instant(Duration::from_secs(hour * HOUR));
+        let list_absences = |presence: &Presence| {
+            [1, 2]
+                .map(|index| presence.estimate_real_absence(presence.get_device(create_member(index).into()).unwrap()))
+        };
+        for (level, expected) in [
+            (FormatLevel::V0_3, [(8 * HOUR, AbsenceBound::Exact), (6 * HOUR, AbsenceBound::AtMost)]),
+            (FormatLevel::V0_2, [(2 * HOUR, AbsenceBound::AtLeast), (0, AbsenceBound::AtLeast)]),
+        ] {
+            let mut first = start_presence(3 * HOUR, None);
+            [1, 2].into_iter().for_each(|index| first.set_online(get_time(0), create_member(index), "tablet".into()));
+            first.set_offline(get_time(1), create_member(1).into());
+            first.advance_time(get_time(3));
+            let mut second = start_presence(5 * HOUR, first.encode_changed_page(level));
+            assert_eq!(list_absences(&start_presence(9 * HOUR, second.encode_changed_page(level))), expected);
+        }
+    }
+}
