@@ -780,6 +780,8 @@ components:
         is_revoked: {type: boolean}
         is_outbox_full: {type: boolean, description: The last write was refused for lack of space.}
         is_upload_stalled: {type: boolean, description: A serving server has saved no pending write for 20 s.}
+        is_waiting_for_space: {type: boolean, description: The site has no space for the oldest pending write.}
+        is_last_write_too_large: {type: boolean, description: The last write was refused for its size alone.}
         storage: {$ref: "#/components/schemas/StorageStatus"}
         network: {$ref: "#/components/schemas/NetworkStatus"}
         power: {$ref: "#/components/schemas/PowerNeeds"}

@@ -1,5 +1,7 @@
 # One space budget for a site
 
+[The ledger](space-ledger.md) has replaced the thresholds of this design.
+
 ## Problem
 
 0.1.0 promised space that it did not have. Each of these was reproduced on real processes:

@@ -135,7 +135,7 @@ impl Device {
         self.client.submit_write(storage, request)
     }
 
-    /// Fails if the server has said that the site lacks room for `byte_count` more bytes of attachments (rule B3).
+    /// Fails if the server has said that the site lacks space for `byte_count` more bytes of attachments (rule B3).
     pub fn check_site_space(&self, byte_count: u64) -> Result<(), ClientError> {
         self.client.check_site_space(byte_count)
     }

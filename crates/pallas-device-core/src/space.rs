@@ -17,6 +17,9 @@ const SEAL_PERCENT: u64 = 8;
 /// Holds one member's fragments of all the batches that can be unsaved at once.
 const MIN_RECOVERY_BYTES: u64 = 256 << 10;
 
+/// Holds a page and the root of a small manifest, which even the smallest seal needs.
+const MIN_SEAL_BYTES: u64 = 6 << 10;
+
 /// A figure is reported again once it has changed by this fraction.
 const REPORT_CHANGE_DIVISOR: u64 = 16;
 
@@ -47,8 +50,8 @@ impl SpaceUsage {
             self.get_share_bytes(TAIL_PERCENT).saturating_sub(self.tail_bytes),
             self.get_share_bytes(OUTBOX_PERCENT).saturating_sub(self.outbox_bytes),
             self.get_share_bytes(CACHE_PERCENT).saturating_sub(self.cache_bytes),
-            // A member that stores a fragment of a batch also keeps the room to seal it.
-            self.get_share_bytes(SEAL_PERCENT) + self.tail_bytes,
+            // A member that stores a fragment of a batch also keeps the space to seal it.
+            self.get_share_bytes(SEAL_PERCENT).max(MIN_SEAL_BYTES) + self.tail_bytes,
         ]
         .map(|reserve_bytes| {
             let granted_bytes = reserve_bytes.min(shared_bytes);
@@ -124,7 +127,7 @@ mod tests {
     }
 
     #[test]
-    fn a_full_outbox_tail_and_cache_leave_the_room_to_seal_the_tail() {
+    fn a_full_outbox_tail_and_cache_leave_the_space_to_seal_the_tail() {
         for tables in [[Table::Outbox, Table::Subscribed, Table::Tail], [Table::Tail, Table::Subscribed, Table::Outbox]]
         {
             let usage = fill_tables(&tables);

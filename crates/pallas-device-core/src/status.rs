@@ -28,6 +28,10 @@ pub struct DeviceStatus {
     pub is_outbox_full: bool,
     /// Whether a server is serving, but has saved none of this device's pending writes for 20 s.
     pub is_upload_stalled: bool,
+    /// Whether the upload is stalled at a bulk write for which the site has no space (rule B3).
+    pub is_waiting_for_space: bool,
+    /// Whether the last write was refused for its size, although smaller ones can be stored.
+    pub is_last_write_too_large: bool,
     pub is_voter: bool,
     pub is_charging: bool,
 }

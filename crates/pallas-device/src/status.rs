@@ -39,6 +39,12 @@ pub struct Status {
     pub is_outbox_full: bool,
     /// Whether a server is serving, but has saved none of this device's pending writes for 20 s.
     pub is_upload_stalled: bool,
+    /// Whether the upload is stalled at an attachment or a large write for which the site has no space.
+    #[serde(default)]
+    pub is_waiting_for_space: bool,
+    /// Whether the last write was refused for its size, although smaller ones can be stored.
+    #[serde(default)]
+    pub is_last_write_too_large: bool,
     pub is_voter: bool,
     pub is_charging: bool,
     pub is_suspended: bool,
@@ -106,6 +112,8 @@ impl Status {
         self.is_revoked = machine.is_revoked;
         self.is_outbox_full = machine.is_outbox_full;
         self.is_upload_stalled = machine.is_upload_stalled;
+        self.is_waiting_for_space = machine.is_waiting_for_space;
+        self.is_last_write_too_large = machine.is_last_write_too_large;
         self.is_voter = machine.is_voter;
     }
 
@@ -117,6 +125,8 @@ impl Status {
                 status.unreadable_writes,
                 status.is_outbox_full,
                 status.is_upload_stalled,
+                status.is_waiting_for_space,
+                status.is_last_write_too_large,
             );
             (
                 status.state,

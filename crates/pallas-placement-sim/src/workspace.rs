@@ -43,7 +43,7 @@ impl Workspace {
                 self.stripe_sizes.retain(|hash, _| hashes.contains(hash));
                 WorkOutput::Done
             }
-            Work::BuildSegment(positions) => {
+            Work::BuildSegment { positions, .. } => {
                 let raw_bytes = positions.end().0 + 1 - positions.start().0;
                 let is_base = positions.start().0 == 1 && self.merge_policy.is_base(raw_bytes);
                 let tier_index = TIER_COMPRESSION_RATIOS.partition_point(|&(min_bytes, _)| min_bytes <= raw_bytes) - 1;

@@ -40,6 +40,8 @@ pub enum Situation {
     ReadinessVerified,
     ProgressWithAbsentDevices,
     SpaceAdded,
+    SpaceAddedForSeal,
+    SealReservationVerified,
     RebuiltAfterTwoLosses,
     RebuiltAfterFlood,
     BlockedBeyondFaultBound,

@@ -9,6 +9,13 @@ fn the_quick_set_has_no_violation() {
 }
 
 #[test]
+fn seeds_that_stalled_for_lack_of_space_make_progress() {
+    let seeds = [70101949, 70242886, 70987311, 91000465, 91014690, 91017728, 91018656, 91018948, 91021357];
+    let report = run_seeds(0..seeds.len() as u64, |index| run_seed(seeds[index as usize], Options::default()));
+    assert_eq!(report.violations, [].into());
+}
+
+#[test]
 fn a_seed_replays_exactly_and_differs_from_the_next() {
     let run_range = |seeds| run_seeds(seeds, |seed| run_seed(seed, Options::default()));
     assert_eq!(run_range(0..10), run_range(0..10));

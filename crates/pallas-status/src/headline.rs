@@ -30,6 +30,9 @@ pub enum Headline {
     DeviceStorageFailed,
     DeviceBlocked,
     DeviceStalled,
+    WaitingForSpace,
+    ChangeTooLarge,
+    SealFailing,
     UnreadableWrites,
     Ready,
     AtRisk,
@@ -101,6 +104,21 @@ impl Headline {
                 Warning,
                 "This device's work is waiting to be saved.",
                 "Move it closer to the Wi-Fi, and keep the app open.",
+            ),
+            Self::WaitingForSpace => (
+                Warning,
+                "A photo or large change on this device is waiting for space.",
+                "Use another device for now, and tell headquarters: the site needs more storage.",
+            ),
+            Self::ChangeTooLarge => (
+                Warning,
+                "This change was too large for this device.",
+                "Make it smaller, or enter it on a device with more storage.",
+            ),
+            Self::SealFailing => (
+                Warning,
+                "The server cannot archive the saved work.",
+                "Keep the server and the devices on, and read the cause to headquarters.",
             ),
             Self::UnreadableWrites => {
                 (Warning, "This device could not read ….", "Check its latest entries, and enter what is missing again.")

@@ -11,6 +11,8 @@ use crate::finding::{Finding, Headline, format_bytes, format_count, format_durat
 /// A page reloads over the link that a rebuild needs, so it lists every device only on request.
 pub const DEFAULT_DEVICE_ROWS: usize = 30;
 const MAX_COVERAGE_CELLS: usize = 200;
+/// A seal that succeeds within its first retries is not worth a finding.
+const MIN_SEAL_FAILURE_SECONDS: u64 = 10;
 
 /// The body of the server's `GET /v1/status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -238,6 +240,12 @@ fn describe_branch(branch: &BranchStatus) -> Option<Finding> {
 
 fn describe_faults(status: &ServerStatus) -> Vec<Finding> {
     let mut findings = Vec::new();
+    if let Some(failure) =
+        status.archive.seal_failure.as_ref().filter(|failure| failure.seconds >= MIN_SEAL_FAILURE_SECONDS)
+    {
+        let detail = format!("Every seal has failed for {}: {}.", format_duration(failure.seconds), failure.cause);
+        findings.push(Finding::new(Headline::SealFailing).with_details([detail]));
+    }
     match status.archive.last_drill.as_ref().map(|drill| &drill.outcome) {
         Some(DrillOutcome::Failed { reason }) => {
             findings.push(Finding::new(Headline::DrillFailed).with_details([reason]));

@@ -112,7 +112,7 @@ pub struct SiteNotice {
     pub erased_position: WritePosition,
 }
 
-/// What the site's devices have room for, in bytes after compression (rule B3).
+/// What the site's devices have space for, in bytes after compression (rule B3).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SiteSpace {
     /// Whether even small writes wait for space.

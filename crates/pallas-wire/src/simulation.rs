@@ -75,6 +75,8 @@ pub enum Mutation {
     NoMergeMargin,
     /// The status says that work is being saved although no offered write is.
     IgnoreWriteStall,
+    /// Rule B2: admission ignores the space that a seal needs.
+    NoSealReservation,
     /// The readiness check ignores the voters and the ensembles.
     ReadinessIgnoresQuorums,
 }
@@ -116,6 +118,7 @@ pub enum RareState {
     MergeStaged,
     FragmentRepaired,
     StripeNarrowed,
+    PrefixSealed,
     AuditFoundLoss,
     JobAbandoned,
     LocalStripeReplaced,

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pallas_codec::compression::compress;
 use pallas_codec::entry::{Operation, Outcome, RecordKey, WriteId, WritePosition};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,18 @@ pub const MAX_SMALL_ATTACHMENT_BYTES: usize = 4 << 10;
 
 /// The approximate encoded size of a write's id, time and lengths.
 const HEADER_BYTES: usize = 32;
+
+/// The most that an entry takes in a segment besides its key and value: its position, ids, time, author and lengths.
+const MAX_ENTRY_OVERHEAD_BYTES: usize = 128;
+
+/// A segment has a snapshot of a record only after edits of at least this multiple of its size.
+const SNAPSHOT_DIVISOR: usize = 27;
+
+/// Compressed beside other values, or in a stripe of its own, a value grows by less than this fraction.
+const COMPRESSION_SLACK_DIVISOR: usize = 32;
+
+/// Shorter values gain too little from compression to measure it.
+const MIN_MEASURED_VALUE_BYTES: usize = 256;
 
 /// One operation on one record, before its outcome is known.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +94,23 @@ impl Write {
     pub fn is_bulk(&self) -> bool {
         let has_chunk = || self.changes.iter().any(|change| change.key.collection == crate::record::CHUNK_COLLECTION);
         self.needs_credit_request() || (self.size_bytes() > MAX_SMALL_ATTACHMENT_BYTES && has_chunk())
+    }
+
+    /// Returns an upper bound on what this write adds to a segment (rule B2).
+    ///
+    /// Each value counts alone, because a segment may separate values that compress well together in a batch.
+    pub fn compute_max_segment_bytes(&self) -> u64 {
+        let is_large = self.needs_credit_request();
+        let compute_bytes = |Change { key, operation, value, .. }: &Change| {
+            let is_measured = is_large
+                && value.len() >= MIN_MEASURED_VALUE_BYTES
+                && key.collection != crate::record::CHUNK_COLLECTION;
+            let value_bytes = if is_measured { compress(value).len() } else { value.len() };
+            let snapshot_bytes = if *operation == Operation::Put { 0 } else { value.len() / SNAPSHOT_DIVISOR };
+            key.collection.len() + key.id.len() + value_bytes + value_bytes / COMPRESSION_SLACK_DIVISOR + snapshot_bytes
+        };
+        self.position_count() * MAX_ENTRY_OVERHEAD_BYTES as u64
+            + self.changes.iter().map(compute_bytes).sum::<usize>() as u64
     }
 
     /// The number of write positions that this write occupies.

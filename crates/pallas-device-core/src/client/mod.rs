@@ -54,6 +54,7 @@ pub struct Client {
     progress: UploadProgress,
     /// The first index of the outbox when the last write was refused for lack of space.
     full_outbox_start: Option<u64>,
+    is_last_write_too_large: bool,
     next_erasure_poll: Instant,
     /// The erased position that the server had announced when the markers were last requested.
     polled_erased_position: WritePosition,
@@ -78,6 +79,7 @@ impl Client {
             session: None,
             progress: UploadProgress::default(),
             full_outbox_start: None,
+            is_last_write_too_large: false,
             next_erasure_poll: Instant::default(),
             polled_erased_position: WritePosition::default(),
             reads: Reads::default(),
@@ -117,6 +119,8 @@ impl Client {
             is_revoked: self.access.is_revoked(),
             is_outbox_full: self.full_outbox_start == Some(indexes.start),
             is_upload_stalled: self.progress.is_stalled,
+            is_waiting_for_space: self.is_waiting_for_space(),
+            is_last_write_too_large: self.is_last_write_too_large,
             ..DeviceStatus::default()
         }
     }

@@ -1,6 +1,5 @@
-//! Refuses bulk data for which the site has no room (rule B3). In the outbox, it would delay every later write.
+//! Refuses bulk data for which the site has no space (rule B3). In the outbox, it would delay every later write.
 
-use pallas_codec::compression::compress;
 use pallas_wire::client_message::SiteSpace;
 use pallas_wire::record::CHUNK_COLLECTION;
 use pallas_wire::write::Write;
@@ -22,11 +21,17 @@ impl Client {
         let Some(space) = self.get_site_space().filter(|_| write.needs_credit_request()) else { return Ok(()) };
         let free_bytes = self.get_unclaimed_bytes(space).min(space.max_write_bytes);
         let has_chunk = write.changes.iter().any(|change| change.key.collection == CHUNK_COLLECTION);
-        if has_chunk || write.size_bytes() as u64 <= free_bytes {
+        // The upper bound of a large write is below twice its size, unless most of its changes are tiny.
+        if has_chunk || 2 * write.size_bytes() as u64 <= free_bytes {
             return Ok(());
         }
-        let encoded = postcard::to_stdvec(write).expect("postcard supports every field of a write");
-        check_size(compress(&encoded).len() as u64, free_bytes)
+        check_size(write.compute_max_segment_bytes(), free_bytes)
+    }
+
+    pub(super) fn is_waiting_for_space(&self) -> bool {
+        let sizes = self.outbox.get_first_pending_bulk_bytes().zip(self.get_site_space());
+        self.progress.is_stalled
+            && sizes.is_some_and(|(bytes, space)| bytes > space.attachment_free_bytes.min(space.max_write_bytes))
     }
 
     fn get_unclaimed_bytes(&self, space: SiteSpace) -> u64 {

@@ -12,7 +12,7 @@ use super::Client;
 use super::overlay::read_record_writes;
 use crate::cache::{RecordWrite, split_write};
 use crate::idempotency::RequestDigests;
-use crate::storage::{Storage, StorageError};
+use crate::storage::{Storage, StorageError, Table};
 use crate::{ClientError, WriteFilter, WriteRequest, WriteState, WriteSummary};
 
 /// One transaction stops releasing writes at this many changes, so that a backlog never delays a vote for long.
@@ -20,6 +20,9 @@ const MAX_RELEASED_CHANGES: u64 = 256;
 
 /// Rewriting this many bytes of a cached record counts as one more change.
 const RELEASED_BYTES_PER_CHANGE: u64 = 16 << 10;
+
+/// An outbox with this much space is not full: it takes any write that is not bulk data.
+const MIN_USABLE_OUTBOX_BYTES: u64 = 256 << 10;
 
 impl Client {
     pub fn submit_write(&mut self, storage: &mut dyn Storage, request: WriteRequest) -> Result<WriteId, ClientError> {
@@ -37,7 +40,10 @@ impl Client {
         let is_stored = self.outbox.append_write(storage, &write, |storage| {
             digests.map_or(Ok(true), |digests| self.idempotency_keys.record_write(storage, digests, write.id))
         })?;
-        self.full_outbox_start = (!is_stored).then(|| self.outbox.indexes().start);
+        self.is_last_write_too_large = !is_stored
+            && storage.available_bytes(Table::Outbox) >= MIN_USABLE_OUTBOX_BYTES
+            && write.size_bytes() as u64 > self.outbox.sum_pending_bulk_bytes().max(MIN_USABLE_OUTBOX_BYTES);
+        self.full_outbox_start = (!is_stored && !self.is_last_write_too_large).then(|| self.outbox.indexes().start);
         if is_stored { Ok(write.id) } else { Err(ClientError::StorageFull) }
     }
 

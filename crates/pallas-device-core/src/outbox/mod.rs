@@ -70,6 +70,11 @@ impl Outbox {
         self.bulk_sizes.range(self.pending_indexes().start..).map(|(_, size)| size).sum()
     }
 
+    /// Returns the size of the oldest pending write, if it is bulk data.
+    pub fn get_first_pending_bulk_bytes(&self) -> Option<u64> {
+        self.bulk_sizes.get(&self.pending_indexes().start).copied()
+    }
+
     /// Returns the producers whose last writes an answer must report (rule W4).
     pub fn list_unreleased_producers(&self) -> Vec<ProducerId> {
         let mut producers = self.producers.list_from(self.head.first_index);

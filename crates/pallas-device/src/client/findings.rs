@@ -4,9 +4,11 @@ use pallas_server_core::ServerState;
 use pallas_status::finding::{Finding, Headline, format_bytes, format_count};
 use pallas_status::page::render_device_page;
 use pallas_status::server::ServerSnapshot;
+use pallas_wire::attachment::Attachment;
+use pallas_wire::record::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 
 use super::Device;
-use crate::{ConnectionState, Status};
+use crate::{ConnectionState, Status, WriteFilter};
 
 impl Device {
     /// Asks the servers for their status. The first finding says whether work is being saved.
@@ -43,7 +45,8 @@ async fn query_findings(device: &Device) -> (Status, Vec<Finding>, Option<Server
         }
         _ => vec![describe_site(&status)],
     };
-    let findings = add_device_findings(&status, site_findings);
+    let waiting_write = if status.is_waiting_for_space { name_oldest_pending_write(device).await } else { None };
+    let findings = add_device_findings(&status, waiting_write, site_findings);
     (status, findings, snapshot)
 }
 
@@ -84,8 +87,19 @@ fn describe_site(status: &Status) -> Finding {
     }
 }
 
+async fn name_oldest_pending_write(device: &Device) -> Option<String> {
+    let changes = device.list_writes(WriteFilter::Pending, None, 1).await.ok()?.items.pop()?.write.changes;
+    let internal =
+        changes.iter().filter(|change| matches!(&*change.key.collection, ATTACHMENT_COLLECTION | CHUNK_COLLECTION));
+    let mut attachments = internal.filter_map(|change| serde_json::from_slice::<Attachment>(&change.value).ok());
+    Some(match attachments.next() {
+        Some(Attachment { key, .. }) => format!("The attachment {:?} of {}/{}", key.name, key.collection, key.id),
+        None => changes.first().map(|change| format!("The change to {}/{}", change.key.collection, change.key.id))?,
+    })
+}
+
 /// The first of `findings` says whether work is being saved. A fault of the device replaces it.
-fn add_device_findings(status: &Status, mut findings: Vec<Finding>) -> Vec<Finding> {
+fn add_device_findings(status: &Status, waiting_write: Option<String>, mut findings: Vec<Finding>) -> Vec<Finding> {
     if let Some(first) = findings.first_mut() {
         if let Some(error) = &status.storage.error {
             *first = Finding::new(Headline::DeviceStorageFailed)
@@ -101,11 +115,20 @@ fn add_device_findings(status: &Status, mut findings: Vec<Finding>) -> Vec<Findi
                 "Ask for a new invitation. The device keeps its unsent work.",
             ]);
         } else if status.is_upload_stalled && *first == Finding::new(Headline::Saving) {
-            *first = Finding::new(Headline::DeviceStalled);
+            *first = waiting_write.map_or(Finding::new(Headline::DeviceStalled), |name| {
+                Finding::new(Headline::WaitingForSpace).with_details([
+                    format!("{name} is too large for the space that the site's devices have left."),
+                    "This device keeps it, and saves its later work after it.".into(),
+                ])
+            });
         }
         if status.pending_writes > 0 {
             first.details.push(format!("Waiting on this device: {}.", format_count(status.pending_writes, "change")));
         }
+    }
+    if status.is_last_write_too_large {
+        let detail = "The device did not store the last change. It still stores smaller ones.";
+        findings.push(Finding::new(Headline::ChangeTooLarge).with_details([detail]));
     }
     if status.unreadable_writes > 0 {
         let finding = Finding::new(Headline::UnreadableWrites).with_details(["Check its latest entries."]);

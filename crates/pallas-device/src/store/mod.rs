@@ -112,7 +112,7 @@ impl Storage for Store {
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
         let encoded = self.files.codec.encode_value(table, value);
         let (old_bytes, new_bytes) = (self.log.measure_stored_row(table, key), measure_row(table, key, encoded.len()));
-        if !self.get_quota().has_room(table, old_bytes, new_bytes) {
+        if !self.get_quota().has_space_for_row(table, old_bytes, new_bytes) {
             return Err(StorageError::Full);
         }
         self.log.set_row(table, key, Some(encoded.into()));

@@ -7,7 +7,7 @@ use pallas_device_store::{LogConfig, SECTOR_BYTES};
 /// Left free on the disk, so that the store refuses new data before a commit or a deletion can fail.
 pub const MIN_FREE_DISK_BYTES: u64 = 4 << 20;
 
-/// Covers the small files of the data directory, and the rows that a transaction writes without asking for room.
+/// Covers the small files of the data directory, and the rows that a transaction writes without asking for space.
 const SLACK_BYTES: u64 = 64 << 10;
 
 /// Two active segments, three spares, and the output of a compaction.
@@ -51,7 +51,7 @@ impl Quota {
         self.free_disk_bytes < MIN_FREE_DISK_BYTES
     }
 
-    /// Compaction waits longer while there is room, because more records become outdated in the meantime.
+    /// Compaction waits longer while there is space, because more records become outdated in the meantime.
     pub fn get_max_garbage_bytes(&self) -> u64 {
         let free_bytes = self.cap_bytes.saturating_sub(self.get_used_bytes());
         let limit = (self.garbage_reserve_bytes() + free_bytes.min(self.sum_table_bytes(&Table::ALL))) / 2;
@@ -88,7 +88,7 @@ impl Quota {
     }
 
     /// Returns whether a row of `new_bytes` may replace one of `old_bytes` in the open transaction.
-    pub fn has_room(&self, table: Table, old_bytes: u64, new_bytes: u64) -> bool {
+    pub fn has_space_for_row(&self, table: Table, old_bytes: u64, new_bytes: u64) -> bool {
         let available_bytes = self.get_available_bytes(table);
         let fits_until_commit = self.written_bytes + new_bytes + self.get_overhead_bytes()
             <= self.cap_bytes + self.garbage_reserve_bytes() / 2

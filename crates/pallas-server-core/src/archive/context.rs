@@ -13,6 +13,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::config::ArchiveConfig;
 use super::effect::{AdminError, AdminReply, ArchiveEffect, JobId, RequestId, Work, Workspace};
+use super::manifest::Manifest;
+use super::space::{Balances, SpaceLedger};
 use super::status::SpaceStatus;
 use crate::membership::presence::Presence;
 
@@ -33,6 +35,7 @@ pub(super) struct SharedState {
     pub tail: UnsealedTail,
     /// Until then the link is left to the outboxes.
     pub drained_at: Instant,
+    pub ledger: SpaceLedger,
     pub space: Option<SpaceStatus>,
     pub quorum_needs: Vec<QuorumNeed>,
     /// The level of the last committed value.
@@ -84,6 +87,7 @@ impl SharedState {
             last_error: None,
             tail: UnsealedTail::default(),
             drained_at: Instant::default(),
+            ledger: SpaceLedger::default(),
             space: None,
             quorum_needs: Vec::new(),
             format_level: FormatLevel::V0_2,
@@ -95,7 +99,11 @@ impl SharedState {
     }
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
+    pub fn compute_balances(&self, manifest: &Manifest) -> Balances<'a> {
+        Balances::new(self.config, self.presence, manifest, &self.state.ledger)
+    }
+
     /// Returns whether `time` has come. If not, it schedules a timer for it.
     pub fn is_due(&mut self, time: Instant) -> bool {
         if time > self.now {

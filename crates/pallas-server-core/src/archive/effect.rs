@@ -87,8 +87,12 @@ pub enum Work {
     VerifyStripe(Hash),
     /// Makes these segments, oldest first, the sealed history of the record store.
     InstallSegments(Vec<SegmentListing>),
-    /// Encodes a range of the log as local stripes. Gives [`WorkOutput::Built`].
-    BuildSegment(RangeInclusive<WritePosition>),
+    /// Encodes a range of the log as local stripes. A block exceeds `max_block_bytes` by at most one entry. Gives
+    /// [`WorkOutput::Built`].
+    BuildSegment {
+        positions: RangeInclusive<WritePosition>,
+        max_block_bytes: u64,
+    },
     /// Like [`Self::BuildSegment`] for one sealed segment, but without the values that the erasures up to `marker_position` name.
     RewriteSegment {
         positions: RangeInclusive<WritePosition>,

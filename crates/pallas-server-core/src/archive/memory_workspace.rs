@@ -96,7 +96,7 @@ impl<Entry: Clone + Serialize + DeserializeOwned> WorkspaceIo for MemoryWorkspac
         (self.run_query)(&self.log, query)
     }
 
-    fn build_segment(&mut self, positions: RangeInclusive<WritePosition>) -> WorkResult {
+    fn build_segment(&mut self, positions: RangeInclusive<WritePosition>, _max_block_bytes: u64) -> WorkResult {
         let (first, last) = (positions.start().0, positions.end().0);
         let entries = self.log.get(first as usize - 1..last as usize).map(<[Entry]>::to_vec);
         let entries = entries.ok_or_else(|| WorkError::Failed(format!("the log lacks positions {first} to {last}")))?;

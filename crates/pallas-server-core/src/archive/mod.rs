@@ -38,7 +38,7 @@ use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::holder_message::{HolderRequest, HolderResponse};
 use pallas_wire::ids::{Epoch, LogPoint, Member};
 use pallas_wire::register::RegisterValue;
-use pallas_wire::stripe::ArchiveRoot;
+use pallas_wire::stripe::{ArchiveRoot, HolderId};
 use pallas_wire::time::Instant;
 
 pub use self::config::ArchiveConfig;
@@ -53,7 +53,7 @@ pub(crate) use self::replay::UNMATCHED_VERSION;
 pub use self::replay::{QueryFailure, Replay, SalvagedWrite};
 use self::restore::{Restore, RestorePurpose};
 pub use self::salvage::Salvager;
-pub(crate) use self::space::{ArchiveSpace, MAX_DEVICE_BYTES};
+pub(crate) use self::space::{Balances, MAX_DEVICE_BYTES, SpaceLedger, SpaceUse};
 pub use self::status::{ArchiveStatus, RestoreStatus};
 use self::status::{HolderStatus, SpaceStatus};
 use crate::membership::presence::Presence;
@@ -130,7 +130,7 @@ impl Archive {
         }
         self.permitted_losses.clear();
         (self.restore_failure_count, self.salvager) = Default::default();
-        self.state.space = None;
+        (self.state.space, self.state.ledger) = Default::default();
         self.state.messages.clear();
         self.state.deadline = None;
     }
@@ -303,14 +303,43 @@ impl Archive {
         self.state.tail.saved
     }
 
-    pub(crate) fn measure_space(&self, presence: &Presence) -> ArchiveSpace {
-        let Phase::Serving(maintenance) = &self.phase else { return ArchiveSpace::default() };
-        maintenance.measure_space(&self.config, presence)
+    pub(crate) fn ledger_mut(&mut self) -> &mut SpaceLedger {
+        &mut self.state.ledger
+    }
+
+    /// Returns the most that the admitted writes still have to place, before erasure coding.
+    pub fn sum_unsealed_bytes(&self) -> u64 {
+        self.state.ledger.sum_unsealed_bytes()
+    }
+
+    pub(crate) fn compute_balances(&self, presence: &Presence) -> Balances<'_> {
+        Balances::new(&self.config, presence, self.manifest().unwrap_or(&Manifest::default()), &self.state.ledger)
+    }
+
+    /// See [`Balances::can_seal_admitted_writes`]. A server that is not serving has admitted no write.
+    pub(crate) fn can_seal_admitted_writes(
+        &self,
+        presence: &Presence,
+        get_lost_bytes: impl Fn(HolderId) -> u64,
+    ) -> bool {
+        let Phase::Serving(maintenance) = &self.phase else { return true };
+        !self.state.ledger.has_reservations()
+            || self
+                .compute_balances(presence)
+                .can_seal_admitted_writes(|holder| maintenance.sum_garbage_bytes(holder) + get_lost_bytes(holder))
+    }
+
+    pub(crate) fn has_temporary_fragments(&self) -> bool {
+        matches!(&self.phase, Phase::Serving(maintenance) if maintenance.has_temporary_fragments())
     }
 
     /// Records the state of the space budget, which jobs and readiness checks take into account.
     pub(crate) fn set_space_status(&mut self, status: SpaceStatus) {
         self.state.space = Some(status);
+    }
+
+    pub fn get_space_status(&self) -> Option<SpaceStatus> {
+        self.state.space
     }
 
     pub fn request_seal(&mut self, now: Instant, presence: &mut Presence) {
@@ -379,7 +408,7 @@ impl Archive {
             Phase::Restoring(restore) => {
                 ArchiveStatus { restore: Some(restore.get_status(presence, now)), ..ArchiveStatus::default() }
             }
-            Phase::Serving(maintenance) => maintenance.get_status(presence),
+            Phase::Serving(maintenance) => maintenance.get_status(now, presence),
         };
         if let Some(manifest) = self.manifest() {
             status.stored_bytes = manifest.sum_stored_bytes(&manifest.segments);

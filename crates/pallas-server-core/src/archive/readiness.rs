@@ -13,7 +13,7 @@ use super::airtime::{TRANSPORT_OVERHEAD_FACTOR, estimate_pull_airtime};
 use super::context::{Context, QuorumNeed};
 use super::coverage::{Shortfall, name_needed_devices};
 use super::manifest::Manifest;
-use super::placement::Redundancy;
+use super::space::{Balances, advise_storage};
 use super::status::{Advice, Coverage, EmptiestHour, ReadinessReport, SpaceStatus, Verdict};
 use crate::membership::presence::Presence;
 
@@ -24,6 +24,7 @@ const SUCCESSION_DURATION: Duration = Duration::from_secs(4);
 /// What each connected device transfers in a rebuild: its handshake, the certificate, a probe and its first requests.
 const SESSION_BYTES: u64 = 18_000;
 const STORAGE_WARNING_DAYS: u64 = 42;
+const ADVISED_STORAGE_DAYS: u64 = 2 * STORAGE_WARNING_DAYS;
 /// A site is ready if it has the margin of promise 1.
 const READY_MARGIN: i32 = FAULT_BOUND as i32;
 
@@ -66,7 +67,8 @@ pub(super) fn evaluate_readiness(
         seconds_ago: age.as_secs(),
         coverage: evaluate_coverage(presence, manifest, &[], &holders.into_iter().collect()),
     });
-    let redundancy = Redundancy::measure(presence, manifest);
+    let balances = context.compute_balances(manifest);
+    let redundancy = balances.redundancy;
     let stable_device_count = presence.iter().filter(|(_, device)| presence.is_stable(device)).count();
 
     let mut advice = Vec::new();
@@ -82,7 +84,7 @@ pub(super) fn evaluate_readiness(
     if !context.state.outdated_servers.is_empty() {
         advice.push(Advice::UpgradeSpares { names: context.state.outdated_servers.clone() });
     }
-    advice.extend(list_storage_advice(redundancy, context.state.space));
+    advice.extend(list_storage_advice(&balances, context.state.space));
     let expected_rebuild_seconds = estimate_rebuild_time(presence, manifest, present).as_secs();
     ReadinessReport {
         verdict: match (now.margin, advice.is_empty()) {
@@ -120,19 +122,17 @@ fn estimate_deferrable_seconds(
     (seconds >= MIN_SECONDS && !context.config.defers_attachments).then_some(seconds)
 }
 
-fn list_storage_advice(redundancy: Redundancy, space: Option<SpaceStatus>) -> impl Iterator<Item = Advice> {
-    // On a small or uneven site, the space runs out although the sum of the capacities looks sufficient.
-    let is_nearly_full = space.is_some_and(|space| space.free_bytes < redundancy.stored_bytes / 3);
-    let lacking_bytes = Some(redundancy.get_lacking_bytes())
-        .filter(|&bytes| bytes > 0)
-        .or(is_nearly_full.then_some(redundancy.capacity_bytes / 2));
-    let SpaceStatus { shortage, days_until_full, .. } = space.unwrap_or_default();
+fn list_storage_advice(balances: &Balances, space: Option<SpaceStatus>) -> Vec<Advice> {
+    let SpaceStatus { shortage, days_until_full, growth_bytes_per_day, .. } = space.unwrap_or_default();
     let forecast = days_until_full.filter(|&days| days < STORAGE_WARNING_DAYS).map(|days| Advice::PlanStorage { days });
-    shortage
-        .map(Advice::EndShortage)
-        .or(forecast)
-        .into_iter()
-        .chain(lacking_bytes.map(|bytes| Advice::AddStorage { bytes }))
+    let mut advice = Vec::from_iter(shortage.map(Advice::EndShortage).or(forecast));
+    // On a small or uneven site, the space runs out although the sum of the capacities looks sufficient.
+    let is_nearly_full = space.is_some_and(|space| space.free_bytes < balances.stored_bytes() / 3);
+    if !advice.is_empty() || is_nearly_full || balances.redundancy.is_scarce() {
+        let growth_bytes = (balances.stored_bytes() / 2).max(growth_bytes_per_day * ADVISED_STORAGE_DAYS);
+        advice.extend(advise_storage(balances, growth_bytes));
+    }
+    advice
 }
 
 /// Uses the measured link cost of each device in `present`.

@@ -24,6 +24,9 @@ pub struct ArchiveStatus {
     pub readiness: Option<ReadinessReport>,
     /// Present while the server serves.
     pub space: Option<SpaceStatus>,
+    /// Present from a failed seal until the next one is committed.
+    #[serde(default)]
+    pub seal_failure: Option<SealFailure>,
     /// The background jobs that are running.
     pub jobs: Vec<JobStatus>,
     /// The bytes of fragments that each kind of job has sent in this epoch.
@@ -37,6 +40,13 @@ pub struct DeferredStatus {
     pub remaining_stripe_count: usize,
     /// The absent devices that some of them wait for, the most useful first.
     pub needed_devices: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealFailure {
+    /// The time since the first of the consecutive failures.
+    pub seconds: u64,
+    pub cause: String,
 }
 
 /// The site's space budget. Sizes are after compression and before erasure coding.
@@ -57,7 +67,14 @@ pub struct SpaceStatus {
     pub days_until_full: Option<u64>,
 }
 
-/// What the devices have no room for.
+impl SpaceStatus {
+    /// Returns whether a write or a seal waits for more space.
+    pub fn is_blocking_writes(&self) -> bool {
+        self.shortage.is_some_and(|shortage| shortage == Shortage::Records || self.waiting_device_count > 0)
+    }
+}
+
+/// What the devices have no space for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Shortage {
@@ -180,8 +197,16 @@ pub enum Advice {
     UpgradeSpares {
         names: Vec<Arc<str>>,
     },
+    /// Either raise the cap of every device by `added_cap_bytes`, which makes `bytes` in all, or add `device_count`
+    /// devices with a cap of `cap_bytes`.
     AddStorage {
         bytes: u64,
+        #[serde(default)]
+        added_cap_bytes: u64,
+        #[serde(default)]
+        device_count: usize,
+        #[serde(default)]
+        cap_bytes: u64,
     },
     EndShortage(Shortage),
     /// At its current growth, the history fills the devices in this many days.
@@ -190,7 +215,7 @@ pub enum Advice {
     },
 }
 
-const STORAGE_ACTIONS: &str = "Add devices, free space on them or raise their storage caps, or run `pallas erase`.";
+const ERASURE_HINT: &str = "`pallas erase` frees the space of what is no longer needed.";
 
 impl std::fmt::Display for Advice {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -212,17 +237,21 @@ impl std::fmt::Display for Advice {
                 )
             }
             Self::EndShortage(Shortage::Attachments) => {
-                write!(formatter, "The devices have no room for attachments and large values. {STORAGE_ACTIONS}")
+                write!(formatter, "The devices have no room for attachments and large values. {ERASURE_HINT}")
             }
             Self::EndShortage(Shortage::Records) => {
-                write!(formatter, "The devices are full, so new work waits on them. {STORAGE_ACTIONS}")
+                write!(formatter, "The devices are full, so new work waits on them. {ERASURE_HINT}")
             }
             Self::PlanStorage { days } => {
-                write!(formatter, "The devices will be full within {} days. {STORAGE_ACTIONS}", (days + 1).max(2))
+                write!(formatter, "The devices will be full within {} days.", (days + 1).max(2))
             }
-            Self::AddStorage { bytes } => {
-                write!(formatter, "Add devices or raise their storage caps by {} MB in all.", bytes.div_ceil(1_000_000))
-            }
+            Self::AddStorage { added_cap_bytes, device_count, cap_bytes, .. } => write!(
+                formatter,
+                "Add {device_count} devices with a storage cap of at least {} MB each, or give every device {} MB more: \
+                 raise its cap, and free that much on its disk.",
+                cap_bytes.div_ceil(1_000_000),
+                added_cap_bytes.div_ceil(1_000_000)
+            ),
         }
     }
 }

@@ -31,7 +31,7 @@ pub trait WorkspaceIo {
     fn ingest_stripe(&mut self, hash: Hash, stripe: &[u8]) -> WorkResult<()>;
     fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()>;
     /// Returns [`WorkOutput::Built`].
-    fn build_segment(&mut self, positions: RangeInclusive<WritePosition>) -> WorkResult;
+    fn build_segment(&mut self, positions: RangeInclusive<WritePosition>, max_block_bytes: u64) -> WorkResult;
     /// See [`Work::RewriteSegment`].
     fn rewrite_segment(
         &mut self,
@@ -60,7 +60,7 @@ pub fn run_work(io: &mut impl WorkspaceIo, data_key: &DataKey, work: Work) -> Wo
         }
         Work::VerifyStripe(hash) => read_verified_stripe(io, hash).map(|_| WorkOutput::Verified(hash)),
         Work::InstallSegments(listings) => io.install_segments(&listings).map(|()| WorkOutput::Done),
-        Work::BuildSegment(positions) => io.build_segment(positions),
+        Work::BuildSegment { positions, max_block_bytes } => io.build_segment(positions, max_block_bytes),
         Work::RewriteSegment { positions, marker_position } => io.rewrite_segment(positions, marker_position),
         Work::BuildMetadata(payloads) => {
             let stripes = payloads.iter().map(|payload| write_metadata(io, data_key, payload));

@@ -119,7 +119,7 @@ impl Leadership {
             Phase::Serving(service) => service.on_tick(context, &self.roster),
             _ => {}
         }
-        if let (Phase::Serving(service), Some(replicator)) = (&mut self.phase, &self.replicator) {
+        if let (Phase::Serving(service), Some(replicator)) = (&mut self.phase, &mut self.replicator) {
             service.update_space(context, &self.roster, replicator);
         }
         self.nominate_members(context);
@@ -170,7 +170,8 @@ impl Leadership {
 
     fn probe_links(&mut self, context: &mut Context) {
         let ensemble = self.replicator.as_ref().map_or(&[][..], |replicator| &replicator.extent().ensemble.members);
-        let is_serving = matches!(&self.phase, Phase::Serving(service) if !service.pacer.is_opening(context.now));
+        let is_serving =
+            matches!(&self.phase, Phase::Serving(service) if !service.pacer.is_in_startup_period(context.now));
         self.link_prober.send_probes(context, &self.roster, ensemble, is_serving);
         self.link_advisor.send_changed_advice(context, &self.roster, is_serving);
     }

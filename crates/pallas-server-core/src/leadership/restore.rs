@@ -42,6 +42,11 @@ impl Leadership {
         if let Phase::RestoringArchive(tail) = &mut self.phase
             && (context.archive.is_restored() || Mutation::ServeBeforeVerification.is_enabled())
         {
+            for batch in &tail.batches {
+                let segment_bytes =
+                    batch.writes.iter().map(|admitted| admitted.write.compute_max_segment_bytes()).sum();
+                context.archive.ledger_mut().reserve_batch(batch.end, segment_bytes, batch.is_sealable);
+            }
             let writes: Vec<_> = tail.batches.iter_mut().flat_map(|batch| take(&mut batch.writes)).collect();
             self.phase = Phase::ApplyingTail { tail: take(tail), raw_bytes: measure_raw_bytes(&writes) };
             let effect = StoreEffect::RestoreTail { sealed: self.value().archive.sealed.write, writes };
@@ -147,7 +152,7 @@ impl Leadership {
         if tail.needs_seal {
             context.archive.request_seal(context.now, &mut context.presence);
         }
-        if let Some(replicator) = &self.replicator {
+        if let Some(replicator) = &mut self.replicator {
             service.update_space(context, &self.roster, replicator);
         }
         self.phase = Phase::Serving(Box::new(service));

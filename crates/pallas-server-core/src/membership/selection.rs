@@ -23,7 +23,7 @@ const CONNECTION_GRACE: Duration = Duration::from_secs(2);
 const AVAILABILITY_STEP: f64 = 0.01;
 /// An absent member gives way to another absent device only if the availability of that is higher by this much.
 const MEMBER_AVAILABILITY_BONUS: f64 = 0.2;
-/// With this much room for batches, a member can take any write that is not bulk data.
+/// With this much space for batches, a member can take any write that is not bulk data.
 const AMPLE_TAIL_BYTES: u64 = 128 << 10;
 
 /// The sizes and quorum of one kind of set.
@@ -62,8 +62,8 @@ struct Candidate<'a> {
 struct CandidateClass {
     is_healthy: bool,
     is_awake: bool,
-    /// The logarithm of the room for batches, up to [`AMPLE_TAIL_BYTES`]. Voters need none.
-    tail_room_class: u32,
+    /// The logarithm of the space for batches, up to [`AMPLE_TAIL_BYTES`]. Voters need none.
+    tail_space_class: u32,
     /// A slow device is not stable for the ensemble, where it would take a large share of the link for itself.
     is_stable: bool,
     is_fast: bool,
@@ -174,7 +174,7 @@ impl SetSelector<'_> {
             let class = CandidateClass {
                 is_healthy: !device.has_failed(self.now),
                 is_awake: !device.is_transient(self.now),
-                tail_room_class: tail_bytes.clamp(1, AMPLE_TAIL_BYTES).ilog2(),
+                tail_space_class: tail_bytes.clamp(1, AMPLE_TAIL_BYTES).ilog2(),
                 is_stable,
                 is_fast,
                 is_known: is_member || !self.presence.link_costs.needs_long_sample(holder),

@@ -8,6 +8,7 @@ use pallas_wire::compatibility::Release;
 use pallas_wire::forced_recovery::LossReport;
 use pallas_wire::ids::Member;
 use pallas_wire::register::VoterSet;
+use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 
 use super::Server;
@@ -81,6 +82,17 @@ impl Server {
     /// See [`Archive::list_stripe_margins`].
     pub fn list_stripe_margins(&self) -> Vec<i32> {
         self.context.archive.list_stripe_margins(&self.context.presence)
+    }
+
+    /// Returns the invariant of rule B2, as if each device still had the space that `get_lost_bytes` returns.
+    pub fn can_seal_admitted_writes(&self, get_lost_bytes: impl Fn(HolderId) -> u64) -> bool {
+        self.context.archive.can_seal_admitted_writes(&self.context.presence, get_lost_bytes)
+    }
+
+    /// Iterates over the devices that may get fragments, with the space that each last reported.
+    pub fn iter_reported_space(&self) -> impl Iterator<Item = (HolderId, u64)> {
+        let eligible = self.context.presence.iter().filter(|(_, device)| device.is_eligible());
+        eligible.map(|(holder, device)| (holder, device.free_bytes))
     }
 
     pub fn archive(&self) -> &Archive {

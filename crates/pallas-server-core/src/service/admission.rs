@@ -10,12 +10,12 @@ use pallas_wire::record::validate_key;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::write::{AdmittedWrite, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
 
+use super::allowance::{Allowance, Demand};
 use super::authorization::authorize_write;
 use super::credit::{BackloggedDevices, Grants};
 use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
 use super::producer_table::ProducerTable;
 use super::recent_deletions::RecentDeletions;
-use super::space_budget::{Demand, Room};
 use crate::effect::Source;
 use crate::tail::Chunk;
 use crate::tail::encode_large_write;
@@ -35,6 +35,8 @@ pub struct LimitExceeded;
 pub struct Selection {
     pub chunk: Option<Chunk>,
     pub writes: Vec<AdmittedWrite>,
+    /// The most that the writes which enter the log with this batch add to a segment.
+    pub segment_bytes: u64,
     /// Offered writes that the record store has applied before.
     pub duplicates: BTreeMap<Source, Vec<AdmittedWrite>>,
 }
@@ -45,6 +47,7 @@ struct LargeWrite {
     id: WriteId,
     offset: usize,
     remaining: Bytes,
+    segment_bytes: u64,
     /// What to queue again if the space runs out. `None` once the connection has closed.
     offer: Option<(Source, OfferedWrite)>,
 }
@@ -101,8 +104,10 @@ impl Admission {
         self.recent_deletions.retain_writes(|write_id| self.receipt_sources.contains_key(write_id));
     }
 
+    /// Leaves out the sources whose bulk write waits for space: that delays no other, and the status reports a shortage.
     pub fn has_unanswered_offers(&self) -> bool {
-        !self.queues.is_empty() || !self.receipt_sources.is_empty()
+        self.queues.source_count() > self.waiting.values().filter(|demand| demand.is_bulk()).count()
+            || !self.receipt_sources.is_empty()
     }
 
     pub fn has_offers(&self) -> bool {
@@ -116,6 +121,10 @@ impl Admission {
 
     pub fn has_large_write(&self) -> bool {
         self.large_write.is_some()
+    }
+
+    pub fn get_large_write_segment_bytes(&self) -> u64 {
+        self.large_write.as_ref().map_or(0, |large| large.segment_bytes)
     }
 
     pub fn has_started_large_write(&self) -> bool {
@@ -173,20 +182,16 @@ impl Admission {
     }
 
     /// Gives a turn to each waiting source whose write now fits.
-    pub fn resume_waiting(&mut self, room: Room) {
-        for (source, _) in self.waiting.extract_if(.., |_, demand| room.fits(*demand)) {
+    pub fn resume_waiting(&mut self, allowance: Allowance) {
+        for (source, _) in self.waiting.extract_if(.., |_, demand| allowance.covers_demand(*demand)) {
             self.queues.schedule_turn(source);
         }
     }
 
     /// Queues the large write again if the space for its next chunk is gone, and returns whether it did.
-    pub fn abandon_unfit_write(&mut self, chunk_size: usize, room: Room) -> bool {
-        let get_demand = |large: &LargeWrite| Demand {
-            byte_count: chunk_size.min(large.remaining.len()) as u64,
-            is_bulk: false,
-            is_erasure: false,
-        };
-        let Some(large) = self.large_write.take_if(|large| !room.fits(get_demand(large))) else { return false };
+    pub fn abandon_unfit_write(&mut self, chunk_size: usize, allowance: Allowance) -> bool {
+        let lacks_space = |large: &mut LargeWrite| chunk_size.min(large.remaining.len()) as u64 > allowance.tail_bytes;
+        let Some(large) = self.large_write.take_if(lacks_space) else { return false };
         self.receipt_sources.remove(&large.id);
         if let Some((source, offered)) = large.offer {
             self.queues.push_writes(source, [offered]);
@@ -196,15 +201,17 @@ impl Admission {
     }
 
     /// Takes the large write's next chunk of up to `chunk_size` bytes and, if `admits_offers`, the due turns.
-    pub fn select_batch(&mut self, chunk_size: usize, admits_offers: bool, mut room: Room) -> Selection {
+    pub fn select_batch(&mut self, chunk_size: usize, admits_offers: bool, mut allowance: Allowance) -> Selection {
+        let large_write_segment_bytes = self.get_large_write_segment_bytes();
         let mut selection = Selection { chunk: self.take_chunk(chunk_size), ..Selection::default() };
-        room.take_bytes(selection.chunk.as_ref().map_or(0, |chunk| chunk.data.len() as u64));
+        selection.segment_bytes = large_write_segment_bytes - self.get_large_write_segment_bytes();
+        allowance.deduct_bytes(selection.chunk.as_ref().map_or(0, |chunk| chunk.data.len() as u64), 0);
         let mut byte_count = 0;
         while admits_offers
             && byte_count < MAX_BATCH_BYTES
             && let Some(source) = self.queues.pop_turn()
         {
-            byte_count += self.serve_turn(source, &mut selection, &mut room);
+            byte_count += self.serve_turn(source, &mut selection, &mut allowance);
         }
         self.chunk_only_count = if selection.writes.is_empty() {
             self.chunk_only_count + usize::from(selection.chunk.is_some())
@@ -217,11 +224,11 @@ impl Admission {
     }
 
     /// Returns the bytes taken. A source that has no ready write gets no further turn until it offers again.
-    fn serve_turn(&mut self, source: Source, selection: &mut Selection, room: &mut Room) -> usize {
+    fn serve_turn(&mut self, source: Source, selection: &mut Selection, allowance: &mut Allowance) -> usize {
         let mut byte_count = 0;
-        while let Some(offered) = self.take_ready_write(source, *room) {
+        while let Some(offered) = self.take_ready_write(source, *allowance) {
             byte_count += offered.admitted.write.size_bytes().min(TURN_BYTES);
-            self.admit_write(source, offered, selection, room);
+            self.admit_write(source, offered, selection, allowance);
             if byte_count >= TURN_BYTES {
                 self.queues.schedule_turn(source);
                 break;
@@ -230,7 +237,7 @@ impl Admission {
         byte_count
     }
 
-    fn take_ready_write(&mut self, source: Source, room: Room) -> Option<OfferedWrite> {
+    fn take_ready_write(&mut self, source: Source, allowance: Allowance) -> Option<OfferedWrite> {
         self.waiting.remove(&source);
         let allows_waiver = !matches!(source, Source::Device(_)) || (self.may_have_gaps && !self.defers_waivers);
         self.queues.take_write(source, |offered| {
@@ -244,16 +251,22 @@ impl Admission {
             if !is_in_order || self.large_write.as_ref().is_some_and(waits_for) {
                 return false;
             }
-            let has_room = room.fits(offered.get_demand(source)) || self.producers.contains(write.id);
-            if !has_room {
+            let has_space = allowance.covers_demand(offered.get_demand(source)) || self.producers.contains(write.id);
+            if !has_space {
                 RareState::WriteAwaitedSpace.record();
                 self.waiting.insert(source, offered.get_demand(source));
             }
-            has_room
+            has_space
         })
     }
 
-    fn admit_write(&mut self, source: Source, mut offered: OfferedWrite, selection: &mut Selection, room: &mut Room) {
+    fn admit_write(
+        &mut self,
+        source: Source,
+        mut offered: OfferedWrite,
+        selection: &mut Selection,
+        allowance: &mut Allowance,
+    ) {
         let id = offered.admitted.write.id;
         let is_duplicate = self.producers.contains(id) && !Mutation::NoDeduplication.is_enabled();
         if is_duplicate {
@@ -274,11 +287,14 @@ impl Admission {
         } else if self.recent_deletions.guard_salvaged_write(&mut offered.admitted.write) {
             offered.chunk_data = offered.chunk_data.map(|_| encode_large_write(&offered.admitted));
         }
-        room.take_bytes(offered.get_demand(source).byte_count);
+        let Demand { batch_bytes, segment_bytes, .. } = offered.get_demand(source);
+        allowance.deduct_bytes(batch_bytes, segment_bytes);
         if let Some(remaining) = offered.chunk_data.clone() {
-            self.large_write = Some(LargeWrite { id, offset: 0, remaining, offer: Some((source, offered)) });
+            self.large_write =
+                Some(LargeWrite { id, offset: 0, remaining, segment_bytes, offer: Some((source, offered)) });
         } else {
             self.producers.insert(id);
+            selection.segment_bytes += segment_bytes;
             selection.writes.push(offered.admitted);
         }
     }

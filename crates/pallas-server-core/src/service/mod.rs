@@ -4,6 +4,7 @@
 //! and only then gets its receipt. The record store therefore holds nothing but saved writes (rule T2).
 
 mod admission;
+mod allowance;
 mod authorization;
 mod credit;
 mod enrolment;
@@ -15,6 +16,7 @@ mod reads;
 mod recent_deletions;
 mod salvage;
 mod space_budget;
+mod tail_space;
 
 use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
@@ -28,12 +30,13 @@ use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, Receipt};
 
 use self::admission::{Admission, Selection};
+use self::allowance::Allowance;
 pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
 use self::enrolment::Enrolments;
 use self::pacer::{Pacer, Verdict};
 use self::reads::Reads;
 use self::salvage::Salvage;
-use self::space_budget::{Room, SpaceBudget};
+use self::space_budget::SpaceBudget;
 use crate::context::Context;
 use crate::effect::LookupPurpose;
 use crate::effect::Source;
@@ -185,7 +188,7 @@ impl Service {
 
     pub fn on_tick(&mut self, context: &mut Context, roster: &Roster) {
         self.admission.backlogged_devices.on_tick();
-        if !self.admission.has_unanswered_offers() {
+        if !self.admission.has_unanswered_offers() && !self.pacer.has_held_offers() {
             self.last_progress_at = context.now;
         }
         for (connection, request) in self.pacer.take_expired_reads(context.now) {
@@ -194,9 +197,14 @@ impl Service {
         self.salvage.on_tick(context, roster, &mut self.admission);
     }
 
-    pub fn update_space(&mut self, context: &mut Context, roster: &Roster, replicator: &Replicator) {
-        self.budget.update(context, roster, replicator, &Vec::from_iter(self.admission.waiting.values().copied()));
-        self.admission.resume_waiting(self.compute_room(context, replicator));
+    pub fn update_space(&mut self, context: &mut Context, roster: &Roster, replicator: &mut Replicator) {
+        self.budget.refresh_space(
+            context,
+            roster,
+            replicator,
+            &Vec::from_iter(self.admission.waiting.values().copied()),
+        );
+        self.admission.resume_waiting(self.compute_allowance(context, replicator));
         let saved = replicator.saved();
         if self.abandoned_chunks.contains(&saved.batch) && self.unapplied.is_empty() {
             self.abandoned_chunks.start = saved.batch.next();
@@ -208,12 +216,12 @@ impl Service {
         self.budget.get_site_space()
     }
 
-    fn compute_room(&self, context: &Context, replicator: &Replicator) -> Room {
-        let mut room = self.budget.compute_room(&context.presence, replicator);
+    fn compute_allowance(&self, context: &Context, replicator: &Replicator) -> Allowance {
+        let mut allowance = self.budget.compute_allowance(context, replicator);
         if self.unsealed_bytes >= MAX_UNSEALED_BYTES / 2 {
-            room.exclude_bulk();
+            allowance.exclude_bulk();
         }
-        room
+        allowance
     }
 
     /// Applies what is saved, answers what is confirmed, and starts the next round if it is due.
@@ -275,16 +283,18 @@ impl Service {
     }
 
     fn create_batch(&mut self, context: &mut Context, roster: &Roster, replicator: &Replicator) -> Option<LoggedBatch> {
-        let (chunk_size, room) = (replicator.get_data_size(CODED_CHUNK_BYTES), self.compute_room(context, replicator));
+        let (chunk_size, allowance) =
+            (replicator.get_data_size(CODED_CHUNK_BYTES), self.compute_allowance(context, replicator));
         let end = self.log.end();
-        if self.admission.abandon_unfit_write(chunk_size, room) {
+        if self.admission.abandon_unfit_write(chunk_size, allowance) {
             self.abandoned_chunks = self.first_chunk_position..end.batch.next();
         }
         if !self.admission.has_started_large_write() {
             self.first_chunk_position = end.batch.next();
         }
-        let Selection { chunk, writes, duplicates } =
-            self.admission.select_batch(chunk_size, self.admits_offers(context), room);
+        let Selection { chunk, writes, segment_bytes, duplicates } =
+            self.admission.select_batch(chunk_size, self.admits_offers(context), allowance);
+        context.archive.ledger_mut().large_write_segment_bytes = self.admission.get_large_write_segment_bytes();
         for (source, writes) in duplicates {
             let write_ids = writes.iter().map(|admitted| admitted.write.id).collect();
             find_receipts(context, roster, write_ids, LookupPurpose::Duplicates { source, writes });
@@ -300,7 +310,9 @@ impl Service {
             writes,
             saved_position: replicator.saved().batch,
         };
-        Some(self.log.append_batch(batch.encrypt(&context.config.data_key)))
+        let batch = self.log.append_batch(batch.encrypt(&context.config.data_key));
+        context.archive.ledger_mut().reserve_batch(batch.end, segment_bytes, batch.is_sealable);
+        Some(batch)
     }
 
     fn apply_batch(&mut self, context: &mut Context, roster: &Roster, batch: LoggedBatch) {

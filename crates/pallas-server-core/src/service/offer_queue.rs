@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use pallas_wire::write::AdmittedWrite;
 
-use super::space_budget::Demand;
+use super::allowance::Demand;
+use crate::archive::SpaceUse;
 use crate::effect::Source;
 use crate::tail::encode_large_write;
 
@@ -26,21 +27,23 @@ pub struct OfferedWrite {
     pub is_predecessor_waived: bool,
     /// What the chunks of a large write carry.
     pub chunk_data: Option<Bytes>,
+    segment_bytes: u64,
 }
 
 impl OfferedWrite {
     pub fn new(admitted: AdmittedWrite, is_predecessor_waived: bool) -> Self {
         let chunk_data = admitted.write.needs_credit_request().then(|| encode_large_write(&admitted));
-        Self { admitted, is_predecessor_waived, chunk_data }
+        Self { segment_bytes: admitted.write.compute_max_segment_bytes(), admitted, is_predecessor_waived, chunk_data }
     }
 
     pub fn get_demand(&self, source: Source) -> Demand {
         let byte_count = self.chunk_data.as_ref().map_or_else(|| self.admitted.write.size_bytes(), Bytes::len);
-        Demand {
-            byte_count: byte_count as u64,
-            is_bulk: self.admitted.write.is_bulk(),
-            is_erasure: source == Source::Erasure,
-        }
+        let space_use = match source {
+            Source::Erasure => SpaceUse::Erasure,
+            _ if self.admitted.write.is_bulk() => SpaceUse::Bulk,
+            _ => SpaceUse::Record,
+        };
+        Demand { batch_bytes: byte_count as u64, segment_bytes: self.segment_bytes, space_use }
     }
 }
 
@@ -66,8 +69,8 @@ impl OfferQueues {
         self.queues.get(&source).map_or(0, |queue| queue.byte_count)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.queues.is_empty()
+    pub fn source_count(&self) -> usize {
+        self.queues.len()
     }
 
     pub fn has_turns(&self) -> bool {

@@ -1,6 +1,5 @@
-//! The site's space budget: a write is admitted only if the devices have room to save it and to seal it (rules B2, B3).
-//!
-//! All sizes are after compression and before erasure coding. journal/space-budget.md has the alternatives.
+//! Admission's view of the ledger and the ensemble: what it may reserve, when to free space, and what to report
+//! (rules B2 to B4). All sizes are after compression and before erasure coding.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,29 +11,26 @@ use pallas_wire::message::ServerBody;
 use pallas_wire::time::Instant;
 use pallas_wire::write::MAX_WRITE_BYTES;
 
+use super::allowance::{Allowance, Demand};
 use super::growth::GrowthMeter;
+use super::tail_space::{measure_tail_free_bytes, replace_full_members};
 use crate::archive::status::{Shortage, SpaceStatus};
-use crate::archive::{ArchiveSpace, MAX_DEVICE_BYTES};
+use crate::archive::{Balances, SpaceUse};
 use crate::context::Context;
-use crate::membership::presence::Presence;
-use crate::membership::selection::MIN_ENSEMBLE_SIZE;
 use crate::roster::Roster;
 use crate::tail::{LoggedBatch, Replicator};
-
-/// What a batch takes on a member besides its writes.
-const BATCH_OVERHEAD_BYTES: u64 = 512;
 
 /// Bulk data waits for a seal beyond this, which bounds the tail that a spare has to recover.
 const MAX_UNSEALED_BULK_BYTES: u64 = 32 << 20;
 
-/// With less room, the status reports a shortage even if no write waits.
-const MIN_RECORD_ROOM_BYTES: u64 = 1 << 10;
-const MIN_ATTACHMENT_ROOM_BYTES: u64 = 1 << 20;
+/// If there is no space for these, the status reports a shortage even if no write waits.
+const TYPICAL_RECORD: Demand = Demand { batch_bytes: 1 << 10, segment_bytes: 1 << 10, space_use: SpaceUse::Record };
+const TYPICAL_ATTACHMENT_BYTES: u64 = 1 << 20;
 
 /// A small write that has waited for this long is not just waiting for a report or a quick seal.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Devices learn the room in these steps and up to this size, so that it seldom changes.
+/// Devices learn the free space in these steps and up to this size, so that it seldom changes.
 const ANNOUNCED_STEP_BYTES: u64 = 16 << 10;
 const MAX_ANNOUNCED_BYTES: u64 = 2 << 30;
 
@@ -42,68 +38,13 @@ const MAX_ANNOUNCED_BYTES: u64 = 2 << 30;
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(30);
 
-/// The space that one write needs.
-#[derive(Clone, Copy, Debug)]
-pub struct Demand {
-    pub byte_count: u64,
-    pub is_bulk: bool,
-    /// An erasure may use the headroom that records leave, because it frees space.
-    pub is_erasure: bool,
-}
-
-/// The space that the next batch may promise.
-#[derive(Clone, Copy, Debug)]
-pub struct Room {
-    record_bytes: u64,
-    bulk_bytes: u64,
-    erasure_bytes: u64,
-}
-
-impl Room {
-    /// `tail_bytes` is the room on the ensemble, and the others that for a seal.
-    ///
-    /// The fragments of a batch may take their space from the seal's, so a bulk write counts twice there. It leaves a
-    /// quarter of the ensemble's room to the records that are saved meanwhile.
-    fn new(tail_bytes: u64, record_seal_bytes: u64, bulk_seal_bytes: u64) -> Self {
-        Self {
-            record_bytes: tail_bytes.min(record_seal_bytes),
-            bulk_bytes: (tail_bytes / 4 * 3).min(bulk_seal_bytes / 2),
-            erasure_bytes: tail_bytes,
-        }
-    }
-
-    pub fn fits(&self, demand: Demand) -> bool {
-        demand.byte_count
-            <= if demand.is_erasure {
-                self.erasure_bytes
-            } else if demand.is_bulk {
-                self.bulk_bytes
-            } else {
-                self.record_bytes
-            }
-    }
-
-    pub fn take_bytes(&mut self, byte_count: u64) {
-        for bytes in [&mut self.record_bytes, &mut self.bulk_bytes, &mut self.erasure_bytes] {
-            *bytes = bytes.saturating_sub(byte_count);
-        }
-    }
-
-    pub fn exclude_bulk(&mut self) {
-        self.bulk_bytes = 0;
-    }
-}
-
 #[derive(Debug, Default)]
 pub struct SpaceBudget {
-    archive: ArchiveSpace,
     /// The size of each batch above the sealed position, saved or not.
     unsealed: VecDeque<(BatchPosition, u64)>,
     unsealed_bytes: u64,
-    /// The size of the batches that were created since `archive` was measured.
-    unmeasured_bytes: u64,
-    /// What `unsealed_bytes` was at that time.
-    measured_unsealed_bytes: u64,
+    /// The size of the sealed history and of those batches at the last refresh.
+    history_bytes: u64,
     /// `None` while too few devices are online to tell.
     site_space: Option<SiteSpace>,
     records_waiting_since: Option<Instant>,
@@ -117,14 +58,11 @@ impl SpaceBudget {
         let byte_count = batch.ciphertext.len() as u64;
         self.unsealed.push_back((batch.end.batch, byte_count));
         self.unsealed_bytes += byte_count;
-        self.unmeasured_bytes += byte_count;
     }
 
     pub fn on_sealed(&mut self, sealed: BatchPosition) {
         while let Some((_, byte_count)) = self.unsealed.pop_front_if(|(position, _)| *position <= sealed) {
             self.unsealed_bytes -= byte_count;
-            // Until the next measurement, the segment is assumed to take what was reserved for it.
-            self.unmeasured_bytes += byte_count;
         }
     }
 
@@ -133,104 +71,128 @@ impl SpaceBudget {
         self.growth = GrowthMeter::default();
     }
 
+    /// A device accepts a write of only four fifths of the largest size, because notices lag by an eighth.
     pub fn get_site_space(&self) -> Option<SiteSpace> {
         let round_down =
             |bytes: u64, max_bytes: u64| bytes.min(max_bytes) / ANNOUNCED_STEP_BYTES * ANNOUNCED_STEP_BYTES;
         self.site_space.map(|space| SiteSpace {
             attachment_free_bytes: round_down(space.attachment_free_bytes, MAX_ANNOUNCED_BYTES),
-            max_write_bytes: round_down(deduct_slack(space.max_write_bytes), 2 * MAX_WRITE_BYTES as u64),
+            max_write_bytes: round_down(space.max_write_bytes / 5 * 4, 2 * MAX_WRITE_BYTES as u64),
             ..space
         })
     }
 
-    pub fn compute_room(&self, presence: &Presence, replicator: &Replicator) -> Room {
-        let get_unpromised = |bytes| deduct_slack(bytes).saturating_sub(self.unsealed_bytes + self.unmeasured_bytes);
-        let tail_bytes = measure_tail_room(presence, replicator).saturating_sub(replicator.sum_unsaved_bytes() as u64);
-        let mut room = Room::new(
-            tail_bytes,
-            get_unpromised(self.archive.record_seal_bytes),
-            get_unpromised(self.archive.bulk_seal_bytes),
-        );
-        // Many small bulk writes must leave the records a part of the ensemble's room too.
+    pub fn compute_allowance(&self, context: &Context, replicator: &Replicator) -> Allowance {
+        let tail_bytes = measure_tail_free_bytes(&context.presence, replicator)
+            .saturating_sub(replicator.sum_unsaved_bytes() as u64);
+        let mut allowance = Allowance::new(tail_bytes, &context.archive.compute_balances(&context.presence));
+        // Many small bulk writes must leave the records a part of the ensemble's space too.
         if self.unsealed_bytes >= MAX_UNSEALED_BULK_BYTES || tail_bytes < self.unsealed_bytes / 4 {
-            room.exclude_bulk();
+            allowance.exclude_bulk();
         }
-        room
+        allowance
     }
 
-    /// Measures the space, frees some if that helps the `waiting` writes, and publishes the status.
-    pub fn update(&mut self, context: &mut Context, roster: &Roster, replicator: &Replicator, waiting: &[Demand]) {
-        let previous_history_bytes = self.archive.stored_bytes + self.measured_unsealed_bytes;
-        self.archive = context.archive.measure_space(&context.presence);
-        (self.unmeasured_bytes, self.measured_unsealed_bytes) = (0, self.unsealed_bytes);
-        let room = self.compute_room(&context.presence, replicator);
-        // Space may have shrunk under batches that were already admitted, or the devices with room to seal them left.
-        let is_record_waiting = measure_tail_room(&context.presence, replicator)
-            < replicator.sum_unsaved_bytes() as u64
-            || self.unsealed_bytes > self.archive.record_seal_bytes
-            || waiting.iter().any(|demand| !demand.is_bulk);
+    /// Publishes the status, and frees space if that helps the `waiting` writes.
+    pub fn refresh_space(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        replicator: &mut Replicator,
+        waiting: &[Demand],
+    ) {
+        let allowance = self.compute_allowance(context, replicator);
+        let unsaved_bytes = replicator.sum_unsaved_bytes() as u64;
+        let lacks_tail_space = measure_tail_free_bytes(&context.presence, replicator) < unsaved_bytes;
+        let mut records = waiting.iter().filter(|demand| !demand.is_bulk()).peekable();
+        let is_record_waiting = lacks_tail_space
+            || !context.archive.can_seal_admitted_writes(&context.presence, |_| 0)
+            || records.peek().is_some() && !records.any(|&demand| allowance.covers_demand(demand));
         self.records_waiting_since = is_record_waiting.then(|| self.records_waiting_since.unwrap_or(context.now));
 
         let ensemble = &replicator.extent().ensemble;
         let has_devices =
             ensemble.members.iter().filter(|member| roster.is_online(member)).count() >= ensemble.write_quorum;
-        let added_bytes = (self.archive.stored_bytes + self.unsealed_bytes).saturating_sub(previous_history_bytes);
-        self.site_space = has_devices.then(|| self.compute_site_space(context.now, room, added_bytes));
-        let status = self.create_status(context.now, waiting);
+        let balances = context.archive.compute_balances(&context.presence);
+        self.site_space = has_devices.then(|| self.compute_site_space(context, &balances, allowance));
+        self.history_bytes = balances.stored_bytes() + self.unsealed_bytes;
+        let status = self.create_status(context.now, &balances, waiting);
+        let needs_seal = self.needs_early_seal(context.archive.sum_unsealed_bytes(), &balances, allowance, waiting);
         context.archive.set_space_status(status);
         if !has_devices {
             return;
         }
-        // A seal cannot help a bulk write that is far larger than the tail.
-        let is_seal_useful = |demand: &Demand| !demand.is_bulk || self.unsealed_bytes >= demand.byte_count / 8;
-        if self.unsealed_bytes > room.record_bytes || (self.unsealed_bytes > 0 && waiting.iter().any(is_seal_useful)) {
+        if needs_seal {
             context.archive.request_seal(context.now, &mut context.presence);
         }
         if self.is_poll_due(context.now, !waiting.is_empty() || status.shortage.is_some()) {
             for member in roster.list_online_members() {
                 roster.send_body(context, member, ServerBody::Holder(HolderRequest::ReportCapacity));
             }
-            let next_record = (status.shortage == Some(Shortage::Records)).then_some(Demand {
-                byte_count: MIN_RECORD_ROOM_BYTES,
-                is_bulk: false,
-                is_erasure: false,
-            });
-            if let Some(demand) = waiting.iter().copied().min_by_key(|demand| demand.byte_count).or(next_record) {
-                self.replace_full_members(context, replicator, demand);
+            if lacks_tail_space {
+                replicator.allow_recovery_reserve();
+            }
+            let next_record = Demand { batch_bytes: unsaved_bytes.max(TYPICAL_RECORD.batch_bytes), ..TYPICAL_RECORD };
+            let smallest =
+                waiting.iter().copied().min_by_key(|demand| demand.batch_bytes).filter(|_| !lacks_tail_space);
+            if let Some(demand) = smallest.or((status.shortage == Some(Shortage::Records)).then_some(next_record)) {
+                replace_full_members(context, replicator, demand, self.unsealed_bytes.saturating_sub(unsaved_bytes));
             }
         }
     }
 
-    /// While a merge or the tail holds space that will return, the room falls only by the `added_bytes` of history.
-    fn compute_site_space(&self, now: Instant, room: Room, added_bytes: u64) -> SiteSpace {
+    /// `reserved_bytes` is the upper bound on the segment of the unsealed writes.
+    fn needs_early_seal(
+        &self,
+        reserved_bytes: u64,
+        balances: &Balances,
+        allowance: Allowance,
+        waiting: &[Demand],
+    ) -> bool {
+        // Against its own outbox, a device protects only its tail's size and a fixed share (rule B1).
+        let unprotected_bytes = reserved_bytes.saturating_sub(self.unsealed_bytes);
+        // A seal cannot help a bulk write that is far larger than the tail.
+        let is_seal_useful =
+            |demand: &Demand| !demand.is_bulk() || self.unsealed_bytes.max(reserved_bytes) >= demand.batch_bytes / 8;
+        self.unsealed_bytes > 0
+            && (self.unsealed_bytes > allowance.tail_bytes
+                || reserved_bytes > allowance.record_segment_bytes
+                || unprotected_bytes > 2 * balances.compute_max_block_bytes()
+                || waiting.iter().any(is_seal_useful))
+    }
+
+    /// While a merge or the tail holds space that will return, the free space falls only by the growth of the history.
+    fn compute_site_space(&self, context: &Context, balances: &Balances, allowance: Allowance) -> SiteSpace {
         let previous = self.site_space.unwrap_or_default();
-        let is_settled = !self.archive.has_temporary_fragments && self.unsealed_bytes <= previous.max_write_bytes / 16;
+        let reserved_bytes = context.archive.sum_unsealed_bytes().max(self.unsealed_bytes);
+        let is_settled = !context.archive.has_temporary_fragments() && reserved_bytes <= previous.max_write_bytes / 16;
         let get_floor = |previous_bytes: u64| if is_settled { 0 } else { previous_bytes };
-        let measured_bytes = self.archive.bulk_free_bytes.saturating_sub(self.unsealed_bytes);
+        let added_bytes = (balances.stored_bytes() + self.unsealed_bytes).saturating_sub(self.history_bytes);
+        let measured_bytes = balances.compute_growth_bytes(SpaceUse::NewBulk).saturating_sub(self.unsealed_bytes);
         SiteSpace {
-            is_full: self.records_waiting_since.is_some_and(|since| now - since >= SHORTAGE_TIMEOUT)
-                || room.record_bytes + self.unsealed_bytes < MIN_RECORD_ROOM_BYTES
-                || self.archive.record_seal_bytes < MIN_RECORD_ROOM_BYTES,
+            is_full: self.records_waiting_since.is_some_and(|since| context.now - since >= SHORTAGE_TIMEOUT)
+                || reserved_bytes == 0 && !allowance.covers_demand(TYPICAL_RECORD),
             attachment_free_bytes: measured_bytes
                 .max(get_floor(previous.attachment_free_bytes.saturating_sub(added_bytes))),
-            max_write_bytes: room.bulk_bytes.max(get_floor(previous.max_write_bytes)),
+            max_write_bytes: allowance.get_max_bulk_write_bytes().max(get_floor(previous.max_write_bytes)),
         }
     }
 
-    fn create_status(&mut self, now: Instant, waiting: &[Demand]) -> SpaceStatus {
+    fn create_status(&mut self, now: Instant, balances: &Balances, waiting: &[Demand]) -> SpaceStatus {
         let find_shortage = |space: SiteSpace| {
-            let lacks_bulk_room = space.attachment_free_bytes < MIN_ATTACHMENT_ROOM_BYTES
-                || waiting.iter().any(|demand| demand.is_bulk && demand.byte_count > space.max_write_bytes);
-            if space.is_full { Some(Shortage::Records) } else { lacks_bulk_room.then_some(Shortage::Attachments) }
+            let is_too_large = |demand: &Demand| demand.batch_bytes.max(demand.segment_bytes) > space.max_write_bytes;
+            let lacks_bulk_space = space.attachment_free_bytes < TYPICAL_ATTACHMENT_BYTES
+                || waiting.iter().any(|demand| demand.is_bulk() && is_too_large(demand));
+            if space.is_full { Some(Shortage::Records) } else { lacks_bulk_space.then_some(Shortage::Attachments) }
         };
-        let free_bytes = self.archive.record_free_bytes.saturating_sub(self.unsealed_bytes);
-        let growth_bytes_per_day = self.growth.record_size(now, self.archive.stored_bytes);
+        let free_bytes = balances.compute_growth_bytes(SpaceUse::Record).saturating_sub(self.unsealed_bytes);
+        let growth_bytes_per_day = self.growth.record_size(now, balances.stored_bytes());
         SpaceStatus {
             shortage: self.site_space.and_then(find_shortage),
             free_bytes,
             attachment_free_bytes: self
                 .site_space
-                .map_or(self.archive.bulk_free_bytes, |space| space.attachment_free_bytes)
+                .map_or_else(|| balances.compute_growth_bytes(SpaceUse::NewBulk), |space| space.attachment_free_bytes)
                 .min(free_bytes),
             unsealed_bytes: self.unsealed_bytes,
             waiting_device_count: waiting.len(),
@@ -249,48 +211,4 @@ impl SpaceBudget {
         }
         is_due
     }
-
-    /// Has the members replaced that lack the room for `demand` even after a seal, if enough devices have it.
-    fn replace_full_members(&self, context: &mut Context, replicator: &Replicator, demand: Demand) {
-        let is_sufficient = |tail_bytes| Room::new(tail_bytes, u64::MAX, u64::MAX).fits(demand);
-        let has_room =
-            |presence: &Presence, holder| is_sufficient(get_member_room(presence.get_tail_free_bytes(holder)));
-        let presence = &mut context.presence;
-        let candidates = presence.iter().filter(|&(holder, device)| device.is_eligible() && has_room(presence, holder));
-        if is_sufficient(measure_tail_room(presence, replicator) + self.unsealed_bytes)
-            || candidates.count() < MIN_ENSEMBLE_SIZE
-        {
-            return;
-        }
-        let members = &replicator.extent().ensemble.members;
-        let mut holders: Vec<_> = members.iter().map(|&member| presence.get_holder_id(member)).collect();
-        if !demand.is_bulk {
-            // Otherwise one device without room for a record would replace another, again and again.
-            let eligible = presence.iter().filter(|(holder, device)| device.is_eligible() && !holders.contains(holder));
-            holders.extend(Vec::from_iter(eligible.map(|(holder, _)| holder)));
-        }
-        for holder in holders {
-            if !has_room(presence, holder) {
-                presence.record_failure(context.now, holder);
-            }
-        }
-    }
-}
-
-/// Returns the size of the batches that w members of the ensemble have room for.
-fn measure_tail_room(presence: &Presence, replicator: &Replicator) -> u64 {
-    let ensemble = &replicator.extent().ensemble;
-    let mut free_sizes: Vec<u64> =
-        ensemble.members.iter().map(|&member| presence.get_tail_free_bytes(presence.get_holder_id(member))).collect();
-    free_sizes.sort_unstable();
-    get_member_room(free_sizes[free_sizes.len() - ensemble.write_quorum]) * ensemble.data_count as u64
-}
-
-fn get_member_room(reported_bytes: u64) -> u64 {
-    deduct_slack(reported_bytes.min(MAX_DEVICE_BYTES)).saturating_sub(BATCH_OVERHEAD_BYTES)
-}
-
-/// Reports lag by up to a sixteenth, stores have overhead, and a segment can be a little larger than its batches.
-fn deduct_slack(byte_count: u64) -> u64 {
-    byte_count / 5 * 4
 }

@@ -20,6 +20,9 @@ use crate::roster::Roster;
 const MAX_UNSAVED_BYTES: usize = 256 << 10;
 const MAX_UNSAVED_BATCHES: usize = 64;
 
+/// The part of a member's recovery reserve that a serving server may use.
+const MAX_RESERVE_BYTES: usize = 128 << 10;
+
 /// A slow member is sent no more until it catches up. It skips the batches that the others save meanwhile.
 const MAX_UNACKNOWLEDGED_BATCHES: usize = 64;
 
@@ -48,7 +51,7 @@ pub struct Replicator {
     unsaved: VecDeque<UnsavedBatch>,
     saved: LogPoint,
     rounds: Rounds,
-    /// The last batch that an earlier epoch created.
+    /// The last batch that may use the recovery reserves of the members (rule B1).
     recovered_end: BatchPosition,
     /// Set from the proposal of another extent until its commit (rule T3).
     is_suspended: bool,
@@ -109,6 +112,16 @@ impl Replicator {
         }
         let fragments = encode_fragments(context, &self.extent.ensemble, &batch);
         self.unsaved.push_back(UnsavedBatch { batch, fragments, is_locally_durable: is_recovered });
+    }
+
+    /// Lets the unsaved batches, whose members have lost the space for them, use the recovery reserves. Nothing can be
+    /// sealed or admitted past them. Half of the smallest reserve stays free for the copies of a successor.
+    pub fn allow_recovery_reserve(&mut self) {
+        if let Some(last) = self.unsaved.back()
+            && self.sum_unsaved_bytes() / self.extent.ensemble.data_count <= MAX_RESERVE_BYTES
+        {
+            self.recovered_end = last.batch.end.batch;
+        }
     }
 
     /// Starts a round, which carries the batches that were pushed since the last one.

@@ -34,11 +34,13 @@ impl DiskWorkspace {
     fn build_erasing_segment(
         &self,
         positions: PositionRange,
+        max_block_bytes: u64,
         erased_keys: &BTreeMap<RecordKey, WritePosition>,
     ) -> WorkResult {
         let write_stripe = |hash, stripe: Bytes| self.files.write_file(FileId::Stripe(hash), &stripe);
-        let segment =
-            self.store.build_erasing_segment(positions, &write_stripe, &|key| erased_keys.get(key).copied())?;
+        let segment = self
+            .store
+            .build_erasing_segment(positions, max_block_bytes, &write_stripe, &|key| erased_keys.get(key).copied())?;
         let describe_stripe = |stripe: &BuiltStripe| {
             Ok(StripeContent { hash: stripe.hash, size: stripe.size.try_into().map_err(WorkError::from_cause)? })
         };
@@ -105,15 +107,15 @@ impl WorkspaceIo for DiskWorkspace {
         answer.result.map_err(|error| QueryFailure(error.to_string()))
     }
 
-    fn build_segment(&mut self, positions: PositionRange) -> WorkResult {
-        self.build_erasing_segment(positions, &BTreeMap::new())
+    fn build_segment(&mut self, positions: PositionRange, max_block_bytes: u64) -> WorkResult {
+        self.build_erasing_segment(positions, max_block_bytes, &BTreeMap::new())
     }
 
     fn rewrite_segment(&mut self, positions: PositionRange, marker_position: WritePosition) -> WorkResult {
         // A later erasure must itself begin with the newest segment.
         let mut erasures = self.store.list_erasures()?;
         erasures.retain(|erasure| erasure.version <= marker_position);
-        self.build_erasing_segment(positions, &self.store.find_erased_keys(&erasures)?)
+        self.build_erasing_segment(positions, u64::MAX, &self.store.find_erased_keys(&erasures)?)
     }
 }
 

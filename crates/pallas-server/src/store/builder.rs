@@ -5,7 +5,7 @@ use std::iter::Peekable;
 
 use itertools::Itertools;
 use pallas_codec::block::{
-    Dictionary, DictionaryBuilder, MIN_DICTIONARY_SEGMENT_SIZE, TARGET_BLOCK_RAW_SIZE, get_raw_size,
+    Dictionary, DictionaryBuilder, MIN_DICTIONARY_SEGMENT_SIZE, TARGET_BLOCK_RAW_SIZE, encode_rows, get_raw_size,
 };
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
@@ -91,7 +91,7 @@ impl<'a> SegmentBuilder<'a> {
         }
     }
 
-    pub fn build_segment(&self, sink: StripeSink<'_>) -> Result<(Segment, BuiltSegment)> {
+    pub fn build_segment(&self, max_block_bytes: u64, sink: StripeSink<'_>) -> Result<(Segment, BuiltSegment)> {
         let Self { files, view, priority, .. } = *self;
         // A merge that filled the disk would stop live writes.
         files.check_free_space(self.list_input_blocks().map(Block::estimate_copy_size).sum())?;
@@ -109,7 +109,8 @@ impl<'a> SegmentBuilder<'a> {
             None => Default::default(),
         };
         let snapshot_collector = Some(SnapshotCollector::new(view, *self.positions.start()));
-        let contents = BlockSplitter { entries: self.scan_entries(true).peekable(), snapshot_collector };
+        let contents =
+            BlockSplitter { entries: self.scan_entries(true).peekable(), snapshot_collector, max_block_bytes };
         let outputs =
             map_in_parallel(contents, priority, |content| self.build_block(content, raw_bytes, &dictionary, sink))?;
         drop(dictionary);
@@ -151,7 +152,11 @@ impl<'a> SegmentBuilder<'a> {
         release_free_memory();
         let builder = DictionaryBuilder::new(raw_bytes);
         let builder = if cfg!(test) { builder.with_sections(true) } else { builder };
-        let contents = BlockSplitter { entries: self.scan_entries(false).peekable(), snapshot_collector: None };
+        let contents = BlockSplitter {
+            entries: self.scan_entries(false).peekable(),
+            snapshot_collector: None,
+            max_block_bytes: u64::MAX,
+        };
         map_in_parallel(contents, self.priority, |BlockContent { mut entries, .. }| {
             let external_positions = select_external_values(&entries);
             let external_entries = entries.iter_mut().filter(|entry| external_positions.contains(&entry.position));
@@ -276,16 +281,42 @@ struct BlockContent {
     snapshots: Vec<Snapshot>,
 }
 
+/// An upper bound on the stored size of a growing block. No block is larger than its entries in the row layout.
+#[derive(Default)]
+struct SizeBound {
+    measured_count: usize,
+    measured_raw_size: usize,
+    stored_bytes: u64,
+}
+
+impl SizeBound {
+    /// Compresses the new ones of `entries` only once their raw size could reach `max_bytes`.
+    fn is_below_limit(&mut self, entries: &[LogEntry], raw_size: usize, max_bytes: u64) -> bool {
+        if self.stored_bytes + ((raw_size - self.measured_raw_size) as u64) < max_bytes {
+            return true;
+        }
+        let new_entries = &entries[self.measured_count..];
+        let external_positions = select_external_values(new_entries);
+        let stored_entries = new_entries.iter().filter(|entry| !external_positions.contains(&entry.position));
+        self.stored_bytes += encode_rows(&stored_entries.cloned().collect_vec()).len() as u64;
+        (self.measured_count, self.measured_raw_size) = (entries.len(), raw_size);
+        self.stored_bytes < max_bytes / 4 * 3
+    }
+}
+
 /// Groups sorted entries into blocks.
 struct BlockSplitter<'a> {
     entries: Peekable<Rows<'a, LogEntry>>,
     snapshot_collector: Option<SnapshotCollector<'a>>,
+    max_block_bytes: u64,
 }
 
 impl BlockSplitter<'_> {
     fn read_block(&mut self) -> Result<Option<BlockContent>> {
         let (mut content, mut raw_size) = (BlockContent::default(), 0);
+        let mut size_bound = SizeBound::default();
         while raw_size < TARGET_BLOCK_RAW_SIZE
+            && size_bound.is_below_limit(&content.entries, raw_size, self.max_block_bytes)
             && let Some(entry) = self.entries.next().transpose()?
         {
             if let Some(collector) = &mut self.snapshot_collector {

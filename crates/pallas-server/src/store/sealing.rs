@@ -28,14 +28,15 @@ impl RecordStore {
     /// Encodes the entries at `positions` as the stripes of one segment, whether they are sealed, saved or staged.
     /// Reads use the segment only after [`Self::install_segments`] lists it.
     pub fn build_segment(&self, positions: PositionRange, sink: StripeSink<'_>) -> Result<BuiltSegment> {
-        self.build_erasing_segment(positions, sink, &|_| None)
+        self.build_erasing_segment(positions, u64::MAX, sink, &|_| None)
     }
 
     /// As [`Self::build_segment`], but each entry that `find_erasure` selects becomes a `delete` without a value. No stripe
-    /// or index of the new segment derives from an erased value.
+    /// or index of the new segment derives from an erased value. No block exceeds `max_block_bytes` by more than an entry.
     pub fn build_erasing_segment(
         &self,
         positions: PositionRange,
+        max_block_bytes: u64,
         sink: StripeSink<'_>,
         find_erasure: ErasureFilter<'_>,
     ) -> Result<BuiltSegment> {
@@ -51,7 +52,7 @@ impl RecordStore {
             sink(hash, stripe)
         };
         let builder = SegmentBuilder::new(&self.shared.files, &view, &positions, find_erasure);
-        let result = self.shared.run_with_repair(|| builder.build_segment(&sink));
+        let result = self.shared.run_with_repair(|| builder.build_segment(max_block_bytes, &sink));
         if result.is_err() {
             // The server needs free space to commit, and only a commit leads to `retain_stripes`.
             for (id, kind) in itertools::iproduct!(new_stripes.into_inner(), FileKind::STRIPE_KINDS) {

@@ -43,6 +43,19 @@ impl ArchiveMonitor {
         })
     }
 
+    /// Returns the size of the fragments on `device` that the sealed history of `value` does not need. After a forced
+    /// recovery they may be all that is left of another branch (rule F3).
+    pub fn sum_garbage_bytes(&self, value: &RegisterValue, device: &DeviceNode) -> u64 {
+        if value.version().epoch.generation > 0 {
+            return 0;
+        }
+        let manifest = value.archive.manifest.as_ref().and_then(|root| self.manifests.get(&root.hash()));
+        let is_garbage = |id: FragmentId| {
+            manifest.is_none_or(|manifest| manifest.get_stripe(id.stripe).is_none()) && device.storage.has_fragment(id)
+        };
+        device.storage.list_fragments().into_iter().filter(|&(id, _)| is_garbage(id)).map(|(_, size)| size).sum()
+    }
+
     pub(super) fn check_proposal(
         &mut self,
         environment: &mut Environment,
@@ -85,7 +98,7 @@ impl ArchiveMonitor {
         self.manifests.insert(root.hash(), manifest);
     }
 
-    /// Returns whether every holder still counts, and has room for its full share.
+    /// Returns whether every holder still counts, and has space for its full share.
     fn has_constant_devices(&self, environment: &Environment, value: &RegisterValue) -> bool {
         self.damaged_keys.is_empty()
             && value.loss_reports.is_empty()

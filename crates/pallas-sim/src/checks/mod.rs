@@ -3,6 +3,7 @@
 mod archive;
 mod history;
 mod register;
+mod space;
 mod status;
 mod tail;
 
@@ -19,6 +20,7 @@ use self::archive::ArchiveMonitor;
 pub(crate) use self::history::{History, PendingRead};
 use self::register::RegisterMonitor;
 pub(crate) use self::register::has_voter_quorum;
+pub(crate) use self::space::SpaceMonitor;
 pub(crate) use self::status::StallMonitor;
 pub(crate) use self::tail::FragmentState;
 use self::tail::TailMonitor;

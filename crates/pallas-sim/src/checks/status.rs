@@ -1,16 +1,19 @@
 //! Compares what a server's status says with what happens to the writes that it is offered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::WriteId;
-use pallas_server_core::{Effect, Event, Server, ServerState, StoreEvent};
+use pallas_codec::hash::Hash;
+use pallas_server_core::{Effect, EncryptedBatch, Event, Server, ServerState, StoreEvent};
+use pallas_wire::acceptor_message::AcceptorResponse;
 use pallas_wire::client_message::{ClientReply, ClientRequest};
-use pallas_wire::ids::{ConnectionId, Epoch};
+use pallas_wire::ids::{BatchPosition, ConnectionId, Epoch};
 use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
+use pallas_wire::register::ExtentId;
 use pallas_wire::time::Instant;
 
-use super::{Check, History};
+use super::{Check, FAULT_BOUND, History};
 use crate::environment::{Environment, Situation};
 
 /// The status must report a stall after 10 s. The rest allows for one tick of the server.
@@ -21,8 +24,11 @@ const MAX_UNREPORTED_STALL: Duration = Duration::from_secs(11);
 pub(crate) struct StallMonitor {
     /// The writes that have arrived since the server last saved one.
     offers: BTreeMap<(ConnectionId, WriteId), (Epoch, Instant)>,
-    /// The large writes that have arrived. Saving a chunk is progress too.
-    large_writes: Vec<WriteId>,
+    /// The large writes that have arrived and are not in the log.
+    large_writes: Vec<(ConnectionId, WriteId)>,
+    /// The batches that carry a chunk, and who has acknowledged each.
+    chunk_batches: BTreeMap<BatchPosition, Hash>,
+    acknowledgements: BTreeMap<(ExtentId, BatchPosition), BTreeSet<ConnectionId>>,
     revoked_connections: Vec<ConnectionId>,
 }
 
@@ -36,13 +42,36 @@ impl StallMonitor {
             } => {
                 for write in writes {
                     self.offers.insert((connection, write.id), (epoch, now));
-                    self.large_writes.extend(write.needs_credit_request().then_some(write.id));
+                    self.large_writes.extend(write.needs_credit_request().then_some((connection, write.id)));
                 }
+            }
+            Event::Message {
+                connection,
+                message:
+                    DeviceMessage::Fenced {
+                        body: DeviceBody::Acceptor(AcceptorResponse::Appended { extent, ref positions, .. }),
+                        ..
+                    },
+            } => {
+                // Saving a chunk is progress too, but applies nothing.
+                for &position in positions.iter().filter(|position| self.chunk_batches.contains_key(position)) {
+                    let connections = self.acknowledgements.entry((extent, position)).or_default();
+                    if connections.insert(connection) && connections.len() > 2 * FAULT_BOUND {
+                        self.offers.values_mut().for_each(|(_, time)| *time = now);
+                    }
+                }
+            }
+            Event::BatchDurable(hash) if self.chunk_batches.values().any(|other| *other == hash) => {
+                self.offers.values_mut().for_each(|(_, time)| *time = now)
             }
             Event::Disconnected { connection } => self.offers.retain(|&(other, _), _| other != connection),
             Event::Store { event: StoreEvent::Applied(_), .. } => self.offers.clear(),
             _ => {}
         }
+    }
+
+    pub fn observe_batch(&mut self, EncryptedBatch { batch, hash, .. }: &EncryptedBatch) {
+        self.chunk_batches.extend(batch.chunk.is_some().then_some((batch.position, *hash)));
     }
 
     pub fn observe_effect(&mut self, effect: &Effect) {
@@ -55,6 +84,20 @@ impl StallMonitor {
         }
     }
 
+    /// A large write that the status reports as waiting for space is no stall, nor are the later writes of its device.
+    pub fn observe_waiting_writes(&mut self, now: Instant, history: &History, server: &Server) {
+        self.large_writes.retain(|&(_, write_id)| !history.is_logged(server.archive().epoch().branch(), write_id));
+        let is_reported = server.archive().get_space_status().is_some_and(|space| space.waiting_device_count > 0);
+        for &(large_connection, large_id) in self.large_writes.iter().filter(|_| is_reported) {
+            for (&(connection, write_id), (_, time)) in &mut self.offers {
+                let is_earlier = write_id.producer == large_id.producer && write_id.sequence < large_id.sequence;
+                if connection == large_connection && !is_earlier {
+                    *time = now;
+                }
+            }
+        }
+    }
+
     pub fn check_status(&self, environment: &mut Environment, history: &History, now: Instant, server: &Server) {
         let epoch = server.archive().epoch();
         let is_unsaved = |&write_id: &WriteId| !history.is_logged(epoch.branch(), write_id);
@@ -64,7 +107,7 @@ impl StallMonitor {
                 && is_unsaved(write_id)
                 && !self.revoked_connections.contains(connection)
         });
-        if is_stalled && server.get_state() == ServerState::Serving && !self.large_writes.iter().any(is_unsaved) {
+        if is_stalled && server.get_state() == ServerState::Serving {
             environment.record_situation(Situation::WritesStalled);
             let description = format_args!("the status says that work is being saved, but no offered write is");
             environment.require(

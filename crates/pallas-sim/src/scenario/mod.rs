@@ -119,9 +119,7 @@ impl Scenario<'_> {
         let clients = self.list_clients(&self.assess_stores().list_surviving_devices());
         let mut shortage = ReportedShortage::default();
         self.wait_until("every write is sealed and has left its outbox", |scenario| {
-            if scenario.has_lost_promised_space() {
-                scenario.provide_space(&mut shortage);
-            }
+            scenario.provide_space(&mut shortage);
             clients.iter().all(|&index| scenario.world.devices[index].get_status().outbox_write_count == 0)
         })
     }

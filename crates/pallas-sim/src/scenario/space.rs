@@ -1,8 +1,9 @@
-//! Shrinking space, and an operator who adds space only to a site that is full, says so, and still serves reads.
+//! An operator who adds space only to a site whose history does not fit, that says so, and that still serves reads.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use pallas_device_core::space::SpaceUsage;
 use pallas_device_core::storage::Table;
 use pallas_server_core::ServerState;
 use pallas_server_core::archive::status::{Shortage, SpaceStatus};
@@ -10,80 +11,103 @@ use pallas_server_core::archive::status::{Shortage, SpaceStatus};
 use super::Scenario;
 use crate::checks::Check;
 use crate::environment::{Counter, Situation};
-use crate::world::Fault;
+use crate::world::{DeviceNode, Fault, LARGE_WRITE_COMPRESSED_BYTES};
 
 /// Longer than a seal, a change of the ensemble and the audits take to free space.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// With this many devices that have ample room, a site is not full, whatever its ensemble.
-const AMPLE_DEVICE_COUNT: usize = 7;
+/// The holders of a batch or a stripe with k = 1.
+const REQUIRED_DEVICE_COUNT: usize = 5;
+
+/// Covers a manifest page, the growth of the root, and what a store adds to each fragment.
+const METADATA_BYTES: u64 = 1_400;
 
 #[derive(Default)]
 pub(super) struct ReportedShortage {
-    /// When the server began to report it, and the number of confirmed reads of the log until then.
+    /// When the current state began, and the number of confirmed reads of the log until then.
     start: Option<(Duration, u64)>,
+    /// Whether the stores had the space that the status denies.
+    has_space: bool,
 }
 
 impl Scenario<'_> {
-    /// Returns whether a fault may have removed space that was reserved for a seal (rule B2).
-    pub(super) fn has_lost_promised_space(&self) -> bool {
-        let faults = [Fault::SpaceShrinkage, Fault::DeviceRevocation, Fault::StoreRollback, Fault::StoreClone];
-        faults.iter().any(|&fault| self.world.environment.counts.contains_key(&Counter::Fault(fault)))
-    }
-
     pub(super) fn provide_space(&mut self, reported: &mut ReportedShortage) {
-        let Some(SpaceStatus { shortage: Some(shortage), unsealed_bytes, .. }) = self.find_shortage() else {
+        let Some((SpaceStatus { shortage: Some(shortage), unsealed_bytes, .. }, can_seal)) = self.find_shortage()
+        else {
             reported.start = None;
             return;
         };
+        let clients = self.list_clients(&self.list_reachable_devices());
+        let device_count = self.count_devices_with_space(&clients, shortage, unsealed_bytes);
+        let has_space = device_count >= REQUIRED_DEVICE_COUNT;
+        if std::mem::replace(&mut reported.has_space, has_space) != has_space {
+            reported.start = None;
+        }
         let read_count = self.world.devices.iter().map(|node| node.app.log_read_count).sum();
         let (start_time, start_read_count) = *reported.start.get_or_insert((self.world.environment.now, read_count));
-        let clients = self.list_clients(&self.list_reachable_devices());
         if read_count == start_read_count {
             return clients.first().into_iter().for_each(|&reader| self.world.read_log(reader));
         }
         if self.world.environment.now < start_time + SHORTAGE_TIMEOUT {
             return;
         }
-        // Rule B2: the room to seal was reserved, so added space would hide a deadlock. If only a few devices
-        // remain, that room may have been on the others.
-        let lacks_holders = clients.len() < AMPLE_DEVICE_COUNT.min(self.world.devices.len());
-        if unsealed_bytes > 0 && !lacks_holders && !self.has_lost_promised_space() {
+        let description =
+            format_args!("the status reports no space for {shortage:?}, but {device_count} devices have it");
+        self.world.environment.require(Check::Rule("B4"), !has_space, description);
+        // Rule B2: while the reservation for the seal is intact, added space would hide a deadlock.
+        if unsealed_bytes > 0 && (can_seal || !self.may_have_lost_reservation(clients.len())) {
             return;
         }
-        let ample_count = self.count_ample_devices(&clients, shortage);
-        let description =
-            format_args!("the status reports no room for {shortage:?}, but {ample_count} devices have it");
-        self.world.environment.require(Check::Rule("B4"), ample_count < AMPLE_DEVICE_COUNT, description);
         self.world.environment.print_trace(format_args!("the operator adds space for {shortage:?}"));
-        self.world.environment.record_situation(Situation::SpaceAdded);
+        self.world.environment.record_situation(if can_seal {
+            Situation::SpaceAdded
+        } else {
+            Situation::SpaceAddedForSeal
+        });
         self.world.devices.iter_mut().for_each(|node| node.storage.cap_bytes += 8 << 20);
         reported.start = None;
     }
 
-    fn find_shortage(&self) -> Option<SpaceStatus> {
+    /// Only a fault or an absent device can take what was reserved. A growing outbox or tail must not (rule B1).
+    fn may_have_lost_reservation(&self, client_count: usize) -> bool {
+        let faults = [Fault::SpaceShrinkage, Fault::DeviceRevocation, Fault::StoreRollback, Fault::StoreClone];
+        client_count < self.world.devices.len()
+            || faults.iter().any(|&fault| self.world.environment.counts.contains_key(&Counter::Fault(fault)))
+    }
+
+    /// Returns the status of a server whose writes wait for space, and whether its reservation for the seal is intact.
+    fn find_shortage(&self) -> Option<(SpaceStatus, bool)> {
         let mut serving = self.world.servers.iter().filter(|node| node.get_state() == Some(ServerState::Serving));
         serving.find_map(|node| {
-            let process = node.process.as_ref()?;
-            process
-                .machine
-                .get_status(process.clock.get_local_time(self.world.environment.now))
-                .archive
-                .space
-                .filter(|space| space.shortage.is_some())
+            let server = &node.process.as_ref()?.machine;
+            let status = server.archive().get_space_status().filter(SpaceStatus::is_blocking_writes)?;
+            Some((status, server.can_seal_admitted_writes(|_| 0)))
         })
     }
 
-    /// A server talks to either one of two clones, so a device counts only if both have the room.
-    fn count_ample_devices(&self, devices: &[usize], shortage: Shortage) -> usize {
-        let required_bytes = if shortage == Shortage::Records { 16 << 10 } else { 4 << 20 };
-        let mut has_room = BTreeMap::new();
+    /// A server talks to either one of two clones, so a device counts only if both have the space.
+    fn count_devices_with_space(&self, devices: &[usize], shortage: Shortage, unsealed_bytes: u64) -> usize {
+        let mut has_space = BTreeMap::new();
         for node in devices.iter().map(|&index| &self.world.devices[index]) {
-            let usage = node.storage.get_usage();
-            *has_room.entry(node.member.device_key).or_insert(true) &= usage.get_available_bytes(Table::Tail)
-                >= usage.recovery_reserve_bytes() + required_bytes
-                && usage.get_available_bytes(Table::Fragments) >= usage.cap_bytes / 5 + required_bytes;
+            *has_space.entry(node.member.device_key).or_insert(true) &= self.has_space(node, shortage, unsealed_bytes);
         }
-        has_room.into_values().filter(|&has_room| has_room).count()
+        has_space.into_values().filter(|&has_space| has_space).count()
+    }
+
+    /// Decides from the true contents of its store whether `node` could take the unsealed writes and the largest next
+    /// write under rules B2 and B3. Fragments that the server could delete count as free.
+    fn has_space(&self, node: &DeviceNode, shortage: Shortage, unsealed_bytes: u64) -> bool {
+        let value = self.world.monitor.register.get_committed_value().expect("a server is serving");
+        let usage = node.storage.get_usage();
+        let garbage_bytes = self.world.monitor.archive.sum_garbage_bytes(value, node);
+        let usage = SpaceUsage { free_bytes: usage.free_bytes + garbage_bytes, ..usage };
+        let (write_bytes, headroom_percent) = match shortage {
+            Shortage::Records => (1_100 + 13 * self.world.environment.settings.padding_bytes as u64, 4),
+            Shortage::Attachments => (LARGE_WRITE_COMPRESSED_BYTES, 8),
+        };
+        let root_bytes = value.archive.manifest.as_ref().map_or(0, |root| u64::from(root.content.size));
+        let seal_bytes = root_bytes + METADATA_BYTES + unsealed_bytes + write_bytes;
+        usage.get_available_bytes(Table::Tail) >= usage.recovery_reserve_bytes() + 2 * write_bytes
+            && usage.get_available_bytes(Table::Fragments) >= usage.cap_bytes * headroom_percent / 100 + 2 * seal_bytes
     }
 }

@@ -25,6 +25,7 @@ use self::releases::ReleasePlan;
 pub use self::server::Phase;
 pub(crate) use self::server::{ServerDisk, ServerNode, ServerTask};
 pub(crate) use self::trace::Summary;
+pub(crate) use self::workload::LARGE_WRITE_COMPRESSED_BYTES;
 use crate::checks::{Check, History, Monitor, Violation};
 use crate::environment::{Environment, Situation};
 use crate::settings::{Options, SERVER_COUNT};

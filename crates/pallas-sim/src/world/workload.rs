@@ -19,6 +19,8 @@ use crate::world::Fault;
 
 const COUNTER_COLLECTION: &str = "counters";
 const SHARED_RECORD_COUNT: u32 = 3;
+/// An upper bound for a photo, whose 40,000 random characters have 6 bits each.
+pub(crate) const LARGE_WRITE_COMPRESSED_BYTES: u64 = 33_000;
 
 #[derive(Default)]
 pub(crate) struct App {

@@ -53,7 +53,7 @@ fn power_loss_at_any_disk_operation_of_a_commit_reuses_no_position() {
 }
 
 #[test]
-fn server_with_a_full_disk_steps_down_and_resumes_once_there_is_room() {
+fn server_with_a_full_disk_steps_down_and_resumes_once_there_is_space() {
     let (site, mut server, devices) = Site::start(7);
     let shim = restart_under_shim(&site, &mut server, 0);
     let mut receipts = vec![devices[0].save_write("PUT", "forms/f", &json!({}))];

@@ -64,7 +64,7 @@ fn rebuild_without_two_devices(site: &mut Site, mut primary: Node, devices: &mut
 }
 
 #[test]
-fn an_attachment_beyond_the_limit_or_the_sites_room_is_refused_before_its_body() {
+fn an_attachment_beyond_the_limit_or_the_sites_space_is_refused_before_its_body() {
     let (mut site, primary, mut devices) = Site::start_with_server_arguments(7, "");
     assert!(announce_upload(&devices[2], 1 << 31).contains("413"));
     assert!(announce_upload(&devices[2], 100_000_000).contains("507"));
@@ -186,4 +186,110 @@ fn a_rebuild_needs_no_space_for_a_second_copy_of_the_tail() {
     for index in 0..9 {
         assert!(devices[1].read_confirmed(&format!("scans/{index}")) == generate_record(400_000, index));
     }
+}
+
+fn list_findings(device: &Node) -> Vec<Value> {
+    serde_json::from_value(device.send_get("/v1/status/findings").1).unwrap()
+}
+
+fn set_suspended(device: &Node, is_suspended: bool) {
+    device.send_request("POST", "/v1/host", &json!({"suspended": is_suspended}));
+    device.wait_for_state(if is_suspended { "offline" } else { "online" });
+}
+
+/// Puts a photo of `byte_count` bytes into the outbox of `device` while it is offline, and returns its write id.
+fn take_photo_offline(device: &Node, byte_count: usize) -> String {
+    set_suspended(device, true);
+    let request = device.build_request("PUT", "/v1/records/patients/ada/attachments/wound");
+    let body: Value = request.body(generate_photo(byte_count, 0)).send().unwrap().json().unwrap();
+    set_suspended(device, false);
+    body["write_id"].as_str().unwrap_or_else(|| panic!("expected a write id in {body}")).to_owned()
+}
+
+#[test]
+fn copies_that_compress_together_reserve_their_size_in_a_segment() {
+    let (mut site, primary, devices) = Site::start_with_arguments(7, "--seal-interval 1s", "--storage-cap 4MB");
+    let (author, form) = (site.start_device(""), generate_record(100_000, 0));
+    let create_batch = |copy_count: usize| {
+        let create_write = |id: usize| json!({"collection": "forms", "id": id.to_string(), "op": "put", "value": form});
+        json!({"writes": Vec::from_iter((0..copy_count).map(create_write))})
+    };
+    author.wait_for_state("online");
+    author.wait_until_saved(author.send_request("POST", "/v1/batch", &create_batch(2)).1["write_id"].as_str().unwrap());
+    assert_eq!(author.send_request("POST", "/v1/batch", &create_batch(120)).0, 507);
+
+    set_suspended(&author, true);
+    assert_eq!(author.send_request("POST", "/v1/batch", &create_batch(120)).0, 202);
+    set_suspended(&author, false);
+
+    wait_until("the batch waits", || primary.get_status()["archive"]["space"]["waiting_device_count"] == 1);
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    primary.wait_until_sealed();
+    assert_eq!(author.get_status()["pending_writes"], 1);
+}
+
+#[test]
+fn only_its_own_device_warns_of_a_photo_that_waits_for_space() {
+    let (mut site, primary, devices) = Site::start_with_arguments(7, "", "--storage-cap 8MB");
+    let author = site.start_device("");
+
+    take_photo_offline(&author, 12_000_000);
+
+    wait_until("the author names the photo", || {
+        list_findings(&author)[0]["details"][0].as_str().is_some_and(|text| text.contains("\"wound\" of patients/ada"))
+    });
+    assert_eq!(primary.get_status()["findings"][0]["headline"], "Work is being saved.");
+    wait_until("another device reports no problem", || list_findings(&devices[0])[0]["level"] == "ok");
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+}
+
+#[test]
+fn a_change_that_exceeds_the_cap_is_reported_as_too_large() {
+    let mut site = Site::create();
+    let device = site.start_device("--storage-cap 20MB");
+
+    assert_eq!(device.send_request("PUT", "/v1/records/scans/1", &generate_record(15_000_000, 0)).0, 507);
+
+    device.wait_for_page_text("This change was too large");
+    assert!(!device.get_text("/").contains("This device cannot store work"));
+    device.enqueue_write("PUT", "patients/1", &json!({}));
+    wait_until("the finding ends", || !device.get_text("/").contains("This change was too large"));
+}
+
+/// Fills a site, and requires that `follow_advice` ends the shortage and all advice on storage.
+fn check_storage_advice(follow_advice: impl FnOnce(&mut Site, &mut Vec<Node>, &Value)) {
+    let (mut site, primary, mut devices) = Site::start_with_arguments(7, "--seal-interval 1s", "--storage-cap 8MB");
+    let get_advice = || primary.get_status()["archive"]["readiness"]["advice"].as_array().cloned();
+    let author = site.start_device("");
+    let write_id = take_photo_offline(&author, 12_000_000);
+    let advice = wait_for_value("the status advises storage for the shortage", || {
+        let advice = get_advice().filter(|advice| advice.iter().any(|item| item.get("end_shortage").is_some()))?;
+        advice.iter().find_map(|item| item.get("add_storage").cloned())
+    });
+
+    follow_advice(&mut site, &mut devices, &advice);
+
+    author.wait_until_saved(&write_id);
+    primary.wait_until_sealed();
+    wait_until("the status has no advice", || get_advice().is_some_and(|advice| advice.is_empty()));
+    devices[0].save_attachment("patients/1/attachments/photo", generate_photo(500_000, 1));
+}
+
+#[test]
+fn adding_the_advised_devices_ends_a_shortage() {
+    check_storage_advice(|site, devices, advice| {
+        let arguments = format!("--storage-cap {}B", advice["cap_bytes"]);
+        devices.extend((0..advice["device_count"].as_u64().unwrap()).map(|_| site.start_device(&arguments)));
+    });
+}
+
+#[test]
+fn raising_the_caps_as_advised_ends_a_shortage() {
+    check_storage_advice(|site, devices, advice| {
+        let arguments = format!("--storage-cap {}B", 8_000_000 + advice["added_cap_bytes"].as_u64().unwrap());
+        for device in devices {
+            *device = site.create_device(&device.name, &arguments);
+            device.start();
+        }
+    });
 }

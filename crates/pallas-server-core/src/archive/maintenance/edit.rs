@@ -47,21 +47,39 @@ impl Edit {
         Self::Relocate { hash, data_count, added: Vec::new(), removed }
     }
 
+    /// Returns the stripes whose fragments, as far as this edit names them, are garbage if it is discarded.
+    pub fn list_new_stripes(&self, manifest: &Manifest) -> Vec<Stripe> {
+        match self {
+            Self::Append { placed, .. } | Self::Stage(placed) => {
+                placed.new_stripes.iter().map(|stripe| Stripe::clone(stripe)).collect()
+            }
+            Self::Promote(_) | Self::Unstage(_) => Vec::new(),
+            Self::Relocate { hash, data_count, added, .. } => {
+                Vec::from_iter(manifest.get_stripe(*hash).map(|listed| Stripe {
+                    content: listed.content,
+                    data_count: *data_count,
+                    locations: added.clone(),
+                }))
+            }
+        }
+    }
+
     /// Returns false if the edit no longer fits. It has then changed nothing that is reachable.
     pub fn apply(&self, manifest: &mut Manifest, sealed: &mut LogPoint) -> bool {
         match self {
             Self::Append { placed, sealed: new_sealed } => {
-                let fits = placed.segment.positions.start().0 == sealed.write.0 + 1 && insert_stripes(manifest, placed);
-                if fits {
+                let is_applicable =
+                    placed.segment.positions.start().0 == sealed.write.0 + 1 && insert_stripes(manifest, placed);
+                if is_applicable {
                     manifest.segments.extend((!placed.segment.positions.is_empty()).then(|| placed.segment.clone()));
                     *sealed = *new_sealed;
                 }
-                fits
+                is_applicable
             }
             Self::Stage(placed) => {
-                let fits = insert_stripes(manifest, placed);
-                manifest.staged_segments.extend(fits.then(|| placed.segment.clone()));
-                fits
+                let is_applicable = insert_stripes(manifest, placed);
+                manifest.staged_segments.extend(is_applicable.then(|| placed.segment.clone()));
+                is_applicable
             }
             Self::Promote(positions) => promote_segment(manifest, positions).is_some(),
             Self::Unstage(positions) => take_staged_segment(manifest, positions).is_some(),

@@ -48,6 +48,10 @@ impl Garbage {
         self.is_backlogged
     }
 
+    pub fn sum_fragment_bytes(&self, holder: HolderId) -> u64 {
+        self.by_holder.get(&holder).into_iter().flatten().map(|fragment| fragment.size).sum()
+    }
+
     pub fn on_online(&mut self, now: Instant, holder: HolderId) {
         if self.by_holder.contains_key(&holder) {
             self.schedule_burst(now + BURST_INTERVAL);
@@ -59,6 +63,13 @@ impl Garbage {
         self.expedited_at = Some(context.now);
         self.schedule_burst(context.now + BURST_INTERVAL);
         context.schedule_timer(context.now + BURST_INTERVAL);
+    }
+
+    /// Looks for due deletions again, which all are during a shortage.
+    pub fn on_shortage(&mut self, context: &mut Context) {
+        if self.by_holder.keys().any(|&holder| context.presence.is_online(holder)) {
+            self.schedule_burst(context.now + BURST_INTERVAL);
+        }
     }
 
     /// Adds the fragments of an abandoned placement.
@@ -153,7 +164,8 @@ pub(super) fn request_deletion(context: &mut Context, holder: HolderId, floor: S
 
 fn is_deletion_due(context: &Context, holder: HolderId, fragments: &[UnlistedFragment]) -> bool {
     context.presence.get_device(holder).filter(|device| device.is_online()).is_some_and(|device| {
-        fragments.len() >= PROMPT_FRAGMENT_COUNT
+        context.state.space.is_some_and(|space| space.shortage.is_some() || space.waiting_device_count > 0)
+            || fragments.len() >= PROMPT_FRAGMENT_COUNT
             || fragments.iter().map(|fragment| fragment.size).sum::<u64>()
                 >= device.free_bytes / PROMPT_FREE_SPACE_DIVISOR
             || fragments.first().is_some_and(|oldest| context.now - oldest.unlisted_at >= context.config.deletion_delay)

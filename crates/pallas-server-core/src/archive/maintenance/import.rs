@@ -9,7 +9,7 @@ use pallas_wire::time::Instant;
 
 use super::jobs::{Jobs, Purpose};
 use crate::archive::context::Context;
-use crate::archive::effect::{AdminError, AdminReply, RequestId, Work};
+use crate::archive::effect::{AdminError, AdminReply, RequestId};
 use crate::archive::status::JobKind;
 use crate::archive::window::Urgency;
 
@@ -61,15 +61,14 @@ impl Importer {
         Ok(())
     }
 
-    pub fn import_segment(
+    /// Returns the purpose of the job that answers `request`.
+    pub fn accept_segment(
         &mut self,
-        context: &mut Context,
-        jobs: &mut Jobs,
         committed: LogPoint,
         request: RequestId,
         session_id: RequestId,
         positions: RangeInclusive<WritePosition>,
-    ) -> Result<(), AdminError> {
+    ) -> Result<Purpose, AdminError> {
         let session = self.session.as_mut().filter(|session| session.id == session_id).ok_or(AdminError::NotServing)?;
         if session.waiting_request.is_some() {
             return Err(AdminError::ImportInProgress);
@@ -79,12 +78,7 @@ impl Importer {
         }
         session.waiting_request = Some(request);
         let sealed = LogPoint { write: *positions.end(), ..committed };
-        jobs.start_build(
-            context,
-            Purpose::Import { positions: positions.clone(), sealed },
-            Work::BuildSegment(positions),
-        );
-        Ok(())
+        Ok(Purpose::Import { positions, sealed })
     }
 
     pub fn end_session(&mut self, now: Instant, jobs: &mut Jobs, session_id: RequestId) {

@@ -14,8 +14,8 @@ use pallas_wire::time::Instant;
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, Workspace};
 use crate::archive::manifest::Manifest;
-use crate::archive::placement::{Placement, Placer, Planner, Redundancy};
-use crate::archive::space::SpaceSurvey;
+use crate::archive::placement::{Placement, Placer, Redundancy};
+use crate::archive::space::SpaceUse;
 use crate::archive::status::{JobKind, JobStatus};
 
 pub(super) enum Purpose {
@@ -31,8 +31,9 @@ pub(super) enum Purpose {
     Merge {
         positions: RangeInclusive<WritePosition>,
         min_data_count: u8,
+        space_use: SpaceUse,
     },
-    Manifest,
+    Manifest(SpaceUse),
     /// `originals` are the stripes as they were listed when the repair began.
     Repair {
         originals: BTreeMap<Hash, Arc<Stripe>>,
@@ -53,10 +54,28 @@ impl Job {
             Purpose::Seal { .. } => JobKind::Seal,
             Purpose::Import { .. } => JobKind::Import,
             Purpose::Merge { .. } => JobKind::Merge,
-            Purpose::Manifest => JobKind::Manifest,
+            Purpose::Manifest(_) => JobKind::Manifest,
             Purpose::Repair { .. } => JobKind::Repair,
         }
     }
+
+    fn get_space_use(&self) -> SpaceUse {
+        match self.purpose {
+            Purpose::Seal { .. } => SpaceUse::Seal,
+            Purpose::Import { .. } | Purpose::Repair { .. } => SpaceUse::Record,
+            Purpose::Merge { space_use, .. } | Purpose::Manifest(space_use) => space_use,
+        }
+    }
+}
+
+/// What follows the build of a job's stripes.
+pub(super) enum BuildOutcome {
+    Placing,
+    /// An import waits until the listed stripes are narrowed to this redundancy.
+    Deferred(Redundancy),
+    /// A seal must end at this earlier point.
+    TooLarge(LogPoint),
+    NoSpace,
 }
 
 pub(super) struct Jobs {
@@ -91,10 +110,6 @@ impl Jobs {
         self.unfinished.get(&id).copied()
     }
 
-    pub fn is_awaiting_commit(&self, kind: JobKind) -> bool {
-        self.unfinished.iter().any(|(id, &other)| other == kind && !self.running.contains_key(id))
-    }
-
     /// Returns whether the last job of `kind` failed.
     pub fn has_failed(&self, kind: JobKind) -> bool {
         self.backoffs.contains_key(&kind)
@@ -116,6 +131,17 @@ impl Jobs {
         context.start_work(job, Workspace::Live, work);
     }
 
+    pub fn start_segment_build(
+        &mut self,
+        context: &mut Context,
+        manifest: &Manifest,
+        purpose: Purpose,
+        positions: RangeInclusive<WritePosition>,
+    ) {
+        let max_block_bytes = context.compute_balances(manifest).compute_max_block_bytes();
+        self.start_build(context, purpose, Work::BuildSegment { positions, max_block_bytes });
+    }
+
     /// Returns whether a job of `kind` is running, or its result is not yet committed.
     pub fn has_unfinished(&self, kind: JobKind) -> bool {
         self.unfinished.values().any(|&other| other == kind)
@@ -126,59 +152,59 @@ impl Jobs {
         !self.has_unfinished(kind) && self.backoffs.get(&kind).is_none_or(|&(retry_at, _)| context.is_due(retry_at))
     }
 
-    /// Starts the placement. That of an import is deferred until stripes are narrowed to the returned redundancy.
+    /// Starts the placement, if the ledger has the space for it.
     pub fn on_built(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         manifest: &Manifest,
         id: JobId,
         contents: Vec<StripeContent>,
         attachment_count: usize,
         raw_bytes: u64,
-    ) -> Option<Redundancy> {
-        let job = self.running.get_mut(&id)?;
+    ) -> BuildOutcome {
+        let Some(job) = self.running.get_mut(&id) else { return BuildOutcome::Placing };
         (job.built_hashes, job.raw_bytes) = (contents.iter().map(|content| content.hash).collect(), raw_bytes);
         job.attachment_count = attachment_count;
-        let kind = job.kind();
+        let (kind, space_use) = (job.kind(), job.get_space_use());
         let min_data_count = if let Purpose::Merge { min_data_count, .. } = job.purpose { min_data_count } else { 1 };
 
         let mut seen_hashes = BTreeSet::new();
         let mut new_contents = contents;
         new_contents.retain(|content| manifest.get_stripe(content.hash).is_none() && seen_hashes.insert(content.hash));
         let incoming_bytes: u64 = new_contents.iter().map(|content| u64::from(content.size)).sum();
+        let balances = context.compute_balances(manifest);
         let redundancy = if kind == JobKind::Import {
             Redundancy::measure_for_import(context.presence, manifest, incoming_bytes)
         } else {
-            Redundancy::measure(context.presence, manifest)
+            balances.redundancy
         };
-        let planner = Planner::new(context, manifest, redundancy);
-        let (device_count, stripe_count) = (planner.count_writable_devices(), new_contents.len() as u64);
+        let (device_count, stripe_count) = (balances.count_writable_devices(space_use), new_contents.len() as u64);
         let create_stripe = |content: StripeContent| {
             let mut data_count = redundancy.choose_data_count(context.config, content.size.into(), device_count);
             // The space for an import is freed only after this.
             if kind != JobKind::Import {
-                data_count = planner.fit_data_count(
-                    data_count,
-                    context.config.max_data_count,
-                    content.size.into(),
-                    stripe_count,
-                );
+                let equal_stripe_count = (incoming_bytes / u64::from(content.size.max(1))).clamp(1, stripe_count);
+                data_count = balances.find_data_count(space_use, data_count, incoming_bytes, equal_stripe_count)?;
             }
-            Stripe { content, data_count: data_count.max(min_data_count), locations: Vec::new() }
+            Some(Stripe { content, data_count: data_count.max(min_data_count), locations: Vec::new() })
         };
-        // The first stripes of a seal must not take the room of the last. Repair widens them later.
-        let is_tight = kind == JobKind::Seal
-            && SpaceSurvey::new(context.config, context.presence, manifest, &Default::default()).get_max_seal_bytes()
-                < 2 * incoming_bytes;
-        let redundancy = if is_tight { Redundancy { capacity_bytes: 0, ..redundancy } } else { redundancy };
-        let placement =
-            Placement { job: id, kind, redundancy, stripes: new_contents.into_iter().map(create_stripe).collect() };
+        let stripes: Option<Vec<Stripe>> = new_contents.into_iter().map(create_stripe).collect();
+        if let Purpose::Seal { sealed, .. } = job.purpose {
+            if stripes.is_none()
+                && let Some(prefix) = context.state.ledger.find_shorter_prefix(sealed)
+            {
+                return BuildOutcome::TooLarge(prefix);
+            }
+            stripes.iter().for_each(|stripes| context.state.ledger.record_built_seal(id, sealed, stripes));
+        }
+        let Some(stripes) = stripes else { return BuildOutcome::NoSpace };
+        let placement = Placement { job: id, kind, space_use, redundancy, stripes };
         if kind == JobKind::Import {
             self.deferred_placement = Some(placement);
-        } else {
-            self.placer.start_placement(placement);
+            return BuildOutcome::Deferred(redundancy);
         }
-        (kind == JobKind::Import).then_some(redundancy)
+        self.placer.start_placement(placement);
+        BuildOutcome::Placing
     }
 
     /// Gives the deferred job a new placement number, because the deletion floor has passed the old one (rule D1).
@@ -192,21 +218,37 @@ impl Jobs {
 
     /// Takes a job whose stripes are placed. It stays unfinished until [`Self::finish_jobs`].
     pub fn take_placed_job(&mut self, id: JobId) -> Option<Job> {
-        self.running.remove(&id).inspect(|job| _ = self.backoffs.remove(&job.kind()))
+        self.running.remove(&id)
     }
 
-    pub fn finish_jobs(&mut self, ids: &[JobId]) {
-        self.unfinished.retain(|id, _| !ids.contains(id));
+    pub fn is_running(&self, id: JobId) -> bool {
+        self.running.contains_key(&id)
+    }
+
+    pub fn finish_jobs(&mut self, context: &mut Context, ids: &[JobId]) {
+        for &id in ids {
+            self.running.remove(&id);
+            self.unfinished.remove(&id);
+            context.state.ledger.release_job(id);
+        }
+    }
+
+    /// Finishes the jobs whose results are committed, which ends the backoff of their kinds.
+    pub fn complete_jobs(&mut self, context: &mut Context, ids: &[JobId]) {
+        for kind in ids.iter().filter_map(|id| self.unfinished.get(id)) {
+            self.backoffs.remove(kind);
+        }
+        self.finish_jobs(context, ids);
     }
 
     /// Ends a failed job for good (rule D1). Its kind pauses, twice as long after each consecutive failure.
-    pub fn abandon_job(&mut self, context: &Context, id: JobId) -> Option<JobKind> {
+    pub fn abandon_job(&mut self, context: &mut Context, id: JobId) -> Option<JobKind> {
         /// With the default `retry_delay`, a seal pauses for at most 32 s, and a merge for about 9 hours.
         const MAX_DOUBLINGS: u32 = 4;
         const MAX_MERGE_DOUBLINGS: u32 = 14;
 
-        let kind = self.running.remove(&id)?.kind();
-        self.unfinished.remove(&id);
+        let kind = self.get_kind(id)?;
+        self.finish_jobs(context, &[id]);
         RareState::JobAbandoned.record();
         let failure_count = self.backoffs.get(&kind).map_or(0, |&(_, count)| count);
         let doublings = failure_count.min(if kind == JobKind::Merge { MAX_MERGE_DOUBLINGS } else { MAX_DOUBLINGS });

@@ -17,14 +17,11 @@ use super::edit::{Edit, PlacedSegment};
 use super::jobs::{Jobs, Purpose};
 use crate::archive::airtime::estimate_placement_airtime;
 use crate::archive::context::Context;
-use crate::archive::effect::Work;
 use crate::archive::manifest::{Manifest, Segment};
 use crate::archive::placement::{Planner, Redundancy};
-use crate::archive::space::SpaceSurvey;
-use crate::archive::status::{JobKind, Shortage};
+use crate::archive::space::SpaceUse;
+use crate::archive::status::JobKind;
 
-/// A merge starts only if its fragments take at most this share of the free space, so that seals still fit.
-const MAX_FREE_SPACE_SHARE: f64 = 0.75;
 /// A staged segment that repair could not widen within this many presence slots is dropped.
 const STAGING_LIMIT_SLOTS: u32 = 168;
 
@@ -59,11 +56,11 @@ impl Merger {
         let raw_sizes: Vec<u64> = segments.iter().map(|segment| segment.raw_bytes).collect();
         if first_index == 0
             && policy.is_full_merge_due(&raw_sizes)
-            && self.is_full_merge_affordable(context, manifest, &planner)
+            && self.has_airtime_for_full_merge(context, manifest, &planner)
             && let Some(min_data_count) = choose_merge_data_count(context, manifest, &planner, segments)
         {
             self.last_full_merge_at = Some(context.now);
-            return start_merge(context, jobs, segments, min_data_count);
+            return start_merge(context, jobs, manifest, segments, min_data_count);
         }
         let has_base = raw_sizes.first().is_some_and(|&raw_bytes| policy.is_base(raw_bytes));
         let mut start = first_index.max(has_base.into());
@@ -73,7 +70,7 @@ impl Merger {
             if let Some(min_data_count) =
                 choose_merge_data_count(context, manifest, &planner, &segments[indexes.clone()])
             {
-                return start_merge(context, jobs, &segments[indexes], min_data_count);
+                return start_merge(context, jobs, manifest, &segments[indexes], min_data_count);
             }
             start = indexes.start + 1;
         }
@@ -81,7 +78,7 @@ impl Merger {
 
     /// Returns whether the budget since the last full merge covers another. The first of an epoch waits for one presence
     /// slot at most, so that a server that is switched off every night merges too.
-    fn is_full_merge_affordable(&self, context: &Context, manifest: &Manifest, planner: &Planner) -> bool {
+    fn has_airtime_for_full_merge(&self, context: &Context, manifest: &Manifest, planner: &Planner) -> bool {
         let fragment_bytes = sum_rewritten_bytes(manifest, &manifest.segments) as f64 * planner.redundancy.expansion();
         let holder_count = planner.redundancy.get_target_count(context.config.max_data_count);
         let airtime = estimate_placement_airtime(context.presence, holder_count, fragment_bytes as u64);
@@ -110,30 +107,25 @@ impl Merger {
         vec![Edit::Stage(placed)]
     }
 
+    /// Returns the edits that drop the staged segments. Each is a second copy, whose space the writes need more.
+    pub fn drop_staged_segments(&mut self, context: &Context, manifest: &Manifest) -> Vec<Edit> {
+        if !manifest.staged_segments.is_empty() {
+            self.paused_until = context.now + context.config.presence_slot;
+            self.staged_at.clear();
+        }
+        manifest.staged_segments.iter().map(|staged| Edit::Unstage(staged.positions.clone())).collect()
+    }
+
     /// Returns the edits that promote or drop staged segments.
-    pub fn resolve_staged_segments(
-        &mut self,
-        context: &Context,
-        manifest: &Manifest,
-        planner: &Planner,
-        jobs: &Jobs,
-    ) -> Vec<Edit> {
+    pub fn resolve_staged_segments(&mut self, context: &Context, manifest: &Manifest, planner: &Planner) -> Vec<Edit> {
         let staging_limit = context.config.presence_slot * STAGING_LIMIT_SLOTS;
-        // A staged segment is a second copy, whose space the seals need more.
-        let is_space_needed = planner.redundancy.is_scarce() && jobs.has_failed(JobKind::Seal)
-            || context.state.space.is_some_and(|space| space.shortage == Some(Shortage::Records));
         let mut edits = Vec::new();
         for staged in &manifest.staged_segments {
             let positions = staged.positions.clone();
             if is_as_durable_as_inputs(context, manifest, planner, staged, manifest.iter_segment_stripes(staged)) {
                 edits.push(Edit::Promote(positions));
-            } else if is_space_needed
-                || self.staged_at.get(positions.start()).is_none_or(|&time| context.now - time >= staging_limit)
-            {
+            } else if self.staged_at.get(positions.start()).is_none_or(|&time| context.now - time >= staging_limit) {
                 edits.push(Edit::Unstage(positions));
-                if is_space_needed {
-                    self.paused_until = context.now + context.config.presence_slot;
-                }
             } else {
                 continue;
             }
@@ -143,10 +135,10 @@ impl Merger {
     }
 }
 
-fn start_merge(context: &mut Context, jobs: &mut Jobs, inputs: &[Segment], min_data_count: u8) {
+fn start_merge(context: &mut Context, jobs: &mut Jobs, manifest: &Manifest, inputs: &[Segment], min_data_count: u8) {
     let positions = *inputs[0].positions.start()..=*inputs[inputs.len() - 1].positions.end();
-    let purpose = Purpose::Merge { positions: positions.clone(), min_data_count };
-    jobs.start_build(context, purpose, Work::BuildSegment(positions));
+    let purpose = Purpose::Merge { positions: positions.clone(), min_data_count, space_use: SpaceUse::Bulk };
+    jobs.start_segment_build(context, manifest, purpose, positions);
 }
 
 /// A merge reuses the stripes of attachments.
@@ -176,11 +168,9 @@ pub(super) fn choose_merge_data_count(
     let holder_count = planner.redundancy.get_target_count(data_count).min(planner.device_count());
     let min_online_count = (holder_count / 2).max(usize::from(data_count) + 2 * FAULT_BOUND);
     let stored_bytes = sum_rewritten_bytes(manifest, inputs);
-    let fragment_bytes = stored_bytes as f64 * planner.redundancy.expansion();
-    let has_space = fragment_bytes <= MAX_FREE_SPACE_SHARE * planner.sum_writable_bytes() as f64
-        && stored_bytes
-            <= SpaceSurvey::new(context.config, context.presence, manifest, &Default::default()).get_max_growth_bytes();
-    (has_space && planner.count_writable_devices() >= min_online_count).then_some(data_count)
+    let balances = context.compute_balances(manifest);
+    let has_space = stored_bytes <= balances.compute_max_bytes(SpaceUse::Bulk);
+    (has_space && balances.count_writable_devices(SpaceUse::Bulk) >= min_online_count).then_some(data_count)
 }
 
 /// Margin above the target of a stripe does not count: narrowing may remove it at any time. When storage is scarce,

@@ -24,7 +24,6 @@ use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::Epoch;
 use pallas_wire::stripe::{ArchiveRoot, HolderId, Stripe};
 use pallas_wire::time::Instant;
-use rustc_hash::FxHashMap;
 
 use self::audit::{Auditor, Inventory};
 use self::deferred_restore::DeferredRestore;
@@ -32,23 +31,25 @@ use self::drill::DrillRunner;
 use self::edit::{Edit, PlacedSegment};
 use self::garbage::Garbage;
 use self::import::Importer;
-use self::jobs::{Job, Jobs, Purpose};
+use self::jobs::{BuildOutcome, Job, Jobs, Purpose};
 use self::local_files::LocalFiles;
 use self::merging::Merger;
 use self::publisher::{Commit, Publisher};
 use self::readiness_monitor::ReadinessMonitor;
 use self::repair::Repairer;
 use self::rewriting::{RewriteRequest, Rewriter};
-use super::config::ArchiveConfig;
+use self::sealing::Sealer;
 use super::context::Context;
 use super::effect::{AdminError, AdminRequest, JobId, RequestId, WorkError, WorkOutput};
 use super::manifest::{Manifest, Segment};
 use super::placement::{PlacementOutcome, Placer, Planner, Redundancy};
 use super::pull::Puller;
 use super::restore::Restore;
-use super::space::{ArchiveSpace, SpaceSurvey};
+use super::space::get_safe_holder_count;
 use super::status::{ArchiveStatus, JobKind};
 use crate::membership::presence::Presence;
+
+const NO_SPACE_CAUSE: &str = "too few devices with free space are online";
 
 /// Holds the committed state, routes events to one component for each job, and decides the order in which they run.
 pub(super) struct Maintenance {
@@ -62,6 +63,7 @@ pub(super) struct Maintenance {
     auditor: Auditor,
     local_files: LocalFiles,
     deferred: Option<DeferredRestore>,
+    sealer: Sealer,
     repairer: Repairer,
     merger: Merger,
     rewriter: Rewriter,
@@ -69,8 +71,6 @@ pub(super) struct Maintenance {
     readiness: ReadinessMonitor,
     drills: DrillRunner,
     next_scan_at: Instant,
-    /// The bytes that each holder has stored for the last seal that was placed.
-    last_seal_bytes: FxHashMap<HolderId, u64>,
 }
 
 impl Maintenance {
@@ -81,6 +81,7 @@ impl Maintenance {
         if restore.manifest.has_unpublished_losses() {
             publisher.request_publication();
         }
+        context.state.ledger.stored_bytes = restore.manifest.sum_stored_bytes(&restore.manifest.segments);
         context.state.drained_at = context.now + context.config.drain_period;
         Self {
             epoch,
@@ -92,6 +93,7 @@ impl Maintenance {
             auditor,
             local_files: LocalFiles::new(context),
             deferred: DeferredRestore::start(context, restore.deferred_stripes, restore.local),
+            sealer: Sealer::default(),
             repairer: Repairer::new(context),
             merger: Merger::new(),
             rewriter: Rewriter::default(),
@@ -99,7 +101,6 @@ impl Maintenance {
             readiness: ReadinessMonitor::default(),
             drills: DrillRunner::new(context.now),
             next_scan_at: context.now,
-            last_seal_bytes: FxHashMap::default(),
         }
     }
 
@@ -121,7 +122,8 @@ impl Maintenance {
         match body {
             AdminRequest::BeginImport => self.importer.begin_session(context.now, &mut self.jobs, request)?,
             AdminRequest::ImportSegment { session, positions } => {
-                self.importer.import_segment(context, &mut self.jobs, self.root.sealed, request, session, positions)?
+                let purpose = self.importer.accept_segment(self.root.sealed, request, session, positions.clone())?;
+                self.jobs.start_segment_build(context, &self.manifest, purpose, positions);
             }
             AdminRequest::EndImport { session } => self.importer.end_session(context.now, &mut self.jobs, session),
             AdminRequest::RewriteSegment { position, marker_position } => {
@@ -172,6 +174,9 @@ impl Maintenance {
     pub fn on_response(&mut self, context: &mut Context, holder: HolderId, response: HolderResponse) {
         match response {
             HolderResponse::Stored { id, stamp, is_stored, .. } => {
+                if stamp.epoch == self.epoch {
+                    context.state.ledger.record_response(JobId(stamp.placement), id.stripe, holder, is_stored);
+                }
                 self.jobs.placer.on_stored(context.now, holder, id, stamp, is_stored)
             }
             HolderResponse::Data { request_id, data } => {
@@ -200,26 +205,47 @@ impl Maintenance {
         match result {
             result if self.local_files.owns_job(job) => self.local_files.on_finished(context, job, result),
             Ok(WorkOutput::Built { stripes, attachment_count, raw_bytes }) => {
-                if let Some(redundancy) =
-                    self.jobs.on_built(context, &self.manifest, job, stripes, attachment_count, raw_bytes)
-                {
-                    self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy));
-                }
+                let outcome = self.jobs.on_built(context, &self.manifest, job, stripes, attachment_count, raw_bytes);
+                self.handle_build_outcome(context, job, outcome);
             }
             Ok(WorkOutput::Encoded { hash, fragments }) => self.jobs.placer.on_encoded(job, hash, fragments),
             Ok(_) => {}
-            Err(error) => self.abandon_job(context, job, error),
+            Err(error) if self.jobs.is_running(job) => self.abandon_job(context, job, error),
+            Err(_) => {}
+        }
+    }
+
+    fn handle_build_outcome(&mut self, context: &mut Context, job: JobId, outcome: BuildOutcome) {
+        let is_manifest = self.jobs.get_kind(job) == Some(JobKind::Manifest);
+        match outcome {
+            BuildOutcome::Placing => {}
+            BuildOutcome::Deferred(redundancy) => {
+                self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy))
+            }
+            BuildOutcome::TooLarge(prefix) => {
+                sealing::shorten_seal(context, &mut self.jobs, &self.manifest, job, self.root.sealed, prefix)
+            }
+            BuildOutcome::NoSpace if !is_manifest => self.abandon_job(context, job, NO_SPACE_CAUSE),
+            BuildOutcome::NoSpace if self.publisher.reduce_publication() => {
+                self.jobs.finish_jobs(context, &[job]);
+                self.publisher.abandon_publication(context, &mut self.jobs, &self.manifest, &mut self.garbage);
+            }
+            BuildOutcome::NoSpace => {
+                self.abandon_job(context, job, NO_SPACE_CAUSE);
+                if context.presence.count_eligible_devices() >= get_safe_holder_count(1) {
+                    for placed_job in self.publisher.discard_job_edits(context, &self.manifest, &mut self.garbage) {
+                        self.abandon_job(context, placed_job, NO_SPACE_CAUSE);
+                    }
+                }
+            }
         }
     }
 
     fn on_placement_ended(&mut self, context: &mut Context, outcome: PlacementOutcome) {
-        let PlacementOutcome { job: id, stripes, is_placed, stored_bytes } = outcome;
-        if self.jobs.get_kind(id) == Some(JobKind::Seal) {
-            self.last_seal_bytes = stored_bytes;
-        }
+        let PlacementOutcome { job: id, stripes, is_placed } = outcome;
         if !is_placed && self.jobs.get_kind(id) != Some(JobKind::Repair) {
             self.garbage.add_stripes(context, &stripes);
-            return self.abandon_job(context, id, "too few devices with free space are online");
+            return self.abandon_job(context, id, NO_SPACE_CAUSE);
         }
         let Some(Job { purpose, built_hashes, attachment_count, raw_bytes }) = self.jobs.take_placed_job(id) else {
             return;
@@ -234,7 +260,7 @@ impl Maintenance {
             attachment_count,
         };
         let edits = match purpose {
-            Purpose::Manifest => {
+            Purpose::Manifest(_) => {
                 return self.publisher.on_metadata_placed(context, &mut self.jobs, id, &built_hashes, new_stripes);
             }
             Purpose::Seal { positions, sealed } | Purpose::Import { positions, sealed } => {
@@ -249,7 +275,7 @@ impl Maintenance {
             Purpose::Repair { originals } => repair::finish_repair(&originals, &new_stripes),
         };
         if edits.is_empty() {
-            self.jobs.finish_jobs(&[id]);
+            self.jobs.complete_jobs(context, &[id]);
         } else {
             self.publisher.queue_edits(Some(id), edits);
         }
@@ -261,9 +287,12 @@ impl Maintenance {
             self.garbage.add_stripes(context, &outcome.stripes);
         }
         context.record_error(&format!("{kind:?} job"), &reason);
+        if kind == JobKind::Seal || kind == JobKind::Manifest && self.jobs.has_unfinished(JobKind::Seal) {
+            self.sealer.record_failure(context.now, reason.to_string());
+        }
         match kind {
             JobKind::Manifest => {
-                self.publisher.abandon_publication(context, &mut self.jobs, &mut self.garbage);
+                self.publisher.abandon_publication(context, &mut self.jobs, &self.manifest, &mut self.garbage);
                 self.publisher.start_floor_publication(&self.manifest, self.root.sealed);
             }
             JobKind::Import => self.importer.answer_request(context, Err(AdminError::Failed(reason.to_string()))),
@@ -279,8 +308,13 @@ impl Maintenance {
 
     pub fn on_committed(&mut self, context: &mut Context) {
         let Some(Commit { root, manifest, jobs }) = self.publisher.take_commit() else { return };
+        if root.sealed != self.root.sealed {
+            self.sealer.on_sealed();
+        }
+        self.jobs.complete_jobs(context, &jobs);
+        context.state.ledger.release_batches(root.sealed.batch);
+        context.state.ledger.stored_bytes = manifest.sum_stored_bytes(&manifest.segments);
         self.root = root;
-        self.jobs.finish_jobs(&jobs);
         let previous = std::mem::replace(&mut self.manifest, manifest);
         self.garbage.add_unlisted(context, &previous, &self.manifest, jobs.last().copied());
         self.local_files.on_manifest_changed(previous.list_segments() != self.manifest.list_segments());
@@ -334,9 +368,7 @@ impl Maintenance {
         if self.publisher.is_idle() && !self.garbage.is_backlogged() {
             self.jobs.start_deferred_placement(context);
         }
-        if context.state.space.is_some_and(|space| space.shortage.is_some() && space.waiting_device_count > 0)
-            || self.jobs.has_failed(JobKind::Seal)
-        {
+        if context.state.space.is_some_and(|space| space.is_blocking_writes()) || self.jobs.has_failed(JobKind::Seal) {
             self.reclaim_space(context);
         }
         if context.is_due(context.state.drained_at) {
@@ -353,6 +385,10 @@ impl Maintenance {
 
     /// Audits delete the fragments of earlier epochs only under a deletion floor of this one.
     fn reclaim_space(&mut self, context: &mut Context) {
+        self.garbage.on_shortage(context);
+        if context.state.space.is_some_and(|space| space.is_blocking_writes()) && !self.publisher.has_staging_edits() {
+            self.publisher.queue_edits(None, self.merger.drop_staged_segments(context, &self.manifest));
+        }
         if self.root.deletion_floor.epoch != self.epoch {
             self.publisher.start_floor_publication(&self.manifest, self.root.sealed);
         } else if context.state.space.is_some_and(|space| space.shortage.is_some()) {
@@ -361,12 +397,13 @@ impl Maintenance {
         }
     }
 
-    pub fn measure_space(&self, config: &ArchiveConfig, presence: &Presence) -> ArchiveSpace {
-        let placed_bytes = self.jobs.is_awaiting_commit(JobKind::Seal).then_some(&self.last_seal_bytes);
-        let sealing_bytes = self.jobs.placer.get_stored_bytes(JobKind::Seal).or(placed_bytes);
-        let has_temporary_fragments = self.jobs.has_unfinished(JobKind::Merge) || self.garbage.is_backlogged();
-        SpaceSurvey::new(config, presence, &self.manifest, sealing_bytes.unwrap_or(&FxHashMap::default()))
-            .summarize(has_temporary_fragments)
+    /// Returns whether a job has taken space that it will free again.
+    pub fn has_temporary_fragments(&self) -> bool {
+        self.jobs.has_unfinished(JobKind::Merge) || self.garbage.is_backlogged()
+    }
+
+    pub fn sum_garbage_bytes(&self, holder: HolderId) -> u64 {
+        self.garbage.sum_fragment_bytes(holder)
     }
 
     /// Compares the manifest with the current devices. It waits until earlier decisions have been committed.
@@ -382,7 +419,7 @@ impl Maintenance {
 
         let redundancy = Redundancy::measure(context.presence, &self.manifest);
         let planner = Planner::new(context, &self.manifest, redundancy);
-        let edits = self.merger.resolve_staged_segments(context, &self.manifest, &planner, &self.jobs);
+        let edits = self.merger.resolve_staged_segments(context, &self.manifest, &planner);
         self.publisher.queue_edits(None, edits);
         // The fragments of a running merge are not listed yet, so the capacity looks smaller than it is.
         if !self.jobs.has_unfinished(JobKind::Merge) && !self.garbage.is_backlogged() {
@@ -408,8 +445,9 @@ impl Maintenance {
     }
 
     /// Returns the fields of the status that exist only while serving.
-    pub fn get_status(&self, presence: &Presence) -> ArchiveStatus {
+    pub fn get_status(&self, now: Instant, presence: &Presence) -> ArchiveStatus {
         ArchiveStatus {
+            seal_failure: self.sealer.get_failure(now),
             deferred_attachments: self.deferred.as_ref().map(|deferred| deferred.get_status(presence)),
             readiness: self.readiness.last_report.clone(),
             jobs: self.jobs.iter_statuses().chain(self.drills.get_job_status()).collect(),

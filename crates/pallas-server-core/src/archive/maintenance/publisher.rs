@@ -1,5 +1,6 @@
 //! Turns edits into a committed manifest: it places the changed pages, then the root, then proposes it (rule T5).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pallas_codec::hash::Hash;
@@ -14,13 +15,20 @@ use super::jobs::{Jobs, Purpose};
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work};
 use crate::archive::manifest::Manifest;
+use crate::archive::space::SpaceUse;
 use crate::archive::status::JobKind;
 
-/// Edits, and the jobs whose placements they list.
-#[derive(Default)]
-struct ChangeSet {
-    edits: Vec<Edit>,
-    jobs: Vec<JobId>,
+struct QueuedEdit {
+    edit: Edit,
+    /// The job whose placement the edit lists.
+    job: Option<JobId>,
+}
+
+impl QueuedEdit {
+    /// Returns whether the ledger has reserved what the edit needs: the page of a seal, or only a new root.
+    fn has_reserved_space(&self) -> bool {
+        matches!(self.edit, Edit::Append { .. } | Edit::Unstage(_))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,7 +43,9 @@ enum Step {
 }
 
 struct Publication {
-    changes: ChangeSet,
+    edits: Vec<QueuedEdit>,
+    /// The jobs that have placed its pages and its root.
+    metadata_jobs: Vec<JobId>,
     manifest: Manifest,
     sealed: LogPoint,
     step: Step,
@@ -44,19 +54,27 @@ struct Publication {
 pub(super) struct Commit {
     pub root: ArchiveRoot,
     pub manifest: Manifest,
-    /// The jobs whose placements it lists. The last placed the root.
+    /// The jobs whose placements are now all listed. The last placed the root.
     pub jobs: Vec<JobId>,
 }
 
 #[derive(Default)]
 pub(super) struct Publisher {
-    queued: Option<ChangeSet>,
+    queued: Option<Vec<QueuedEdit>>,
     current: Option<Publication>,
+    /// After a publication had no space: how many edits without reserved space the next one takes.
+    edit_limit: Option<usize>,
 }
 
 impl Publisher {
     pub fn is_idle(&self) -> bool {
         self.queued.is_none() && self.current.is_none()
+    }
+
+    /// Returns whether an uncommitted edit stages, promotes or drops a segment.
+    pub fn has_staging_edits(&self) -> bool {
+        let mut edits = self.queued.iter().chain(self.current.iter().map(|current| &current.edits)).flatten();
+        edits.any(|queued| !matches!(queued.edit, Edit::Append { .. } | Edit::Relocate { .. }))
     }
 
     pub fn request_publication(&mut self) {
@@ -65,9 +83,7 @@ impl Publisher {
 
     pub fn queue_edits(&mut self, job: Option<JobId>, edits: Vec<Edit>) {
         if !edits.is_empty() {
-            let queued = self.queued.get_or_insert_default();
-            queued.jobs.extend(job);
-            queued.edits.extend(edits);
+            self.queued.get_or_insert_default().extend(edits.into_iter().map(|edit| QueuedEdit { edit, job }));
         }
     }
 
@@ -81,23 +97,65 @@ impl Publisher {
         if self.queued.is_none() || self.current.is_some() || !jobs.may_start(context, JobKind::Manifest) {
             return;
         }
-        let changes = self.queued.take().unwrap_or_default();
+        let edits = self.take_edits();
         let mut manifest = committed.clone();
-        let unfit_count = changes.edits.iter().filter(|edit| !edit.apply(&mut manifest, &mut sealed)).count();
-        tracing::debug!(edit_count = changes.edits.len(), unfit_count, "publishing a manifest");
+        let unfit_count = edits.iter().filter(|queued| !queued.edit.apply(&mut manifest, &mut sealed)).count();
+        tracing::debug!(edit_count = edits.len(), unfit_count, "publishing a manifest");
 
         let changed_segments = manifest.iter_all_segments().filter(|segment| segment.page.is_none());
         let mut payloads: Vec<Vec<u8>> = changed_segments.map(|segment| manifest.encode_page(segment)).collect();
-        payloads.extend(context.presence.encode_changed_page(context.state.format_level));
-        self.current = Some(Publication { changes, manifest, sealed, step: Step::PlacingPages });
-        jobs.start_build(context, Purpose::Manifest, Work::BuildMetadata(payloads));
+        let presence_page = if self.edit_limit.is_none() {
+            context.presence.encode_changed_page(context.state.format_level)
+        } else {
+            None
+        };
+        // While a seal has no space, the edits that free some may use its reservation.
+        let is_reserved = presence_page.is_none()
+            && (edits.iter().all(QueuedEdit::has_reserved_space)
+                || !context.compute_balances(committed).can_seal_admitted_writes(|_| 0));
+        payloads.extend(presence_page);
+        self.current =
+            Some(Publication { edits, metadata_jobs: Vec::new(), manifest, sealed, step: Step::PlacingPages });
+        let space_use = if is_reserved { SpaceUse::Seal } else { SpaceUse::Erasure };
+        jobs.start_build(context, Purpose::Manifest(space_use), Work::BuildMetadata(payloads));
+    }
+
+    fn take_edits(&mut self) -> Vec<QueuedEdit> {
+        let (mut remaining, mut unreserved_indexes) =
+            (self.queued.take().unwrap_or_default(), 0..self.edit_limit.unwrap_or(usize::MAX));
+        let edits = remaining.extract_if(.., |edit| edit.has_reserved_space() || unreserved_indexes.next().is_some());
+        let edits = edits.collect();
+        self.queued = (!remaining.is_empty()).then_some(remaining);
+        edits
+    }
+
+    /// Makes the next publication smaller than the current one, which has no space. Returns false if none is smaller.
+    pub fn reduce_publication(&mut self) -> bool {
+        let edits = self.current.as_ref().map_or(&[][..], |publication| &publication.edits);
+        let unreserved_count = edits.iter().filter(|edit| !edit.has_reserved_space()).count();
+        let min_count = usize::from(unreserved_count == edits.len());
+        // The first step only leaves out the presence statistics.
+        let is_reduced = self.edit_limit.is_none() || unreserved_count > min_count;
+        self.edit_limit = Some(self.edit_limit.map_or(unreserved_count, |_| unreserved_count / 2).max(min_count));
+        is_reduced
+    }
+
+    /// Removes the queued edits of all jobs, so that the deletion floor can pass them, and returns those jobs.
+    pub fn discard_job_edits(&mut self, context: &Context, committed: &Manifest, garbage: &mut Garbage) -> Vec<JobId> {
+        let queued = self.queued.get_or_insert_default();
+        let discarded = queued.extract_if(.., |queued| queued.job.is_some()).filter_map(|QueuedEdit { edit, job }| {
+            garbage.add_stripes(context, &edit.list_new_stripes(committed));
+            job
+        });
+        discarded.collect()
     }
 
     /// Publishes the committed manifest again under a new deletion floor, which needs no free space.
     pub fn start_floor_publication(&mut self, committed: &Manifest, sealed: LogPoint) {
         if self.current.is_none() && !committed.has_unpublished_losses() {
             self.current = Some(Publication {
-                changes: ChangeSet::default(),
+                edits: Vec::new(),
+                metadata_jobs: Vec::new(),
                 manifest: committed.clone(),
                 sealed,
                 step: Step::Ready,
@@ -113,8 +171,8 @@ impl Publisher {
         hashes: &[Hash],
         new_stripes: Vec<Arc<Stripe>>,
     ) {
-        let Some(Publication { changes, manifest, step, .. }) = &mut self.current else { return };
-        changes.jobs.push(job);
+        let Some(Publication { metadata_jobs, manifest, step, .. }) = &mut self.current else { return };
+        metadata_jobs.push(job);
         new_stripes.into_iter().for_each(|stripe| manifest.insert_stripe(stripe));
         let mut hashes = hashes.iter().copied();
         if *step == Step::PlacingRoot {
@@ -129,26 +187,30 @@ impl Publisher {
         manifest.presence_page = hashes.next().or(manifest.presence_page);
         *step = Step::PlacingRoot;
         let payloads = vec![manifest.encode_root()];
-        jobs.start_build(context, Purpose::Manifest, Work::BuildMetadata(payloads));
+        jobs.start_build(context, Purpose::Manifest(SpaceUse::Manifest), Work::BuildMetadata(payloads));
     }
 
     /// Queues the edits of a publication again after its pages or root could not be placed.
-    pub fn abandon_publication(&mut self, context: &mut Context, jobs: &mut Jobs, garbage: &mut Garbage) {
-        let Some(Publication { mut changes, manifest, .. }) = self.current.take() else { return };
-        garbage.add_stripes(context, manifest.iter_pages().map(Arc::as_ref));
-        let metadata_jobs: Vec<_> =
-            changes.jobs.extract_if(.., |job| jobs.get_kind(*job) == Some(JobKind::Manifest)).collect();
-        jobs.finish_jobs(&metadata_jobs);
+    pub fn abandon_publication(
+        &mut self,
+        context: &mut Context,
+        jobs: &mut Jobs,
+        committed: &Manifest,
+        garbage: &mut Garbage,
+    ) {
+        let Some(Publication { edits, metadata_jobs, manifest, .. }) = self.current.take() else { return };
+        let new_pages = manifest.iter_pages().filter(|page| committed.get_stripe(page.hash()).is_none());
+        garbage.add_stripes(context, new_pages.map(Arc::as_ref));
+        jobs.finish_jobs(context, &metadata_jobs);
         context.presence.invalidate_snapshot();
-        let later = self.queued.take().unwrap_or_default();
-        changes.edits.extend(later.edits);
-        changes.jobs.extend(later.jobs);
-        self.queued = Some(changes);
+        self.queued.get_or_insert_default().splice(..0, edits);
     }
 
     pub fn take_proposal(&mut self, context: &Context, jobs: &Jobs, epoch: Epoch) -> Option<ArchiveRoot> {
         let publication = self.current.as_mut().filter(|publication| publication.step == Step::Ready)?;
-        let oldest_job = jobs.find_oldest_unfinished(&publication.changes.jobs).unwrap_or(context.next_job());
+        let oldest_job = jobs
+            .find_oldest_unfinished(&publication.list_completed_jobs(self.queued.as_deref()))
+            .unwrap_or(context.next_job());
         let placement = if Mutation::NoDeletionFloor.is_enabled() { u64::MAX } else { oldest_job.0 };
         let deletion_floor = Stamp { epoch, placement };
         publication.step = Step::Proposed { deletion_floor };
@@ -160,11 +222,20 @@ impl Publisher {
         let Step::Proposed { deletion_floor } = self.current.as_ref()?.step else { return None };
         let publication = self.current.take()?;
         let root = publication.create_root(deletion_floor);
-        Some(Commit { root, manifest: publication.manifest, jobs: publication.changes.jobs })
+        let jobs = publication.list_completed_jobs(self.queued.as_deref());
+        self.edit_limit = None;
+        Some(Commit { root, manifest: publication.manifest, jobs })
     }
 }
 
 impl Publication {
+    /// Lists the jobs of which this publication has the last edits, given the edits that are still `queued`.
+    fn list_completed_jobs(&self, queued: Option<&[QueuedEdit]>) -> Vec<JobId> {
+        let list_jobs = |edits: &[QueuedEdit]| BTreeSet::from_iter(edits.iter().filter_map(|edit| edit.job));
+        let completed = &list_jobs(&self.edits) - &list_jobs(queued.unwrap_or_default());
+        completed.into_iter().chain(self.metadata_jobs.iter().copied()).collect()
+    }
+
     fn create_root(&self, deletion_floor: Stamp) -> ArchiveRoot {
         let root = self.manifest.root.and_then(|hash| self.manifest.get_stripe(hash));
         ArchiveRoot { sealed: self.sealed, manifest: root.map(|root| Stripe::clone(root)), deletion_floor }

@@ -15,6 +15,7 @@ use crate::archive::airtime::sum_fragment_airtime;
 use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
 use crate::archive::placement::{Placement, Planner, Redundancy};
+use crate::archive::space::SpaceUse;
 use crate::archive::status::JobKind;
 
 /// Unused budget accumulates for this long, so that a change of shift is covered within minutes.
@@ -76,7 +77,7 @@ impl Repairer {
             if job_bytes >= MAX_JOB_BYTES || !is_within_budget {
                 break;
             }
-            let additions = planner.plan_additions(stripe, &BTreeSet::new());
+            let additions = planner.plan_additions(stripe, SpaceUse::Record, &BTreeSet::new());
             let stripe_bytes = additions.len() as u64 * stripe.fragment_size();
             originals.extend((stripe_bytes > 0).then(|| (stripe.hash(), stripe.clone())));
             self.available_seconds -=
@@ -89,6 +90,7 @@ impl Repairer {
             jobs.placer.start_placement(Placement {
                 job,
                 kind: JobKind::Repair,
+                space_use: SpaceUse::Record,
                 redundancy: planner.redundancy,
                 stripes,
             });

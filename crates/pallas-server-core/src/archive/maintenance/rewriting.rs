@@ -14,6 +14,7 @@ use crate::archive::context::Context;
 use crate::archive::effect::{AdminError, AdminReply, RequestId, Work};
 use crate::archive::manifest::{Manifest, Segment};
 use crate::archive::placement::{Planner, Redundancy};
+use crate::archive::space::SpaceUse;
 use crate::archive::status::JobKind;
 
 pub(super) struct RewriteRequest {
@@ -100,7 +101,7 @@ fn start_rewrite(
     let positions = segment.positions.clone();
     jobs.start_build(
         context,
-        Purpose::Merge { positions: positions.clone(), min_data_count },
+        Purpose::Merge { positions: positions.clone(), min_data_count, space_use: SpaceUse::Erasure },
         Work::RewriteSegment { positions: positions.clone(), marker_position },
     );
     Rewrite { positions, placed_stripes: None }

@@ -2,8 +2,7 @@
 
 mod placer;
 mod planner;
-mod redundancy;
 
 pub(super) use self::placer::{Placement, PlacementOutcome, Placer};
-pub(super) use self::planner::{Planner, get_safe_holder_count};
-pub(super) use self::redundancy::Redundancy;
+pub(super) use self::planner::Planner;
+pub(super) use super::space::Redundancy;

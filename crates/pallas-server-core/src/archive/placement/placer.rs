@@ -9,13 +9,12 @@ use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::Epoch;
 use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stamp, Stripe};
 use pallas_wire::time::Instant;
-use rustc_hash::FxHashMap;
 
 use super::planner::Planner;
-use super::redundancy::Redundancy;
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, Workspace};
 use crate::archive::manifest::Manifest;
+use crate::archive::space::{Redundancy, SpaceUse};
 use crate::archive::status::JobKind;
 use crate::archive::window::{TransferWindow, Urgency};
 
@@ -31,13 +30,11 @@ const TIMEOUT_AIRTIME_MULTIPLE: u32 = 12;
 /// An unacknowledged fragment leaves the window after this multiple of the smoothed latency.
 const STALL_LATENCY_MULTIPLE: u32 = 4;
 
-/// A merge leaves this much of each device, besides the manifest's reserve, so that records are admitted while it runs.
-const MERGE_HEADROOM_PERCENT: u64 = 3;
-
 /// The stripes of one job. A stripe may already have locations, to which the placer adds.
 pub struct Placement {
     pub job: JobId,
     pub kind: JobKind,
+    pub space_use: SpaceUse,
     pub redundancy: Redundancy,
     pub stripes: Vec<Stripe>,
 }
@@ -48,7 +45,6 @@ pub struct PlacementOutcome {
     pub stripes: Vec<Stripe>,
     /// Whether every stripe of the job satisfies rule T5.
     pub is_placed: bool,
-    pub stored_bytes: FxHashMap<HolderId, u64>,
 }
 
 struct SentFragment {
@@ -81,12 +77,11 @@ struct ActiveStripe {
 }
 
 struct JobState {
+    space_use: SpaceUse,
     redundancy: Redundancy,
     queued: VecDeque<Stripe>,
     active: Vec<ActiveStripe>,
     finished: Vec<Stripe>,
-    /// The bytes that each holder has acknowledged for this job.
-    stored_bytes: FxHashMap<HolderId, u64>,
 }
 
 pub struct Placer {
@@ -114,24 +109,14 @@ impl Placer {
         self.window = TransferWindow::new(now, urgency);
     }
 
-    pub fn start_placement(&mut self, Placement { job, kind, redundancy, stripes }: Placement) {
-        let state = JobState {
-            redundancy,
-            queued: stripes.into(),
-            active: Vec::new(),
-            finished: Vec::new(),
-            stored_bytes: FxHashMap::default(),
-        };
+    pub fn start_placement(&mut self, Placement { job, kind, space_use, redundancy, stripes }: Placement) {
+        let state =
+            JobState { space_use, redundancy, queued: stripes.into(), active: Vec::new(), finished: Vec::new() };
         self.jobs.insert((kind, job), state);
     }
 
     pub fn count_remaining_stripes(&self, kind: JobKind, job: JobId) -> Option<usize> {
         self.jobs.get(&(kind, job)).map(|state| state.queued.len() + state.active.len())
-    }
-
-    /// Returns the bytes that each holder has acknowledged for the running job of `kind`.
-    pub fn get_stored_bytes(&self, kind: JobKind) -> Option<&FxHashMap<HolderId, u64>> {
-        self.jobs.iter().find(|((other, _), _)| *other == kind).map(|(_, state)| &state.stored_bytes)
     }
 
     /// Ends a job, whether or not it is complete.
@@ -140,7 +125,7 @@ impl Placer {
         let is_placed =
             state.queued.is_empty() && state.active.is_empty() && state.finished.iter().all(Stripe::is_placed);
         let stripes = state.finished.into_iter().chain(state.active.into_iter().map(|active| active.stripe)).collect();
-        Some(PlacementOutcome { job, stripes, is_placed, stored_bytes: state.stored_bytes })
+        Some(PlacementOutcome { job, stripes, is_placed })
     }
 
     pub fn on_encoded(&mut self, job: JobId, hash: Hash, fragments: Vec<Bytes>) {
@@ -161,9 +146,6 @@ impl Placer {
         active.round.has_failure |= !is_stored;
         let fragment_size = active.stripe.fragment_size();
         self.window.record_delivery(now, fragment_size, sent.airtime, now - sent.sent_at);
-        if let Some(state) = self.find_job(JobId(stamp.placement)).filter(|_| is_stored) {
-            *state.stored_bytes.entry(holder).or_default() += fragment_size;
-        }
     }
 
     pub fn on_offline(&mut self, holder: HolderId) {
@@ -244,12 +226,13 @@ impl JobState {
                 let next_round_at = rounds.context.now;
                 self.active.push(ActiveStripe { stripe, round: Round::default(), round_count: 0, next_round_at });
             }
-            if rounds.advance_stripe(&mut self.active[index], self.redundancy, &self.stored_bytes) {
+            if rounds.advance_stripe(&mut self.active[index], self.redundancy, self.space_use) {
                 index += 1;
                 continue;
             }
             let mut stripe = self.active.remove(index).stripe;
             stripe.sort_locations();
+            rounds.context.state.ledger.release_fragments(rounds.job, stripe.hash());
             let has_failed = !stripe.is_placed() && rounds.kind != JobKind::Repair;
             self.finished.push(stripe);
             if has_failed {
@@ -271,12 +254,7 @@ struct RoundStarter<'a, 'b> {
 
 impl RoundStarter<'_, '_> {
     /// Returns false once `active` needs no more rounds, or has had too many.
-    fn advance_stripe(
-        &mut self,
-        active: &mut ActiveStripe,
-        redundancy: Redundancy,
-        stored_bytes: &FxHashMap<HolderId, u64>,
-    ) -> bool {
+    fn advance_stripe(&mut self, active: &mut ActiveStripe, redundancy: Redundancy, space_use: SpaceUse) -> bool {
         for expired in active.round.sent.extract_if(.., |sent| self.context.is_due(sent.expires_at)) {
             self.unresponsive.insert(expired.location.holder);
             active.round.has_failure = true;
@@ -298,31 +276,15 @@ impl RoundStarter<'_, '_> {
             if !self.context.is_due(active.next_round_at) {
                 break;
             }
-            self.start_round(active, redundancy, stored_bytes);
+            self.start_round(active, redundancy, space_use);
         }
         true
     }
 
-    fn start_round(
-        &mut self,
-        active: &mut ActiveStripe,
-        redundancy: Redundancy,
-        stored_bytes: &FxHashMap<HolderId, u64>,
-    ) {
+    fn start_round(&mut self, active: &mut ActiveStripe, redundancy: Redundancy, space_use: SpaceUse) {
         let mut planner = Planner::new(self.context, self.manifest, redundancy);
-        planner.add_unlisted_bytes(stored_bytes);
-        planner.may_use_reserve = self.kind == JobKind::Manifest;
-        // Rule B2. On a large site, each device holds only a small part of a seal.
-        let seal_data_count =
-            redundancy.choose_data_count(self.context.config, u64::MAX, planner.count_writable_devices());
-        let promised_bytes =
-            self.context.state.space.map_or(0, |space| space.unsealed_bytes) / u64::from(seal_data_count);
-        match self.kind {
-            JobKind::Repair => planner.withhold_space(promised_bytes, 0),
-            JobKind::Merge => planner.withhold_space(promised_bytes, MERGE_HEADROOM_PERCENT),
-            _ => {}
-        }
-        let encoding = planner.plan_additions(&active.stripe, self.unresponsive);
+        let encoding = planner.plan_additions(&active.stripe, space_use, self.unresponsive);
+        self.context.state.ledger.reserve_fragments(self.job, self.kind, &active.stripe, &encoding);
         if encoding.is_empty() || active.round_count >= MAX_ROUNDS {
             active.next_round_at = self.context.now + self.context.config.retry_delay;
         }

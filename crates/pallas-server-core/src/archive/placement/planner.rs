@@ -7,9 +7,9 @@ use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::{FragmentLocation, HolderId, Stripe};
 use rustc_hash::FxHashMap;
 
-use super::redundancy::Redundancy;
 use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
+use crate::archive::space::{DeviceBalance, FRAGMENT_OVERHEAD_BYTES, Redundancy, SpaceUse, get_safe_holder_count};
 
 /// A rebuild needs every stripe, so the fewer distinct holder sets there are, the less likely it is to wait.
 const HOLDER_GROUP_COUNT: u8 = 8;
@@ -20,14 +20,6 @@ const MAX_COLOCATED_COUNT: usize = 36;
 /// Below this fill level, in percent, a device is chosen by its holder group. Above it, the emptiest goes first.
 const BALANCING_FILL_PERCENT: u64 = 50;
 const FILL_STEP_PERCENT: u64 = 5;
-/// A fuller device gets only the fragments that no other can take, because every later seal needs distinct holders.
-const MAX_SURPLUS_FILL_PERCENT: u64 = 88;
-/// Spreading a stripe over more devices may fill them further, because its other holders then drop as much.
-const MAX_SPREAD_FILL_PERCENT: u64 = 94;
-/// What a device's store needs for a fragment besides its bytes, roughly.
-const FRAGMENT_OVERHEAD_BYTES: u64 = 256;
-/// Only the manifest may use the last 1/64 of a device, because freeing space takes a new manifest.
-const MANIFEST_RESERVE_DIVISOR: u64 = 64;
 /// Above this many listed fragments, those of lost holders are dropped to free their indexes.
 const MAX_LISTED_COUNT: usize = 208;
 
@@ -38,13 +30,12 @@ struct Device {
     is_present: bool,
     is_stable: bool,
     is_slow: bool,
-    free_bytes: u64,
-    capacity_bytes: u64,
+    balance: DeviceBalance,
 }
 
 impl Device {
     fn get_fill_percent(&self) -> u64 {
-        100 - (100.0 * self.free_bytes as f64 / self.capacity_bytes.max(1) as f64).min(100.0) as u64
+        100 - (100.0 * self.balance.free_bytes as f64 / self.balance.capacity_bytes.max(1) as f64).min(100.0) as u64
     }
 }
 
@@ -57,7 +48,6 @@ pub struct Planner {
     present_count: usize,
     online_count: usize,
     stable_count: usize,
-    pub may_use_reserve: bool,
 }
 
 /// The fragments of one stripe on each of the planner's devices, listed or planned.
@@ -67,9 +57,7 @@ struct Allocation<'a> {
     /// The indexes of the devices that may get a fragment, the best first.
     candidates: Vec<usize>,
     fragment_bytes: u64,
-    may_use_reserve: bool,
-    /// A fuller device gets no fragment.
-    max_fill_percent: u64,
+    space_use: SpaceUse,
     added_holders: Vec<HolderId>,
 }
 
@@ -99,17 +87,20 @@ impl Allocation<'_> {
                 return;
             }
             let device = &mut self.devices[index];
-            let reserve_bytes = if self.may_use_reserve { 0 } else { device.capacity_bytes / MANIFEST_RESERVE_DIVISOR };
-            let headroom_bytes = device.capacity_bytes / 100 * (100 - self.max_fill_percent);
-            if self.counts[index] == level
-                && device.free_bytes >= self.fragment_bytes + reserve_bytes.max(headroom_bytes)
+            if self.counts[index] == level && device.balance.get_available_bytes(self.space_use) >= self.fragment_bytes
             {
-                device.free_bytes -= self.fragment_bytes;
+                device.balance.free_bytes -= self.fragment_bytes;
                 self.counts[index] += 1;
                 self.added_holders.push(device.holder);
                 count += 1;
             }
         }
+    }
+
+    /// Adds one fragment each to further devices, until `holder_count` have any.
+    fn add_holders(&mut self, holder_count: usize) {
+        let lacking_count = holder_count.saturating_sub(self.counts.iter().filter(|&&count| count > 0).count());
+        self.fill(|_| true, self.count_fragments(|_| true) + lacking_count, 1);
     }
 
     /// Makes the included devices sufficient on their own. If they are few, each gets several fragments.
@@ -122,71 +113,27 @@ impl Allocation<'_> {
 impl Planner {
     pub fn new(context: &Context, manifest: &Manifest, redundancy: Redundancy) -> Self {
         let presence = &*context.presence;
-        let devices = presence.iter().filter(|(_, record)| !presence.is_lost(record)).map(|(holder, record)| Device {
-            holder,
-            is_online: record.is_eligible(),
-            is_present: record.is_staying(context.now),
-            is_stable: presence.is_stable(record),
-            is_slow: presence.link_costs.is_slow(holder),
-            free_bytes: record.free_bytes,
-            capacity_bytes: record.free_bytes.saturating_add(manifest.get_listed_bytes(holder)),
+        let devices = context.compute_balances(manifest).devices.into_iter().filter_map(|balance| {
+            let (holder, record) = (balance.holder, presence.get_device(balance.holder)?);
+            Some(Device {
+                holder,
+                is_online: balance.is_online,
+                is_present: record.is_staying(context.now),
+                is_stable: presence.is_stable(record),
+                is_slow: presence.link_costs.is_slow(holder),
+                balance,
+            })
         });
         let devices: Vec<Device> = devices.collect();
         let device_indexes = devices.iter().enumerate().map(|(index, device)| (device.holder, index)).collect();
         let present_count = devices.iter().filter(|device| device.is_present).count();
         let online_count = devices.iter().filter(|device| device.is_online).count();
         let stable_count = devices.iter().filter(|device| device.is_stable).count();
-        Self { redundancy, devices, device_indexes, present_count, online_count, stable_count, may_use_reserve: false }
-    }
-
-    /// Counts fragments that no manifest lists yet as used capacity. Otherwise a device that one large job is filling
-    /// would look empty until it is full.
-    pub fn add_unlisted_bytes(&mut self, bytes_by_holder: &FxHashMap<HolderId, u64>) {
-        for device in &mut self.devices {
-            let unlisted_bytes = bytes_by_holder.get(&device.holder).copied().unwrap_or(0);
-            device.capacity_bytes = device.capacity_bytes.saturating_add(unlisted_bytes);
-        }
-    }
-
-    /// Makes `byte_count` bytes and `percent` of the capacity of each device unavailable.
-    pub fn withhold_space(&mut self, byte_count: u64, percent: u64) {
-        for device in &mut self.devices {
-            let withheld_bytes = (byte_count + device.capacity_bytes / 100 * percent).min(device.free_bytes);
-            device.free_bytes -= withheld_bytes;
-            device.capacity_bytes -= withheld_bytes;
-        }
+        Self { redundancy, devices, device_indexes, present_count, online_count, stable_count }
     }
 
     pub fn device_count(&self) -> usize {
         self.devices.len()
-    }
-
-    /// Returns the number of online devices that have more free space than their reserve.
-    pub fn count_writable_devices(&self) -> usize {
-        self.iter_usable_bytes().filter(|&bytes| bytes > FRAGMENT_OVERHEAD_BYTES).count()
-    }
-
-    /// Lowers `data_count` until enough distinct devices have room for `stripe_count` stripes of `stripe_bytes` each.
-    /// Without that, a site whose small devices are full could seal nothing, however much room the large ones have.
-    /// If none fits, a higher k may, because its fragments are smaller.
-    pub fn fit_data_count(&self, data_count: u8, max_data_count: u8, stripe_bytes: u64, stripe_count: u64) -> u8 {
-        let is_fitting = |&candidate: &u8| {
-            let candidate = u64::from(candidate);
-            let fragment_bytes = stripe_bytes / candidate + FRAGMENT_OVERHEAD_BYTES;
-            let slot_count: u64 =
-                self.iter_usable_bytes().map(|bytes| (bytes / fragment_bytes).min(stripe_count)).sum();
-            slot_count >= stripe_count * get_safe_holder_count(candidate as usize) as u64
-        };
-        (1..=data_count).rev().chain(data_count..=max_data_count).find(is_fitting).unwrap_or(data_count)
-    }
-
-    pub fn sum_writable_bytes(&self) -> u64 {
-        self.iter_usable_bytes().fold(0, u64::saturating_add)
-    }
-
-    fn iter_usable_bytes(&self) -> impl Iterator<Item = u64> {
-        let online = self.devices.iter().filter(|device| device.is_online);
-        online.map(|device| device.free_bytes.saturating_sub(2 * (device.capacity_bytes / MANIFEST_RESERVE_DIVISOR)))
     }
 
     /// Returns how many device losses `stripe` survives.
@@ -251,7 +198,13 @@ impl Planner {
     }
 
     /// Returns the fragments that bring `stripe` to its targets, on online devices other than `excluded`.
-    pub fn plan_additions(&mut self, stripe: &Stripe, excluded: &BTreeSet<HolderId>) -> Vec<FragmentLocation> {
+    /// Only those for its required holders take space as `space_use`.
+    pub fn plan_additions(
+        &mut self,
+        stripe: &Stripe,
+        space_use: SpaceUse,
+        excluded: &BTreeSet<HolderId>,
+    ) -> Vec<FragmentLocation> {
         let (redundancy, data_count) = (self.redundancy, usize::from(stripe.data_count));
         let target_count = redundancy.get_target_count(stripe.data_count);
         let (stable_count, target_holder_count) = (self.stable_count, self.get_target_holder_count(stripe));
@@ -265,24 +218,18 @@ impl Planner {
         }
         allocation.fill(|_| true, target_count, 1);
         let safe_holder_count = get_safe_holder_count(data_count).min(target_holder_count);
-        let spread_fill_percent = if stripe.is_placed() { MAX_SPREAD_FILL_PERCENT } else { MAX_SURPLUS_FILL_PERCENT };
-        for (max_fill_percent, target_holder_count) in
-            [(spread_fill_percent, target_holder_count), (100, safe_holder_count)]
-        {
-            allocation.max_fill_percent = max_fill_percent;
-            let holder_count = allocation.counts.iter().filter(|&&count| count > 0).count();
-            let lacking_holder_count = stripe.min_holder_count().max(target_holder_count).saturating_sub(holder_count);
-            allocation.fill(|_| true, allocation.count_fragments(|_| true) + lacking_holder_count, 1);
-            allocation.fill(
-                |_| true,
-                redundancy.get_base_count(stripe.data_count),
-                data_count.div_ceil(FAULT_BOUND + 1),
-            );
-        }
+        // Spreading a placed stripe may fill devices further, because its other holders then drop as much.
+        let spread_use = if stripe.is_placed() { SpaceUse::Bulk } else { SpaceUse::Surplus };
+        allocation.space_use = spread_use;
+        allocation.add_holders(stripe.min_holder_count().max(target_holder_count));
+        allocation.space_use = space_use;
+        allocation.add_holders(stripe.min_holder_count().max(safe_holder_count));
+        allocation.space_use = spread_use;
+        allocation.fill(|_| true, redundancy.get_base_count(stripe.data_count), data_count.div_ceil(FAULT_BOUND + 1));
         let absent_count = allocation.count_fragments(|device| !device.is_present);
         let max_present_count = redundancy.get_max_count(stripe.data_count).saturating_sub(absent_count);
         if let Some(coverage) = present_coverage.filter(|_| max_present_count > data_count + FAULT_BOUND) {
-            allocation.max_fill_percent = MAX_SURPLUS_FILL_PERCENT;
+            allocation.space_use = SpaceUse::Surplus;
             allocation.fill(
                 |device| device.is_present,
                 coverage.fragment_count.min(max_present_count),
@@ -323,9 +270,9 @@ impl Planner {
             devices: &mut self.devices,
             counts,
             candidates,
-            fragment_bytes: stripe.fragment_size() + FRAGMENT_OVERHEAD_BYTES,
-            may_use_reserve: self.may_use_reserve,
-            max_fill_percent: MAX_SURPLUS_FILL_PERCENT,
+            fragment_bytes: u64::from(stripe.content.size).div_ceil(stripe.data_count.max(1).into())
+                + FRAGMENT_OVERHEAD_BYTES,
+            space_use: SpaceUse::Surplus,
             added_holders: Vec::new(),
         }
     }
@@ -357,7 +304,7 @@ impl Planner {
             {
                 narrowed.locations.push(location);
             } else {
-                self.devices[self.device_indexes[&location.holder]].free_bytes += stripe.fragment_size();
+                self.devices[self.device_indexes[&location.holder]].balance.free_bytes += stripe.fragment_size();
                 RareState::StripeNarrowed.record();
                 removed.push(location);
             }
@@ -376,11 +323,6 @@ impl Planner {
     fn get_device(&self, holder: HolderId) -> Option<&Device> {
         self.device_indexes.get(&holder).map(|&index| &self.devices[index])
     }
-}
-
-/// Returns the number of distinct holders for which a stripe may take the last space of a device.
-pub fn get_safe_holder_count(data_count: usize) -> usize {
-    data_count + (data_count / 2).max(2 * FAULT_BOUND)
 }
 
 fn get_stable_target(target_count: usize) -> usize {

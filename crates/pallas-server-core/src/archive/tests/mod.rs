@@ -7,3 +7,4 @@ mod repair;
 mod restore;
 mod sealing;
 mod site;
+mod space;

@@ -46,7 +46,7 @@ fn nothing_is_sealed_until_five_devices_hold_it() {
 #[test]
 fn a_failed_check_of_any_step_fails_the_seal_before_its_commit() {
     let failures: [fn(&Work) -> bool; 3] = [
-        |work| matches!(work, Work::BuildSegment(_)),
+        |work| matches!(work, Work::BuildSegment { .. }),
         |work| matches!(work, Work::EncodeFragments { .. }),
         |work| matches!(work, Work::BuildMetadata(_)),
     ];

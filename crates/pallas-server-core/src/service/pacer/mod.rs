@@ -158,8 +158,12 @@ impl Pacer {
     }
 
     /// Returns whether the link is still reserved for the first write of each device, and for reads.
-    pub fn is_opening(&self, now: Instant) -> bool {
+    pub fn is_in_startup_period(&self, now: Instant) -> bool {
         now < self.opening_end
+    }
+
+    pub fn has_held_offers(&self) -> bool {
+        self.flows.values().any(|flow| flow.held_bytes > 0)
     }
 
     pub fn push_request(
@@ -241,7 +245,7 @@ impl Pacer {
         let (target_delay, max_share) =
             if has_slow_requests { (SLOW_TARGET_QUEUE_DELAY, MAX_SLOW_SHARE) } else { (TARGET_QUEUE_DELAY, MAX_SHARE) };
         if queue_delay > target_delay {
-            let min_share = if self.is_opening(measured_at) { MIN_OPENING_SHARE } else { MIN_SHARE };
+            let min_share = if self.is_in_startup_period(measured_at) { MIN_OPENING_SHARE } else { MIN_SHARE };
             self.share = min_share.max(self.share * SHARE_DECREASE);
         } else if self.next_deadline().is_some() {
             self.share = max_share.min(self.share * SHARE_INCREASE);

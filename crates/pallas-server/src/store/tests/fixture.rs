@@ -30,6 +30,7 @@ pub struct Fixture {
     pub directory: TempDir,
     pub stripes: Arc<Mutex<HashMap<Hash, Bytes>>>,
     pub listings: Vec<SegmentListing>,
+    pub max_block_bytes: u64,
     pub rng: ChaCha8Rng,
     pub log: Vec<LogEntry>,
     pub receipts: Vec<Receipt>,
@@ -64,6 +65,7 @@ impl Fixture {
             directory,
             stripes: Arc::default(),
             listings: Vec::new(),
+            max_block_bytes: u64::MAX,
             rng: ChaCha8Rng::seed_from_u64(seed),
             log: Vec::new(),
             receipts: Vec::new(),
@@ -149,7 +151,8 @@ impl Fixture {
             self.stripes.lock().insert(hash, stripe);
             Ok(())
         };
-        let built = self.store.build_erasing_segment(positions.clone(), &sink, find_erasure).unwrap();
+        let built =
+            self.store.build_erasing_segment(positions.clone(), self.max_block_bytes, &sink, find_erasure).unwrap();
         let stripes = built.stripes.iter().map(|stripe| stripe.hash).collect();
         self.listings.retain(|listing| !positions.contains(&listing.last_position));
         self.listings.push(SegmentListing { last_position: *positions.end(), stripes, has_gaps });

@@ -11,6 +11,7 @@ mod indexes;
 mod queries;
 mod recovery;
 mod roles;
+mod segment_sizes;
 mod segments;
 mod snapshots;
 mod writes;

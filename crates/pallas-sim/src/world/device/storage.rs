@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use pallas_codec::entry::WriteId;
+use pallas_codec::hash::Hash;
 use pallas_device_core::space::SpaceUsage;
 use pallas_device_core::storage::{Storage, StorageError, Table, Transaction};
 use pallas_device_store::{Damage, FileName, LogConfig, LogStorage, MemoryDisk, Side};
@@ -123,6 +124,16 @@ impl SimulatedStorage {
         let chunk_key = [&id.stripe.0[..], &[id.data_count, id.index, 0, 0, 0, 0]].concat();
         let is_intact = |table: Table, key: &[u8]| matches!(self.get(table, key), Ok(Some(_)));
         is_intact(Table::Fragments, &chunk_key) && is_intact(Table::FragmentStamps, &chunk_key[..chunk_key.len() - 4])
+    }
+
+    /// Lists each stripe fragment with its size.
+    pub fn list_fragments(&self) -> Vec<(FragmentId, u64)> {
+        let describe_row = |key: Vec<u8>| {
+            let (hash, rest) = key.split_first_chunk()?;
+            let &[data_count, index] = rest.first_chunk()?;
+            Some((FragmentId { stripe: Hash(*hash), data_count, index }, self.get_value_length(Table::Fragments, &key)))
+        };
+        self.list_rows(Table::Fragments).into_iter().filter_map(describe_row).collect()
     }
 
     fn get_value_length(&self, table: Table, key: &[u8]) -> u64 {

@@ -156,7 +156,7 @@ impl Workers {
             work => {
                 let saved_length = self.live.log.len();
                 let is_import =
-                    matches!(&work, Work::BuildSegment(positions) if positions.start().0 > saved_length as u64);
+                    matches!(&work, Work::BuildSegment { positions, .. } if positions.start().0 > saved_length as u64);
                 self.live.log.extend(self.staged_entries.iter().filter(|_| is_import).cloned());
                 std::mem::swap(files, &mut self.live.files);
                 let result = run_work(&mut self.live, &DATA_KEY, work);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use pallas_server_core::archive::ArchiveEffect;
 use pallas_server_core::archive::status::ReadinessReport;
-use pallas_server_core::{Effect, Event, GenesisState, Server, ServerConfig, ServerState};
+use pallas_server_core::{Effect, EncryptedBatch, Event, GenesisState, Server, ServerConfig, ServerState};
 use pallas_wire::identity::Role;
 use rand::Rng;
 
@@ -17,7 +17,7 @@ use self::disk::Workers;
 pub use self::phase::Phase;
 use super::process::ProcessClock;
 use super::{Action, Credential, DATA_KEY, Side, World};
-use crate::checks::{Check, StallMonitor};
+use crate::checks::{Check, SpaceMonitor, StallMonitor};
 use crate::environment::{Counter, Environment};
 use crate::settings::choose_value;
 use crate::world::Fault;
@@ -49,6 +49,7 @@ pub(crate) struct ServerProcess {
     pub clock: ProcessClock,
     workers: Workers,
     pub stall_monitor: StallMonitor,
+    space_monitor: SpaceMonitor,
     /// The reply to the last `CheckReadiness`.
     pub readiness: Option<ReadinessReport>,
     /// The fault of a phase that the server has entered, and the number of effects before it strikes.
@@ -103,6 +104,7 @@ impl World {
             clock,
             workers,
             stall_monitor: StallMonitor::default(),
+            space_monitor: SpaceMonitor::default(),
             readiness: None,
             pending_fault: None,
         });
@@ -145,9 +147,16 @@ impl World {
         let Some(process) = &mut self.servers[index].process else { return };
         let (now, previous_state) = (self.environment.now, process.machine.get_state());
         process.stall_monitor.observe_event(process.clock.get_local_time(now), &event);
+        process.space_monitor.observe_event(&event);
         // While faults last, the link is saturated in every other second.
         process.machine.set_link_saturated(self.environment.is_faulty && now.as_secs() % 2 == 1);
         process.machine.handle(process.clock.get_local_time(now), event);
+        process.stall_monitor.observe_waiting_writes(
+            process.clock.get_local_time(now),
+            &self.history,
+            &process.machine,
+        );
+        process.space_monitor.check_invariant(&mut self.environment, &process.machine);
         if process.machine.get_state() != previous_state {
             self.environment.print_trace(format_args!("s{index} is {:?}", process.machine.get_state()));
         }
@@ -188,7 +197,15 @@ impl World {
 
     fn start_effect(&mut self, index: usize, effect: Effect) {
         self.monitor.observe_effect(&mut self.environment, &effect);
-        self.servers[index].process.iter_mut().for_each(|process| process.stall_monitor.observe_effect(&effect));
+        if let Some(process) = &mut self.servers[index].process {
+            process.stall_monitor.observe_effect(&effect);
+            process.space_monitor.observe_effect(&effect);
+            if let Effect::AppendBatch { ciphertext, .. } = &effect {
+                let batch = EncryptedBatch::decrypt(&DATA_KEY, ciphertext.clone()).expect("a new batch decodes");
+                process.stall_monitor.observe_batch(&batch);
+                process.space_monitor.observe_batch(&batch);
+            }
+        }
         self.fuzz_stored_formats(&effect);
         match effect {
             Effect::Send { connection, message } => self.send_message(connection, Side::Device, message.encode()),

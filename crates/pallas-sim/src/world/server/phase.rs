@@ -51,8 +51,10 @@ impl Phase {
             Effect::Archive(ArchiveEffect::Run { work, .. }) => match work {
                 Work::IngestStripe(_) => Self::StripeIngestion,
                 Work::InstallSegments(_) => Self::SegmentInstallation,
-                Work::BuildSegment(positions) if *positions.end() > committed?.archive.sealed.write => Self::SealBuild,
-                Work::BuildSegment(_) => Self::MergeBuild,
+                Work::BuildSegment { positions, .. } if *positions.end() > committed?.archive.sealed.write => {
+                    Self::SealBuild
+                }
+                Work::BuildSegment { .. } => Self::MergeBuild,
                 Work::BuildMetadata(_) => Self::ManifestBuild,
                 _ => return None,
             },

@@ -52,13 +52,8 @@ impl Redundancy {
         self.compute_capacity_ratio().clamp(MIN_EXPANSION, FULL_EXPANSION)
     }
 
-    /// Returns how much capacity must be added to clear the warning.
-    pub fn get_lacking_bytes(&self) -> u64 {
-        ((self.stored_bytes as f64 * WARNING_EXPANSION / FILL_TARGET) as u64).saturating_sub(self.capacity_bytes)
-    }
-
     pub fn is_scarce(&self) -> bool {
-        self.get_lacking_bytes() > 0
+        self.stored_bytes as f64 * WARNING_EXPANSION > FILL_TARGET * self.capacity_bytes as f64
     }
 
     /// Returns the k of a stripe of `size` bytes that `device_count` devices share.
@@ -91,4 +86,9 @@ impl Redundancy {
     fn compute_capacity_ratio(&self) -> f64 {
         FILL_TARGET * self.capacity_bytes as f64 / self.stored_bytes.max(1) as f64
     }
+}
+
+/// Returns the number of distinct holders that a stripe requires. Its other fragments are surplus.
+pub fn get_safe_holder_count(data_count: usize) -> usize {
+    data_count + (data_count / 2).max(2 * FAULT_BOUND)
 }

@@ -1,0 +1,52 @@
+use pallas_wire::ids::{BatchPosition, LogPoint};
+
+use super::site::*;
+
+/// Reserves and saves a batch of one entry, as admission does.
+fn save_batch(site: &mut Site) {
+    let write = site.append_entries(1);
+    let end = LogPoint { write, batch: BatchPosition(write.0), ..LogPoint::default() };
+    site.archive.ledger_mut().reserve_batch(end, ENTRY_BYTES as u64 + 128, true);
+    site.archive.on_saved(site.now, &mut site.presence, end, ENTRY_BYTES as u64);
+}
+
+fn set_capacities(site: &mut Site, capacity_bytes: u64) {
+    site.devices.iter_mut().for_each(|device| device.storage.capacity_bytes = Some(capacity_bytes));
+    site.connect(0..site.devices.len());
+}
+
+#[test]
+fn after_a_loss_of_space_a_prefix_is_sealed_and_the_rest_is_reported() {
+    let mut site = Site::start_with(create_config(), 5, 1_000_000);
+    (0..40).for_each(|_| save_batch(&mut site));
+
+    set_capacities(&mut site, 100_000);
+    site.run_for(5 * MINUTE);
+
+    assert!((20..40).contains(&site.root.sealed.write.0), "{:?}", site.root.sealed);
+    assert!(site.get_status().seal_failure.is_some_and(|failure| failure.seconds >= 60));
+    set_capacities(&mut site, 1_000_000);
+    site.run_until(Site::is_sealed);
+    assert_eq!(site.get_status().seal_failure, None);
+    site.rebuild_from_devices();
+}
+
+#[test]
+fn repair_leaves_the_space_of_a_seal_and_its_manifest() {
+    let mut site = Site::start_with(create_config(), 5, 1_000_000);
+    for _ in 0..30 {
+        save_batch(&mut site);
+        site.run_until(Site::is_sealed);
+    }
+    site.disconnect(0..5);
+    site.add_devices(5, 130_000);
+
+    (0..10).for_each(|_| save_batch(&mut site));
+
+    site.run_until(|site| {
+        let has_reports = site.presence.iter().all(|(_, device)| device.free_bytes > 0);
+        assert!(!has_reports || site.archive.can_seal_admitted_writes(&site.presence, |_| 0));
+        site.is_sealed()
+    });
+    assert_eq!(site.get_status().last_error, None);
+}
