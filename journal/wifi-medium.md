@@ -58,5 +58,7 @@ now within 10%; the largest deviation of the new ones is 9%.
   different round trips then overlap on the air although they arrive in sequence, so the lab now does as ns-3 does.
 - **A phone's send queue** held 100 ms, and dropped the last 40% of a burst of 1 MB. It now holds 1,000 packets for 500 ms, as in
   ns-3 and in a Linux interface queue. A real socket also blocks its sender, which a relay on loopback cannot imitate.
+- **The relay** delivered all 210,000 packets of unpaced 1 MB bursts in five cells, at 239 Mbit/s and at most 0.7 ms late
+  (`cargo run --release --example measure_relay`).
 - **The subnet sweep** is not charged. The lab's nodes do not sweep, because they may address only the relay.
 - **Not calibrated:** ns-3's service and handshake patterns.
