@@ -70,6 +70,9 @@ pub enum StorageError {
     Corrupt,
     #[error("the storage cap is reached or the disk is full")]
     Full,
+    /// The data may be intact, so a later attempt can succeed.
+    #[error("the store cannot be read: {0}")]
+    Unreadable(String),
     #[error("storage I/O failed: {0}")]
     Io(String),
 }

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 pub const SECTOR_BYTES: usize = 4096;
 
+/// See [`Disk::read_range`].
+pub const BAD_SECTOR: io::ErrorKind = io::ErrorKind::InvalidData;
+
 /// One of the two logs. They share no file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
@@ -61,7 +64,8 @@ pub trait Disk {
     /// Returns each file with its length.
     fn list_files(&self) -> io::Result<Vec<(FileName, u64)>>;
 
-    /// Bytes beyond the end of the file, of a missing file or of an unreadable sector read as zeros.
+    /// Bytes beyond the end of the file or of a missing file read as zeros. The error of a sector that stays unreadable
+    /// has the kind [`BAD_SECTOR`]; any other may be transient.
     fn read_range(&self, file: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
     /// Creates `file` if it is missing.

@@ -12,7 +12,7 @@ mod storage;
 #[cfg(test)]
 mod tests;
 
-pub use disk::{Disk, FileName, SECTOR_BYTES, SegmentId, Side};
+pub use disk::{BAD_SECTOR, Disk, FileName, SECTOR_BYTES, SegmentId, Side};
 pub use log::{LogConfig, LogStatistics, measure_row};
 #[cfg(any(test, feature = "simulation"))]
 pub use memory_disk::{Damage, MemoryDisk};

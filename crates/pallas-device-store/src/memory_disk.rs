@@ -1,7 +1,7 @@
 //! A disk in memory that tears writes, fails operations and damages files.
 
 use std::cell::{RefCell, RefMut};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::rc::Rc;
@@ -9,7 +9,7 @@ use std::rc::Rc;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use crate::disk::{Disk, FileName, SECTOR_BYTES};
+use crate::disk::{BAD_SECTOR, Disk, FileName, SECTOR_BYTES};
 
 /// The unit in which an unsynced write survives a power loss or does not.
 const ATOMIC_WRITE_BYTES: usize = 512;
@@ -20,6 +20,8 @@ pub enum Damage {
     Overwrite { offset: usize, length: usize },
     Truncate { length: usize },
     Remove,
+    /// Every read of the sector that contains `offset` fails.
+    BadSector { offset: usize },
 }
 
 #[derive(Clone, Default)]
@@ -29,6 +31,7 @@ struct File {
     dirty_ranges: Vec<Range<usize>>,
     /// As on Linux, no later fsync writes what a failed one has left.
     failed_ranges: Vec<Range<usize>>,
+    bad_sector_indexes: BTreeSet<usize>,
 }
 
 impl File {
@@ -48,6 +51,9 @@ struct State {
     earlier_inodes: Vec<BTreeMap<FileName, u64>>,
     remaining_operations: Option<u64>,
     is_full: bool,
+    read_count: u64,
+    /// The values of `read_count` at which a read fails.
+    failing_reads: Range<u64>,
 }
 
 impl State {
@@ -80,6 +86,13 @@ impl MemoryDisk {
     /// Makes every changing operation fail after `operation_count` more of them. `None` ends the failures.
     pub fn schedule_failure(&self, operation_count: Option<u64>) {
         self.0.borrow_mut().remaining_operations = operation_count;
+    }
+
+    /// Makes `failure_count` reads fail after `success_count` more of them, and changes no byte.
+    pub fn schedule_read_errors(&self, success_count: u64, failure_count: u64) {
+        let state = &mut *self.0.borrow_mut();
+        let start = state.read_count + success_count;
+        state.failing_reads = start..start.saturating_add(failure_count);
     }
 
     /// While `is_full`, no file can grow.
@@ -123,6 +136,7 @@ impl MemoryDisk {
                 }
                 Damage::Truncate { length } => contents.truncate(length),
                 Damage::Remove => contents.clear(),
+                Damage::BadSector { offset } => _ = file.bad_sector_indexes.insert(offset / SECTOR_BYTES),
             }
         }
         if let Damage::Remove = damage {
@@ -134,11 +148,12 @@ impl MemoryDisk {
     pub fn damage_random_file(&self, rng: &mut impl Rng) -> Option<(FileName, Damage)> {
         let (name, length) = self.list_files().ok()?.into_iter().filter(|(_, length)| *length > 0).choose(rng)?;
         let offset = rng.random_range(0..length as usize);
-        let damage = match rng.random_range(0..4) {
+        let damage = match rng.random_range(0..5) {
             0 => Damage::FlipBit { bit_index: 8 * offset + rng.random_range(0..8) },
             1 => Damage::Overwrite { offset: offset / SECTOR_BYTES * SECTOR_BYTES, length: SECTOR_BYTES },
             2 => Damage::Truncate { length: offset },
-            _ => Damage::Remove,
+            3 => Damage::Remove,
+            _ => Damage::BadSector { offset },
         };
         self.damage_file(name, damage);
         Some((name, damage))
@@ -163,6 +178,14 @@ impl Disk for MemoryDisk {
 
     fn read_range(&self, file: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut state = self.0.borrow_mut();
+        state.read_count += 1;
+        if state.failing_reads.contains(&(state.read_count - 1)) {
+            return Err(io::Error::other("a read of the simulated disk has failed"));
+        }
+        let sector_indexes = offset as usize / SECTOR_BYTES..(offset as usize + length).div_ceil(SECTOR_BYTES);
+        if state.get_file(file).is_some_and(|file| file.bad_sector_indexes.range(sector_indexes).next().is_some()) {
+            return Err(BAD_SECTOR.into());
+        }
         let rest = state.get_file(file).and_then(|file| file.cached.get(offset as usize..)).unwrap_or_default();
         let (mut data, copied_length) = (vec![0; length], rest.len().min(length));
         data[..copied_length].copy_from_slice(&rest[..copied_length]);

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use pallas_device_core::storage::{Storage, StorageError, Table, Transaction};
 
 use crate::disk::{Disk, is_disk_full};
-use crate::log::{Changes, Log, LogConfig, LogStatistics, measure_row, needs_fsync};
+use crate::log::{Changes, Log, LogConfig, LogStatistics, ReadError, measure_row, needs_fsync};
 use crate::row_key::encode_row_key;
 
 /// Keeps the changes of the open transaction in memory, and enforces no quota.
@@ -23,7 +23,11 @@ pub struct LogStorage<D> {
 }
 
 pub fn convert_io_error(error: io::Error) -> StorageError {
-    if is_disk_full(&error) { StorageError::Full } else { StorageError::Io(error.to_string()) }
+    match error.get_ref() {
+        Some(cause) if cause.is::<ReadError>() => StorageError::Unreadable(error.to_string()),
+        _ if is_disk_full(&error) => StorageError::Full,
+        _ => StorageError::Io(error.to_string()),
+    }
 }
 
 impl<D: Disk> LogStorage<D> {
@@ -34,9 +38,9 @@ impl<D: Disk> LogStorage<D> {
         Log::open(disk, config).map(Self::from_log).map_err(unwrap_cause).map_err(convert_io_error)
     }
 
-    /// Opens the log for reads alone, which works on a full disk.
+    /// Opens the log for reads alone. It changes no file, so it works on a full disk.
     pub fn open_without_repair(disk: D, config: LogConfig) -> Result<Self, StorageError> {
-        Log::read_files(disk, config).map(|(log, _)| Self::from_log(log)).map_err(convert_io_error)
+        Log::open_read_only(disk, config).map(Self::from_log).map_err(convert_io_error)
     }
 
     fn from_log(log: Log<D>) -> Self {
@@ -96,6 +100,14 @@ impl<D: Disk> LogStorage<D> {
     /// the results of the last commit, because this may take several fsyncs.
     pub fn run_maintenance(&mut self, max_garbage_bytes: u64, is_disk_full: bool) -> Result<(), StorageError> {
         self.log.run_maintenance(max_garbage_bytes, is_disk_full).map_err(convert_io_error)
+    }
+
+    /// Commits with one copy of each outbox row. A later opening adds the second once there is room.
+    pub fn commit_without_outbox_copies(&mut self) -> Result<(), StorageError> {
+        (self.log.omits_outbox_copies, self.transaction_bytes) = (true, self.transaction_bytes / 2);
+        let result = self.commit();
+        self.log.omits_outbox_copies = false;
+        result
     }
 
     /// Makes even the commits of recomputable tables durable.

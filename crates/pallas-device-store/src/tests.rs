@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::{Damage, Disk, FileName, LogConfig, LogStorage, MemoryDisk, SECTOR_BYTES};
+use crate::{Damage, Disk, FileName, LogConfig, LogStorage, MemoryDisk, SECTOR_BYTES, Side};
 
 const CONFIG: LogConfig = LogConfig { segment_bytes: 8192, max_file_bytes: 200_000 };
 const MAX_GARBAGE_BYTES: u64 = 30_000;
@@ -64,6 +64,7 @@ fn list_single_damages(file_bytes: usize, rng: &mut StdRng) -> Vec<Damage> {
         let inner_offset = rng.random_range(offset..file_bytes.min(offset + SECTOR_BYTES));
         [
             Damage::Overwrite { offset, length: SECTOR_BYTES },
+            Damage::BadSector { offset },
             Damage::Truncate { length: offset },
             Damage::Truncate { length: inner_offset },
             Damage::FlipBit { bit_index: 8 * offset },
@@ -239,4 +240,111 @@ fn a_commit_that_is_refused_because_only_the_mirror_is_full_has_no_effect() {
     assert_eq!(store.commit(), Err(StorageError::Full));
     let store = open_store(&disk);
     assert_eq!((store.get(Table::Outbox, b"refused"), store.get_statistics().repair_count), (Ok(None), 0));
+}
+
+fn read_files(disk: &MemoryDisk) -> Vec<(FileName, Vec<u8>)> {
+    let read_file = |(name, length)| (name, disk.read_range(name, 0, length as usize).unwrap());
+    disk.list_files().unwrap().into_iter().map(read_file).collect()
+}
+
+#[test]
+fn transient_read_errors_change_no_row_and_are_not_taken_for_damage() {
+    let mut error_count = 0;
+    for seed in 0..60 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (disk, mut expected) = create_used_disk(&mut rng);
+        for round in 0..30 {
+            let max_success_count = *[1, 30, 300].choose(&mut rng).unwrap();
+            let failure_count = *[1, 2, 7, 40, u64::MAX].choose(&mut rng).unwrap();
+            disk.schedule_read_errors(rng.random_range(0..max_success_count), failure_count);
+            let result = Store::open(disk.clone(), CONFIG).and_then(|mut store| {
+                for _ in 0..5 {
+                    change_random_rows(&mut store, &mut expected, &mut rng);
+                    store.commit().unwrap();
+                    store.run_maintenance(0, false)?;
+                }
+                expected.iter().try_for_each(|((table, key), value)| {
+                    store.get(*table, key).map(|actual| assert!(actual.as_ref() == Some(value)))
+                })
+            });
+            assert!(matches!(result, Ok(()) | Err(StorageError::Unreadable(_))), "seed {seed}: {result:?}");
+            error_count += usize::from(result.is_err());
+            disk.schedule_read_errors(0, 0);
+            let store = open_store(&disk);
+            assert!(read_rows(&store) == expected, "seed {seed}, round {round}");
+            assert_eq!(store.get_statistics().repair_count, 0, "seed {seed}, round {round}");
+        }
+    }
+    assert!(error_count > 500, "{error_count} errors");
+}
+
+#[test]
+fn bad_sectors_in_both_logs_change_no_file() {
+    let (disk, _) = create_used_disk(&mut StdRng::seed_from_u64(1));
+    disk.list_files().unwrap().iter().for_each(|&(file, _)| disk.damage_file(file, Damage::BadSector { offset: 0 }));
+    disk.schedule_failure(Some(0));
+    assert!(matches!(Store::open(disk, CONFIG), Err(StorageError::Unreadable(_))));
+}
+
+#[test]
+fn damage_to_the_marker_and_to_one_row_keeps_the_other_rows_of_the_last_commit() {
+    for damaged_index in 0..3 {
+        let (disk, _) = create_used_disk(&mut StdRng::seed_from_u64(damaged_index.into()));
+        let mut store = open_store(&disk);
+        (0..3).for_each(|index| store.put(Table::Outbox, &[100, index], b"pending write").unwrap());
+        store.put(Table::IdempotencyKeys, b"slot", b"digests").unwrap();
+        store.commit().unwrap();
+        store.corrupt_row(Table::Outbox, &[100, damaged_index]);
+        let expected = filter_rows(&read_rows(&store), Table::is_irreplaceable);
+        disk.damage_file(FileName::Marker, Damage::Remove);
+        for expected_repair_count in [1, 0] {
+            let store = open_store(&disk);
+            assert!(filter_rows(&read_rows(&store), Table::is_irreplaceable) == expected, "row {damaged_index}");
+            assert_eq!(store.get_statistics().repair_count, expected_repair_count);
+        }
+    }
+}
+
+#[test]
+fn opening_without_repair_changes_no_file() {
+    for seed in 0..200 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (disk, rows) = create_used_disk(&mut rng);
+        let mut store = open_store(&disk);
+        store.put(Table::Cache, b"torn", &[1; 3000]).unwrap();
+        store.commit().unwrap();
+        disk.cut_power(&mut rng);
+        let &(file, file_bytes) = disk.list_files().unwrap().choose(&mut rng).unwrap();
+        let mut damages = list_single_damages(file_bytes as usize, &mut rng);
+        damages.retain(|damage| !matches!(damage, Damage::BadSector { .. }));
+        disk.damage_file(file, *damages.choose(&mut rng).unwrap());
+        let expected_files = read_files(&disk);
+        let actual = read_rows(&Store::open_without_repair(disk.clone(), CONFIG).unwrap());
+        assert!(filter_rows(&actual, Table::is_irreplaceable) == filter_rows(&rows, Table::is_irreplaceable));
+        assert!(read_files(&disk) == expected_files, "seed {seed}");
+    }
+}
+
+#[test]
+fn several_flipped_bits_give_no_wrong_value_and_in_one_log_lose_no_irreplaceable_row() {
+    for seed in 0..400 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (disk, expected) = create_used_disk(&mut rng);
+        let side = Side::BOTH[seed as usize % 2];
+        for (file, file_bytes) in disk.list_files().unwrap() {
+            if matches!(file, FileName::Segment(id) if id.side() == side) {
+                let start = rng.random_range(0..8 * file_bytes as usize);
+                let span = *[8, 200, 50_000].choose(&mut rng).unwrap();
+                for _ in 0..rng.random_range(2..20) {
+                    disk.damage_file(file, Damage::FlipBit { bit_index: start + rng.random_range(0..span) });
+                }
+            }
+        }
+        let store = open_store(&disk);
+        for ((table, key), value) in &expected {
+            let actual = store.get(*table, key);
+            let is_reported = actual == Err(StorageError::Corrupt) || store.get_statistics().has_lost_rows;
+            assert!(actual == Ok(Some(value.clone())) || (is_reported && !table.is_irreplaceable()), "seed {seed}");
+        }
+    }
 }

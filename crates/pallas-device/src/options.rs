@@ -85,7 +85,8 @@ impl DeviceOptions {
 /// Returns the stored credential if it stems from the same invitation as `new_credential`, and restores both copies.
 fn load_or_save_credential(directory: &DataDirectory, new_credential: Credential) -> Result<Credential, OpenError> {
     let paths = CREDENTIAL_FILES.map(|name| directory.join(name));
-    let copies = match paths.each_ref().map(|path| path.exists().then(|| Credential::load(path, Role::Device))) {
+    let load_copy = |path: &PathBuf| path.try_exists().unwrap_or(true).then(|| Credential::load(path, Role::Device));
+    let copies = match paths.each_ref().map(load_copy) {
         [Some(Err(error)), None | Some(Err(_))] | [None, Some(Err(error))] => return Err(error.into()),
         copies => copies.map(|copy| copy?.ok()),
     };

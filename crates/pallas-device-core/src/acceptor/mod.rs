@@ -298,10 +298,10 @@ impl Acceptor {
                 Some(AcceptorResponse::Appended { extent, round, positions })
             }
             AcceptorRequest::ListTail(extent) => {
-                Some(AcceptorResponse::TailInventory { extent, inventory: self.tail.create_inventory(storage, extent) })
+                Some(AcceptorResponse::TailInventory { extent, inventory: self.tail.create_inventory(storage, extent)? })
             }
             AcceptorRequest::FetchTail { extent, request_id, positions } => {
-                Some(tail_store::fetch_fragments(storage, extent, request_id, &positions))
+                Some(tail_store::fetch_fragments(storage, extent, request_id, &positions)?)
             }
             AcceptorRequest::TrimTail(trim) => {
                 self.tail.trim_fragments(storage, trim)?;

@@ -11,6 +11,7 @@ use pallas_wire::simulation::{Mutation, RareState};
 use serde::{Deserialize, Serialize};
 
 use super::records::Record;
+use crate::rows::load_row_with;
 use crate::space::get_tail_free_bytes;
 use crate::storage::{Storage, StorageError, Table};
 
@@ -82,13 +83,14 @@ impl TailStore {
     }
 
     /// Reads every fragment of `extent`, because the server counts the present ones as redundancy (rule S6).
-    pub fn create_inventory(&self, storage: &dyn Storage, extent: ExtentId) -> TailInventory {
+    pub fn create_inventory(&self, storage: &dyn Storage, extent: ExtentId) -> Result<TailInventory, StorageError> {
         let mut acknowledged = self.acknowledged.get(&extent).cloned().unwrap_or_default();
-        let present: PositionSet = list_stored_positions(storage, extent)
-            .into_iter()
-            .flatten()
-            .filter(|&position| acknowledged.contains(position) && read_fragment(storage, extent, position).is_some())
-            .collect();
+        let mut present = PositionSet::default();
+        for position in list_stored_positions(storage, extent)? {
+            if acknowledged.contains(position) && read_fragment(storage, extent, position)?.is_some() {
+                present.insert(position);
+            }
+        }
         if Mutation::DamagedFragmentIsAbsent.is_enabled() {
             acknowledged = present.clone();
         }
@@ -96,7 +98,7 @@ impl TailStore {
         let is_quarantined = extent.epoch.generation < self.last_trim.min_generation;
         let deleted_through =
             if is_quarantined { BatchPosition(u64::MAX) } else { self.last_trim.get_last_deleted(extent) };
-        TailInventory { present, acknowledged, deleted_through }
+        Ok(TailInventory { present, acknowledged, deleted_through })
     }
 
     /// Deletes the fragments that `trim` names (rule D2).
@@ -120,10 +122,10 @@ pub(super) fn fetch_fragments(
     extent: ExtentId,
     request_id: u64,
     positions: &[BatchPosition],
-) -> AcceptorResponse {
+) -> Result<AcceptorResponse, StorageError> {
     let (mut fragments, mut unreadable, mut byte_count) = (Vec::new(), Vec::new(), 0);
     for &position in positions {
-        let Some(fragment) = read_fragment(storage, extent, position) else {
+        let Some(fragment) = read_fragment(storage, extent, position)? else {
             unreadable.push(position);
             continue;
         };
@@ -133,7 +135,7 @@ pub(super) fn fetch_fragments(
             break;
         }
     }
-    AcceptorResponse::TailFragments { extent, request_id, fragments, unreadable }
+    Ok(AcceptorResponse::TailFragments { extent, request_id, fragments, unreadable })
 }
 
 /// Loops go over the stored keys, because a few bytes of a bad index can name any number of positions.
@@ -146,8 +148,10 @@ fn list_stored_positions(storage: &dyn Storage, extent: ExtentId) -> Result<Vec<
     Ok(storage.list_keys(Table::Tail, &first_key, usize::MAX)?.iter().map_while(decode_position).collect())
 }
 
-fn read_fragment(storage: &dyn Storage, extent: ExtentId, position: BatchPosition) -> Option<TailFragment> {
-    FRAGMENT_FORMAT.decode(&storage.get(Table::Tail, &encode_key(extent, position)).ok()??).ok()
+/// Returns `None` if the fragment is missing or corrupt.
+fn read_fragment(storage: &dyn Storage, extent: ExtentId, position: BatchPosition) -> Result<Option<TailFragment>, StorageError> {
+    let key = encode_key(extent, position);
+    Ok(load_row_with(storage, Table::Tail, &key, |encoded| Ok(FRAGMENT_FORMAT.decode(encoded).ok()))?.flatten())
 }
 
 /// Big-endian, so that consecutive fragments share pages of the store.
@@ -172,7 +176,7 @@ mod tests {
         let positions = FRAGMENT_FORMAT.decode(&FRAGMENT_FORMAT.encode(&vec![(1_u64, u64::MAX)])).unwrap();
         let mut tail = TailStore { acknowledged: [(extent, positions)].into(), ..TailStore::default() };
 
-        assert!(tail.create_inventory(&storage, extent).present.is_empty());
+        assert!(tail.create_inventory(&storage, extent).unwrap().present.is_empty());
         tail.trim_fragments(&mut storage, TailTrim { sealed: BatchPosition(u64::MAX), ..TailTrim::default() }).unwrap();
         assert_eq!(tail.get_last_fragment(), None);
     }
@@ -185,7 +189,7 @@ mod tests {
         };
         let extent = ExtentId { epoch: Epoch { generation: 1, number: 2 }, counter: 1 };
 
-        assert!(tail.create_inventory(&MemoryStorage::default(), extent).is_absent(BatchPosition(9)));
+        assert!(tail.create_inventory(&MemoryStorage::default(), extent).unwrap().is_absent(BatchPosition(9)));
     }
 
     #[test]
@@ -200,7 +204,7 @@ mod tests {
         tail.trim_fragments(&mut storage, TailTrim { sealed: BatchPosition(1), ..TailTrim::default() }).unwrap();
         tail.trim_fragments(&mut storage, TailTrim { min_generation: 1, ..TailTrim::default() }).unwrap();
 
-        let inventory = tail.create_inventory(&storage, extent);
+        let inventory = tail.create_inventory(&storage, extent).unwrap();
         assert!(!inventory.is_absent(BatchPosition(1)));
         assert!(inventory.present.contains(BatchPosition(2)));
     }

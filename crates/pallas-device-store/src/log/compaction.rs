@@ -77,14 +77,33 @@ impl<D: Disk> Log<D> {
                 return Ok(false);
             }
         }
-        self.index.remove_segments(&inputs);
+        self.remove_segments(&inputs).map(|()| true)
+    }
+
+    /// Moves the live records out of the sealed segments with bad sectors, so that no later opening waits for them.
+    pub(super) fn replace_bad_segments(&mut self) -> io::Result<()> {
+        for id in Vec::from_iter(self.segments.iter_sealed().map(|(id, _)| id).filter(|&id| self.has_bad_sector(id))) {
+            let output = self.segments.allocate_id(id.side());
+            if self.copy_live_records(&[id], output, 0)? {
+                self.remove_segments(&[id])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Unlists `inputs`, whose live records have been copied, and releases their files.
+    fn remove_segments(&mut self, inputs: &[SegmentId]) -> io::Result<()> {
+        self.index.remove_segments(inputs);
         let removed = Vec::from_iter(self.segments.listed.extract_if(.., |id, _| inputs.contains(id)));
         self.segments.is_list_outdated = true;
         self.append_commit(Changes::new(), true)?;
         for (id, segment) in removed {
-            self.segments.release_file(&self.disk, id, segment.file_bytes)?;
+            match self.has_bad_sector(id) {
+                true => self.disk.remove_file(id.into())?,
+                false => self.segments.release_file(&self.disk, id, segment.file_bytes)?,
+            }
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Selects the segment with the most garbage, and then small or nearly empty ones until the output is full.

@@ -3,6 +3,7 @@
 mod checksum;
 mod compaction;
 mod index;
+mod read_errors;
 mod record;
 mod recovery;
 mod scan;
@@ -17,10 +18,12 @@ use pallas_device_core::storage::Table;
 
 use self::checksum::{BlockState, CHECKSUM_BYTES, append_block, correct_block};
 use self::index::{Entry, Index, Location};
+pub use self::read_errors::ReadError;
+use self::read_errors::UnreadableSectors;
 pub use self::record::measure_row;
 use self::record::{Record, RecordBuffer, RecordKind, SyncedCommits, encode_synced_commits, measure_record};
 use self::segments::Segments;
-use crate::disk::{Disk, FileName, SegmentId, Side};
+use crate::disk::{BAD_SECTOR, Disk, FileName, SegmentId, Side};
 use crate::row_key::{RowKey, SEGMENT_LIST_KEY, get_table, is_mirrored};
 
 /// The new value of each row that a transaction changes. `None` deletes the row.
@@ -54,8 +57,12 @@ pub struct Log<D> {
     has_unsynced_commits: bool,
     /// The files in which a damaged block was rewritten, but not yet synced.
     rewritten_files: RefCell<BTreeSet<FileName>>,
+    unreadable_sectors: RefCell<UnreadableSectors>,
     repair_count: Cell<u64>,
     has_lost_rows: bool,
+    is_read_only: bool,
+    /// Whether commits write the rows of [`Table::Outbox`] to the main log alone.
+    pub omits_outbox_copies: bool,
 }
 
 pub fn needs_fsync(changes: &Changes) -> bool {
@@ -91,6 +98,7 @@ impl<D: Disk> Log<D> {
             changes.insert(SEGMENT_LIST_KEY.into(), Some(self.segments.encode_list().into()));
         }
         self.commit_number += 1;
+        let start_offset = self.segments.get_active(Side::Main).1.end_offset;
         self.write_commit(Side::Main, &changes)?;
         self.has_unsynced_commits = true;
         // From here on the commit may take effect, so no failure may pass for a refusal for lack of space.
@@ -103,7 +111,7 @@ impl<D: Disk> Log<D> {
         }
         if has_mirrored_rows {
             if let Err(error) = self.write_commit(Side::Mirror, &changes) {
-                return Err(self.cancel_main_commit().map_or_else(io::Error::other, |()| error));
+                return Err(self.cancel_main_commit(start_offset).map_or_else(io::Error::other, |()| error));
             }
             self.disk
                 .sync_files(&self.segments.active.map(FileName::from)[usize::from(is_main_first)..])
@@ -113,18 +121,19 @@ impl<D: Disk> Log<D> {
         self.write_marker().map_err(io::Error::other)
     }
 
-    /// Erases the last commit record of the main log, which makes its transaction a torn one.
-    fn cancel_main_commit(&self) -> io::Result<()> {
-        let ((id, segment), length) =
-            (self.segments.get_active(Side::Main), measure_record(size_of::<SyncedCommits>(), None));
-        self.disk.write_range(id.into(), segment.end_offset - length, &vec![0; length as usize])?;
+    /// Erases the last commit of the main log, which begins at `start_offset`.
+    fn cancel_main_commit(&self, start_offset: u64) -> io::Result<()> {
+        let (id, segment) = self.segments.get_active(Side::Main);
+        self.disk.write_range(id.into(), start_offset, &vec![0; (segment.end_offset - start_offset) as usize])?;
         self.disk.sync_files(&[id.into()])
     }
 
     fn write_commit(&mut self, side: Side, changes: &Changes) -> io::Result<()> {
         let (id, segment) = self.segments.get_active(side);
         let mut buffer = RecordBuffer::new(id, segment.end_offset);
-        for (row_key, value) in changes.iter().filter(|(row_key, _)| side == Side::Main || is_mirrored(row_key)) {
+        let needs_copy =
+            |row_key| is_mirrored(row_key) && !(self.omits_outbox_copies && get_table(row_key) == Some(Table::Outbox));
+        for (row_key, value) in changes.iter().filter(|(row_key, _)| side == Side::Main || needs_copy(row_key)) {
             let kind = if value.is_some() { RecordKind::Put } else { RecordKind::Delete };
             buffer.append_record(kind, self.commit_number, row_key, value.as_deref().unwrap_or_default());
         }
@@ -154,14 +163,19 @@ impl<D: Disk> Log<D> {
         self.disk.write_range(FileName::Marker, 0, &block)
     }
 
-    /// Returns `None` if every copy is corrupt. A copy that is corrupt is rewritten from the other.
+    /// Returns `None` if every copy is corrupt, or if a row that is not mirrored is in a bad sector. A copy that is
+    /// corrupt is rewritten from the other.
     pub fn read_value(&self, row_key: &[u8], entry: &Entry) -> io::Result<Option<Bytes>> {
-        let (mut value, mut corrupt_location) = (None, None);
+        let (mut value, mut corrupt_location, mut read_error) = (None, None, None);
         for location in entry.iter_locations() {
-            match self.read_copy(location, row_key, entry.commit_number, entry.value_length)? {
-                Some(copy) => value = Some(copy),
-                None => corrupt_location = Some(location),
+            match self.read_copy(location, row_key, entry.commit_number, entry.value_length) {
+                Ok(Some(copy)) => value = Some(copy),
+                Ok(None) => corrupt_location = Some(location),
+                Err(error) => read_error = Some(error).filter(|error| error.kind() != BAD_SECTOR || is_mirrored(row_key)),
             }
+        }
+        if let (None, Some(error)) = (&value, read_error) {
+            return Err(error);
         }
         if let (Some(value), Some(location)) = (&value, corrupt_location) {
             let mut block = Vec::new();
@@ -171,13 +185,10 @@ impl<D: Disk> Log<D> {
         Ok(value.map(Bytes::from))
     }
 
+    /// Returns `None` if the copy is corrupt.
     fn read_copy(&self, location: Location, row_key: &[u8], seed: u64, length: u32) -> io::Result<Option<Vec<u8>>> {
-        self.read_block(location.segment.into(), location.get_value_offset(row_key), seed, length as usize)
-    }
-
-    /// Returns the `length` bytes of data of a block, or `None` if it is corrupt.
-    fn read_block(&self, file: FileName, offset: u64, seed: u64, length: usize) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.verify_block(file, offset, seed, self.disk.read_range(file, offset, length + CHECKSUM_BYTES)?))
+        let (file, offset) = (location.segment.into(), location.get_value_offset(row_key));
+        Ok(self.verify_block(file, offset, seed, self.read_range(file, offset, length as usize + CHECKSUM_BYTES)?))
     }
 
     /// Returns `block` without its checksum. A single flipped bit is corrected, on the disk too.
@@ -193,6 +204,9 @@ impl<D: Disk> Log<D> {
 
     /// A failure must not fail the read. The fsync comes later, because its failure must stop the log.
     fn rewrite_block(&self, file: FileName, offset: u64, block: &[u8]) {
+        if self.is_read_only {
+            return;
+        }
         let result = self.disk.write_range(file, offset, block);
         tracing::warn!(%file, offset, ?result, "rewriting a damaged block of the store");
         self.repair_count.update(|count| count + 1);

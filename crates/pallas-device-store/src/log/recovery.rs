@@ -3,29 +3,43 @@
 use std::cell::Cell;
 use std::cmp::Reverse;
 use std::io;
+use std::ops::Range;
 
 use itertools::Itertools;
 use pallas_device_core::storage::Table;
 
 use super::index::Index;
-use super::record::{SyncedCommits, decode_synced_commits};
+use super::record::{SyncedCommits, decode_synced_commits, measure_row};
 use super::scan::ScannedFile;
-use super::segments::{SEGMENT_LIST_FORMAT, SegmentList, Segments};
+use super::segments::{MIN_SPARE_COUNT, SEGMENT_LIST_FORMAT, SegmentList, Segments};
 use super::{Changes, Log, LogConfig};
-use crate::disk::{Disk, FileName, Side};
-use crate::row_key::{SEGMENT_LIST_KEY, is_mirrored};
+use crate::disk::{Disk, FileName, SegmentId, Side};
+use crate::row_key::{SEGMENT_LIST_KEY, get_table, is_mirrored};
 
 /// The state in which [`Log::read_files`] found the files.
-pub struct Integrity {
+struct Integrity {
     marker: Option<SyncedCommits>,
     is_new: bool,
     is_main_intact: bool,
     is_mirror_intact: bool,
+    unsynced_tails: Vec<UnsyncedTail>,
+    unlisted_files: Vec<ScannedFile>,
+}
+
+/// The part of a segment after its last commit that is known to be synced.
+struct UnsyncedTail {
+    id: SegmentId,
+    range: Range<u64>,
+    kept_records: Vec<Range<u64>>,
 }
 
 impl<D: Disk> Log<D> {
-    /// Needs no free space. The result must not be written to before it is repaired.
-    pub fn read_files(disk: D, config: LogConfig) -> io::Result<(Self, Integrity)> {
+    /// Changes no file, so the result must not be written to.
+    pub fn open_read_only(disk: D, config: LogConfig) -> io::Result<Self> {
+        Self::read_files(disk, config, true).map(|(log, _)| log)
+    }
+
+    fn read_files(disk: D, config: LogConfig, is_read_only: bool) -> io::Result<(Self, Integrity)> {
         let mut log = Self {
             disk,
             index: Index::default(),
@@ -37,8 +51,11 @@ impl<D: Disk> Log<D> {
             rewritten_files: Default::default(),
             repair_count: Cell::new(0),
             has_lost_rows: false,
+            unreadable_sectors: Default::default(),
+            is_read_only,
+            omits_outbox_copies: false,
         };
-        let marker = log.read_block(FileName::Marker, 0, 0, size_of::<SyncedCommits>())?;
+        let marker = log.scan_block(FileName::Marker, 0, 0, size_of::<SyncedCommits>());
         let marker = marker.as_deref().and_then(decode_synced_commits);
         let files = log.scan_files(marker)?;
         let list = log.find_segment_list(&files)?;
@@ -46,27 +63,35 @@ impl<D: Disk> Log<D> {
         let [is_main_intact, is_mirror_intact] =
             Side::BOTH.map(|side| list.as_ref().is_some_and(|list| log.is_side_intact(side, list, &files)));
         // If both logs are damaged, the newest list may be lost, so every file counts.
-        log.load_files(files, list.filter(|_| is_main_intact || is_mirror_intact))?;
-        Ok((log, Integrity { marker, is_new, is_main_intact, is_mirror_intact }))
+        let (unsynced_tails, unlisted_files) = log.load_files(files, list.filter(|_| is_main_intact || is_mirror_intact));
+        log.verify_bad_sectors([is_main_intact, is_mirror_intact])?;
+        Ok((log, Integrity { marker, is_new, is_main_intact, is_mirror_intact, unsynced_tails, unlisted_files }))
     }
 
     pub fn open(disk: D, config: LogConfig) -> io::Result<Self> {
-        let (mut log, Integrity { marker, is_new, is_main_intact, is_mirror_intact }) = Self::read_files(disk, config)?;
+        let (mut log, integrity) = Self::read_files(disk, config, false)?;
+        let Integrity { marker, is_new, is_main_intact, is_mirror_intact, unsynced_tails, unlisted_files } = integrity;
+        unsynced_tails.iter().try_for_each(|tail| log.persist_tail(tail))?;
+        log.release_unlisted_files(unlisted_files)?;
         if is_new {
             log.sync_marker()?;
+        } else if log.has_bad_sector(FileName::Marker) {
+            log.disk.remove_file(FileName::Marker)?;
         }
         log.has_lost_rows = !(is_new || is_main_intact && marker.is_some());
-        if log.has_lost_rows || !is_mirror_intact {
+        let has_bad_sectors = log.segments.listed.keys().any(|&id| log.has_bad_sector(id));
+        let is_damaged = log.has_lost_rows || !(is_new || is_mirror_intact) || has_bad_sectors;
+        if is_new || is_damaged {
             // The next list holds what is left of each damaged segment, so the damage is reported only once.
             Side::BOTH.into_iter().try_for_each(|side| log.segments.replace_active(&log.disk, side))?;
         }
-        log.commit_repairs()?;
+        log.commit_repairs(is_damaged)?;
+        log.replace_bad_segments()?;
         log.sync_rewritten_files()?;
         // Without this, damage to the last commit could pass for a torn append until the next commit.
         if marker != Some(log.synced_commits) {
             log.sync_marker()?;
         }
-        let is_damaged = log.has_lost_rows || !(is_new || is_mirror_intact);
         if is_damaged {
             tracing::error!(is_main_intact, is_mirror_intact, "the store was damaged, and has been repaired");
         }
@@ -85,7 +110,7 @@ impl<D: Disk> Log<D> {
         let mut files = Vec::new();
         for (name, file_bytes) in self.disk.list_files()?.into_iter().sorted() {
             if let FileName::Segment(id) = name {
-                files.push(self.scan_file(id, file_bytes)?);
+                files.push(self.scan_file(id, file_bytes));
                 self.segments.last_id = id;
             }
         }
@@ -96,7 +121,7 @@ impl<D: Disk> Log<D> {
         let commit_numbers = files.iter().flat_map(|file| &file.records).map(|record| record.header.commit_number);
         self.commit_number = commit_numbers.chain(self.synced_commits).max().unwrap_or(0);
         for file in &mut files {
-            self.discard_torn_commits(file, self.synced_commits[file.id.side() as usize])?;
+            self.discard_torn_commits(file, self.synced_commits[file.id.side() as usize], marker.is_some());
         }
         Ok(files)
     }
@@ -106,7 +131,7 @@ impl<D: Disk> Log<D> {
         let records = files.iter().flat_map(|file| file.records.iter().map(|record| (file.id, record)));
         let lists = records.filter(|(_, record)| *record.key == *SEGMENT_LIST_KEY);
         for (id, record) in lists.max_set_by_key(|(_, record)| record.header.commit_number) {
-            let Some(encoded) = self.read_record_value(id, record)? else { continue };
+            let Some(encoded) = self.scan_record_value(id, record) else { continue };
             let list: SegmentList = SEGMENT_LIST_FORMAT.decode(&encoded).map_err(io::Error::other)?;
             self.segments.last_id = list.iter_ids().fold(self.segments.last_id, Ord::max);
             let mut later_files =
@@ -129,9 +154,9 @@ impl<D: Disk> Log<D> {
         has_all_records && last_commit_number >= self.synced_commits[side as usize]
     }
 
-    /// Indexes the files of `list`, or without one all files that have records. The others become spares.
-    fn load_files(&mut self, files: Vec<ScannedFile>, list: Option<SegmentList>) -> io::Result<()> {
-        let known_synced_commits = self.synced_commits;
+    /// Indexes the files of `list`, or without one all files that have records. Returns their tails, and the other files.
+    fn load_files(&mut self, files: Vec<ScannedFile>, list: Option<SegmentList>) -> (Vec<UnsyncedTail>, Vec<ScannedFile>) {
+        let (known_synced_commits, mut tails) = (self.synced_commits, Vec::new());
         // Newest first, so that an original record prevails over its copy from an interrupted compaction.
         let (listed, unlisted): (Vec<_>, Vec<_>) =
             files.into_iter().sorted_by_key(|file| Reverse(file.id)).partition(|file| match &list {
@@ -140,15 +165,24 @@ impl<D: Disk> Log<D> {
             });
         for file in listed {
             let side = file.id.side() as usize;
-            self.persist_last_commits(&file, known_synced_commits[side])?;
+            let synced_count = file.count_records_through(known_synced_commits[side]);
+            let range = file.get_end_offset(synced_count)..file.written_bytes;
+            let kept_records = file.records[synced_count..].iter().map(|record| record.offset..record.end_offset());
+            tails.extend((!range.is_empty()).then(|| UnsyncedTail { id: file.id, range, kept_records: kept_records.collect() }));
             self.synced_commits[side] = self.synced_commits[side].max(file.get_last_commit_number());
             self.segments.add_segment(file.id, file.file_bytes);
             self.add_records(file.id, file.records);
         }
         self.index.remove_segments(&[]);
         self.segments.active = list.map(|list| list.active).unwrap_or_default();
-        for file in unlisted {
-            if file.written_bytes == 0 && self.segments.is_spare_length(file.file_bytes) {
+        (tails, unlisted)
+    }
+
+    fn release_unlisted_files(&mut self, files: Vec<ScannedFile>) -> io::Result<()> {
+        for file in files {
+            if self.has_bad_sector(file.id) {
+                self.disk.remove_file(file.id.into())?;
+            } else if file.written_bytes == 0 && self.segments.is_spare_length(file.file_bytes) {
                 self.segments.spares.push((file.id, file.file_bytes));
             } else {
                 self.segments.release_file(&self.disk, file.id, file.file_bytes)?;
@@ -157,29 +191,45 @@ impl<D: Disk> Log<D> {
         self.disk.sync_directory()
     }
 
-    /// Makes the kept commits after `synced_commit_number` durable, and erases the torn ones. The kept ones are written
-    /// again, because a failed fsync leaves pages that are readable, but that no later fsync writes.
-    fn persist_last_commits(&self, file: &ScannedFile, synced_commit_number: u64) -> io::Result<()> {
-        let start_offset = file.get_end_offset(file.count_records_through(synced_commit_number));
-        if start_offset == file.written_bytes {
-            return Ok(());
+    /// Makes the kept records of `tail` durable, and erases the others. The kept ones are written again, because a failed
+    /// fsync leaves pages that are readable, but that no later fsync writes.
+    fn persist_tail(&self, UnsyncedTail { id, range, kept_records }: &UnsyncedTail) -> io::Result<()> {
+        let (file, mut contents) = (FileName::from(*id), Vec::new());
+        for record in kept_records {
+            contents.resize((record.start - range.start) as usize, 0);
+            contents.extend(self.read_range(file, record.start, (record.end - record.start) as usize)?);
         }
-        let kept_bytes = file.get_end_offset(file.records.len()) - start_offset;
-        let mut contents = self.disk.read_range(file.id.into(), start_offset, kept_bytes as usize)?;
-        contents.resize((file.written_bytes - start_offset) as usize, 0);
-        self.disk.write_range(file.id.into(), start_offset, &contents)?;
-        self.disk.sync_files(&[file.id.into()])
+        contents.resize((range.end - range.start) as usize, 0);
+        self.disk.write_range(file, range.start, &contents)?;
+        self.disk.sync_files(&[file])
     }
 
     /// Verifies the mirrored rows and writes those with one copy again. If rows are lost, it also empties the tables
     /// that must be complete.
-    fn commit_repairs(&mut self) -> io::Result<()> {
-        let mut changes = Changes::new();
+    ///
+    /// A migration leaves outbox rows with one copy if a second does not fit. Unless the log `is_damaged`, they wait
+    /// for room.
+    fn commit_repairs(&mut self, is_damaged: bool) -> io::Result<()> {
+        let (mut changes, mut outbox_bytes) = (Changes::new(), 0);
+        let overhead_bytes = (Side::BOTH.len() + MIN_SPARE_COUNT) as u64 * self.segments.segment_bytes;
+        let free_bytes = self.max_file_bytes.saturating_sub(self.index.row_bytes + overhead_bytes);
         for (row_key, entry) in self.index.iter_entries().filter(|(row_key, _)| is_mirrored(row_key)) {
             let value = if entry.is_tombstone { None } else { self.read_value(row_key, entry)? };
-            if entry.iter_locations().count() < 2 && (entry.is_tombstone || value.is_some()) {
-                changes.insert(row_key.clone(), value);
+            if entry.iter_locations().count() == 2 || !(entry.is_tombstone || value.is_some()) {
+                continue;
             }
+            if let (false, Some(Table::Outbox), Some(value)) = (is_damaged, get_table(row_key), &value) {
+                let row_bytes = measure_row(Table::Outbox, row_key, value.len());
+                // Half of the free space is left to outdated records and their compaction.
+                if outbox_bytes + row_bytes > free_bytes / 2 {
+                    continue;
+                }
+                outbox_bytes += row_bytes;
+            }
+            changes.insert(row_key.clone(), value);
+        }
+        if outbox_bytes > 0 {
+            self.reclaim_space(outbox_bytes)?;
         }
         for table in Table::ALL.into_iter().filter(|table| self.has_lost_rows && table.must_be_complete()) {
             changes.extend(self.index.iter_rows(table, &[]).map(|(row_key, _)| (row_key.clone(), None)));

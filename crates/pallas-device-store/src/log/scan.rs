@@ -1,12 +1,13 @@
 //! Reads the headers and keys of a segment file, of which any part may be damaged, torn or left from an earlier use.
 
-use std::io;
+use pallas_device_core::storage::Table;
 
 use super::Log;
 use super::checksum::{CHECKSUM_BYTES, compute_syndrome};
 use super::index::Location;
 use super::record::{HEADER_BYTES, Header, Record, RecordKind};
-use crate::disk::{Disk, SegmentId};
+use crate::disk::{Disk, FileName, SegmentId};
+use crate::row_key::get_table;
 
 /// Large enough for many small records, and small enough to skip most of a fragment.
 const READ_BYTES: usize = 16 << 10;
@@ -44,7 +45,7 @@ impl ScannedFile {
 }
 
 struct BufferedReader<'a, D> {
-    disk: &'a D,
+    log: &'a Log<D>,
     id: SegmentId,
     buffer_offset: u64,
     buffer: Vec<u8>,
@@ -52,40 +53,40 @@ struct BufferedReader<'a, D> {
 
 impl<D: Disk> BufferedReader<'_, D> {
     /// Returns at least `min_length` bytes from `offset` on.
-    fn read_from(&mut self, offset: u64, min_length: usize) -> io::Result<&[u8]> {
+    fn read_from(&mut self, offset: u64, min_length: usize) -> &[u8] {
         if offset < self.buffer_offset || offset + min_length as u64 > self.buffer_offset + self.buffer.len() as u64 {
-            self.buffer = self.disk.read_range(self.id.into(), offset, min_length.max(READ_BYTES))?;
+            self.buffer = self.log.read_readable_sectors(self.id.into(), offset, min_length.max(READ_BYTES));
             self.buffer_offset = offset;
         }
-        Ok(&self.buffer[(offset - self.buffer_offset) as usize..])
+        &self.buffer[(offset - self.buffer_offset) as usize..]
     }
 
     /// Returns the offset of the first intact header from `offset` on, or one that is not below `file_bytes`.
-    fn find_header(&mut self, mut offset: u64, file_bytes: u64) -> io::Result<u64> {
+    fn find_header(&mut self, mut offset: u64, file_bytes: u64) -> u64 {
         let seed = self.id.0.into();
         while offset < file_bytes {
-            let mut blocks = self.read_from(offset, HEADER_BYTES)?.windows(HEADER_BYTES);
+            let mut blocks = self.read_from(offset, HEADER_BYTES).windows(HEADER_BYTES);
             let block_count = blocks.len().min((file_bytes - offset) as usize);
             let is_header =
                 |block: &[u8]| block[0] != 0 && Header::parse(block).is_some() && compute_syndrome(seed, block) == 0;
             match blocks.by_ref().take(block_count).position(is_header) {
-                Some(index) => return Ok(offset + index as u64),
+                Some(index) => return offset + index as u64,
                 None => offset += block_count as u64,
             }
         }
-        Ok(offset)
+        offset
     }
 }
 
 impl<D: Disk> Log<D> {
-    pub(super) fn scan_file(&self, id: SegmentId, file_bytes: u64) -> io::Result<ScannedFile> {
-        let mut reader = BufferedReader { disk: &self.disk, id, buffer_offset: 0, buffer: Vec::new() };
+    pub(super) fn scan_file(&self, id: SegmentId, file_bytes: u64) -> ScannedFile {
+        let mut reader = BufferedReader { log: self, id, buffer_offset: 0, buffer: Vec::new() };
         let (mut records, mut offset, mut last_commit_number) = (Vec::new(), 0, 0);
         while offset < file_bytes {
             // A torn commit can return behind later ones if the fsync of its erasure failed.
             let is_valid =
                 |record: &Record| record.end_offset() <= file_bytes && record.header.commit_number > last_commit_number;
-            match self.read_record(&mut reader, offset)?.filter(is_valid) {
+            match self.read_record(&mut reader, offset).filter(is_valid) {
                 Some(record) => {
                     if record.header.kind == RecordKind::Commit {
                         last_commit_number = record.header.commit_number;
@@ -93,43 +94,53 @@ impl<D: Disk> Log<D> {
                     offset = record.end_offset();
                     records.push(record);
                 }
-                None => offset = reader.find_header(offset + 1, file_bytes)?,
+                None => offset = reader.find_header(offset + 1, file_bytes),
             }
         }
-        Ok(ScannedFile { id, file_bytes, written_bytes: records.last().map_or(0, Record::end_offset), records })
+        ScannedFile { id, file_bytes, written_bytes: records.last().map_or(0, Record::end_offset), records }
     }
 
-    fn read_record(&self, reader: &mut BufferedReader<D>, offset: u64) -> io::Result<Option<Record>> {
+    fn read_record(&self, reader: &mut BufferedReader<D>, offset: u64) -> Option<Record> {
         let id = reader.id;
-        let mut read_block = |offset, seed, length| -> io::Result<_> {
-            Ok(self.verify_block(id.into(), offset, seed, reader.read_from(offset, length)?[..length].to_vec()))
+        let mut read_block = |offset, seed, length| {
+            self.verify_block(id.into(), offset, seed, reader.read_from(offset, length)[..length].to_vec())
         };
-        let Some(header) = read_block(offset, id.0.into(), HEADER_BYTES)?.and_then(|block| Header::parse(&block))
-        else {
-            return Ok(None);
-        };
+        let header = Header::parse(&read_block(offset, id.0.into(), HEADER_BYTES)?)?;
         let key_bytes = usize::from(header.key_length) + CHECKSUM_BYTES;
         let key = read_block(offset + HEADER_BYTES as u64, header.commit_number, key_bytes)?;
-        Ok(key.map(|key| Record { header, key: key.into(), offset }))
+        Some(Record { header, key: key.into(), offset })
     }
 
-    pub(super) fn read_record_value(&self, id: SegmentId, record: &Record) -> io::Result<Option<Vec<u8>>> {
-        let Header { commit_number, value_length, .. } = record.header;
-        self.read_copy(Location::new(id, record), &record.key, commit_number, value_length)
+    /// Returns the `length` bytes of data of a block, or `None` if it is corrupt or unreadable.
+    pub(super) fn scan_block(&self, file: FileName, offset: u64, seed: u64, length: usize) -> Option<Vec<u8>> {
+        self.verify_block(file, offset, seed, self.read_readable_sectors(file, offset, length + CHECKSUM_BYTES))
     }
 
-    /// Of the commits after `synced_commit_number`, keeps only those before the first that is incomplete.
-    pub(super) fn discard_torn_commits(&self, file: &mut ScannedFile, synced_commit_number: u64) -> io::Result<()> {
+    pub(super) fn scan_record_value(&self, id: SegmentId, record: &Record) -> Option<Vec<u8>> {
+        let offset = Location::new(id, record).get_value_offset(&record.key);
+        self.scan_block(id.into(), offset, record.header.commit_number, record.header.value_length as usize)
+    }
+
+    /// Of the commits after `synced_commit_number`, keeps those before the first that is incomplete.
+    ///
+    /// Without the marker, an incomplete commit may be a synced one that was damaged, so its intact irreplaceable rows
+    /// stay too.
+    pub(super) fn discard_torn_commits(&self, file: &mut ScannedFile, synced_commit_number: u64, has_marker: bool) {
         let mut kept_count = file.count_records_through(synced_commit_number);
         for (index, record) in file.records.iter().enumerate().skip(kept_count) {
             match record.header.kind {
                 _ if record.offset != file.get_end_offset(index) => break,
-                RecordKind::Put if self.read_record_value(file.id, record)?.is_none() => break,
+                RecordKind::Put if self.scan_record_value(file.id, record).is_none() => break,
                 RecordKind::Commit => kept_count = index + 1,
                 RecordKind::Put | RecordKind::Delete => {}
             }
         }
-        file.records.truncate(kept_count);
-        Ok(())
+        let incomplete = file.records.split_off(kept_count);
+        file.records.extend(incomplete.into_iter().filter(|record| {
+            !has_marker
+                && record.header.kind == RecordKind::Put
+                && get_table(&record.key).is_some_and(Table::is_irreplaceable)
+                && self.scan_record_value(file.id, record).is_some()
+        }));
     }
 }

@@ -1,24 +1,30 @@
 //! The log's files in the data directory.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
-use pallas_device_store::{Disk, FileName, SECTOR_BYTES};
+use pallas_device_store::{BAD_SECTOR, Disk, FileName, SECTOR_BYTES};
 use pallas_net::files::remove_file_if_present;
 use rustix::io::Errno;
 
 const MAX_OPEN_FILES: usize = 8;
 
+/// A sector is bad once its reads have failed with EIO for this long.
+const BAD_SECTOR_DELAY: Duration = Duration::from_secs(8);
+
 #[derive(Default)]
 pub struct DiskCounters {
     pub fsync_count: Cell<u64>,
     pub flash_bytes: Cell<u64>,
+    /// For each file and sector index whose last read has failed, the time of the first failure.
+    read_failure_times: RefCell<BTreeMap<(FileName, u64), Instant>>,
 }
 
 struct OpenFile {
@@ -95,17 +101,26 @@ impl Disk for DirectoryDisk {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(data),
             result => result?,
         };
+        let mut failure_times = self.counters.read_failure_times.borrow_mut();
         while read_bytes < length {
             let position = offset + read_bytes as u64;
-            read_bytes += match open_file.file.read_at(&mut data[read_bytes..], position) {
+            let sector_end = length.min(read_bytes + SECTOR_BYTES - position as usize % SECTOR_BYTES);
+            // Only the read of a single sector shows which one is unreadable.
+            let mut read_until = |end| open_file.file.read_at(&mut data[read_bytes..end], position);
+            read_bytes += match read_until(length).or_else(|_| read_until(sector_end)) {
                 Ok(0) => break,
                 Err(error) if error.kind() == ErrorKind::Interrupted => 0,
                 Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
-                    SECTOR_BYTES - position as usize % SECTOR_BYTES
+                    let sector_index = position / SECTOR_BYTES as u64;
+                    let failure_time = failure_times.entry((name, sector_index)).or_insert_with(Instant::now);
+                    let is_bad = failure_time.elapsed() >= BAD_SECTOR_DELAY;
+                    return Err(if is_bad { io::Error::new(BAD_SECTOR, error) } else { error });
                 }
                 result => result?,
             };
         }
+        let sector_indexes = offset / SECTOR_BYTES as u64..(offset + length as u64).div_ceil(SECTOR_BYTES as u64);
+        failure_times.retain(|(file, sector_index), _| *file != name || !sector_indexes.contains(sector_index));
         Ok(data)
     }
 

@@ -29,19 +29,21 @@ impl StoreKey {
     /// Loads or generates the store key, and writes nothing. A store that had no `host_key` so far is put under it.
     pub fn load(directory: &Path, host_key: Option<&DataKey>) -> Result<Self, OpenError> {
         let host_key = host_key.unwrap_or(&DEFAULT_HOST_KEY);
-        let key = match read_copies(directory)?.iter().find_map(|copy| recover_wrapped_key(copy)) {
+        let copies = read_copies(directory);
+        let key = match copies.iter().flatten().find_map(|copy| recover_wrapped_key(copy)) {
             Some(wrapped) => [host_key, &DEFAULT_HOST_KEY]
                 .into_iter()
                 .find_map(|key| key.decrypt(DOMAIN, &wrapped).ok()?.try_into().ok().map(DataKey))
                 .ok_or(OpenError::WrongEncryptionKey)?,
-            None => DataKey::generate(&mut rand::rng()),
+            // An unreadable copy may be intact, so no new key may replace it.
+            None => copies.into_iter().find_map(Result::err).map_or_else(|| Ok(DataKey::generate(&mut rand::rng())), Err)?,
         };
         Ok(Self { file_contents: append_checksum(0, &host_key.encrypt(DOMAIN, &key.0)), key })
     }
 
-    /// Replaces each copy that is missing, damaged or outdated. Call this before the key encrypts any row.
+    /// Replaces each copy that is missing, unreadable, damaged or outdated. Call this before the key encrypts any row.
     pub fn write_copies(&self, directory: &Path) -> Result<(), FileError> {
-        let (copies, contents) = (read_copies(directory)?, &self.file_contents);
+        let (copies, contents) = (read_copies(directory).map(Result::unwrap_or_default), &self.file_contents);
         for (name, _) in KEY_FILES.iter().zip(&copies).filter(|(_, copy)| *copy != contents) {
             match replace_file(&directory.join(name), contents) {
                 Err(error) if copies.contains(contents) => tracing::warn!(%error, "the store key has only one copy"),
@@ -74,8 +76,8 @@ fn recover_wrapped_key(copy: &[u8]) -> Option<Vec<u8>> {
         .find_map(|candidate| strip_checksum(0, &candidate).map(<[u8]>::to_vec))
 }
 
-fn read_copies(directory: &Path) -> Result<Vec<Vec<u8>>, FileError> {
-    KEY_FILES.iter().map(|name| read_copy(&directory.join(name))).collect()
+fn read_copies(directory: &Path) -> [Result<Vec<u8>, FileError>; 2] {
+    KEY_FILES.map(|name| read_copy(&directory.join(name)))
 }
 
 fn read_copy(path: &Path) -> Result<Vec<u8>, FileError> {

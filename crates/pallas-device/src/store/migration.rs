@@ -28,8 +28,8 @@ const ROW_DOMAIN: &str = "pallas device row";
 const TAIL_INDEX_KEY: &[u8] = b"tail index";
 const OUTBOX: (&str, Table) = ("outbox", Table::Outbox);
 
+/// The outbox is last, because its second copies may take the room that moving another row needs.
 const TABLES: [(&str, Table); 10] = [
-    OUTBOX,
     ("client_state", Table::ClientState),
     ("idempotency_keys", Table::IdempotencyKeys),
     ("receipts", Table::Receipts),
@@ -39,6 +39,7 @@ const TABLES: [(&str, Table); 10] = [
     ("cache", Table::Cache),
     ("subscribed", Table::Subscribed),
     ("register", Table::Register),
+    OUTBOX,
 ];
 
 const PAGE_BYTES: usize = 4096;
@@ -65,13 +66,19 @@ pub fn migrate_version_1(
     quota: &Quota,
     log: &mut LogStorage<DirectoryDisk>,
 ) -> Result<bool, StorageError> {
-    let mut migration = Migration { directory, codec, log, step_bytes: quota.max_transaction_bytes() };
+    let mut migration = Migration { directory, codec, log, step_bytes: quota.max_transaction_bytes(), max_bytes: quota.cap_bytes - quota.get_overhead_bytes() };
     migration.run().map_err(|error| match error {
         MigrationError::Database(error) if error.sqlite_error_code() == Some(ErrorCode::DiskFull) => StorageError::Full,
         MigrationError::Database(error) => StorageError::Io(format!("cannot upgrade {DATABASE_FILE}: {error}")),
         MigrationError::File(error) => convert_io_error(error),
         MigrationError::Log(error) => error,
     })
+}
+
+/// Returns the size of the files of a version 1 store, or 0 if there is none.
+pub fn measure_database(directory: &Path) -> u64 {
+    let files = [DATABASE_FILE, WRITE_AHEAD_LOG_FILE].into_iter().flat_map(|name| directory.join(name).metadata());
+    files.map(|metadata| metadata.len()).sum()
 }
 
 /// Turns an error that proves corruption into `None`. Every statement is valid, so an unknown table proves it too.
@@ -91,6 +98,8 @@ struct Migration<'a> {
     codec: &'a RowCodec,
     log: &'a mut LogStorage<DirectoryDisk>,
     step_bytes: u64,
+    /// An outbox row gets its second copy only if the database and the log together stay within this size.
+    max_bytes: u64,
 }
 
 impl Migration<'_> {
@@ -101,7 +110,7 @@ impl Migration<'_> {
             remove_file_if_present(&self.directory.join(DISK_RESERVE_FILE))?;
             let database = Connection::open(&database_path)?;
             database.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-            is_damaged = ignore_corruption(self.is_intact(&database))? != Some(true);
+            is_damaged = self.confirm_corruption(|this| Ok(this.is_intact(&database)?.then_some(())))?.is_none();
             if is_damaged { self.salvage_rows(&database) } else { self.move_rows(&database) }?;
             drop(database);
             fs::remove_file(database_path)?;
@@ -110,6 +119,21 @@ impl Migration<'_> {
         remove_file_if_present(&self.directory.join(WRITE_AHEAD_LOG_FILE))?;
         remove_file_if_present(&self.directory.join(COMMIT_MARKER_FILE))?;
         Ok(is_damaged)
+    }
+
+    /// Returns `None` only if `read` finds nothing or corruption twice, while the files are readable in between. SQLite
+    /// reports EIO as corruption.
+    fn confirm_corruption<T>(
+        &mut self,
+        read: impl Fn(&mut Self) -> Result<Option<T>, MigrationError>,
+    ) -> Result<Option<T>, MigrationError> {
+        if let Some(value) = ignore_corruption(read(self))?.flatten() {
+            return Ok(Some(value));
+        }
+        for name in [DATABASE_FILE, WRITE_AHEAD_LOG_FILE] {
+            self.read_file(name).map_err(|error| StorageError::Unreadable(format!("{name}: {error}")))?;
+        }
+        Ok(ignore_corruption(read(self))?.flatten())
     }
 
     /// SQLite silently drops the end of a damaged write-ahead log. The marker or a later frame reveals that.
@@ -136,6 +160,10 @@ impl Migration<'_> {
     fn move_rows(&mut self, database: &Connection) -> Result<(), MigrationError> {
         let run_to_end = |sql: &str| database.prepare(sql)?.query_map([], |_| Ok(()))?.collect::<Result<(), _>>();
         run_to_end("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        // Each later outbox row needs room for its first copy.
+        let sql = "SELECT coalesce(max(length(value)), 0) FROM outbox";
+        let max_row_bytes: u32 = database.query_row(sql, [], |row| row.get(0))?;
+        self.max_bytes = self.max_bytes.saturating_sub(u64::from(max_row_bytes) + self.step_bytes);
         for (name, table) in TABLES {
             while let Some(last_rowid) = self.copy_rows(database, (name, table), i64::MIN)? {
                 self.commit_step()?;
@@ -159,7 +187,7 @@ impl Migration<'_> {
         self.search_outbox_rows(WRITE_AHEAD_LOG_FILE)?;
         for table in TABLES.into_iter().filter(|(_, table)| !table.must_be_complete()) {
             let mut rowid = i64::MIN;
-            while let Some(Some(last_rowid)) = ignore_corruption(self.copy_rows(database, table, rowid))?
+            while let Some(last_rowid) = self.confirm_corruption(|this| this.copy_rows(database, table, rowid))?
                 && last_rowid > std::mem::replace(&mut rowid, last_rowid)
             {
                 self.commit_step()?;
@@ -233,7 +261,11 @@ impl Migration<'_> {
     }
 
     fn commit_step(&mut self) -> Result<(), StorageError> {
-        self.log.commit()?;
+        let file_bytes = measure_database(self.directory) + self.log.get_statistics().file_bytes;
+        match file_bytes + self.log.transaction_bytes() <= self.max_bytes {
+            true => self.log.commit()?,
+            false => self.log.commit_without_outbox_copies()?,
+        }
         self.log.sync_all_commits()?;
         self.log.run_maintenance(self.step_bytes, false)
     }

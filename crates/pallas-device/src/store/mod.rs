@@ -14,7 +14,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use pallas_device_core::acceptor::load_certified_epoch;
 use pallas_device_core::storage::{Storage, StorageError, Table, Transaction};
-use pallas_device_store::{LogStorage, convert_io_error, measure_row};
+use pallas_device_store::{LogConfig, LogStorage, convert_io_error, measure_row};
 use pallas_wire::ids::Epoch;
 
 use self::disk::DirectoryDisk;
@@ -34,10 +34,20 @@ pub struct Store {
 impl Store {
     fn open(files: &Rc<StoreFiles>) -> Result<Self, StorageError> {
         files.key.write_copies(&files.directory).map_err(|error| convert_io_error(error.cause))?;
-        let disk = DirectoryDisk::open(&files.directory, files.counters.clone()).map_err(convert_io_error)?;
         let quota = Quota::new(files.cap_bytes);
-        let mut log = LogStorage::open(disk, quota.create_log_config())?;
-        let was_damaged = migration::migrate_version_1(&files.directory, &files.codec, &quota, &mut log)?;
+        // The log may use the part of the cap that a database of version 1 leaves.
+        let open_log = |database_bytes| {
+            let disk = DirectoryDisk::open(&files.directory, files.counters.clone()).map_err(convert_io_error)?;
+            let config = quota.create_log_config();
+            LogStorage::open(disk, LogConfig { max_file_bytes: config.max_file_bytes.saturating_sub(database_bytes), ..config })
+        };
+        let database_bytes = migration::measure_database(&files.directory);
+        let mut log = open_log(database_bytes)?;
+        let mut was_damaged = migration::migrate_version_1(&files.directory, &files.codec, &quota, &mut log)?;
+        if database_bytes > 0 {
+            was_damaged |= log.get_statistics().repair_count > 0;
+            log = open_log(0)?;
+        }
         files.repair_count.update(|count| count + u64::from(was_damaged));
         let mut store = Self { files: files.clone(), committed_bytes: log.table_bytes().iter().sum(), log };
         store.run_maintenance().map(|()| store)

@@ -66,7 +66,7 @@ impl Quota {
         self.sum_table_bytes(&Table::ALL) + self.get_overhead_bytes()
     }
 
-    fn get_overhead_bytes(&self) -> u64 {
+    pub fn get_overhead_bytes(&self) -> u64 {
         OVERHEAD_SEGMENT_COUNT * self.segment_bytes() + self.garbage_reserve_bytes() + SLACK_BYTES
     }
 

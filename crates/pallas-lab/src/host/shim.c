@@ -4,6 +4,8 @@
  *                             named "disk-full", no file can grow; "fsync-fails" and "fsync-stalls" do as they
  *                             say. Each disk operation shortens "kill-countdown"; at length 0 the process is killed.
  *                             "fsync-countdown" does the same, but counts only fsyncs.
+ *                             "read-errors" holds "PATTERN START END": a read fails with EIO if the file's path
+ *                             contains PATTERN and the read overlaps the bytes in START..END.
  *                             The length of "network-id" becomes the mark of each new UDP socket, as on Android.
  * PALLAS_SHIM_FSYNC_US        "MIN MAX": each fsync takes a random time in this range, in microseconds, longer.
  * PALLAS_SHIM_CLOCK_OFFSET_S  Seconds that are added to the wall clock.
@@ -12,6 +14,7 @@
  * that the file held before a change. The header is written last, so a log is valid whenever the process is killed.
  */
 #define _GNU_SOURCE
+#undef _FORTIFY_SOURCE /* It would define `read` and `pread` inline. */
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -22,6 +25,7 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/time.h>
@@ -132,7 +136,7 @@ static void append_records(const struct locked_file *file, int log, struct undo_
     int source = is_write_only ? open64(path, O_RDONLY | O_CLOEXEC) : file->descriptor;
     while (start < end) {
         struct undo_record record = {start, end - start < sizeof data ? end - start : sizeof data};
-        require_success(pread64(source, data, record.length, start) == (ssize_t)record.length);
+        require_success(REAL(pread64)(source, data, record.length, start) == (ssize_t)record.length);
         write_log(log, &record, sizeof record, header->log_size);
         write_log(log, data, record.length, header->log_size + sizeof record);
         header->log_size += sizeof record + record.length;
@@ -154,7 +158,7 @@ static bool prepare_change(const struct locked_file *file, uint64_t start, uint6
 
     int log = open_undo_log(file, O_CREAT);
     struct undo_header header;
-    if (pread64(log, &header, sizeof header, 0) != sizeof header || header.log_size == 0) {
+    if (REAL(pread64)(log, &header, sizeof header, 0) != sizeof header || header.log_size == 0) {
         header = (struct undo_header){size, sizeof header};
     }
     if (end > size) end = size;
@@ -195,6 +199,36 @@ static int sync_file(int descriptor, int (*real_sync)(int)) {
     LOCK_FILE(descriptor);
     clear_undo_log(&file);
     return 0;
+}
+
+/* Returns false, with errno set, if the read must fail. */
+static bool prepare_read(int descriptor, off64_t offset, size_t length) {
+    if (!has_fault("read-errors")) return true;
+    char path[PATH_MAX], file_path[PATH_MAX] = {0}, pattern[256];
+    intmax_t start, end;
+    snprintf(path, sizeof path, "%s/read-errors", shim_directory);
+    FILE *rule = fopen(path, "re");
+    if (!rule) return true;
+    int field_count = fscanf(rule, "%255s %jd %jd", pattern, &start, &end);
+    fclose(rule);
+    snprintf(path, sizeof path, "/proc/self/fd/%d", descriptor);
+    if (field_count != 3 || readlink(path, file_path, sizeof file_path - 1) < 0) return true;
+    if (!strstr(file_path, pattern)) return true;
+    if (offset == CURRENT_OFFSET) offset = lseek64(descriptor, 0, SEEK_CUR);
+    errno = EIO;
+    return offset >= end || offset + (off64_t)length <= start;
+}
+
+ssize_t read(int descriptor, void *data, size_t length) {
+    return prepare_read(descriptor, CURRENT_OFFSET, length) ? REAL(read)(descriptor, data, length) : -1;
+}
+
+ssize_t pread64(int descriptor, void *data, size_t length, off64_t offset) {
+    return prepare_read(descriptor, offset, length) ? REAL(pread64)(descriptor, data, length, offset) : -1;
+}
+
+ssize_t pread(int descriptor, void *data, size_t length, off_t offset) {
+    return pread64(descriptor, data, length, offset);
 }
 
 ssize_t write(int descriptor, const void *data, size_t length) {

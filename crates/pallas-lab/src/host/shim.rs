@@ -79,6 +79,11 @@ impl Shim {
         Ok(())
     }
 
+    /// Makes the reads of `offsets` fail with EIO in each file whose path contains `pattern`. It replaces the last call.
+    pub fn set_read_errors(&self, pattern: &str, offsets: std::ops::Range<u32>) -> Result<()> {
+        Ok(fs::write(self.directory.join("read-errors"), format!("{pattern} {} {}", offsets.start, offsets.end))?)
+    }
+
     /// Returns each file of a stopped node to its contents at its last fsync.
     pub fn discard_unsynced_writes(&self, data_directory: &Path) -> Result<()> {
         for (path, metadata) in files::list_files(data_directory) {

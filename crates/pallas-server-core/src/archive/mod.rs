@@ -474,6 +474,7 @@ impl Archive {
                 restore.puller.send_requests(context);
                 restore.record_progress(now);
                 lost_stripes::give_up_permitted_stripes(context, restore, &self.permitted_losses);
+                restore.reread_blocked_stripes(context);
             }
             Phase::RestoreFailed { retry_at } => {
                 if context.is_due(*retry_at) {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
@@ -24,6 +25,7 @@ use super::window::Urgency;
 use crate::membership::presence::Presence;
 
 const MAX_NAMED_STRIPES: usize = 8;
+const REREAD_INTERVAL: Duration = Duration::from_secs(15);
 /// A segment lists the stripes of its dictionary first. They are rarely more than one in this many.
 const STRIPES_PER_DICTIONARY_STRIPE: usize = 8;
 /// The record store decodes a small segment in full, so its stripes come first too, while the transfer hides that time.
@@ -73,6 +75,9 @@ pub(super) struct Restore {
     pub deferred_stripes: Vec<Hash>,
     pub defers_attachments: bool,
     unverified: BTreeMap<Hash, (Arc<Stripe>, StripeKind)>,
+    /// The stripes whose local file was damaged or unreadable.
+    rejected_stripes: BTreeSet<Hash>,
+    next_reread_at: Instant,
     total_bytes: u64,
     verified_bytes: u64,
     /// The size of the stripes that were passed to `puller`, less their fragments on the disk.
@@ -104,6 +109,8 @@ impl Restore {
             root: root.map(Arc::new),
             local: LocalInventory::default(),
             unverified: BTreeMap::new(),
+            rejected_stripes: BTreeSet::new(),
+            next_reread_at: context.now + REREAD_INTERVAL,
             total_bytes: 0,
             verified_bytes: 0,
             pulled_stripe_bytes: 0,
@@ -169,13 +176,26 @@ impl Restore {
             Err(WorkError::Damaged(hash)) => {
                 let (stripe, _) = self.unverified.get(&hash).ok_or(WorkError::Damaged(hash))?;
                 self.local.stripes.remove(&hash);
-                self.pulled_stripe_bytes += u64::from(stripe.content.size);
-                self.puller.add_stripe(stripe.clone(), Vec::new());
+                self.pulled_stripe_bytes += if self.rejected_stripes.insert(hash) { stripe.content.size.into() } else { 0 };
+                let kept_indexes = self.local.fragments.remove(&(hash, stripe.data_count)).unwrap_or_default();
+                self.puller.add_stripe(stripe.clone(), kept_indexes);
             }
             Err(error) => return Err(error),
         }
         self.install_if_verified(context);
         Ok(())
+    }
+
+    /// Reads the rejected local files again that the devices cannot replace, because a read error may be transient.
+    pub fn reread_blocked_stripes(&mut self, context: &mut Context) {
+        if self.rejected_stripes.is_empty() || !self.is_blocked() || !context.is_due(self.next_reread_at) {
+            return;
+        }
+        self.next_reread_at = context.now + REREAD_INTERVAL;
+        for (stripe, kept_indexes) in self.puller.take_blocked_stripes(&self.rejected_stripes) {
+            self.local.fragments.insert((stripe.hash(), stripe.data_count), kept_indexes);
+            self.verify_stripe(context, stripe.hash());
+        }
     }
 
     /// Continues without the remaining stripes, if all of them are blocked and in `permitted_losses`.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use pallas_net::files::{FileError, create_private_directory, ignore_not_found};
+use pallas_net::files::{FileError, create_private_directory, ignore_not_found, list_directory};
 use pallas_wire::ids::BatchPosition;
 use rusqlite::{Connection, ErrorCode};
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,8 @@ use super::CopyError;
 
 const DIRECTORY_NAME: &str = "batches";
 const FILE_NAME: &str = "log.sqlite";
+/// The directory with this extension has one subdirectory for each replaced log whose rows are not copied yet.
+const REPLACED_EXTENSION: &str = "replaced";
 
 /// With `synchronous = FULL`, SQLite fsyncs the write-ahead log at each commit. On macOS, only `fullfsync` makes an
 /// fsync flush the drive's cache.
@@ -48,10 +50,16 @@ impl BatchLog {
     /// Deletes the batches up to `position`.
     pub fn trim_batches(&mut self, position: BatchPosition) -> Result<(), CopyError> {
         let statement = "DELETE FROM batches WHERE position <= ?";
-        self.run_transaction(|connection| connection.execute(statement, [position.0.cast_signed()]).map(drop))
+        let mut row_count = 0;
+        self.run_transaction(|connection| {
+            connection.execute(statement, [position.0.cast_signed()]).map(|count| row_count = count)
+        })?;
+        // Each epoch appends the batches that it recovers (rule S5), so its seal supersedes the replaced logs.
+        if row_count > 0 { remove_directory(&self.directory.with_extension(REPLACED_EXTENSION)) } else { Ok(()) }
     }
 
     pub fn load_batches(&mut self) -> Result<BTreeSet<StoredBatch>, CopyError> {
+        self.copy_replaced_logs()?;
         let mut batches = BTreeSet::new();
         self.run_transaction(|connection| {
             batches.clear();
@@ -64,13 +72,29 @@ impl BatchLog {
     fn run_transaction(&mut self, mut run: impl FnMut(&Connection) -> rusqlite::Result<()>) -> Result<(), CopyError> {
         match self.try_transaction(&mut run) {
             Err(error) if is_corruption(&error) => {
-                let (batches, _) = self.salvage_rows();
-                tracing::warn!(%error, readable_batch_count = batches.len(), "replacing the damaged batch log");
-                std::fs::remove_dir_all(&self.directory).map_err(FileError::wrap("delete", &self.directory))?;
-                self.try_transaction(&mut |connection| insert_rows(connection, &batches).and_then(|()| run(connection)))
+                tracing::warn!(%error, "replacing the batch log");
+                // SQLite reports EIO as corruption, so the files may be intact.
+                let parent = self.directory.with_extension(REPLACED_EXTENSION);
+                create_private_directory(&parent)?;
+                std::fs::rename(&self.directory, parent.join(format!("{:016x}", rand::random::<u64>())))
+                    .map_err(FileError::wrap("rename", &self.directory))?;
+                self.try_transaction(&mut |_| Ok(()))?;
+                self.copy_replaced_logs()?;
+                self.try_transaction(&mut run)
             }
             result => result,
         }
+    }
+
+    /// Moves the intact rows of each replaced log into this one, unless its files are unreadable.
+    fn copy_replaced_logs(&mut self) -> Result<(), CopyError> {
+        for directory in list_replaced_logs(&self.directory) {
+            match read_log(&directory) {
+                Ok((batches, _)) => self.append_batches(&Vec::from_iter(batches)).and_then(|()| remove_directory(&directory))?,
+                Err(error) => tracing::warn!(%error, "keeping an unreadable batch log"),
+            }
+        }
+        Ok(())
     }
 
     /// Closes the database, and returns the rows before its first damage and whether there is any damage.
@@ -104,10 +128,29 @@ pub(super) fn has_database(data_directory: &Path) -> bool {
 
 /// Returns the readable batches of a stopped server, and whether its log is damaged.
 pub(super) fn read_without_changes(data_directory: &Path) -> Result<(BTreeSet<StoredBatch>, bool), CopyError> {
+    let directory = data_directory.join(DIRECTORY_NAME);
+    let (mut batches, mut is_damaged) = read_log(&directory)?;
+    for replaced in list_replaced_logs(&directory) {
+        let (replaced_batches, is_replaced_damaged) = read_log(&replaced).unwrap_or((BTreeSet::new(), true));
+        batches.extend(replaced_batches);
+        is_damaged |= is_replaced_damaged;
+    }
+    Ok((batches, is_damaged))
+}
+
+fn list_replaced_logs(log_directory: &Path) -> Vec<PathBuf> {
+    list_directory(&log_directory.with_extension(REPLACED_EXTENSION)).unwrap_or_default()
+}
+
+fn remove_directory(directory: &Path) -> Result<(), CopyError> {
+    Ok(ignore_not_found(std::fs::remove_dir_all(directory)).map_err(FileError::wrap("delete", directory))?)
+}
+
+fn read_log(directory: &Path) -> Result<(BTreeSet<StoredBatch>, bool), CopyError> {
     // SQLite writes to a database to recover its write-ahead log, so it gets a temporary copy.
     let scratch = tempfile::tempdir().map_err(FileError::wrap("create a directory in", &std::env::temp_dir()))?;
     for name in [FILE_NAME.to_owned(), format!("{FILE_NAME}-wal")] {
-        let path = data_directory.join(DIRECTORY_NAME).join(&name);
+        let path = directory.join(&name);
         let result = std::fs::read(&path).and_then(|contents| std::fs::write(scratch.path().join(name), contents));
         ignore_not_found(result).map_err(FileError::wrap("copy", &path))?;
     }

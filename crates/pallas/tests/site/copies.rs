@@ -18,7 +18,7 @@ fn import_rows(site: &Site, collection: &str) {
 }
 
 /// Starts a site with [`SEALED_COUNT`] sealed records and one that is saved but unsealed.
-fn start_site(arguments: &str) -> (Site, Node, Vec<Node>) {
+pub fn start_site(arguments: &str) -> (Site, Node, Vec<Node>) {
     let arguments = format!("--seal-interval 1h {arguments}");
     let (site, primary, devices) = Site::start_with_server_arguments(DEVICE_COUNT, &arguments);
     import_rows(&site, "patients");

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use pallas_codec::cipher::DataKey;
 use pallas_device_core::storage::{Storage, Table};
 use rusqlite::Connection;
 use serde_json::json;
@@ -23,6 +24,10 @@ const CHUNK_COUNT: u8 = 12;
 fn extract_device(site: &mut Site) -> Node {
     assert!(Command::new("tar").args(["-xzf", ARCHIVE]).current_dir(site.get_path(".")).status().unwrap().success());
     site.create_device("device-2", &format!("--storage-cap {CAP_BYTES}"))
+}
+
+fn measure_directory(directory: &Path) -> u64 {
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len()).sum()
 }
 
 fn fill_version_1_store(directory: &Path) {
@@ -53,8 +58,7 @@ fn a_full_store_stays_within_its_cap_and_survives_a_power_loss_at_each_step() {
             if is_killed { Some(false) } else { device.build_request("GET", "/v1/status").send().ok().map(|_| true) }
         });
         device.kill();
-        let entries = fs::read_dir(&device.data_directory).unwrap();
-        let directory_bytes: u64 = entries.map(|entry| entry.unwrap().metadata().unwrap().len()).sum();
+        let directory_bytes = measure_directory(&device.data_directory);
         assert!(directory_bytes <= CAP_BYTES, "{directory_bytes} bytes after {fsync_count} fsyncs");
         shim.discard_unsynced_writes(&device.data_directory).unwrap();
 
@@ -89,4 +93,35 @@ fn a_damaged_version_1_store_keeps_its_pending_write_and_loses_its_vote() {
     assert_eq!(json!([status["is_voter"], status["storage"]["repair_count"]]), json!([false, 1]));
     let writes = device.send_get("/v1/writes").1;
     assert_eq!(writes["items"][0]["writes"][0]["value"], json!({"count": 100}), "{writes}");
+}
+
+#[test]
+fn a_full_incompressible_outbox_migrates_within_the_cap() {
+    const ROW_BYTES: usize = 40_000;
+    const INDEXES: std::ops::Range<u64> = 1 << 40..(1 << 40) + 36;
+    let mut site = Site::create();
+    let mut device = extract_device(&mut site);
+    let wrapped_key = fs::read(device.data_directory.join("store-key")).unwrap();
+    let key = DataKey([0; 32]).decrypt("pallas device store key", &wrapped_key[..wrapped_key.len() - 8]).unwrap();
+    let key = DataKey(key.try_into().unwrap());
+    let database = Connection::open(device.data_directory.join("store.sqlite")).unwrap();
+    for row_key in INDEXES.map(u64::to_be_bytes) {
+        // The version byte, and data that decodes to no write.
+        let mut value = Vec::from_iter([1].into_iter().chain([0xFF; 32]).chain(rand::random_iter()).take(ROW_BYTES));
+        value.extend(xxh3_64_with_seed(&value, xxh3_64_with_seed(&row_key, xxh3_64(b"outbox"))).to_le_bytes());
+        database.execute("INSERT INTO outbox VALUES (?, ?)", (row_key, key.encrypt("pallas device row", &value))).unwrap();
+    }
+    drop(database);
+    for start_count in 1..=4 {
+        device.start();
+        assert_eq!(device.get_status()["storage"]["repair_count"], 0);
+        device.kill();
+        let directory_bytes = measure_directory(&device.data_directory);
+        assert!(directory_bytes <= CAP_BYTES, "{directory_bytes} bytes after {start_count} starts");
+    }
+    edit_store(&mut device, |store| {
+        for row_key in INDEXES.map(u64::to_be_bytes) {
+            assert!(store.get(Table::Outbox, &row_key).unwrap().unwrap().len() > ROW_BYTES);
+        }
+    });
 }

@@ -21,6 +21,7 @@ mod import_export;
 mod mixed_releases;
 mod photos;
 mod quick_start;
+mod read_errors;
 mod readiness;
 mod rebuild;
 mod server_disk;

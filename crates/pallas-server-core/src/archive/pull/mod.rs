@@ -183,6 +183,12 @@ impl Puller {
         unlisted
     }
 
+    /// Removes the blocked ones of `hashes`, and returns them as [`Self::add_stripe`] takes them.
+    pub fn take_blocked_stripes(&mut self, hashes: &BTreeSet<Hash>) -> Vec<(Arc<Stripe>, Vec<u8>)> {
+        let transfers = self.blocked.extract_if(.., |transfer| hashes.contains(&transfer.stripe.hash()));
+        transfers.map(|transfer| (transfer.stripe, transfer.kept_indexes)).collect()
+    }
+
     /// Returns what each stripe lacks that the online holders cannot complete.
     pub fn list_shortfalls(&self, presence: &Presence) -> BTreeMap<Hash, Shortfall> {
         let create_shortfall = |transfer: &Transfer| {

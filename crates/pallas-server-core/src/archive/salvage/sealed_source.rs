@@ -49,6 +49,7 @@ impl SealedSource {
         }
         let Some(restore) = &mut self.restore else { return };
         restore.puller.send_requests(context);
+        restore.reread_blocked_stripes(context);
         if std::mem::replace(&mut self.remaining_stripe_count, restore.remaining_stripe_count())
             != self.remaining_stripe_count
         {

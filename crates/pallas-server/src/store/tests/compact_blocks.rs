@@ -21,7 +21,7 @@ fn search_all_ids(fixture: &Fixture) -> Vec<String> {
     fixture.search_ids("count", IndexCondition::Range { min: None, max: None })
 }
 
-fn create_indexed_fixture() -> Fixture {
+pub(super) fn create_indexed_fixture() -> Fixture {
     let mut fixture = create_large_segment();
     fixture.apply_write([create_change(INDEX_COLLECTION, "count", Operation::Put, DEFINITION)]);
     fixture.seal_tail();

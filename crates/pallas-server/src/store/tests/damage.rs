@@ -42,12 +42,23 @@ fn list_queries() -> [Query; 3] {
 
 #[test]
 fn answers_correctly_whatever_happens_to_a_file() {
-    let mut fixture = create_indexed_fixture();
+    assert_answers_after_mutations(create_indexed_fixture(), &["blocks", "indexes"], 300);
+}
+
+#[test]
+fn answers_correctly_whatever_happens_to_a_compact_block() {
+    let mut fixture = super::compact_blocks::create_indexed_fixture();
+    fixture.rebuild_store();
+    assert_answers_after_mutations(fixture, &["compact-blocks"], 40);
+}
+
+fn assert_answers_after_mutations(mut fixture: Fixture, directories: &[&str], mutation_count: usize) {
     let expected = list_queries().map(|query| fixture.run_query(query));
-    for _ in 0..300 {
+    let decoded_paths = fixture.list_files("blocks");
+    for _ in 0..mutation_count {
         fixture.reopen_store();
         fixture.connect_stripe_source();
-        let paths = [fixture.list_files("blocks"), fixture.list_files("indexes")].concat();
+        let paths = Vec::from_iter(directories.iter().flat_map(|directory| fixture.list_files(directory)));
         let [path, other_path] = [(); 2].map(|()| paths.choose(&mut fixture.rng).unwrap());
         let intact = std::fs::read(path).unwrap();
         let is_replaced = fixture.rng.random_ratio(1, 6);
@@ -58,6 +69,9 @@ fn answers_correctly_whatever_happens_to_a_file() {
         assert_eq!(list_queries().map(|query| fixture.run_query(query)), expected);
         fixture.reopen_store();
         std::fs::write(path, intact).unwrap();
+        // A repair replaces a compact block with a decoded one, which would hide the next mutation.
+        let repaired_paths = fixture.list_files("blocks").into_iter().filter(|path| !decoded_paths.contains(path));
+        repaired_paths.for_each(|path| std::fs::remove_file(path).unwrap());
     }
 }
 

@@ -26,6 +26,8 @@ use crate::checks::{Check, PendingRead};
 use crate::environment::{Environment, Situation};
 use crate::settings::Bug;
 
+const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy)]
 pub(crate) enum DeviceTask {
     Timer,
@@ -65,6 +67,7 @@ pub(crate) struct DeviceNode {
     pub start_time: Option<Duration>,
     pub disk_full_end: Duration,
     pub fsync_failure_end: Duration,
+    pub read_failure_end: Duration,
     pub app: App,
     /// Whether a server was told to revoke the key. The revocation may never commit.
     pub is_revoked: bool,
@@ -98,6 +101,7 @@ impl DeviceNode {
             start_time: Some(Duration::ZERO),
             disk_full_end: Duration::ZERO,
             fsync_failure_end: Duration::ZERO,
+            read_failure_end: Duration::ZERO,
             app: App::default(),
             is_revoked: false,
             is_destroyed: false,
@@ -126,9 +130,16 @@ impl World {
         self.fuzz_store(index);
         let (node, environment) = (&mut self.devices[index], &mut self.environment);
         let config = AcceptorConfig { signing_key: node.credential.signing_key.clone(), site: self.site.clone() };
-        let machine = match Device::load(config, node.credential.peer.clone(), &mut node.storage, &mut environment.rng)
-        {
+        let rng = &mut environment.rng;
+        let result = if environment.now < node.read_failure_end { node.storage.reopen_with_read_errors(rng) } else { Ok(()) };
+        let result = result.and_then(|()| Device::load(config, node.credential.peer.clone(), &mut node.storage, rng));
+        node.storage.set_unreadable(false);
+        let machine = match result {
             Ok(machine) => machine,
+            Err(StorageError::Unreadable(_)) if environment.now < node.read_failure_end => {
+                node.start_time = Some(environment.now + REOPEN_INTERVAL);
+                return node.storage.discard_transaction();
+            }
             Err(error) => {
                 return environment.require(
                     Check::Progress,
@@ -200,11 +211,13 @@ impl World {
         let (process, storage) = (node.process.as_mut()?, &mut node.storage);
         let (now, process_id) = (process.clock.get_local_time(environment.now), process.clock.process_id);
         storage.is_disk_full = environment.now < node.disk_full_end;
+        storage.set_unreadable(environment.now < node.read_failure_end);
         let result = operation(process, now, storage).and_then(|value| {
             let ready = process.machine.finish_transaction(now, storage)?;
             process.outputs.push(Output::Ready(process.machine.acceptor().known_epochs().certified, ready));
             Ok(value)
         });
+        storage.set_unreadable(false);
         if let Err(error) = &result {
             environment.print_trace(format_args!("d{index} discards a transaction: {error}"));
             storage.discard_transaction();

@@ -78,6 +78,18 @@ impl SimulatedStorage {
         *self = Self::open(self.log.disk().clone(), self.cap_bytes, self.fragment_capacity_bytes);
     }
 
+    /// While `is_unreadable`, every read of the disk fails.
+    pub fn set_unreadable(&self, is_unreadable: bool) {
+        self.log.disk().schedule_read_errors(0, if is_unreadable { u64::MAX } else { 0 });
+    }
+
+    /// Opens the log while a random run of reads fails, which may last until [`Self::set_unreadable`] ends it.
+    pub fn reopen_with_read_errors(&mut self, rng: &mut impl Rng) -> Result<(), StorageError> {
+        let [success_count, failure_count] = [(); 2].map(|()| rng.random_range(0..256) >> rng.random_range(0..8));
+        self.log.disk().schedule_read_errors(success_count, failure_count);
+        LogStorage::open(self.log.disk().clone(), LOG_CONFIG).map(|log| self.log = log)
+    }
+
     /// Cuts the power at a random point of the commit. Any part of what is not synced may reach the disk.
     pub fn cut_power(&mut self, rng: &mut impl Rng) {
         self.log.disk().schedule_failure(Some(rng.random_range(0..MAX_OPERATIONS_BEFORE_CRASH)));

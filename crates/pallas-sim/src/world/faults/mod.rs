@@ -55,6 +55,8 @@ pub enum Fault {
     ServerRevocation,
     Import,
     Drill,
+    /// The reads of some devices' disks fail for a while, and no byte is damaged. Nothing may be lost.
+    DeviceReadFailure,
 }
 
 /// The faults that wait for their moment.
@@ -99,7 +101,7 @@ impl World {
         }
         for index in 0..self.devices.len() {
             let node = &mut self.devices[index];
-            (node.disk_full_end, node.fsync_failure_end) = Default::default();
+            (node.disk_full_end, node.fsync_failure_end, node.read_failure_end) = Default::default();
             node.storage.fragment_capacity_bytes = 1 << 30;
             node.process.iter_mut().for_each(|process| process.clock.end_drift(self.environment.now));
             self.start_device(index);
@@ -156,6 +158,9 @@ impl World {
             Fault::DeviceFsyncFailure => self.devices[devices[0]].fsync_failure_end = end_time,
             Fault::DeviceDiskFull => {
                 devices.into_iter().for_each(|device| self.devices[device].disk_full_end = end_time)
+            }
+            Fault::DeviceReadFailure => {
+                devices.into_iter().for_each(|device| self.devices[device].read_failure_end = end_time)
             }
             Fault::SpaceShrinkage => self.shrink_space(&devices),
             Fault::BitFlip | Fault::OutboxBitFlip | Fault::StoreTruncation | Fault::StoreWipe => {
