@@ -64,3 +64,30 @@ was cached before the salvage.
 | The device stores its last released write, and rejects an answer that lacks it | Would close the window. Not built: it needs a rule for writes that never return. |
 
 With F6, 6 of 1,000 flood seeds still had a read that missed a forked write (`ReadMissesForkedWrite`).
+
+## Reads before the salvage, second design
+
+F6 on the server left three windows: the server did not know the branch yet, the salvage stalled, or the connection changed. Only the
+device knows what it has released, so it now decides.
+
+| Option | Verdict |
+|---|---|
+| Compare the answer's last included write of each producer | No further message, but a later write of the same producer hides the gap |
+| Keep released writes, and offer them again | Unbounded space, and it would keep erased values |
+| Refuse every read while a write is missing | A phone that returns after a fire could read nothing |
+| **Keep hashes of the keys beside each receipt, ask for the receipts, and refuse only the affected reads** | Chosen. It works with servers of 0.2.0 |
+
+A receipt at its old position proves a shared prefix, so a device usually asks once, for 64 ids, and not for 10,000.
+No node can tell a branch that will return from one that burnt. The wait therefore ends after an hour with a server, the time for
+which the salvage itself waits for a missing stripe.
+
+## Writes of a lost stripe
+
+A surviving patch counted as a newer value, so it turned the `put` of its own record into a conflict, with its whole batch.
+
+| Option | Verdict |
+|---|---|
+| Ignore edits that had no effect | Restores the record without its patch, and misses a lost `put` over an older one |
+| Log the later edits again as writes | Not atomic, and a ledger has any number of them |
+| Fold them into the value of the `put` | Alters the history. Used only where the write would exceed its limits |
+| **Append one `put` with the result to the same write** | Chosen. 5,000 random histories with a lost range end in the state of the original |

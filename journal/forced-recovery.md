@@ -39,3 +39,10 @@ holds. This fails if no witness answers within 2 s and the flood follows before 
 `pallas-sim --seeds 0..8000` found no violation, with a forced recovery in 403 seeds and salvaged batches in 216. The
 simulator never waived a predecessor, and was written before lost stripes and rollbacks. Scripted tests cover those three,
 and `flood_loses_no_sealed_write_and_no_write_of_a_surviving_author` runs the flood on real processes.
+
+## Fragments that an old manifest lists
+
+After a recovery from a backup, `pallas check` passed on fragments that the surviving devices had deleted, because its probe reads only
+each holder's newest fragment. Auditing only the devices that arrive from an older generation would be forgotten at the next server
+start, and a persistent mark needs a new format. On a site that has had an order, each epoch therefore audits every holder before its
+fragments count. That is the daily audit once more: an estimated 5 kB of traffic for each device.

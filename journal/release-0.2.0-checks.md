@@ -23,5 +23,4 @@ The same review left these findings open:
 
 - `answers/oracle.rs` permits some stale omissions from a page.
 - `checks/status.rs` skips the stall check while a large write is unsaved. Closed since; see [space-ledger.md](space-ledger.md).
-- `scenario/readiness.rs` discounts a damaged device even after its repair.
-- No test mutates `compact-blocks` files or flips several bits of a device store, and `random.toml` never draws `damage_file`.
+- `random.toml` never draws `damage_file`.

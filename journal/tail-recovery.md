@@ -35,3 +35,10 @@ The price: until the next seal, the recovered tail depends on the old ensemble a
 `pallas-sim --seeds 0..8000` found no violation. A tail was rewritten in 6,516 seeds, a closed extent recovered in 4,940,
 and a local batch reused in 3,360. The server died during the rewrite in 650, and during the commit in 723. With the
 rewrite disabled (mutation `NoTailRewrite`), seed 7 fails.
+
+## The margin during a long restore
+
+A saved batch may stay on k holders until its seal, and a blocked restore never seals. Rewriting such batches at once would put up to a
+minute of writes on the link in every rebuild with an absent member. The server instead waits until the restore is blocked, or has
+taken 150 s, and then saves the whole tail in a new extent. It does so again whenever the holders leave. The copy uses no recovery
+reserve, and starts only if the members have four times its size free, so it cannot take the room of the seal.

@@ -127,6 +127,10 @@ impl Device {
             self.client.replace_session(storage, server.map(|server| server.epoch))?;
             self.reported_space = None;
         }
+        // A device that takes part in a forced recovery has released all its writes before the order.
+        if self.acceptor.has_recovery_order && matches!(self.client.get_site_state(), Some(SiteState::Restoring(_))) {
+            self.client.accept_lost_writes(storage)?;
+        }
         Ok(())
     }
 

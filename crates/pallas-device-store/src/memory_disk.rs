@@ -16,12 +16,21 @@ const ATOMIC_WRITE_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Damage {
-    FlipBit { bit_index: usize },
-    Overwrite { offset: usize, length: usize },
-    Truncate { length: usize },
+    FlipBit {
+        bit_index: usize,
+    },
+    Overwrite {
+        offset: usize,
+        length: usize,
+    },
+    Truncate {
+        length: usize,
+    },
     Remove,
     /// Every read of the sector that contains `offset` fails.
-    BadSector { offset: usize },
+    BadSector {
+        offset: usize,
+    },
 }
 
 #[derive(Clone, Default)]

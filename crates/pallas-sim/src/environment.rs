@@ -22,7 +22,7 @@ pub enum Situation {
     WriteSaved,
     ConfirmedRead,
     LocalReadOfOwnWrites,
-    ReadMissesForkedWrite,
+    EditPrecededSalvagedCreation,
     ReadRefusedWhileRestoring,
     EpochCertified,
     UncommittedValueAdopted,

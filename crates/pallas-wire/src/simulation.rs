@@ -55,6 +55,8 @@ pub enum Mutation {
     DamagedFragmentIsAbsent,
     /// S6: batches with too few holders stay in their old extent.
     NoTailRewrite,
+    /// S6: they also stay there while the restore is blocked.
+    NoTailCopy,
     /// S7: the server serves before every stripe is verified.
     ServeBeforeVerification,
     /// D2: tail fragments are deleted up to the saved position instead of the sealed one.
@@ -69,6 +71,8 @@ pub enum Mutation {
     IgnoreOtherBranch,
     /// F5: a salvaged write replaces a newer value.
     SalvageReplacesNewerValue,
+    /// F6: a device shows a record without the writes that it released in another branch.
+    IgnoreMissingWrites,
     /// F3: audits delete the fragments of older generations.
     NoStripeQuarantine,
     /// T5: the result of a merge replaces its inputs although it survives fewer losses.
@@ -98,6 +102,7 @@ pub enum RareState {
     DamagedTailFragment,
     LocalBatchReused,
     TailRewritten,
+    TailCopied,
     EnsembleChanged,
     UnsavedBatchesResent,
     VotersChanged,
@@ -112,6 +117,7 @@ pub enum RareState {
     BatchSalvaged,
     BranchSalvaged,
     SalvageConflict,
+    ReadAwaitedSalvage,
     NewerBaseAdopted,
     AbandonedOrderSkipped,
     SegmentsMerged,

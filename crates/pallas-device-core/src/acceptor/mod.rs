@@ -70,6 +70,8 @@ pub struct Acceptor {
     record: PromiseRecord,
     original_store_id: Option<StoreId>,
     pub(crate) is_in_background: bool,
+    /// Whether the newest certificate has a recovery order, if it was verified since the start.
+    pub(crate) has_recovery_order: bool,
     value: ValueRecord,
     membership: MembershipRecord,
     tail: TailStore,
@@ -108,6 +110,7 @@ impl Acceptor {
             membership: Record::load(storage)?,
             tail: Record::load(storage)?,
             is_in_background: false,
+            has_recovery_order: false,
             sessions: BTreeMap::new(),
             certified_server: None,
             quorum_contact: None,
@@ -118,6 +121,11 @@ impl Acceptor {
 
     pub fn member(&self) -> Member {
         Member { device_key: self.config.signing_key.public_key(), store_id: self.record.store_id }
+    }
+
+    /// The identity under which manifests list a store whose id damage has replaced (rule I2).
+    pub fn original_member(&self) -> Option<Member> {
+        self.original_store_id.map(|store_id| Member { store_id, ..self.member() })
     }
 
     pub fn revocations(&self) -> Option<&pallas_wire::identity::RevocationList> {
@@ -297,9 +305,10 @@ impl Acceptor {
                 let positions = fragments.iter().filter(|_| is_stored).map(|fragment| fragment.position).collect();
                 Some(AcceptorResponse::Appended { extent, round, positions })
             }
-            AcceptorRequest::ListTail(extent) => {
-                Some(AcceptorResponse::TailInventory { extent, inventory: self.tail.create_inventory(storage, extent)? })
-            }
+            AcceptorRequest::ListTail(extent) => Some(AcceptorResponse::TailInventory {
+                extent,
+                inventory: self.tail.create_inventory(storage, extent)?,
+            }),
             AcceptorRequest::FetchTail { extent, request_id, positions } => {
                 Some(tail_store::fetch_fragments(storage, extent, request_id, &positions)?)
             }

@@ -136,7 +136,7 @@ impl Acceptor {
                 RareState::PromiseOverridden.record();
             }
             self.record.genesis = Some(certificate.membership.genesis);
-            self.record.certified = claim;
+            (self.record.certified, self.has_recovery_order) = (claim, certificate.order.is_some());
             self.update_membership(storage, &certificate.membership)?;
             self.store_promise(storage, claim)?;
         }

@@ -149,7 +149,11 @@ fn list_stored_positions(storage: &dyn Storage, extent: ExtentId) -> Result<Vec<
 }
 
 /// Returns `None` if the fragment is missing or corrupt.
-fn read_fragment(storage: &dyn Storage, extent: ExtentId, position: BatchPosition) -> Result<Option<TailFragment>, StorageError> {
+fn read_fragment(
+    storage: &dyn Storage,
+    extent: ExtentId,
+    position: BatchPosition,
+) -> Result<Option<TailFragment>, StorageError> {
     let key = encode_key(extent, position);
     Ok(load_row_with(storage, Table::Tail, &key, |encoded| Ok(FRAGMENT_FORMAT.decode(encoded).ok()))?.flatten())
 }

@@ -3,6 +3,7 @@
 mod access;
 mod app_reads;
 mod erasure;
+mod missing_writes;
 mod observation;
 mod output;
 mod overlay;
@@ -26,6 +27,7 @@ use rand::Rng;
 
 use self::access::ReadAccess;
 use self::app_reads::AppRead;
+use self::missing_writes::MissingWrites;
 use self::overlay::Overlay;
 use self::progress::UploadProgress;
 use self::reads::Reads;
@@ -43,6 +45,7 @@ pub struct Client {
     identity: Peer,
     access: ReadAccess,
     outbox: Outbox,
+    missing_writes: MissingWrites,
     cache: Cache,
     overlay: Overlay,
     idempotency_keys: IdempotencyKeys,
@@ -74,6 +77,7 @@ impl Client {
             cache,
             idempotency_keys: IdempotencyKeys::load(storage)?,
             offered_end_index: outbox.indexes().end,
+            missing_writes: MissingWrites::load(storage, &outbox)?,
             outbox,
             overlay: Overlay::default(),
             session: None,
@@ -138,6 +142,7 @@ impl Client {
         // A forced recovery may have dropped writes that the cache includes, and reuses their positions.
         if self.outbox.set_generation(storage, epoch.generation)? {
             self.cache.clear_entries(storage)?;
+            self.missing_writes = MissingWrites::start_generation(storage, &self.outbox)?;
             self.overlay = Overlay::default();
         }
         self.session = Some(Session::new(Upload::new(&self.outbox, self.offered_end_index)));
@@ -164,6 +169,7 @@ impl Client {
             }
             ClientReply::Credit { .. } => session.upload.handle_grant(),
             ClientReply::Logged { receipts } => {
+                self.missing_writes.record_receipts(storage, &receipts)?;
                 saved_receipts = session.upload.handle_receipts(storage, &mut self.outbox, receipts)?;
                 session.upload.finish_inquiry();
             }
@@ -181,6 +187,11 @@ impl Client {
             self.events.push_back(Event::Saved(receipt));
         }
         Ok(())
+    }
+
+    /// Stops waiting for released writes that the log lacks, because a recovery order has given them up.
+    pub fn accept_lost_writes(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        self.missing_writes.clear_writes(storage)
     }
 
     /// Takes note if the register's `revocations` name this device.
@@ -206,12 +217,14 @@ impl Client {
         let read_deadline = self.expire_reads(now, storage)?;
         let release_deadline = self.release_sealed_writes(storage)?.then_some(now);
         let poll_deadline = self.poll_subscriptions(now, storage)?;
+        let inquiry_deadline = self.missing_writes.poll_inquiry(now, storage, &mut self.session)?;
         let is_serving = self.session.as_ref().is_some_and(Session::is_serving);
         let stall_deadline =
             self.progress.record_oldest_write(now, self.outbox.pending_indexes().next().filter(|_| is_serving));
         self.next_deadline = [read_deadline, stall_deadline, release_deadline, poll_deadline, self.poll_erasures(now)]
             .into_iter()
             .flatten()
+            .chain(inquiry_deadline)
             .min();
 
         self.cache.evictions.store_needed(storage, |key, snapshot| {

@@ -132,6 +132,10 @@ impl Client {
     ) -> Result<Option<Observation>, ClientError> {
         self.access.check(|_| true)?;
         let ReadAnswer { answer, is_confirmed } = reply;
+        if self.missing_writes.affects_answer(&sent.query, &answer) {
+            RareState::ReadAwaitedSalvage.record();
+            return Err(ReadRefusal::Restoring.into());
+        }
         let included_indexes = answer.included_writes.iter().filter_map(|&id| self.outbox.producers.find_end_index(id));
         let included_indexes = included_indexes.filter(|_| !Mutation::OverlayIncludedWrites.is_enabled());
         let outbox_end_index = included_indexes.fold(sent.released_end_index, u64::max);

@@ -12,6 +12,7 @@ use super::Client;
 use super::observation::{Evidence, Observation};
 use super::overlay::read_collection_writes;
 use crate::cache::{CacheEntry, CachedState, PageRange};
+use crate::outbox::KeyFilter;
 use crate::storage::{Storage, StorageError};
 
 /// The records whose state at an answer's snapshot the device needs, and cannot derive from the answer.
@@ -154,6 +155,10 @@ impl Client {
                 || record_entries.iter().any(|log_entry| self.cache.may_hold_after(log_entry));
             if !has_local_answer || record_entries.iter().all(|log_entry| log_entry.position <= entry.snapshot.position)
             {
+                continue;
+            }
+            if self.missing_writes.affects_records(snapshot.position, || Some(KeyFilter::from_key(&entry.key))) {
+                self.cache.update_entry(storage, &entry.key, CacheEntry::forget_state)?;
                 continue;
             }
             let state = gapless_query.and_then(|query| self.replay_entries(&entry, query, record_entries));

@@ -6,17 +6,21 @@
 mod key_index;
 mod producers;
 mod recovery;
+mod released;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
+use pallas_codec::versioned::{Format, migrate};
 use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
 use self::key_index::KeyIndex;
 use self::producers::Producers;
-use super::rows::{load_row, store_row, try_store_row};
+use self::released::KeyDigests;
+pub(super) use self::released::{KeyFilter, ReleasedWrite};
+use super::rows::{load_row, load_row_with, store_row, try_store_row};
 use crate::storage::{Storage, StorageError, Table};
 
 const HEAD_KEY: &[u8] = b"outbox";
@@ -38,6 +42,16 @@ struct Head {
 struct ReceiptRow {
     generation: u16,
     receipt: Receipt,
+    /// Set at the release of the write.
+    key_digests: Option<KeyDigests>,
+}
+
+const RECEIPT_FORMAT: Format = Format::new("a receipt of the device store", 2);
+
+impl From<(u16, Receipt)> for ReceiptRow {
+    fn from((generation, receipt): (u16, Receipt)) -> Self {
+        Self { generation, receipt, key_digests: None }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -159,8 +173,7 @@ impl Outbox {
         }
         self.saved_results.truncate((index - self.head.first_index) as usize);
         self.saved_results.push_back((receipt.position, receipt.outcome));
-        let row = ReceiptRow { generation: self.head.generation, receipt };
-        try_store_row(storage, Table::Receipts, &index.to_be_bytes(), &row).map(drop)
+        store_receipt_row(storage, index, &ReceiptRow { generation: self.head.generation, receipt, key_digests: None })
     }
 
     /// Adopts the `generation` of a server, and returns whether it changed.
@@ -179,6 +192,10 @@ impl Outbox {
         storage.delete(Table::Outbox, &index.to_be_bytes())?;
         if let Some(expired_index) = index.checked_sub(RETAINED_RECEIPT_COUNT) {
             storage.delete(Table::Receipts, &expired_index.to_be_bytes())?;
+        }
+        if let Some(receipt) = self.get_receipt(index) {
+            let (generation, key_digests) = (self.head.generation, Some(KeyDigests::compute(write)));
+            store_receipt_row(storage, index, &ReceiptRow { generation, receipt, key_digests })?;
         }
         write.changes.iter().for_each(|change| self.keys.remove(&change.key, index));
         self.saved_results.pop_front();
@@ -206,8 +223,17 @@ fn load_write(storage: &dyn Storage, index: u64) -> Result<Option<Write>, Storag
     }))
 }
 
+/// The server can supply a receipt again, so one that does not fit is dropped.
+fn store_receipt_row(storage: &mut dyn Storage, index: u64, row: &ReceiptRow) -> Result<(), StorageError> {
+    match storage.put(Table::Receipts, &index.to_be_bytes(), &RECEIPT_FORMAT.encode(row)) {
+        Err(StorageError::Full) => Ok(()),
+        result => result,
+    }
+}
+
 fn load_receipt_row(storage: &dyn Storage, index: u64) -> Result<Option<ReceiptRow>, StorageError> {
-    let row = load_row::<ReceiptRow>(storage, Table::Receipts, &index.to_be_bytes())?;
+    let decode = |encoded: &[u8]| RECEIPT_FORMAT.decode_migrating(encoded, &[migrate::<(u16, Receipt), ReceiptRow>]);
+    let row = load_row_with(storage, Table::Receipts, &index.to_be_bytes(), decode)?;
     Ok(row.filter(|row| is_possible_id(index, row.receipt.write_id)))
 }
 

@@ -21,7 +21,7 @@ use self::index::{Entry, Index, Location};
 pub use self::read_errors::ReadError;
 use self::read_errors::UnreadableSectors;
 pub use self::record::measure_row;
-use self::record::{Record, RecordBuffer, RecordKind, SyncedCommits, encode_synced_commits, measure_record};
+use self::record::{Record, RecordBuffer, RecordKind, SyncedCommits, encode_synced_commits};
 use self::segments::Segments;
 use crate::disk::{BAD_SECTOR, Disk, FileName, SegmentId, Side};
 use crate::row_key::{RowKey, SEGMENT_LIST_KEY, get_table, is_mirrored};
@@ -171,7 +171,9 @@ impl<D: Disk> Log<D> {
             match self.read_copy(location, row_key, entry.commit_number, entry.value_length) {
                 Ok(Some(copy)) => value = Some(copy),
                 Ok(None) => corrupt_location = Some(location),
-                Err(error) => read_error = Some(error).filter(|error| error.kind() != BAD_SECTOR || is_mirrored(row_key)),
+                Err(error) => {
+                    read_error = Some(error).filter(|error| error.kind() != BAD_SECTOR || is_mirrored(row_key))
+                }
             }
         }
         if let (None, Some(error)) = (&value, read_error) {

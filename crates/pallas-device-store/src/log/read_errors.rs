@@ -46,9 +46,8 @@ impl<D: Disk> Log<D> {
     /// Fails unless each unreadable sector is a bad one, and one log is both readable and intact.
     pub(super) fn verify_bad_sectors(&self, is_intact: [bool; 2]) -> io::Result<()> {
         let sectors = &self.unreadable_sectors.borrow().0;
-        let is_readable = |side| {
-            !sectors.iter().any(|(file, _)| matches!(file, FileName::Segment(id) if id.side() == side))
-        };
+        let is_readable =
+            |side| !sectors.iter().any(|(file, _)| matches!(file, FileName::Segment(id) if id.side() == side));
         let has_mirrored_rows = Side::BOTH.into_iter().any(|side| is_intact[side as usize] && is_readable(side));
         sectors.iter().try_for_each(|&(file, offset)| match self.read_range(file, offset, SECTOR_BYTES) {
             Err(error) if error.kind() == BAD_SECTOR && has_mirrored_rows => Ok(()),

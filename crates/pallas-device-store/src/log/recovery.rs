@@ -63,7 +63,8 @@ impl<D: Disk> Log<D> {
         let [is_main_intact, is_mirror_intact] =
             Side::BOTH.map(|side| list.as_ref().is_some_and(|list| log.is_side_intact(side, list, &files)));
         // If both logs are damaged, the newest list may be lost, so every file counts.
-        let (unsynced_tails, unlisted_files) = log.load_files(files, list.filter(|_| is_main_intact || is_mirror_intact));
+        let (unsynced_tails, unlisted_files) =
+            log.load_files(files, list.filter(|_| is_main_intact || is_mirror_intact));
         log.verify_bad_sectors([is_main_intact, is_mirror_intact])?;
         Ok((log, Integrity { marker, is_new, is_main_intact, is_mirror_intact, unsynced_tails, unlisted_files }))
     }
@@ -155,7 +156,11 @@ impl<D: Disk> Log<D> {
     }
 
     /// Indexes the files of `list`, or without one all files that have records. Returns their tails, and the other files.
-    fn load_files(&mut self, files: Vec<ScannedFile>, list: Option<SegmentList>) -> (Vec<UnsyncedTail>, Vec<ScannedFile>) {
+    fn load_files(
+        &mut self,
+        files: Vec<ScannedFile>,
+        list: Option<SegmentList>,
+    ) -> (Vec<UnsyncedTail>, Vec<ScannedFile>) {
         let (known_synced_commits, mut tails) = (self.synced_commits, Vec::new());
         // Newest first, so that an original record prevails over its copy from an interrupted compaction.
         let (listed, unlisted): (Vec<_>, Vec<_>) =
@@ -168,7 +173,11 @@ impl<D: Disk> Log<D> {
             let synced_count = file.count_records_through(known_synced_commits[side]);
             let range = file.get_end_offset(synced_count)..file.written_bytes;
             let kept_records = file.records[synced_count..].iter().map(|record| record.offset..record.end_offset());
-            tails.extend((!range.is_empty()).then(|| UnsyncedTail { id: file.id, range, kept_records: kept_records.collect() }));
+            tails.extend((!range.is_empty()).then(|| UnsyncedTail {
+                id: file.id,
+                range,
+                kept_records: kept_records.collect(),
+            }));
             self.synced_commits[side] = self.synced_commits[side].max(file.get_last_commit_number());
             self.segments.add_segment(file.id, file.file_bytes);
             self.add_records(file.id, file.records);

@@ -36,7 +36,9 @@ impl StoreKey {
                 .find_map(|key| key.decrypt(DOMAIN, &wrapped).ok()?.try_into().ok().map(DataKey))
                 .ok_or(OpenError::WrongEncryptionKey)?,
             // An unreadable copy may be intact, so no new key may replace it.
-            None => copies.into_iter().find_map(Result::err).map_or_else(|| Ok(DataKey::generate(&mut rand::rng())), Err)?,
+            None => {
+                copies.into_iter().find_map(Result::err).map_or_else(|| Ok(DataKey::generate(&mut rand::rng())), Err)?
+            }
         };
         Ok(Self { file_contents: append_checksum(0, &host_key.encrypt(DOMAIN, &key.0)), key })
     }

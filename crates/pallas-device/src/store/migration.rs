@@ -66,7 +66,13 @@ pub fn migrate_version_1(
     quota: &Quota,
     log: &mut LogStorage<DirectoryDisk>,
 ) -> Result<bool, StorageError> {
-    let mut migration = Migration { directory, codec, log, step_bytes: quota.max_transaction_bytes(), max_bytes: quota.cap_bytes - quota.get_overhead_bytes() };
+    let mut migration = Migration {
+        directory,
+        codec,
+        log,
+        step_bytes: quota.max_transaction_bytes(),
+        max_bytes: quota.cap_bytes - quota.get_overhead_bytes(),
+    };
     migration.run().map_err(|error| match error {
         MigrationError::Database(error) if error.sqlite_error_code() == Some(ErrorCode::DiskFull) => StorageError::Full,
         MigrationError::Database(error) => StorageError::Io(format!("cannot upgrade {DATABASE_FILE}: {error}")),

@@ -39,7 +39,10 @@ impl Store {
         let open_log = |database_bytes| {
             let disk = DirectoryDisk::open(&files.directory, files.counters.clone()).map_err(convert_io_error)?;
             let config = quota.create_log_config();
-            LogStorage::open(disk, LogConfig { max_file_bytes: config.max_file_bytes.saturating_sub(database_bytes), ..config })
+            LogStorage::open(
+                disk,
+                LogConfig { max_file_bytes: config.max_file_bytes.saturating_sub(database_bytes), ..config },
+            )
         };
         let database_bytes = migration::measure_database(&files.directory);
         let mut log = open_log(database_bytes)?;

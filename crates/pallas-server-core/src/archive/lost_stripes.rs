@@ -58,9 +58,9 @@ impl Archive {
 
     /// After a recovery order, counts the absent devices as lost if the server's disk has the only copy of a stripe in
     /// reach. Repair then places the history on the remaining devices at once, and outside its budget (rule C3).
-    pub fn give_up_absent_holders(&self, presence: &mut Presence) {
+    pub fn mark_absent_holders_lost(&self, presence: &mut Presence) {
         if self.list_stripe_margins(presence).into_iter().any(|margin| margin < 0) {
-            presence.give_up_offline_devices();
+            presence.mark_offline_devices_lost();
         }
     }
 
@@ -70,11 +70,11 @@ impl Archive {
     }
 }
 
-pub(super) fn give_up_permitted_stripes(context: &mut Context, restore: &mut Restore, permitted: &BTreeSet<Hash>) {
+pub(super) fn skip_permitted_stripes(context: &mut Context, restore: &mut Restore, permitted: &BTreeSet<Hash>) {
     // Only a stripe that the restore waits for can be given up.
     restore.defers_attachments &= permitted.is_empty();
     if !permitted.is_empty() && context.is_due(restore.started_at() + HOLDER_GRACE_PERIOD) {
-        restore.give_up_stripes(context, permitted);
+        restore.skip_lost_stripes(context, permitted);
     }
 }
 

@@ -473,7 +473,7 @@ impl Archive {
             Phase::Restoring(restore) => {
                 restore.puller.send_requests(context);
                 restore.record_progress(now);
-                lost_stripes::give_up_permitted_stripes(context, restore, &self.permitted_losses);
+                lost_stripes::skip_permitted_stripes(context, restore, &self.permitted_losses);
                 restore.reread_blocked_stripes(context);
             }
             Phase::RestoreFailed { retry_at } => {

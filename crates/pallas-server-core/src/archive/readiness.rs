@@ -53,19 +53,20 @@ pub(crate) fn list_quorum_needs(value: &RegisterValue) -> Vec<QuorumNeed> {
     voter_needs.chain(ensemble_needs).collect()
 }
 
-/// Evaluates the site with the devices in `present`.
+/// Evaluates the site with the devices in `present`. Only the fragments of holders that `is_confirmed` accepts count.
 pub(super) fn evaluate_readiness(
     context: &Context,
     manifest: &Manifest,
     present: &FxHashSet<HolderId>,
+    is_confirmed: &dyn Fn(HolderId) -> bool,
 ) -> ReadinessReport {
     let presence = &*context.presence;
-    let now = evaluate_coverage(presence, manifest, &context.state.quorum_needs, present);
+    let now = evaluate_coverage(presence, manifest, &context.state.quorum_needs, present, is_confirmed);
     let emptiest_hour = presence.list_past_attendance().min_by_key(|(age, holders)| (holders.len(), *age));
     // The voters and the ensemble follow attendance, so today's sets say nothing about another hour.
     let emptiest_hour = emptiest_hour.map(|(age, holders)| EmptiestHour {
         seconds_ago: age.as_secs(),
-        coverage: evaluate_coverage(presence, manifest, &[], &holders.into_iter().collect()),
+        coverage: evaluate_coverage(presence, manifest, &[], &holders.into_iter().collect(), is_confirmed),
     });
     let balances = context.compute_balances(manifest);
     let redundancy = balances.redundancy;
@@ -150,6 +151,7 @@ fn evaluate_coverage(
     manifest: &Manifest,
     quorum_needs: &[QuorumNeed],
     present: &FxHashSet<HolderId>,
+    is_confirmed: &dyn Fn(HolderId) -> bool,
 ) -> Coverage {
     let is_present = |holder| present.contains(&holder);
     // A revoked device still votes, but joins no new ensemble.
@@ -159,7 +161,7 @@ fn evaluate_coverage(
     let mut margin = usable.count() as i32 - get_voter_quorum(GENESIS_VOTER_COUNT) as i32;
     let mut shortfalls = Vec::new();
     for stripe in manifest.iter_required_stripes() {
-        let stripe_margin = stripe.compute_margin(is_present);
+        let stripe_margin = stripe.compute_margin(|holder| is_present(holder) && is_confirmed(holder));
         margin = margin.min(stripe_margin);
         if stripe_margin < 0 {
             let holders = stripe.locations.iter().map(|location| location.holder);

@@ -176,7 +176,8 @@ impl Restore {
             Err(WorkError::Damaged(hash)) => {
                 let (stripe, _) = self.unverified.get(&hash).ok_or(WorkError::Damaged(hash))?;
                 self.local.stripes.remove(&hash);
-                self.pulled_stripe_bytes += if self.rejected_stripes.insert(hash) { stripe.content.size.into() } else { 0 };
+                self.pulled_stripe_bytes +=
+                    if self.rejected_stripes.insert(hash) { stripe.content.size.into() } else { 0 };
                 let kept_indexes = self.local.fragments.remove(&(hash, stripe.data_count)).unwrap_or_default();
                 self.puller.add_stripe(stripe.clone(), kept_indexes);
             }
@@ -199,7 +200,7 @@ impl Restore {
     }
 
     /// Continues without the remaining stripes, if all of them are blocked and in `permitted_losses`.
-    pub fn give_up_stripes(&mut self, context: &mut Context, permitted_losses: &BTreeSet<Hash>) {
+    pub fn skip_lost_stripes(&mut self, context: &mut Context, permitted_losses: &BTreeSet<Hash>) {
         let is_dispensable =
             |hash: &Hash| permitted_losses.contains(hash) || Some(*hash) == self.manifest.presence_page;
         if self.is_blocked() && self.unverified.keys().all(is_dispensable) {

@@ -75,7 +75,7 @@ impl Leadership {
             self.roster.send_heartbeat_if_due(context, member);
         }
         self.proposer.send_value(context, &self.roster, member);
-        if let Some(replicator) = &mut self.replicator {
+        for replicator in self.replicator.iter_mut().chain(&mut self.tail_copy) {
             replicator.resend_to(context, &self.roster, member);
         }
         match &mut self.phase {

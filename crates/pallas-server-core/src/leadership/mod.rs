@@ -12,6 +12,7 @@ mod proposer;
 mod reconfiguration;
 mod releases;
 mod restore;
+mod tail_copy;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -66,6 +67,8 @@ pub(crate) struct Leadership {
     proposer: Proposer,
     /// Present once the restore point is decided and an ensemble is chosen.
     replicator: Option<Replicator>,
+    /// Saves the recovered batches in an extent that no value lists yet.
+    tail_copy: Option<Replicator>,
     reconfiguration: Reconfiguration,
     notices: Notices,
     link_prober: LinkProber,
@@ -107,6 +110,7 @@ impl Leadership {
             reconfiguration: Reconfiguration::new(&adopted_value),
             proposer: Proposer::new(adopted_value),
             replicator: None,
+            tail_copy: None,
             notices: Notices::new(context.now),
             link_prober: LinkProber::default(),
             link_advisor: LinkAdvisor::default(),
@@ -243,7 +247,8 @@ impl Leadership {
             AcceptorResponse::Heartbeat => self.roster.record_heartbeat_response(context, member),
             AcceptorResponse::Accepted(version) => self.proposer.on_accepted(member, version),
             AcceptorResponse::Appended { extent, round, positions } => {
-                if let Some(replicator) = self.replicator.as_mut().filter(|current| current.extent().id == extent) {
+                let mut replicators = self.replicator.iter_mut().chain(&mut self.tail_copy);
+                if let Some(replicator) = replicators.find(|replicator| replicator.extent().id == extent) {
                     replicator.on_appended(context, &self.roster, member, round, &positions);
                 }
             }
@@ -345,6 +350,7 @@ impl Leadership {
         }
         self.store_committed_value(context);
         self.advance_restore(context);
+        self.advance_tail_copy(context);
         if let (Phase::Serving(service), Some(replicator)) = (&mut self.phase, &mut self.replicator) {
             service.run_due_work(context, &self.roster, replicator);
         }

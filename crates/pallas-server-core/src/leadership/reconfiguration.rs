@@ -162,7 +162,7 @@ impl Leadership {
     }
 
     /// A set that is proposed without a quorum online may itself have left by the time that the proposal can commit.
-    fn can_commit_now(&self) -> bool {
+    pub(super) fn can_commit_now(&self) -> bool {
         self.value().membership.has_quorum(|voter| self.is_online(voter))
     }
 

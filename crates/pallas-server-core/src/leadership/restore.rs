@@ -142,7 +142,7 @@ impl Leadership {
         let tail = take(tail);
         tracing::info!(epoch = u64::from(self.epoch()), "serving");
         if self.certificate.order.is_some() {
-            context.archive.give_up_absent_holders(&mut context.presence);
+            context.archive.mark_absent_holders_lost(&mut context.presence);
         }
         context.archive.on_serving(context.now, &mut context.presence);
         let mut service = Service::new(context, &self.roster, self.value(), &tail, last_writes);

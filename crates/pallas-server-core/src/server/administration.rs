@@ -141,8 +141,8 @@ impl Server {
         Ok(())
     }
 
-    /// An order is spent once a value of its generation exists, or a device has moved on to a later generation.
-    pub(super) fn discard_spent_order(&mut self) {
+    /// An order is obsolete once a value of its generation exists, or a device has moved on to a later generation.
+    pub(super) fn remove_obsolete_order(&mut self) {
         let generation = self.get_newest_value().map_or(0, |value| value.version().epoch.generation);
         let min_generation = self.discovery.epochs.highest.generation.max(generation.saturating_add(1));
         self.recovery_order.take_if(|order| order.request.generation < min_generation);

@@ -268,7 +268,7 @@ impl Server {
         if let Some(fault) = self.check_format_level() {
             return self.record_fault(fault);
         }
-        self.discard_spent_order();
+        self.remove_obsolete_order();
         let election_result =
             self.election.poll_result(&mut self.context, &mut self.discovery, self.recovery_order.as_ref());
         if self.election.claimed_epoch().is_some() {

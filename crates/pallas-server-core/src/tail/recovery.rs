@@ -115,7 +115,7 @@ impl TailRecovery {
             && let Some(index) = self.find_reader(next_position)
             && !self.is_proven_unsaved(context.now, &self.readers[index], next_position)
         {
-            if !self.is_given_up(roster, &self.readers[index], next_position) {
+            if !self.is_unrecoverable_under_order(roster, &self.readers[index], next_position) {
                 return None;
             }
             let remaining = self.readers[index..].iter().map(ExtentReader::extent);
@@ -172,7 +172,7 @@ impl TailRecovery {
     }
 
     /// Returns whether an order is in force, every member that it spares has answered, and under k hold the batch.
-    fn is_given_up(&self, roster: &Roster, reader: &ExtentReader, position: BatchPosition) -> bool {
+    fn is_unrecoverable_under_order(&self, roster: &Roster, reader: &ExtentReader, position: BatchPosition) -> bool {
         let Some(excluded) = &self.excluded else { return false };
         let answers: Option<Vec<Answer>> = reader
             .iter_answers(position)

@@ -90,7 +90,9 @@ impl BatchLog {
     fn copy_replaced_logs(&mut self) -> Result<(), CopyError> {
         for directory in list_replaced_logs(&self.directory) {
             match read_log(&directory) {
-                Ok((batches, _)) => self.append_batches(&Vec::from_iter(batches)).and_then(|()| remove_directory(&directory))?,
+                Ok((batches, _)) => {
+                    self.append_batches(&Vec::from_iter(batches)).and_then(|()| remove_directory(&directory))?
+                }
                 Err(error) => tracing::warn!(%error, "keeping an unreadable batch log"),
             }
         }

@@ -8,7 +8,7 @@ use pallas_codec::signing::PublicKey;
 use pallas_server_core::archive::{Manifest, Segment};
 use pallas_wire::ids::BranchId;
 use pallas_wire::register::RegisterValue;
-use pallas_wire::stripe::{FragmentId, HolderId, Stripe, StripeContent};
+use pallas_wire::stripe::{FragmentId, Stripe, StripeContent};
 
 use super::{Check, FAULT_BOUND};
 use crate::environment::{Counter, Environment};
@@ -128,27 +128,45 @@ impl ArchiveMonitor {
         if self.damaged_keys.contains(&device.member.device_key) || value.version().epoch.generation > 0 {
             return;
         }
-        let holder = HolderId::from(device.member);
-        for stripe in self.iter_required_stripes(value) {
-            for location in stripe.locations.iter().filter(|location| location.holder == holder) {
-                let id = stripe.get_fragment_id(location.index);
-                let description = format_args!("{} lacks the listed {id:?}", device.credential.peer.name);
-                environment.require(Check::Rule("D1"), device.storage.has_fragment(id), description);
-            }
-        }
+        let missing = self.find_missing_fragment(value, device);
+        let description = format_args!("{} lacks the listed {missing:?}", device.credential.peer.name);
+        environment.require(Check::Rule("D1"), missing.is_none(), description);
+    }
+
+    /// Returns a fragment that `value` lists for `device`, and that its store lacks.
+    pub fn find_missing_fragment(&self, value: &RegisterValue, device: &DeviceNode) -> Option<FragmentId> {
+        let holder = device.get_holder_id();
+        self.iter_required_stripes(value).find_map(|stripe| {
+            let locations = stripe.locations.iter().filter(|location| location.holder == holder);
+            locations
+                .map(|location| stripe.get_fragment_id(location.index))
+                .find(|&id| !device.storage.has_fragment(id))
+        })
     }
 }
 
-/// Requires that `merged` survives as many losses as each segment that it replaces, as far as its k allows.
+/// Requires that `merged` survives as many losses as each segment that it replaces, as far as its k and the targets of
+/// those segments allow.
 fn check_merge(environment: &mut Environment, parent: &Manifest, manifest: &Manifest, merged: &Segment) {
     let inputs = parent.segments.iter().filter(|input| merged.contains(input) && input.positions != merged.positions);
-    let compute_margin = |stripe: &Arc<Stripe>| {
-        let holder_count = stripe.count_fragments_by_holder(|_| true).len() as i32;
-        // A large stripe has k = n / 4.
-        stripe.compute_margin(|_| true).min(holder_count - (environment.settings.device_count as i32 / 4).max(1))
-    };
-    let input_margin = inputs.filter_map(|input| parent.iter_segment_stripes(input).map(compute_margin).min()).max();
+    // A large stripe has k = n / 4.
+    let max_data_count = (environment.settings.device_count as i32 / 4).max(1);
     for stripe in manifest.iter_segment_stripes(merged).filter(|stripe| parent.get_stripe(stripe.hash()).is_none()) {
+        // Only stable devices get several fragments, and only if they are fewer than their share of 3/8.
+        let stable_count =
+            stripe.count_fragments_by_holder(|_| true).iter().filter(|(_, count)| *count > 1).count() as i32;
+        let compute_margin = |input: &Arc<Stripe>| {
+            let (holder_count, data_count) =
+                (input.count_fragments_by_holder(|_| true).len() as i32, i32::from(input.data_count));
+            let target_count = 4 * data_count + (24 - data_count) * 2 / 3;
+            let target_margin = match stable_count {
+                0 => i32::MAX,
+                _ => target_count - (target_count * 3 / 8 - stable_count).max(0) - data_count,
+            };
+            input.compute_margin(|_| true).min(holder_count - max_data_count).min(target_margin)
+        };
+        let input_margin =
+            inputs.clone().filter_map(|input| parent.iter_segment_stripes(input).map(compute_margin).min()).max();
         let margin = stripe.compute_margin(|_| true);
         let description = format_args!("a merge lowers the margin from {input_margin:?} to {margin}");
         environment.require(Check::Rule("T5"), Some(margin) >= input_margin, description);

@@ -74,7 +74,6 @@ pub(crate) struct PendingRead {
     observed_positions: BTreeMap<BranchId, WritePosition>,
     /// The accepted writes to the record of `query`.
     accepted_writes: Vec<WriteId>,
-    log_lengths: BTreeMap<BranchId, usize>,
 }
 
 #[derive(Default)]
@@ -253,7 +252,6 @@ impl History {
             query: read.query.clone(),
             consistency: read.consistency,
             observed_positions: self.logs.iter().map(|(&branch, log)| (branch, log.observed_position)).collect(),
-            log_lengths: self.logs.iter().map(|(&branch, log)| (branch, log.entries.len())).collect(),
             accepted_writes: writes
                 .into_iter()
                 .flatten()
@@ -287,10 +285,7 @@ impl History {
         let prefix = log.entries.get(..position.0 as usize);
         let is_complete = match (&read.query, value) {
             (Query::Get { key }, ReadValue::Record(record)) if read.consistency != Consistency::Confirmed => {
-                let start_length = read.log_lengths.get(&epoch.branch()).copied().unwrap_or(0);
-                // A copy that was cached before a salvage lacks the salvaged writes until it is fetched again.
-                let length = if source == Source::Local { start_length.min(position.0 as usize) } else { start_length };
-                let min_count = self.count_visible_writes(epoch.branch(), length, read, key);
+                let min_count = self.count_visible_writes(epoch.branch(), read, key);
                 return self.check_counter(environment, min_count, read, key, record);
             }
             (Query::Get { key }, ReadValue::Record(record)) => prefix.is_some_and(|prefix| {
@@ -321,7 +316,7 @@ impl History {
             |record: RecordView| serde_json::from_slice::<serde_json::Value>(&record.value).ok()?["count"].as_u64();
         let actual = record.and_then(parse_count).unwrap_or(0) as usize;
         if actual < read.accepted_writes.len() {
-            environment.record_situation(Situation::ReadMissesForkedWrite);
+            environment.record_situation(Situation::EditPrecededSalvagedCreation);
         }
         let expected = min_count..=self.iter_obligations(key).count();
         let description = format_args!("counter {} reads {actual}, expected {expected:?}", key.id);
@@ -330,19 +325,18 @@ impl History {
 
     /// Counts the accepted writes to the counter `key` that `read` must include on `branch`.
     ///
-    /// It excludes a write of a concurrent branch that the first `length` entries of `branch` lack. If the counter's
-    /// creation is on a concurrent branch, it also excludes the increments that precede it: they edit a missing record.
-    fn count_visible_writes(&self, branch: BranchId, length: usize, read: &PendingRead, key: &RecordKey) -> usize {
+    /// If the counter's creation is on a concurrent branch, it excludes the increments that were logged before its salvage,
+    /// and so were reported as conflicts.
+    fn count_visible_writes(&self, branch: BranchId, read: &PendingRead, key: &RecordKey) -> usize {
         let log = &self.logs[&branch];
-        let find_index = |id: WriteId| log.first_indexes.get(&id).copied().filter(|&index| index < length);
-        let forked_entries = Vec::from_iter(self.iter_forked_entries(branch).filter(|entry| entry.key == *key));
-        let forked_creation = forked_entries.iter().find(|entry| entry.operation == Operation::Put);
-        let Some(min_index) = forked_creation.map_or(Some(0), |entry| find_index(entry.write_id)) else { return 0 };
-        let is_visible = |id: WriteId| match find_index(id) {
-            Some(index) => index >= min_index,
-            None => forked_entries.iter().all(|entry| entry.write_id != id),
-        };
-        read.accepted_writes.iter().filter(|&&id| is_visible(id)).count()
+        let mut forked_entries = self.iter_forked_entries(branch);
+        let creation = forked_entries.find(|entry| entry.key == *key && entry.operation == Operation::Put);
+        let min_index =
+            creation.map_or(0, |entry| log.first_indexes.get(&entry.write_id).copied().unwrap_or(usize::MAX));
+        read.accepted_writes
+            .iter()
+            .filter(|id| log.first_indexes.get(id).is_none_or(|&index| index >= min_index))
+            .count()
     }
 
     /// Requires that the log of `branch` has every accepted write. All outboxes must have drained.

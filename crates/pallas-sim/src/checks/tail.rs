@@ -65,6 +65,20 @@ impl TailMonitor {
         }
     }
 
+    pub fn has_degraded_fragment(&self, extent: &Extent, member: Member) -> bool {
+        self.iter_batches(extent.id).any(|(position, holders)| {
+            extent.contains(position) && holders.get(&member).is_some_and(|&state| state != FragmentState::Intact)
+        })
+    }
+
+    /// Returns whether each batch of a closed `extent` has k + 2f holders that `is_present` accepts.
+    pub fn has_full_margin(&self, extent: &Extent, is_present: impl Fn(&Member) -> bool) -> bool {
+        (extent.start.0..=extent.end.map_or(0, |end| end.batch.0)).map(BatchPosition).all(|position| {
+            let is_holder = |member| is_present(&member) && self.get_state(extent, position, member).is_some();
+            count_members(extent, is_holder) >= extent.ensemble.data_count + 2 * FAULT_BOUND
+        })
+    }
+
     /// Returns whether the answers of the members that `is_present` accepts are sure to decide every position.
     pub fn can_recover(&self, extent: &Extent, is_present: impl Fn(&Member) -> bool) -> bool {
         let last = extent.end.map_or_else(|| self.find_first_unwritten(extent), |end| end.batch);

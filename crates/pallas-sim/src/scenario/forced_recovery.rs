@@ -41,6 +41,9 @@ impl Scenario<'_> {
         }
         if destruction_probability == 0.0 && self.world.environment.rng.random_bool(0.7) {
             self.continue_old_branch(&survivors, &others)?;
+            if self.world.environment.rng.random() {
+                self.rejoin_first_device(&survivors, &others)?;
+            }
         }
         self.rejoin_devices()
     }
@@ -65,6 +68,19 @@ impl Scenario<'_> {
         excluded.iter().for_each(|&index| self.world.start_device(index));
         let duration = self.world.environment.draw_duration(MAX_BRANCH_DURATION);
         Ok(self.world.run_for(duration)?)
+    }
+
+    /// Lets the busiest of the `excluded` devices work in the new branch, before the holders of its writes return.
+    fn rejoin_first_device(&mut self, survivors: &[usize], excluded: &[usize]) -> StageResult {
+        self.world.environment.print_trace(format_args!("stage: rejoining one device"));
+        excluded.iter().skip(1).for_each(|&index| self.world.crash_device(index, None));
+        survivors.iter().for_each(|&index| self.world.start_device(index));
+        for _ in 0..2 {
+            self.replace_all_servers();
+            let duration = self.world.environment.draw_duration(MAX_BRANCH_DURATION);
+            self.world.run_for(duration)?;
+        }
+        Ok(())
     }
 
     /// Brings all devices back at once, and requires every write that they hold of any branch.

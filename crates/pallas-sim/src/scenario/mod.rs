@@ -6,6 +6,7 @@
 //! 4. All servers and some devices are destroyed. An empty spare must rebuild the site. After a flood, that takes
 //!    a forced recovery, and the stages 1 to 3 are repeated in the new generation.
 
+mod blocked_restore;
 mod forced_recovery;
 mod readiness;
 mod recoverability;
@@ -106,6 +107,7 @@ impl Scenario<'_> {
             reachable_side: None,
             end_time: Duration::MAX,
         });
+        self.block_restore()?;
         self.save_and_read(&core)?;
         self.verify_readiness()?;
         if self.world.network.cuts.iter().any(|cut| !cut.devices.is_empty()) {

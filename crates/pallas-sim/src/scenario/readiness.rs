@@ -9,6 +9,7 @@ use rand::seq::SliceRandom;
 use super::{Scenario, StageResult};
 use crate::checks::Check;
 use crate::environment::Situation;
+use crate::world::DeviceNode;
 
 /// Longer than a check waits for the devices.
 const CHECK_DURATION: Duration = Duration::from_secs(4);
@@ -41,7 +42,7 @@ impl Scenario<'_> {
         };
         // Until an audit finds it, silent damage to a store is one of the losses that the margin allows for.
         let Some(loss_count) =
-            margin.checked_sub(self.world.monitor.archive.damaged_keys.len() + self.count_uncommitted_revocations())
+            margin.checked_sub(self.count_unrepaired_devices() + self.count_uncommitted_revocations())
         else {
             return Ok(());
         };
@@ -56,6 +57,22 @@ impl Scenario<'_> {
         }
         self.world.environment.record_situation(Situation::ReadinessVerified);
         Ok(())
+    }
+
+    /// Counts the damaged devices that may lack something which the committed value relies on.
+    fn count_unrepaired_devices(&self) -> usize {
+        let (monitor, devices) = (&self.world.monitor, &self.world.devices);
+        let Some(value) = monitor.register.get_committed_value() else { return 0 };
+        let is_unrepaired = |node: &DeviceNode| {
+            monitor.archive.find_missing_fragment(value, node).is_some()
+                || value.extents.iter().any(|extent| monitor.tail.has_degraded_fragment(extent, node.member))
+        };
+        let keys = monitor.archive.damaged_keys.iter();
+        keys.filter(|&&key| {
+            let stores = Vec::from_iter(devices.iter().filter(|node| node.member.device_key == key));
+            stores.len() > 1 || stores.into_iter().any(is_unrepaired)
+        })
+        .count()
     }
 
     /// Such a device works, but `can_rebuild` leaves it out.

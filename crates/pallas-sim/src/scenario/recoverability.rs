@@ -70,7 +70,7 @@ impl<'a> Recoverability<'a> {
     fn can_restore_archive(&self, value: &RegisterValue, devices: &[usize]) -> bool {
         let mut stores = BTreeMap::<HolderId, Vec<_>>::new();
         for node in devices.iter().map(|&index| &self.devices[index]) {
-            stores.entry(node.member.into()).or_default().push(&node.storage);
+            stores.entry(node.get_holder_id()).or_default().push(&node.storage);
         }
         self.monitor.archive.iter_required_stripes(value).all(|stripe| {
             let available = stripe.locations.iter().filter(|location| {

@@ -76,6 +76,8 @@ struct Connection {
 #[derive(Default)]
 pub(crate) struct Network {
     pub cuts: Vec<Cut>,
+    /// While set, each device's answer to a read of a stripe's fragment says that it is missing.
+    pub withholds_fragments: bool,
     /// Indexed by [`ConnectionId`].
     connections: Vec<Connection>,
     /// The connections of which at least one end is open.

@@ -112,6 +112,9 @@ fn stripes_that_an_order_gave_up_are_salvaged_when_their_holders_return() {
     let (mut site, mut primary, mut tablets) = Site::start_with_server_arguments(GROUP_SIZE, SERVER_ARGUMENTS);
     tablets[0].save_write("PUT", "patients/lost", &json!({"step": 1}));
     tablets[0].save_write("PUT", "patients/replaced", &json!({"step": 1}));
+    let create_change = |id| json!({"collection": "patients", "id": id, "op": "put", "value": {"step": 1}});
+    let batch = json!({"writes": (["patched", "sibling", "replaced"].map(create_change))});
+    assert_eq!(tablets[0].send_request("POST", "/v1/batch?wait=saved&timeout_ms=120000", &batch).0, 200);
     seal_and_release(&primary, &tablets[0]);
     // A server repairs nothing in its first 30 s, so the phones get only the second segment.
     primary.kill();
@@ -119,6 +122,7 @@ fn stripes_that_an_order_gave_up_are_salvaged_when_their_holders_return() {
     primary.start();
     phones.iter().for_each(|phone| phone.wait_for_state("online"));
     phones[0].save_write("PUT", "patients/replaced", &json!({"step": 2}));
+    phones[0].save_write("PATCH", "patients/patched", &json!({"allergy": "penicillin"}));
     primary.wait_until_sealed();
     primary.kill();
     tablets.iter_mut().for_each(Node::kill);
@@ -137,6 +141,8 @@ fn stripes_that_an_order_gave_up_are_salvaged_when_their_holders_return() {
     assert_eq!(wait_for_salvaged_branch(&spare)["is_fork"], false);
     assert_eq!(phones[0].read_confirmed("patients/lost"), json!({"step": 1}));
     assert_eq!(phones[0].read_confirmed("patients/replaced"), json!({"step": 2}));
+    assert_eq!(phones[0].read_confirmed("patients/patched"), json!({"step": 1, "allergy": "penicillin"}));
+    assert_eq!(phones[0].read_confirmed("patients/sibling"), json!({"step": 1}));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use pallas_device_core::storage::{Storage, Table};
 use serde_json::{Value, json};
 
 use crate::harness::{Node, Site, wait_until};
@@ -282,4 +283,38 @@ fn a_server_serves_after_damage_to_all_files_that_are_not_stripes() {
         assert_eq!(devices[1].read_confirmed("patients/99")["name"], "Amina");
         assert_eq!(devices[1].read_confirmed("stock/ors")["count"], 1);
     }
+}
+
+#[test]
+fn check_after_a_recovery_from_a_backup_counts_no_fragment_that_was_deleted_since() {
+    let (mut site, mut primary, mut old_devices) = start_site("");
+    site.run_command("backup --data-dir primary --output backup");
+    site.run_command("erase patients 1 --fleet-dir fleet --site north --data-dir primary");
+    let stripe_paths = Vec::from_iter(read_files(&site.get_path("backup/stripes")).into_keys());
+    primary.kill();
+    old_devices.truncate(3);
+    // The erasure has unlisted these stripes. Their deletion may not have reached the devices yet.
+    for device in &mut old_devices {
+        crate::device_damage::edit_store(device, |store| {
+            for key in store.list_keys(Table::Fragments, &[], usize::MAX).unwrap() {
+                if stripe_paths.iter().any(|path| path.ends_with(hex::encode(&key[..32]))) {
+                    store.delete(Table::Fragments, &key).unwrap();
+                }
+            }
+        });
+        device.kill();
+    }
+
+    let mut spare = site.create_server("spare", "--seal-interval 1s --seed-dir backup");
+    spare.start();
+    let devices = start_new_devices(&mut site, &spare);
+    force_recovery(&site, &spare);
+    old_devices.iter_mut().for_each(Node::start);
+    old_devices.iter().for_each(|device| device.wait_for_state("online"));
+    devices[0].save_write("PUT", "stock/gauze", &json!({"count": 1}));
+    spare.wait_until_sealed();
+    wait_until("the check passes", || site.create_command("check --data-dir spare").output().unwrap().status.success());
+    spare.kill();
+    let _next_spare = site.start_spare("next-spare");
+    assert_eq!(devices[0].read_confirmed("patients/7")["name"], "Amina");
 }

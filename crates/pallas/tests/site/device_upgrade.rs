@@ -109,7 +109,9 @@ fn a_full_incompressible_outbox_migrates_within_the_cap() {
         // The version byte, and data that decodes to no write.
         let mut value = Vec::from_iter([1].into_iter().chain([0xFF; 32]).chain(rand::random_iter()).take(ROW_BYTES));
         value.extend(xxh3_64_with_seed(&value, xxh3_64_with_seed(&row_key, xxh3_64(b"outbox"))).to_le_bytes());
-        database.execute("INSERT INTO outbox VALUES (?, ?)", (row_key, key.encrypt("pallas device row", &value))).unwrap();
+        database
+            .execute("INSERT INTO outbox VALUES (?, ?)", (row_key, key.encrypt("pallas device row", &value)))
+            .unwrap();
     }
     drop(database);
     for start_count in 1..=4 {

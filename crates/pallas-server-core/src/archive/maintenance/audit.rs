@@ -18,6 +18,8 @@ use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Repair waits at most this long for the first audits after a forced recovery.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// One page of a device's fragments.
 pub(super) struct Inventory {
@@ -42,10 +44,16 @@ pub(super) struct Auditor {
     suspects: BTreeSet<HolderId>,
     last_started_at: Instant,
     has_suspected_all: bool,
+    /// The holders that no audit of this epoch has finished with, on a site that has had a forced recovery. That may
+    /// have adopted an old manifest, whose fragments the devices had deleted since.
+    unaudited_holders: BTreeSet<HolderId>,
+    /// What the last audit of each holder did not find. It stays listed until the next commit.
+    missing_fragments: BTreeMap<HolderId, BTreeSet<FragmentId>>,
 }
 
 impl Auditor {
-    pub fn new(now: Instant, epoch: Epoch) -> Self {
+    pub fn new(now: Instant, epoch: Epoch, manifest: &Manifest) -> Self {
+        let stripes = manifest.iter_stripes().filter(|_| epoch.branch() != 0);
         Self {
             epoch,
             current: None,
@@ -53,7 +61,25 @@ impl Auditor {
             suspects: BTreeSet::new(),
             last_started_at: now,
             has_suspected_all: false,
+            unaudited_holders: stripes.flat_map(|stripe| &stripe.locations).map(|location| location.holder).collect(),
+            missing_fragments: BTreeMap::new(),
         }
+    }
+
+    /// Returns whether the listed fragments of `holder` may count as redundancy.
+    pub fn is_confirmed(&self, holder: HolderId) -> bool {
+        !self.unaudited_holders.contains(&holder) && !self.missing_fragments.contains_key(&holder)
+    }
+
+    /// Returns whether online holders are about to be confirmed, so that a count of their fragments should wait.
+    pub fn is_confirming_holders(&self, context: &mut Context) -> bool {
+        self.find_unaudited_holder(context).is_some()
+            && !context.is_due(context.state.drained_at + CONFIRMATION_TIMEOUT)
+    }
+
+    fn find_unaudited_holder(&self, context: &Context) -> Option<HolderId> {
+        let online = self.unaudited_holders.iter().copied().filter(|&holder| context.presence.is_online(holder));
+        online.min_by_key(|holder| self.audited_at.get(holder))
     }
 
     pub fn add_suspects(&mut self, holders: &BTreeSet<HolderId>) {
@@ -65,6 +91,11 @@ impl Auditor {
         if !std::mem::replace(&mut self.has_suspected_all, true) {
             self.suspects.extend(context.presence.iter().map(|(holder, _)| holder));
         }
+    }
+
+    /// Forgets the missing fragments that `manifest` has unlisted, because repair may place them on the same holder.
+    pub fn on_committed(&mut self, manifest: &Manifest) {
+        self.missing_fragments.retain(|&holder, ids| ids.iter().any(|&id| manifest.is_listed(holder, id)));
     }
 
     pub fn on_offline(&mut self, holder: HolderId) {
@@ -82,6 +113,10 @@ impl Auditor {
     }
 
     fn select_holder(&mut self, context: &mut Context) -> Option<HolderId> {
+        if let Some(holder) = self.find_unaudited_holder(context) {
+            return Some(holder);
+        }
+        context.is_due(context.state.drained_at).then_some(())?;
         if let Some(suspect) = self.suspects.extract_if(.., |&holder| context.presence.is_online(holder)).next() {
             return Some(suspect);
         }
@@ -137,7 +172,10 @@ impl Auditor {
             return Vec::new();
         }
         audit.unseen.retain(|&id| manifest.is_listed(holder, id));
+        context.state.is_readiness_outdated |= self.unaudited_holders.remove(&holder);
+        self.missing_fragments.remove(&holder);
         if !audit.unseen.is_empty() {
+            self.missing_fragments.insert(holder, audit.unseen.clone());
             RareState::AuditFoundLoss.record();
             let (device, missing_count) = (context.presence.get_name(holder), audit.unseen.len());
             tracing::warn!(device, missing_count, "an audit found missing or damaged fragments");

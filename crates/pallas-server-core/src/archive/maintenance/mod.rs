@@ -75,7 +75,7 @@ pub(super) struct Maintenance {
 
 impl Maintenance {
     pub fn start(context: &mut Context, epoch: Epoch, root: ArchiveRoot, restore: Restore) -> Self {
-        let mut auditor = Auditor::new(context.now, epoch);
+        let mut auditor = Auditor::new(context.now, epoch, &restore.manifest);
         auditor.add_suspects(restore.puller.faulty_holders());
         let mut publisher = Publisher::default();
         if restore.manifest.has_unpublished_losses() {
@@ -317,6 +317,7 @@ impl Maintenance {
         self.root = root;
         let previous = std::mem::replace(&mut self.manifest, manifest);
         self.garbage.add_unlisted(context, &previous, &self.manifest, jobs.last().copied());
+        self.auditor.on_committed(&self.manifest);
         self.local_files.on_manifest_changed(previous.list_segments() != self.manifest.list_segments());
         if let Some(deferred) = &mut self.deferred {
             deferred.on_manifest_changed(&self.manifest);
@@ -350,7 +351,7 @@ impl Maintenance {
             }
             outcomes.into_iter().for_each(|outcome| self.on_placement_ended(context, outcome));
         }
-        self.readiness.evaluate_if_due(context, &self.manifest);
+        self.readiness.evaluate_if_due(context, &self.manifest, &self.auditor);
     }
 
     fn start_due_jobs(&mut self, context: &mut Context) {
@@ -376,9 +377,9 @@ impl Maintenance {
             if !self.importer.expects_chunks(context.now) && self.rewriter.requests.is_empty() {
                 self.merger.start_merge_if_due(context, &mut self.jobs, &self.manifest);
             }
-            if !self.drills.is_running() {
-                self.auditor.start_due_audits(context, &self.manifest);
-            }
+        }
+        if !self.drills.is_running() {
+            self.auditor.start_due_audits(context, &self.manifest);
         }
         self.publisher.start_publication(context, &mut self.jobs, &self.manifest, self.root.sealed);
     }
@@ -408,8 +409,10 @@ impl Maintenance {
 
     /// Compares the manifest with the current devices. It waits until earlier decisions have been committed.
     fn scan_manifest_if_due(&mut self, context: &mut Context) {
-        let is_settled =
-            self.publisher.is_idle() && !self.importer.has_session() && self.jobs.may_start(context, JobKind::Repair);
+        let is_settled = !self.auditor.is_confirming_holders(context)
+            && self.publisher.is_idle()
+            && !self.importer.has_session()
+            && self.jobs.may_start(context, JobKind::Repair);
         if !is_settled || !context.is_due(self.next_scan_at) {
             return;
         }

@@ -50,7 +50,9 @@ impl ReadinessMonitor {
     pub fn answer_finished_check(&mut self, context: &mut Context, manifest: &Manifest, auditor: &mut Auditor) {
         let Some(probe) = self.probe.take_if(|probe| probe.is_over(context)) else { return };
         auditor.add_suspects(&probe.faulty_holders);
-        let report = evaluate_readiness(context, manifest, &probe.live_holders.into_iter().collect());
+        let report = evaluate_readiness(context, manifest, &probe.live_holders.into_iter().collect(), &|holder| {
+            auditor.is_confirmed(holder)
+        });
         for request in probe.waiting_requests {
             context.send_reply(request, Ok(AdminReply::Readiness(Box::new(report.clone()))));
         }
@@ -58,14 +60,15 @@ impl ReadinessMonitor {
         self.start_queued_probe(context, manifest);
     }
 
-    pub fn evaluate_if_due(&mut self, context: &mut Context, manifest: &Manifest) {
+    pub fn evaluate_if_due(&mut self, context: &mut Context, manifest: &Manifest, auditor: &Auditor) {
         if std::mem::take(&mut context.state.is_readiness_outdated) {
             self.next_evaluation_at =
                 self.next_evaluation_at.min(context.now + EVALUATION_DELAY.max(context.config.scan_interval / 30));
         }
-        if context.is_due(self.next_evaluation_at) {
+        if context.is_due(self.next_evaluation_at) && !auditor.is_confirming_holders(context) {
             let online = context.presence.iter().filter(|(_, device)| device.is_online()).map(|(holder, _)| holder);
-            self.last_report = Some(evaluate_readiness(context, manifest, &online.collect()));
+            self.last_report =
+                Some(evaluate_readiness(context, manifest, &online.collect(), &|holder| auditor.is_confirmed(holder)));
             self.next_evaluation_at = context.now + context.config.scan_interval;
             context.schedule_timer(self.next_evaluation_at);
         }

@@ -3,8 +3,12 @@
 //! A *rival* of a salvaged write is an effective entry of the same record that is above the fork position and is not an
 //! earlier write of the branch. A write that would replace the effect of a rival is logged as a conflict. Every decision
 //! follows from the two logs, so a replay can start again at any time.
+//!
+//! The *successors* of a write from a lost stripe are the later entries of its record up to the fork position. They
+//! followed it in its own branch, so they are applied on top of it again.
 
 mod queries;
+mod successors;
 #[cfg(test)]
 mod tests;
 
@@ -29,12 +33,19 @@ const MAX_PLAN_BYTES: usize = 1 << 20;
 struct RecordState {
     /// The last position of the record's history that was searched for rivals.
     checked_position: WritePosition,
-    /// Whether a rival is a `put` or `delete`.
-    is_replaced: bool,
-    /// The top-level members that rivals have edited, and whether all of those edits are increments.
-    edited_members: BTreeMap<String, bool>,
+    rivals: Effects,
+    successors: Effects,
     /// The record's version in the branch, once the branch has changed it.
     branch_version: Option<WritePosition>,
+}
+
+/// What some entries have changed of one record.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Effects {
+    /// Whether one of them is a `put` or `delete`.
+    is_replaced: bool,
+    /// The top-level members that they have edited, and whether all of those edits are increments.
+    edited_members: BTreeMap<String, bool>,
 }
 
 /// The replay of one branch. It moves to the driver's thread and back for each plan.
@@ -48,8 +59,8 @@ pub struct Replay {
     records: BTreeMap<RecordKey, RecordState>,
 }
 
-impl RecordState {
-    fn record_rival(&mut self, entry: &LogEntry) {
+impl Effects {
+    fn add_entry(&mut self, entry: &LogEntry) {
         match list_edited_members(entry.operation, &entry.value) {
             None => self.is_replaced = true,
             Some(members) => {
@@ -96,11 +107,16 @@ impl Replay {
         dequeued: &mut Vec<SalvagedWrite>,
     ) -> Result<Vec<AdmittedWrite>, QueryFailure> {
         let (mut planned, mut planned_keys, mut byte_count) = (Vec::new(), BTreeSet::new(), 0);
-        while let Some(salvaged) = self.queue.pop_front_if(|salvaged| {
-            // A precondition cannot name the version that a planned write will give its record.
-            let mut guarded = salvaged.admitted.write.changes.iter().filter(|change| needs_precondition(change));
-            byte_count < MAX_PLAN_BYTES && !guarded.any(|change| planned_keys.contains(&change.key))
-        }) {
+        while let Some(salvaged) =
+            self.queue.pop_front_if(|salvaged| {
+                // A precondition cannot name the version that a planned write will give its record.
+                let mut guarded =
+                    salvaged.admitted.write.changes.iter().filter(|change| {
+                        needs_precondition(change) || conflicts_with_successors(&self.records, change)
+                    });
+                byte_count < MAX_PLAN_BYTES && !guarded.any(|change| planned_keys.contains(&change.key))
+            })
+        {
             dequeued.push(salvaged.clone());
             let WriteId { producer, sequence } = salvaged.admitted.write.id;
             self.last_sequences.entry(producer).and_modify(|last| *last = sequence.max(*last)).or_insert(sequence);
@@ -146,7 +162,7 @@ impl Replay {
     fn guard_write(
         &mut self,
         run_query: QueryRunner<'_>,
-        SalvagedWrite { mut admitted, .. }: SalvagedWrite,
+        SalvagedWrite { mut admitted, positions, .. }: SalvagedWrite,
         is_effective: bool,
     ) -> Result<Option<AdmittedWrite>, QueryFailure> {
         let fork_position = self.fork_position;
@@ -166,6 +182,13 @@ impl Replay {
                 None => Some(UNMATCHED_VERSION),
             };
         }
+        let changes = &mut admitted.write.changes;
+        if let Some(positions) = positions
+            && changes.iter().all(|change| change.if_version != Some(UNMATCHED_VERSION))
+            && changes.iter().any(|change| conflicts_with_successors(&self.records, change))
+        {
+            self.append_successors(run_query, changes, *positions.end())?;
+        }
         Ok(Some(admitted))
     }
 
@@ -182,7 +205,7 @@ impl Replay {
         };
         let record = self.records.entry(change.key.clone()).or_default();
         let mut cursor = Some(record.checked_position);
-        while let Some(after) = cursor.filter(|_| !record.is_replaced) {
+        while let Some(after) = cursor.filter(|_| !record.rivals.is_replaced) {
             let page =
                 query_entries(run_query, Query::History { key: change.key.clone(), after, limit: MAX_PAGE_ITEMS })?;
             for entry in &page.items {
@@ -190,13 +213,14 @@ impl Replay {
                 if entry.outcome.is_effective()
                     && self.last_sequences.get(&producer).is_none_or(|&last| last < sequence)
                 {
-                    record.record_rival(entry);
+                    let is_rival = entry.position > self.fork_position;
+                    if is_rival { &mut record.rivals } else { &mut record.successors }.add_entry(entry);
                 }
                 record.checked_position = entry.position;
             }
             cursor = page.next;
         }
-        if record.conflicts_with(change) && !Mutation::SalvageReplacesNewerValue.is_enabled() {
+        if record.rivals.conflicts_with(change) && !Mutation::SalvageReplacesNewerValue.is_enabled() {
             RareState::SalvageConflict.record();
             return Ok(None);
         }
@@ -219,7 +243,8 @@ impl Replay {
         for change in std::mem::take(&mut salvaged.admitted.write.changes) {
             missing.entry(change.key.clone()).or_default().push(change);
         }
-        let position_count = positions.end().0 - positions.start().0 + 1;
+        // Its successors may have added one change for each of its own.
+        let position_count = 2 * (positions.end().0 - positions.start().0 + 1);
         let mut cursor = Some(WritePosition(logged_position.0.saturating_sub(position_count)));
         while let Some(after) = cursor {
             let page = read_entry_page(run_query, after, logged_position)?;
@@ -240,6 +265,10 @@ impl Replay {
 /// Increments commute, so one need not fail because another is saved between its plan and its admission.
 fn needs_precondition(change: &Change) -> bool {
     change.operation != Operation::Increment
+}
+
+fn conflicts_with_successors(records: &BTreeMap<RecordKey, RecordState>, change: &Change) -> bool {
+    records.get(&change.key).is_some_and(|record| record.successors.conflicts_with(change))
 }
 
 fn derive_write_id(write_id: WriteId, key: &RecordKey) -> WriteId {

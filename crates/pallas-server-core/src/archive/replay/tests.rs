@@ -1,8 +1,11 @@
 use pallas_codec::entry::Operation::{Delete, Increment, Patch, Put};
 use pallas_codec::entry::Outcome::{self, Applied, Conflict};
 use pallas_wire::query::{Page, Record};
-use pallas_wire::record::append_writes;
+use pallas_wire::record::{Evaluator, KeyState, LogReader, RecordReplay, append_writes};
 use pallas_wire::write::{Authorization, Receipt};
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 use super::*;
 
@@ -17,6 +20,27 @@ fn append_write(log: &mut Vec<LogEntry>, producer: u8, changes: &[(&str, Operati
     let write =
         Write { id, previous_producer_write: None, time_ms: 0, changes: changes.iter().map(create_change).collect() };
     append_writes(log, &[AdmittedWrite { write, device: "phone".into(), authorization: Authorization::Permitted }]);
+}
+
+/// Skips the edits whose record is missing, as the record store does.
+struct LogWithGaps<'a>(&'a [LogEntry]);
+
+impl LogReader for LogWithGaps<'_> {
+    type Error = std::convert::Infallible;
+
+    fn get_last_position(&self) -> WritePosition {
+        self.0.get_last_position()
+    }
+
+    fn read_key_state(&self, key: &RecordKey, as_of: WritePosition) -> Result<KeyState, Self::Error> {
+        let entries = self.0.iter().filter(|entry| entry.key == *key && entry.position <= as_of);
+        let apply_entry = |replay: RecordReplay, entry| replay.clone().apply_entry(entry).unwrap_or(replay);
+        Ok(entries.fold(RecordReplay::default(), apply_entry).into_state())
+    }
+
+    fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>, Self::Error> {
+        self.0.find_conflict(position)
+    }
 }
 
 fn run_query(log: &[LogEntry], query: Query) -> Result<QueryResult, QueryFailure> {
@@ -37,12 +61,11 @@ fn run_query(log: &[LogEntry], query: Query) -> Result<QueryResult, QueryFailure
             }))
         }
         Query::Get { key } => {
-            let last = log.iter().rfind(|entry| entry.key == key && entry.outcome.is_effective());
-            let last = last.filter(|entry| entry.operation != Delete);
-            QueryResult::Record(last.map(|entry| Record {
+            let Ok(state) = LogWithGaps(log).read_key_state(&key, log.get_last_position());
+            QueryResult::Record(state.to_record().map(|state| Record {
                 id: key.id,
-                value: entry.value.clone(),
-                version: entry.position,
+                value: state.value,
+                version: state.version,
             }))
         }
         query => panic!("a replay does not run {query:?}"),
@@ -65,7 +88,12 @@ fn replay_branch(
         replay.queue.extend(writes);
         while !replay.queue.is_empty() {
             let planned = replay.plan_writes(&|query| run_query(log, query)).unwrap();
-            append_writes(log, &planned);
+            for admitted in &planned {
+                let reader = LogWithGaps(log);
+                let mut evaluator = Evaluator::new(&reader);
+                let Ok(_) = evaluator.evaluate_write(admitted, WritePosition(reader.get_last_position().0 + 1));
+                log.extend(evaluator.finish().entries);
+            }
         }
     }
     log[initial_length..].iter().map(|entry| (entry.key.id.clone(), entry.outcome)).collect()
@@ -114,4 +142,45 @@ fn rest_of_a_partly_salvaged_batch_is_added_once() {
     assert_eq!(replay_branch(&mut log, &partial_branch, 0, 1).len(), 4);
     assert_eq!(replay_branch(&mut log, &branch, 0, 1), [("c".into(), Applied)]);
     assert_eq!(replay_branch(&mut log, &branch, 0, 1), []);
+}
+
+#[test]
+fn salvage_of_a_lost_stripe_restores_the_records_that_the_branch_showed() {
+    let operations = [
+        (Put, r#"{"a":1}"#),
+        (Put, r#"{"b":2,"c":{"x":1}}"#),
+        (Delete, ""),
+        (Patch, r#"{"a":30}"#),
+        (Patch, r#"{"a":400,"b":null}"#),
+        (Patch, r#"{"b":7,"c":{"y":2}}"#),
+        (Patch, r#"{"c":{"x":3,"y":null}}"#),
+        (Increment, r#"{"a":5000}"#),
+        (Increment, r#"{"a":60000,"b":100}"#),
+    ];
+    let read_records = |log: &[LogEntry]| {
+        ["ors", "gauze"].map(|id| {
+            let key = RecordKey { collection: "stock".into(), id: id.into() };
+            let Ok(state) = LogWithGaps(log).read_key_state(&key, log.get_last_position());
+            state.to_record().map(|state| serde_json::from_slice::<serde_json::Value>(&state.value).unwrap())
+        })
+    };
+    for seed in 0..5000 {
+        let (mut rng, mut branch) = (rand::rngs::StdRng::seed_from_u64(seed), Vec::new());
+        let mut write_ends = vec![0];
+        for _ in 0..10 {
+            let changes = Vec::from_iter((0..rng.random_range(1..4)).map(|_| {
+                let &(operation, value) = operations.choose(&mut rng).unwrap();
+                (*["ors", "gauze"].choose(&mut rng).unwrap(), operation, value)
+            }));
+            append_write(&mut branch, rng.random_range(0..3), &changes);
+            write_ends.push(branch.len());
+        }
+        let (mut log, start_index) = (branch.clone(), rng.random_range(0..8));
+        log.drain(write_ends[start_index]..write_ends[rng.random_range(start_index + 1..10)]);
+
+        replay_branch(&mut log, &branch, branch.len() as u64, 1);
+        assert_eq!(read_records(&log), read_records(&branch), "seed {seed}");
+        replay_branch(&mut log, &branch, branch.len() as u64, 1);
+        assert_eq!(read_records(&log), read_records(&branch), "seed {seed}, second replay");
+    }
 }

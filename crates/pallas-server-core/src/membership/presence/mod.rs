@@ -66,7 +66,7 @@ pub(super) struct SessionState {
     /// The space for fragments of new batches that the device last reported.
     pub(super) tail_free_bytes: Option<u64>,
     /// Whether the device counts as lost until it connects.
-    is_given_up: bool,
+    is_marked_lost: bool,
     /// When `is_online` last changed, or the epoch started.
     pub changed_at: Instant,
     /// The number of consecutive sessions, up to the last, that were shorter than [`MIN_SESSION`].
@@ -220,7 +220,7 @@ impl Presence {
         });
         self.online_count += usize::from(!device.is_online());
         device.name = name;
-        device.session.is_given_up = false;
+        device.session.is_marked_lost = false;
         device.last_seen_second = self.site_second;
         (device.session.is_online, device.session.changed_at) = (true, now);
     }
@@ -271,8 +271,8 @@ impl Presence {
         self.devices.entry(holder).and_modify(|device| device.session.is_revoked = true);
     }
 
-    pub fn give_up_offline_devices(&mut self) {
-        self.devices.values_mut().for_each(|device| device.session.is_given_up = !device.is_online());
+    pub fn mark_offline_devices_lost(&mut self) {
+        self.devices.values_mut().for_each(|device| device.session.is_marked_lost = !device.is_online());
     }
 
     pub fn record_failure(&mut self, now: Instant, holder: HolderId) {
@@ -311,7 +311,7 @@ impl Presence {
 
     pub fn is_lost(&self, device: &DeviceRecord) -> bool {
         device.is_excluded()
-            || device.session.is_given_up
+            || device.session.is_marked_lost
             || self.get_absence(device).as_secs() >= LOSS_SLOTS * u64::from(self.slot_seconds)
     }
 

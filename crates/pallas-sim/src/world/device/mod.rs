@@ -14,6 +14,7 @@ use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::identity::Role;
 use pallas_wire::ids::{ConnectionId, Epoch, Member, StoreId};
 use pallas_wire::message::{DeviceBody, DeviceMessage};
+use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 use rand::Rng;
 
@@ -60,6 +61,8 @@ pub(crate) struct DeviceNode {
     pub credential: Credential,
     /// The identity under which the store was last opened.
     pub member: Member,
+    /// The identity that the store had before any damage.
+    pub original_member: Option<Member>,
     pub storage: SimulatedStorage,
     pub backup: Option<Backup>,
     pub process: Option<DeviceProcess>,
@@ -94,6 +97,7 @@ impl DeviceNode {
     pub fn with_storage(credential: Credential, storage: SimulatedStorage) -> Self {
         Self {
             member: Member { device_key: credential.peer.key, store_id: StoreId::default() },
+            original_member: None,
             credential,
             storage,
             backup: None,
@@ -106,6 +110,10 @@ impl DeviceNode {
             is_revoked: false,
             is_destroyed: false,
         }
+    }
+
+    pub fn get_holder_id(&self) -> HolderId {
+        self.original_member.unwrap_or(self.member).into()
     }
 
     pub fn machine(&self) -> Option<&Device> {
@@ -131,7 +139,8 @@ impl World {
         let (node, environment) = (&mut self.devices[index], &mut self.environment);
         let config = AcceptorConfig { signing_key: node.credential.signing_key.clone(), site: self.site.clone() };
         let rng = &mut environment.rng;
-        let result = if environment.now < node.read_failure_end { node.storage.reopen_with_read_errors(rng) } else { Ok(()) };
+        let result =
+            if environment.now < node.read_failure_end { node.storage.reopen_with_read_errors(rng) } else { Ok(()) };
         let result = result.and_then(|()| Device::load(config, node.credential.peer.clone(), &mut node.storage, rng));
         node.storage.set_unreadable(false);
         let machine = match result {
@@ -149,7 +158,7 @@ impl World {
             }
         };
         node.storage.sync_changes();
-        node.member = machine.acceptor().member();
+        (node.member, node.original_member) = (machine.acceptor().member(), machine.acceptor().original_member());
         environment.print_trace(format_args!("d{index} starts with store id {:?}", node.member.store_id));
         let clock = ProcessClock::start(environment);
         node.process = Some(DeviceProcess {
@@ -257,7 +266,12 @@ impl World {
     }
 
     fn deliver_output(&mut self, index: usize, epoch: Epoch, output: pallas_device_core::Output) {
-        for (connection, message) in output.messages {
+        for (connection, mut message) in output.messages {
+            if let DeviceMessage::Fenced { body: DeviceBody::Holder(HolderResponse::Data { data, .. }), .. } =
+                &mut message
+            {
+                data.take_if(|_| self.network.withholds_fragments);
+            }
             self.send_device_message(index, connection, &message);
         }
         for event in output.events {

@@ -1,0 +1,149 @@
+//! Keeps answers from missing the writes that the device has released in another branch of the log (rule F6).
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use pallas_codec::entry::WritePosition;
+use pallas_wire::client_message::ClientRequest;
+use pallas_wire::query::{Query, QueryAnswer, QueryResult, Selection};
+use pallas_wire::simulation::Mutation;
+use pallas_wire::time::Instant;
+use pallas_wire::write::Receipt;
+use serde::{Deserialize, Serialize};
+
+use crate::outbox::{KeyFilter, Outbox, ReleasedWrite};
+use crate::rows::{load_row, store_row};
+use crate::session::Session;
+use crate::storage::{Storage, StorageError, Table};
+
+const ROW_KEY: &[u8] = b"missing writes";
+const INQUIRY_COUNT: usize = 64;
+const INQUIRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// After this many unsuccessful inquiries, about an hour with a server, the forced recovery has lost the writes.
+const MAX_RETRY_COUNT: u32 = 3600;
+const RETRIES_PER_STORED_COUNT: u32 = 60;
+
+/// Exists from a change of generation until no write is missing.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Progress {
+    /// The first outbox index at that change.
+    end_index: u64,
+    retry_count: u32,
+}
+
+/// The released writes of earlier generations that no server of the current one has shown a receipt for.
+#[derive(Debug, Default)]
+pub(super) struct MissingWrites {
+    progress: Progress,
+    /// In the order of the next inquiries.
+    writes: VecDeque<ReleasedWrite>,
+    /// The highest position of those receipts.
+    logged_position: WritePosition,
+    /// `None` unless an inquiry has been sent, and has found no write so far.
+    retry_time: Option<Instant>,
+}
+
+impl MissingWrites {
+    pub fn load(storage: &dyn Storage, outbox: &Outbox) -> Result<Self, StorageError> {
+        let Some(progress) = load_row::<Progress>(storage, Table::ClientState, ROW_KEY)? else {
+            return Ok(Self::default());
+        };
+        Ok(Self {
+            progress,
+            writes: outbox.list_released_writes(storage, progress.end_index)?.into(),
+            ..Self::default()
+        })
+    }
+
+    pub fn start_generation(storage: &mut dyn Storage, outbox: &Outbox) -> Result<Self, StorageError> {
+        store_row(
+            storage,
+            Table::ClientState,
+            ROW_KEY,
+            &Progress { end_index: outbox.indexes().start, retry_count: 0 },
+        )?;
+        Self::load(storage, outbox)
+    }
+
+    pub fn clear_writes(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        self.writes.clear();
+        storage.delete(Table::ClientState, ROW_KEY)
+    }
+
+    /// Returns whether `answer` may show a record without one of the writes. A change feed gets them when they arrive.
+    pub fn affects_answer(&self, query: &Query, answer: &QueryAnswer) -> bool {
+        self.affects_records(answer.position, || match (query, &answer.result) {
+            (Query::Get { key } | Query::History { key, .. }, _) => Some(KeyFilter::from_key(key)),
+            (
+                Query::List { collection, .. } | Query::Updates { selection: Selection::Prefix { collection, .. }, .. },
+                _,
+            ) => Some(KeyFilter::from_collection(collection)),
+            (_, Ok(QueryResult::Matches(_, index) | QueryResult::Updates(_, Some(index)))) => {
+                Some(KeyFilter::from_collection(&index.collection))
+            }
+            _ => None,
+        })
+    }
+
+    /// Returns whether a record that passes the filter may lack one of the writes at `position`.
+    pub fn affects_records(&self, position: WritePosition, create_filter: impl FnOnce() -> Option<KeyFilter>) -> bool {
+        let is_outdated = position < self.logged_position;
+        (is_outdated || !self.writes.is_empty())
+            && !Mutation::IgnoreMissingWrites.is_enabled()
+            && create_filter()
+                .is_some_and(|filter| is_outdated || self.writes.iter().any(|write| write.may_change(&filter)))
+    }
+
+    /// Asks the server of `session` for the next receipts if that is due, and returns the time of the next inquiry.
+    pub fn poll_inquiry(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+        session: &mut Option<Session>,
+    ) -> Result<Option<Instant>, StorageError> {
+        // The upload takes any answer for that of its own inquiry.
+        let is_ready = |session: &&mut Session| session.is_serving() && !session.upload.is_inquiring();
+        let Some(session) = session.as_mut().filter(|session| !self.writes.is_empty() && is_ready(session)) else {
+            return Ok(None);
+        };
+        if self.retry_time.is_some_and(|time| now < time) {
+            return Ok(self.retry_time);
+        }
+        let count = INQUIRY_COUNT.min(self.writes.len());
+        session.requests.push(ClientRequest::Inquire(self.writes.range(..count).map(|write| write.id).collect()));
+        self.writes.rotate_left(count);
+        if self.retry_time.replace(now + INQUIRY_INTERVAL).is_some() {
+            self.progress.retry_count = self.progress.retry_count.saturating_add(1);
+            if self.progress.retry_count >= MAX_RETRY_COUNT {
+                self.clear_writes(storage)?;
+            } else if self.progress.retry_count.is_multiple_of(RETRIES_PER_STORED_COUNT) {
+                store_row(storage, Table::ClientState, ROW_KEY, &self.progress)?;
+            }
+        }
+        Ok(self.retry_time)
+    }
+
+    pub fn record_receipts(&mut self, storage: &mut dyn Storage, receipts: &[Receipt]) -> Result<(), StorageError> {
+        let positions: HashMap<_, _> = receipts.iter().map(|receipt| (receipt.write_id, receipt.position)).collect();
+        // For each generation, the last position up to which its log is known to be a prefix of the current one.
+        let (mut shared_positions, previous_count) = (HashMap::<_, WritePosition>::new(), self.writes.len());
+        self.writes.retain(|write| {
+            let Some(&position) = positions.get(&write.id) else { return true };
+            self.logged_position = self.logged_position.max(position);
+            if let Some((generation, _)) = write.origin.filter(|&(_, original)| original == position) {
+                let shared = shared_positions.entry(generation).or_default();
+                *shared = position.max(*shared);
+            }
+            false
+        });
+        self.writes.retain(|write| {
+            write.origin.is_none_or(|(generation, position)| Some(&position) > shared_positions.get(&generation))
+        });
+        if self.writes.len() == previous_count {
+            return Ok(());
+        }
+        self.retry_time = None;
+        if self.writes.is_empty() { self.clear_writes(storage) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,83 @@
+//! A device that comes from another branch of the log (rule F6).
+
+use std::time::Duration;
+
+use pallas_codec::entry::Operation::Put;
+use pallas_wire::client_message::ReadRefusal;
+use pallas_wire::ids::Epoch;
+use pallas_wire::query::Query;
+use pallas_wire::write::Write;
+use serde_json::{Value, json};
+
+use super::fixture::{COLLECTION, Fixture, Server, convert_to_json, create_change, create_key};
+use crate::{ClientError, Consistency, WriteFilter};
+
+const RESTORING: Result<Value, ClientError> = Err(ClientError::Refused(ReadRefusal::Restoring));
+
+fn run_for_seconds(fixture: &mut Fixture, seconds: u64) {
+    for _ in 0..10 * seconds {
+        fixture.now = fixture.now + Duration::from_millis(100);
+        fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    }
+}
+
+fn connect_to_new_branch(fixture: &mut Fixture) {
+    fixture.restart();
+    fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
+    fixture.send_notice();
+    run_for_seconds(fixture, 30);
+}
+
+fn run_query(fixture: &mut Fixture, query: Query) -> Result<Value, ClientError> {
+    let read_id = fixture.start_read(query, Consistency::Available);
+    run_for_seconds(fixture, 1);
+    fixture.find_result(read_id).unwrap().map(convert_to_json)
+}
+
+fn read_record(fixture: &mut Fixture, id: &str) -> Result<Value, ClientError> {
+    run_query(fixture, Query::Get { key: create_key(id) })
+}
+
+/// Returns a device that has released the records 0 to 299, and the last 200 writes, which its new server lacks.
+fn create_rejoined_device() -> (Fixture, Vec<Write>) {
+    let mut fixture = Fixture::create_online();
+    (0..300).for_each(|index| _ = fixture.submit_write(&index.to_string(), Put, json!({"ward": index})));
+    let page = fixture.client.list_writes(&fixture.storage, WriteFilter::Pending, None, 300).unwrap();
+    let mut writes = Vec::from_iter(page.items.into_iter().map(|summary| summary.write));
+    fixture.exchange_messages();
+    fixture.seal_log();
+    assert_eq!(fixture.client.get_status().outbox_write_count, 0);
+    fixture.server = Server::default();
+    writes.drain(..100).for_each(|write| _ = fixture.server.save_write(write, "own"));
+    fixture.server.save_change(create_change("other", Put, json!({})));
+    connect_to_new_branch(&mut fixture);
+    (fixture, writes)
+}
+
+#[test]
+fn only_the_reads_that_would_miss_a_released_write_wait_for_its_salvage() {
+    let (mut fixture, writes) = create_rejoined_device();
+    let (collection, (prefix, after, order, as_of)) = (COLLECTION.into(), Default::default());
+    let list = Query::List { collection, prefix, after, limit: 1000, order, as_of };
+    for _ in ["after the rejoin", "after a restart"] {
+        assert_eq!(read_record(&mut fixture, "other"), Ok(json!({})));
+        assert_eq!(read_record(&mut fixture, "0"), Ok(json!({"ward": 0})));
+        assert_eq!(read_record(&mut fixture, "100"), RESTORING);
+        assert_eq!(run_query(&mut fixture, list.clone()), RESTORING);
+        connect_to_new_branch(&mut fixture);
+    }
+    writes.into_iter().for_each(|write| _ = fixture.server.save_write(write, "own"));
+    run_for_seconds(&mut fixture, 2);
+    assert_eq!(read_record(&mut fixture, "100"), Ok(json!({"ward": 100})));
+    assert_eq!(run_query(&mut fixture, list).unwrap().as_array().unwrap().len(), 301);
+}
+
+#[test]
+fn writes_that_never_return_block_their_records_for_an_hour_across_restarts() {
+    let (mut fixture, _) = create_rejoined_device();
+    run_for_seconds(&mut fixture, 3400);
+    connect_to_new_branch(&mut fixture);
+    assert_eq!(read_record(&mut fixture, "299"), RESTORING);
+    run_for_seconds(&mut fixture, 300);
+    assert_eq!(read_record(&mut fixture, "299"), Ok(Value::Null));
+}

@@ -1,0 +1,78 @@
+//! Restores the margin of the recovered batches while a slow or blocked restore delays their seal (rule S6).
+
+use std::time::Duration;
+
+use pallas_wire::register::Extent;
+use pallas_wire::simulation::{Mutation, RareState};
+
+use super::proposer::Change;
+use super::{Leadership, Phase};
+use crate::context::Context;
+use crate::tail::{RecoveredTail, Replicator};
+
+/// An ordinary restore ends sooner, and needs the whole link until then.
+const SLOW_RESTORE_DELAY: Duration = Duration::from_secs(150);
+/// Members that are still connecting need no replacement.
+const BLOCKED_RESTORE_DELAY: Duration = Duration::from_secs(10);
+/// A member must have this multiple of its fragments free, so that a copy never takes the room of the seal.
+const FREE_SPACE_FACTOR: u64 = 4;
+
+impl Leadership {
+    /// Saves all recovered batches in a new extent of the current ensemble, and then lists only that extent.
+    pub(super) fn advance_tail_copy(&mut self, context: &mut Context) {
+        let (Phase::RestoringArchive(tail), Some(replicator)) = (&self.phase, &self.replicator) else {
+            self.tail_copy = None;
+            return;
+        };
+        self.tail_copy.take_if(|copy| copy.extent().id < replicator.extent().id);
+        let sealed = self.value().archive.sealed;
+        if !self.proposer.is_idle() {
+            return;
+        }
+        let Some(copy) = &mut self.tail_copy else {
+            if self.needs_tail_copy(context, tail, replicator.extent()) {
+                let ensemble = replicator.extent().ensemble.clone();
+                let extent = self.reconfiguration.create_extent(&self.roster, ensemble, sealed);
+                let copy = self.tail_copy.insert(Replicator::new(extent, sealed));
+                tail.batches.iter().for_each(|batch| copy.push_batch(context, batch.clone(), false));
+                copy.on_batch_durable(tail.restore_point.batch_hash);
+                copy.start_round(context, &self.roster);
+            }
+            return;
+        };
+        while copy.pop_saved_batch().is_some() {}
+        if copy.is_drained() && self.can_commit_now() {
+            self.propose_tail_copy(context);
+        }
+    }
+
+    fn propose_tail_copy(&mut self, context: &mut Context) {
+        let (Phase::RestoringArchive(tail), Some(copy)) = (&mut self.phase, self.tail_copy.take()) else { return };
+        RareState::TailCopied.record();
+        tracing::info!(batch_count = tail.batches.len(), "saved the unsealed batches on the current ensemble");
+        tail.needs_seal = false;
+        self.replicator.iter_mut().for_each(Replicator::suspend);
+        self.proposer
+            .propose(context, &self.roster, Change::Ensemble, |value| value.extents = vec![copy.extent().clone()]);
+    }
+
+    fn needs_tail_copy(&self, context: &Context, tail: &RecoveredTail, Extent { ensemble, .. }: &Extent) -> bool {
+        let delay = if context.archive.is_restore_blocked() { BLOCKED_RESTORE_DELAY } else { SLOW_RESTORE_DELAY };
+        if context.now - self.started_at < delay || tail.batches.is_empty() || Mutation::NoTailCopy.is_enabled() {
+            return false;
+        }
+        let lacks_holders = |extent: &Extent| {
+            let online_count = extent.ensemble.members.iter().filter(|member| self.is_online(member)).count();
+            extent.start <= tail.restore_point.batch && online_count < extent.ensemble.get_min_holder_count()
+        };
+        let has_room = || {
+            let byte_count: usize = tail.batches.iter().map(|batch| batch.ciphertext.len()).sum();
+            let members = ensemble.members.iter().filter(|&&member| {
+                let free_bytes = context.presence.get_tail_free_bytes(context.presence.get_holder_id(member));
+                self.is_online(&member) && free_bytes >= FREE_SPACE_FACTOR * (byte_count / ensemble.data_count) as u64
+            });
+            members.count() >= ensemble.write_quorum
+        };
+        (tail.needs_seal || self.value().extents.iter().any(lacks_holders)) && has_room()
+    }
+}
