@@ -160,6 +160,9 @@ impl Puller {
         }
         // Schedules the stall timer of the new requests.
         self.requests.detect_stalls(context);
+        if !self.blocked.is_empty() {
+            context.schedule_timer(self.next_retry_at.max(context.now + SORT_INTERVAL));
+        }
     }
 
     pub fn blocked_count(&self) -> usize {
