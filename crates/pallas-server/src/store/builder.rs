@@ -35,6 +35,9 @@ const MIN_DICTIONARY_RAW_BYTES: u64 = if cfg!(test) { 1 << 20 } else { MIN_DICTI
 /// A build of this size takes long enough for an operator to notice.
 const MIN_LOGGED_RAW_BYTES: u64 = 1 << 30;
 
+/// An erasure has space for twice the limit, so from this limit on it can rewrite any block, and none is measured.
+const MIN_UNMEASURED_LIMIT_BYTES: u64 = TARGET_BLOCK_RAW_SIZE as u64 / 2;
+
 /// Returns the position up to which the entries of a key are erased, if any are.
 pub type ErasureFilter<'a> = &'a (dyn Fn(&RecordKey) -> Option<WritePosition> + Sync);
 
@@ -292,7 +295,9 @@ struct SizeBound {
 impl SizeBound {
     /// Compresses the new ones of `entries` only once their raw size could reach `max_bytes`.
     fn is_below_limit(&mut self, entries: &[LogEntry], raw_size: usize, max_bytes: u64) -> bool {
-        if self.stored_bytes + ((raw_size - self.measured_raw_size) as u64) < max_bytes {
+        if max_bytes >= MIN_UNMEASURED_LIMIT_BYTES
+            || self.stored_bytes + ((raw_size - self.measured_raw_size) as u64) < max_bytes
+        {
             return true;
         }
         let new_entries = &entries[self.measured_count..];
