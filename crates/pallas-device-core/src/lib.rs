@@ -223,6 +223,7 @@ impl Device {
     ) -> Result<(), StorageError> {
         match delivery {
             Delivery::Client(reply) => self.client.handle_reply(now, storage, reply),
+            Delivery::Prefetch(_, HolderRequest::CancelReads) => Ok(()),
             Delivery::Prefetch(connection, request) => {
                 // Rule S9. While a server restores, it needs the whole link.
                 let is_allowed = matches!(request, HolderRequest::Read { .. })

@@ -11,6 +11,7 @@ use tokio::net::UdpSocket;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
+use crate::discovery::admission::request_grant;
 use crate::discovery::device_socket::{DeviceSocket, REBIND_INTERVAL, SocketError};
 use crate::discovery::dial_schedule::{BeaconAction, DialOutcome, DialSchedule, FIRST_CONNECT_TIMEOUT};
 use crate::discovery::dns_sd::Browser;
@@ -114,6 +115,7 @@ pub fn start_device(
         beacon_socket: options.bind_beacon_socket()?,
         socket,
         connections: BTreeMap::new(),
+        grants: BTreeMap::new(),
         rebind_time: Instant::now(),
         wake_time: Instant::now(),
         next_broadcast_time: Instant::now(),
@@ -157,6 +159,8 @@ struct Dialer {
     /// When the device started, resumed or changed its network.
     wake_time: Instant,
     connections: BTreeMap<SocketAddr, quinn::Connection>,
+    /// Wakes the task of each unfinished handshake when its server grants it.
+    grants: BTreeMap<SocketAddr, Arc<Notify>>,
     client_config: quinn::ClientConfig,
     table: Arc<ConnectionTable>,
     probe: Packet,
@@ -182,21 +186,23 @@ impl Dialer {
         loop {
             let is_probing = self.mode != DiscoveryMode::Settled;
             tokio::select! {
-                            Ok(()) = modes.changed() => self.enter_mode(*modes.borrow_and_update()),
-                            () = discovery.network_change.notified() => {
-            self.wake_time = Instant::now();
-                                self.rebind_sockets();
-                                self.schedule.reset_backoffs();
-                                self.connections.values().for_each(|connection| _ = tokio::spawn(test_connection(connection.clone())));
-                                self.enter_mode(self.mode);
-                            }
-                            () = tokio::time::sleep_until(self.next_probe_time.into()), if is_probing => self.send_probes(),
-                            Some(reply) = self.bound.packets.recv() => self.handle_probe_reply(reply.source, &reply.packet),
-                            Some((source, packet)) = receive_packet(self.beacon_socket.as_ref()) => self.handle_broadcast(source, &packet),
-                            Some(addresses) = resolve_server(self.browser.as_ref()) => self.handle_resolution(addresses),
-                            Some(Ok((address, progress))) = self.tasks.join_next() => self.handle_progress(address, progress),
-                        }
+                Ok(()) = modes.changed() => self.enter_mode(*modes.borrow_and_update()),
+                () = discovery.network_change.notified() => self.handle_network_change(),
+                () = tokio::time::sleep_until(self.next_probe_time.into()), if is_probing => self.send_probes(),
+                Some(reply) = self.bound.packets.recv() => self.handle_reply(reply.source, &reply.packet),
+                Some((source, packet)) = receive_packet(self.beacon_socket.as_ref()) => self.handle_broadcast(source, &packet),
+                Some(addresses) = resolve_server(self.browser.as_ref()) => self.handle_resolution(addresses),
+                Some(Ok((address, progress))) = self.tasks.join_next() => self.handle_progress(address, progress),
+            }
         }
+    }
+
+    fn handle_network_change(&mut self) {
+        self.wake_time = Instant::now();
+        self.rebind_sockets();
+        self.schedule.reset_backoffs();
+        self.connections.values().for_each(|connection| _ = tokio::spawn(test_connection(connection.clone())));
+        self.enter_mode(self.mode);
     }
 
     fn enter_mode(&mut self, mode: DiscoveryMode) {
@@ -270,7 +276,12 @@ impl Dialer {
         }
     }
 
-    fn handle_probe_reply(&mut self, source: SocketAddr, packet: &Packet) {
+    fn handle_reply(&mut self, source: SocketAddr, packet: &Packet) {
+        if let Some(grant) =
+            self.grants.get(&canonicalize_address(source)).filter(|_| packet.kind == PacketKind::DialGrant)
+        {
+            grant.notify_one();
+        }
         if packet.site_id != self.probe.site_id {
             self.table.record_refusal(source, Refusal::OtherSite);
         }
@@ -310,7 +321,10 @@ impl Dialer {
                 Ok(()) => {
                     // Handshakes that time out may be what congests the link, so their retries are spread further.
                     let backoff = (timeout - FIRST_CONNECT_TIMEOUT).mul_f64(rand::random());
-                    self.start_handshake(address, dial_delay + backoff, timeout)
+                    let needs_grant = packet.supports_admission && self.wake_time.elapsed() >= WAKE_DURATION;
+                    // The requests must be ahead of the grants, so that the link is never idle.
+                    let delay = if needs_grant { dial_delay / 2 } else { dial_delay + backoff };
+                    self.start_handshake(address, delay, needs_grant, timeout)
                 }
                 Err(refusal) => {
                     self.table.record_refusal(address, refusal);
@@ -320,16 +334,27 @@ impl Dialer {
         }
     }
 
-    fn start_handshake(&mut self, address: SocketAddr, delay: Duration, timeout: Duration) {
+    fn start_handshake(&mut self, address: SocketAddr, delay: Duration, needs_grant: bool, timeout: Duration) {
         let (quic, table) = (self.bound.quic.clone(), self.table.clone());
         let mut config = self.client_config.clone();
         if timeout > FIRST_CONNECT_TIMEOUT {
             config = quic::build_retry_config(config, self.options.listen.is_ipv4(), timeout);
         }
         // A server is found, and a whole site's probes would compete with the handshakes.
-        self.next_probe_time = self.next_probe_time.max(Instant::now() + MAX_PROBE_INTERVAL.min(delay + timeout));
+        self.next_probe_time = self
+            .next_probe_time
+            .max(Instant::now() + MAX_PROBE_INTERVAL.min(self.get_dial_window().max(delay) + timeout));
+        let (kind, request_interval) = match self.was_voter {
+            true => (PacketKind::VoterDialRequest, LinkAdvice::MIN_DIAL_WINDOW / 2),
+            false => (PacketKind::DialRequest, self.get_dial_window() / 2),
+        };
+        let (socket, request) = (self.bound.socket.clone(), Packet { kind, ..self.probe.clone() });
+        let grant = self.grants.entry(address).or_default().clone();
         self.tasks.spawn(async move {
             tokio::time::sleep(delay).await;
+            if needs_grant {
+                request_grant(&socket, &request, address, &grant, request_interval).await;
+            }
             // The certificate chain identifies the server, so the name is neither sent nor checked.
             let Ok(connecting) = quic.connect_with(config, address, "pallas") else {
                 return (address, Progress::Ended(DialOutcome::REFUSED));
@@ -347,6 +372,7 @@ impl Dialer {
     }
 
     fn handle_progress(&mut self, address: SocketAddr, progress: Progress) {
+        self.grants.remove(&address);
         match progress {
             Progress::Established(connection) => {
                 self.connected_addresses.insert(address);

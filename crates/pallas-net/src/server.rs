@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use quinn::Incoming;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
+use crate::discovery::admission::Admission;
 use crate::discovery::packet::{Packet, PacketKind};
 use crate::discovery::socket::{BoundEndpoint, bind_endpoint};
 use crate::discovery::{announcer, dns_sd};
@@ -44,6 +45,7 @@ pub fn start_server(
     let listener = Arc::new(Listener {
         quic: quic.clone(),
         table: table.clone(),
+        admission: Admission::default(),
         limiter: Mutex::new(RateLimiter::new(HANDSHAKE_BURST, HANDSHAKE_REFILL_INTERVAL)),
         pending_handshakes: Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES)),
     });
@@ -59,9 +61,17 @@ pub fn start_server(
         tokio::join!(
             listener.accept_connections(),
             announcer::send_beacons(&socket, &beacon, &options),
-            announcer::answer_probes(&socket, &beacon, packets, &listener.table, &broadcast_received),
-            announcer::sweep_subnets(address.port(), &beacon, &options, &broadcast_received),
+            announcer::answer_probes(
+                &socket,
+                &beacon,
+                packets,
+                &listener.table,
+                &listener.admission,
+                &broadcast_received
+            ),
+            announcer::sweep_subnets(address.port(), &beacon, &options, &listener.table, &broadcast_received),
             announce_server,
+            listener.admission.send_grants(&socket, &beacon),
             announcer::recall_lost_devices(&socket, &beacon, &listener.table),
         );
     });
@@ -78,6 +88,7 @@ struct Source {
 struct Listener {
     quic: quinn::Endpoint,
     table: Arc<ConnectionTable>,
+    admission: Admission,
     limiter: Mutex<RateLimiter<Source>>,
     pending_handshakes: Arc<Semaphore>,
 }
@@ -111,6 +122,7 @@ impl Listener {
         let address = incoming.remote_address();
         let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, incoming).await;
         drop(permit);
+        self.admission.finish_handshake(address);
         match result {
             Ok(Ok(connection)) => {
                 self.limiter.lock().refund_token(&source);

@@ -68,7 +68,7 @@ impl Device {
                 }
                 HolderResponse::Deleted { free_bytes: self.free_bytes }
             }
-            HolderRequest::ReportCapacity => {
+            HolderRequest::ReportCapacity | HolderRequest::CancelReads => {
                 HolderResponse::Capacity { free_bytes: self.free_bytes, tail_free_bytes: 0, is_charging: false }
             }
             HolderRequest::List { start } => {

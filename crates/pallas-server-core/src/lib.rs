@@ -7,6 +7,7 @@
 //!    and commits the voters and ensembles that [`membership`] selects.
 //! 3. A higher epoch or a failed disk ends the leadership (rule S8).
 
+pub mod airtime;
 pub mod archive;
 mod config;
 mod context;

@@ -214,7 +214,7 @@ impl AcceptorRequest {
 impl AcceptorResponse {
     pub fn priority(&self) -> Priority {
         match self {
-            Self::TailFragments { .. } => Priority::Write,
+            Self::TailFragments { .. } => Priority::Granted,
             _ => Priority::Control,
         }
     }

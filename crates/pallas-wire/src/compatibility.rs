@@ -38,6 +38,8 @@ impl Release {
 pub enum Feature {
     /// `AcceptorResponse::OtherServers`.
     ServerReleases,
+    /// `HolderRequest::CancelReads`.
+    ReadCancellation,
 }
 
 impl Feature {

@@ -20,6 +20,8 @@ pub enum HolderRequest {
     ReportCapacity,
     /// Asks for `length` bytes of padding, from whose arrival the server measures the device's link.
     Pad { length: u16 },
+    /// Has the device's transport discard the undelivered [`HolderResponse::Data`] messages of this connection.
+    CancelReads,
 }
 
 /// `free_bytes` is the space that the device has left for fragments.
@@ -60,6 +62,7 @@ pub enum HolderResponse {
 impl HolderRequest {
     pub fn priority(&self) -> Priority {
         match self {
+            Self::CancelReads => Priority::Control,
             Self::Read { .. } | Self::ReportCapacity => Priority::Write,
             Self::Store { .. } | Self::Delete { .. } | Self::List { .. } | Self::Pad { .. } => Priority::Bulk,
         }
@@ -70,7 +73,8 @@ impl HolderResponse {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Capacity { .. } | Self::Stored { .. } | Self::Deleted { .. } => Priority::Write,
-            Self::Data { .. } | Self::Inventory { .. } | Self::Padding(_) => Priority::Bulk,
+            Self::Data { .. } => Priority::Cancellable,
+            Self::Inventory { .. } | Self::Padding(_) => Priority::Bulk,
         }
     }
 

@@ -74,6 +74,13 @@ impl ServerMessage {
         }
     }
 
+    pub fn cancels_reads(&self) -> bool {
+        let (Self::Prefetch(request) | Self::Fenced { body: ServerBody::Holder(request), .. }) = self else {
+            return false;
+        };
+        *request == HolderRequest::CancelReads
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         encode_frame(self, matches!(self, Self::Fenced { body: ServerBody::Client(_), .. }))
     }
@@ -91,7 +98,7 @@ impl DeviceMessage {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Report(_) | Self::Refusal(_) => Priority::Control,
-            Self::Prefetched(_) => Priority::Bulk,
+            Self::Prefetched(response) => response.as_ref().map_or(Priority::Bulk, HolderResponse::priority),
             Self::Fenced { body: DeviceBody::Acceptor(response), .. } => response.priority(),
             Self::Fenced { body: DeviceBody::Holder(response), .. } => response.priority(),
             Self::Fenced { body: DeviceBody::Client(request), .. } => request.priority(),

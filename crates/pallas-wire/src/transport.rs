@@ -1,7 +1,7 @@
 //! What the state machines tell their transport.
 //!
 //! The transport delivers each message whole and at most once. It may reorder messages, and loses one only together
-//! with its connection.
+//! with its connection, or when its receiver cancels it.
 
 /// The limit on the size of one encoded message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -11,6 +11,10 @@ pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 pub enum Priority {
     Control,
     Write,
+    /// Part of a turn that the server has granted. It is sent in one burst, beyond the congestion window.
+    Granted,
+    /// Like [`Self::Granted`], but the server may cancel it.
+    Cancellable,
     Bulk,
 }
 

@@ -18,7 +18,7 @@ use crate::storage::{Storage, StorageError, Table};
 const FRAGMENT_FORMAT: Format = Format::new("a tail fragment", 1);
 
 /// A response ends with the fragment that reaches this size, so that the server sees steady progress.
-const MAX_RESPONSE_BYTES: usize = 128 << 10;
+const MAX_RESPONSE_BYTES: usize = 512 << 10;
 
 /// The index of all acknowledged fragments.
 ///

@@ -57,6 +57,8 @@ pub fn handle_request(storage: &mut dyn Storage, request: HolderRequest) -> Resu
         HolderRequest::List { start } => list_fragments(storage, start)?,
         // The answer includes the power state, so the device sends it.
         HolderRequest::ReportCapacity => return Ok(Vec::new()),
+        // The driver has passed it to the transport.
+        HolderRequest::CancelReads => return Ok(Vec::new()),
         HolderRequest::Pad { length } => HolderResponse::Padding(vec![0; length.into()].into()),
     };
     Ok(vec![response])

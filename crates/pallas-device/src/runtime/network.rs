@@ -126,7 +126,12 @@ impl Network {
                 Some(Input::Connected { connection: id, server: *peer })
             }
             Event::Message { id, bytes } => match ServerMessage::decode(&bytes) {
-                Ok(message) => Some(Input::Message { connection: id, message }),
+                Ok(message) => {
+                    if message.cancels_reads() {
+                        active.endpoint.cancel_messages(id);
+                    }
+                    Some(Input::Message { connection: id, message })
+                }
                 Err(error) => {
                     tracing::warn!(connection = id.0, %error, "closing the connection");
                     active.endpoint.close(id);

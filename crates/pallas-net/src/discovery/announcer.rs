@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::sync::{Notify, mpsc};
 
 use super::BEACON_PORT;
+use super::admission::Admission;
 use super::packet::{Packet, PacketKind};
 use super::socket::{ReceivedPacket, SharedSocket};
 use super::subnet::{Subnet, list_subnets};
@@ -26,6 +27,10 @@ const SWEEP_PACKET_INTERVAL: Duration = Duration::from_millis(4);
 /// A packet to an unused address fills its socket's send buffer until ARP gives up, so QUIC's socket cannot be used.
 const SWEEP_PACKETS_PER_SOCKET: usize = 64;
 const MIN_SWEEP_PASS_DURATION: Duration = Duration::from_secs(2);
+/// An unused address costs three ARP broadcasts at the basic rate, or 2.4 ms. This interval keeps that to 1% of the link.
+const BUSY_SWEEP_PACKET_INTERVAL: Duration = Duration::from_millis(240);
+/// The link is busy if the server's messages between two packets of a sweep exceed this size, which heartbeats do not.
+const BUSY_LINK_BYTES: u64 = 4_000;
 
 pub async fn send_beacons(socket: &SharedSocket, beacon: &Packet, options: &ServerNetworkOptions) {
     socket.wait_until_writable().await;
@@ -57,12 +62,20 @@ pub async fn recall_lost_devices(socket: &SharedSocket, beacon: &Packet, table: 
 
 /// Asks each address of the subnet for a probe, for networks that forward no broadcast or multicast.
 ///
-/// The server sweeps, not the devices, because the ARP requests of hundreds of sweeps would saturate the Wi-Fi.
-pub async fn sweep_subnets(port: u16, beacon: &Packet, options: &ServerNetworkOptions, stop: &Notify) {
+/// The server sweeps, not the devices, because the ARP requests of hundreds of sweeps would saturate the Wi-Fi. The first
+/// pass finds the devices that are awake. Later ones yield to a rebuild and to the site's work.
+pub async fn sweep_subnets(
+    port: u16,
+    beacon: &Packet,
+    options: &ServerNetworkOptions,
+    table: &ConnectionTable,
+    stop: &Notify,
+) {
     let request = Packet { kind: PacketKind::ProbeRequest, instance_id: port.into(), ..beacon.clone() }.encode();
     let send_passes = async {
         tokio::time::sleep(SWEEP_DELAY).await;
-        loop {
+        let mut message_bytes = 0;
+        for pass_index in 0.. {
             let pass_end = tokio::time::sleep(MIN_SWEEP_PASS_DURATION);
             let mut pacer = tokio::time::interval(SWEEP_PACKET_INTERVAL);
             let hosts =
@@ -71,6 +84,10 @@ pub async fn sweep_subnets(port: u16, beacon: &Packet, options: &ServerNetworkOp
                 let Ok(socket) = tokio::net::UdpSocket::bind((options.listen.ip(), 0)).await else { break };
                 for &ip in chunk {
                     pacer.tick().await;
+                    let previous_bytes = std::mem::replace(&mut message_bytes, table.sum_message_bytes());
+                    if pass_index > 0 && message_bytes - previous_bytes > BUSY_LINK_BYTES {
+                        pacer.reset_after(BUSY_SWEEP_PACKET_INTERVAL);
+                    }
                     let _ = socket.send_to(&request, (ip, BEACON_PORT)).await;
                 }
             }
@@ -89,11 +106,17 @@ pub async fn answer_probes(
     beacon: &Packet,
     mut packets: mpsc::Receiver<ReceivedPacket>,
     table: &ConnectionTable,
+    admission: &Admission,
     broadcast_received: &Notify,
 ) {
     while let Some(ReceivedPacket { packet, source, local_ip }) = packets.recv().await {
-        if packet.kind == PacketKind::Beacon {
-            continue;
+        match packet.kind {
+            PacketKind::Beacon | PacketKind::DialGrant => continue,
+            PacketKind::DialRequest | PacketKind::VoterDialRequest => {
+                admission.add_request((source, local_ip), packet.kind == PacketKind::VoterDialRequest);
+                continue;
+            }
+            _ => {}
         }
         let is_broadcast = packet.kind == PacketKind::BroadcastProbe;
         if is_broadcast {

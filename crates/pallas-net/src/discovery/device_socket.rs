@@ -23,6 +23,8 @@ use super::socket::bind_udp_socket;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A socket that keeps failing is replaced this often.
 pub const REBIND_INTERVAL: Duration = Duration::from_secs(3);
+/// A burst is larger than a phone's send buffer, which takes several times this long to drain.
+const SEND_RETRY_DELAY: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SocketError {
@@ -53,6 +55,8 @@ struct State {
     socket: Option<(UdpSocket, UdpSocketState)>,
     local_address: SocketAddr,
     bind_time: Instant,
+    /// When to send again after the send buffer was full.
+    retry_time: Instant,
     receiver: Option<Waker>,
     last_receive_time: Option<Instant>,
     /// The last failure since a packet was received.
@@ -85,6 +89,7 @@ impl DeviceSocket {
             socket: Some(socket),
             local_address,
             bind_time: Instant::now(),
+            retry_time: Instant::now(),
             receiver: None,
             last_receive_time: None,
             error: None,
@@ -125,27 +130,40 @@ impl DeviceSocket {
     }
 }
 
-/// A full send buffer drops the packet, as a full queue on the link would. No poller can then keep an old socket open.
+/// Waits on a timer after a refused send. iOS signals no readiness after `ENOBUFS`, and a poller that held the socket
+/// would keep it open after its replacement.
 #[derive(Debug)]
-struct AlwaysWritable;
+struct RetryPoller {
+    socket: Arc<DeviceSocket>,
+    timer: Pin<Box<tokio::time::Sleep>>,
+}
 
-impl UdpPoller for AlwaysWritable {
-    fn poll_writable(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+impl UdpPoller for RetryPoller {
+    fn poll_writable(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        let retry_time = self.socket.state.lock().retry_time;
+        if retry_time > Instant::now() {
+            self.timer.as_mut().reset(retry_time.into());
+            ready!(self.timer.as_mut().poll(context));
+        }
         Poll::Ready(Ok(()))
     }
 }
 
 impl AsyncUdpSocket for DeviceSocket {
     fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
-        Box::pin(AlwaysWritable)
+        Box::pin(RetryPoller { socket: self, timer: Box::pin(tokio::time::sleep(Duration::ZERO)) })
     }
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
         let mut state = self.state.lock();
         if let Some((socket, socket_state)) = &state.socket
             && let Err(error) = socket_state.try_send(socket.into(), transmit)
-            && !matches!(Errno::from_io_error(&error), Some(Errno::AGAIN | Errno::NOBUFS | Errno::MSGSIZE))
+            && Errno::from_io_error(&error) != Some(Errno::MSGSIZE)
         {
+            if matches!(Errno::from_io_error(&error), Some(Errno::AGAIN | Errno::NOBUFS)) {
+                state.retry_time = Instant::now() + SEND_RETRY_DELAY;
+                return Err(ErrorKind::WouldBlock.into());
+            }
             state.record_error(&error);
             drop(state);
             if self.is_rebind_due() {

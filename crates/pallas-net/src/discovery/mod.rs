@@ -5,6 +5,7 @@
 //! address costs a hundredth of the bytes of an unanswered QUIC handshake. Nothing here is authenticated, so nothing here can close a
 //! connection.
 
+pub mod admission;
 pub mod announcer;
 pub mod device_socket;
 pub mod dial_schedule;

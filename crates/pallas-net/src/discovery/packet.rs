@@ -1,7 +1,7 @@
 //! The probe and beacon datagrams.
 //!
 //! Every protocol version must be able to read these fields, to tell the operator which side to upgrade. Later versions
-//! may only append to them. All kinds have the same size, so a reply amplifies nothing.
+//! may only append to them. All kinds have the same size, so a reply amplifies nothing but those additions.
 
 use std::ops::RangeInclusive;
 
@@ -13,13 +13,16 @@ use crate::PROTOCOL_VERSIONS;
 /// The first byte has QUIC's fixed bit clear, so quinn discards these datagrams.
 const MAGIC: &[u8] = b"\0PLS";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
 pub enum PacketKind {
     Probe = 1,
     Beacon = 2,
     BroadcastProbe = 3,
     /// Asks a device to probe the sender's host, at the port in `instance_id`.
     ProbeRequest = 4,
+    DialRequest = 5,
+    VoterDialRequest = 6,
+    DialGrant = 7,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,11 +32,13 @@ pub struct Packet {
     pub versions: RangeInclusive<u16>,
     /// Random at each start of the sender, so that a device notices a restart at an unchanged address.
     pub instance_id: u32,
+    /// Whether the sender knows dial requests. Release 0.2 omits this field.
+    pub supports_admission: bool,
 }
 
 impl Packet {
     pub fn new(kind: PacketKind, site_id: SiteId) -> Self {
-        Self { kind, site_id, versions: PROTOCOL_VERSIONS, instance_id: rand::random() }
+        Self { kind, site_id, versions: PROTOCOL_VERSIONS, instance_id: rand::random(), supports_admission: true }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -43,6 +48,7 @@ impl Packet {
         datagram.put_u16(*self.versions.start());
         datagram.put_u16(*self.versions.end());
         datagram.put_u32(self.instance_id);
+        datagram.put_u8(self.supports_admission.into());
         datagram
     }
 
@@ -50,12 +56,11 @@ impl Packet {
         let mut fields = datagram.strip_prefix(MAGIC)?;
         let kind_number = fields.try_get_u8().ok()?;
         Some(Self {
-            kind: [PacketKind::Probe, PacketKind::Beacon, PacketKind::BroadcastProbe, PacketKind::ProbeRequest]
-                .into_iter()
-                .find(|&kind| kind as u8 == kind_number)?,
+            kind: PacketKind::from_repr(kind_number.into())?,
             site_id: SiteId(fields.try_get_u128().ok()?.to_be_bytes()),
             versions: fields.try_get_u16().ok()?..=fields.try_get_u16().ok()?,
             instance_id: fields.try_get_u32().ok()?,
+            supports_admission: fields.try_get_u8() == Ok(1),
         })
     }
 }
@@ -68,7 +73,12 @@ mod tests {
     fn decoder_rejects_truncation_and_ignores_appended_fields() {
         let packet = Packet { versions: 2..=5, ..Packet::new(PacketKind::Beacon, SiteId(*b"0123456789abcdef")) };
         let mut datagram = packet.encode();
-        assert!((0..datagram.len()).all(|length| Packet::decode(&datagram[..length]).is_none()));
+        let previous_size = datagram.len() - 1;
+        assert_eq!(
+            Packet::decode(&datagram[..previous_size]),
+            Some(Packet { supports_admission: false, ..packet.clone() })
+        );
+        assert!((0..previous_size).all(|length| Packet::decode(&datagram[..length]).is_none()));
         datagram.push(7);
         assert_eq!(Packet::decode(&datagram), Some(packet));
     }

@@ -8,16 +8,19 @@ use futures_util::{TryStreamExt, future, stream};
 use pallas_wire::airtime::CostSample;
 use pallas_wire::transport::{MAX_MESSAGE_BYTES, Priority};
 use quinn::{Connection, RecvStream, SendStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
+use super::congestion::BurstAllowance;
 use super::dispersion::DispersionMeter;
 use super::hedging::{DuplicateFilter, HedgePolicy, MAX_HEDGED_BYTES};
 
 /// The limit, for each direction of a connection, on the bytes of messages that are not yet delivered.
 pub const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// Exceeds the streams of all priorities together, so that bulk messages never use up the peer's stream limit.
-pub const MAX_STREAMS: u32 = 4 * MAX_STREAMS_PER_PRIORITY as u32;
+pub const MAX_STREAMS: u32 = (PRIORITIES.len() as u32 + 1) * MAX_STREAMS_PER_PRIORITY as u32;
 
+const PRIORITIES: [Priority; 5] =
+    [Priority::Control, Priority::Write, Priority::Granted, Priority::Cancellable, Priority::Bulk];
 const MAX_STREAMS_PER_PRIORITY: usize = 128;
 /// Charged to the send queue for each message, which bounds the number of small messages too.
 const MESSAGE_OVERHEAD_BYTES: usize = 1024;
@@ -44,22 +47,25 @@ pub enum ConnectionFailure {
 
 struct QueuedMessage {
     bytes: Bytes,
+    /// Changes when the cancellable messages of the connection are cancelled.
+    cancellation: watch::Receiver<()>,
     _permit: OwnedSemaphorePermit,
 }
 
 /// The producer side of a connection's send queues. `budget` bounds the channels.
 pub struct SendQueue {
-    senders: [mpsc::UnboundedSender<QueuedMessage>; 3],
+    senders: Vec<mpsc::UnboundedSender<QueuedMessage>>,
     budget: Arc<Semaphore>,
+    cancellation: watch::Sender<()>,
 }
 
 /// The consumer side of a connection's send queues, indexed by [`Priority`].
-pub struct Transmitter([mpsc::UnboundedReceiver<QueuedMessage>; 3]);
+pub struct Transmitter(Vec<mpsc::UnboundedReceiver<QueuedMessage>>);
 
 pub fn create_send_queue() -> (SendQueue, Transmitter) {
-    let [control, write, bulk] = std::array::from_fn(|_| mpsc::unbounded_channel());
+    let (senders, receivers) = PRIORITIES.iter().map(|_| mpsc::unbounded_channel()).unzip();
     let budget = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-    (SendQueue { senders: [control.0, write.0, bulk.0], budget }, Transmitter([control.1, write.1, bulk.1]))
+    (SendQueue { senders, budget, cancellation: watch::Sender::default() }, Transmitter(receivers))
 }
 
 impl SendQueue {
@@ -68,12 +74,20 @@ impl SendQueue {
         MAX_QUEUED_BYTES - self.budget.available_permits()
     }
 
+    pub fn cancel_messages(&self) {
+        self.cancellation.send_replace(());
+    }
+
     pub fn push(&self, priority: Priority, bytes: Bytes) -> Result<(), ConnectionFailure> {
         if bytes.len() > MAX_MESSAGE_BYTES {
             return Err(ConnectionFailure::MessageTooLarge);
         }
         let permit = self.budget.clone().try_acquire_many_owned((bytes.len() + MESSAGE_OVERHEAD_BYTES) as u32);
-        let message = QueuedMessage { bytes, _permit: permit.map_err(|_| ConnectionFailure::QueueFull)? };
+        let message = QueuedMessage {
+            bytes,
+            cancellation: self.cancellation.subscribe(),
+            _permit: permit.map_err(|_| ConnectionFailure::QueueFull)?,
+        };
         // The receiver is gone only if the connection has ended.
         let _ = self.senders[priority as usize].send(message);
         Ok(())
@@ -87,12 +101,9 @@ impl Transmitter {
         connection: &Connection,
         policy: &HedgePolicy,
     ) -> Result<(), ConnectionFailure> {
-        let [control, write, bulk] = self.0;
-        tokio::try_join!(
-            transmit_queue(connection, policy, Priority::Control, control),
-            transmit_queue(connection, policy, Priority::Write, write),
-            transmit_queue(connection, policy, Priority::Bulk, bulk),
-        )?;
+        let queues = PRIORITIES.into_iter().zip(self.0);
+        future::try_join_all(queues.map(|(priority, queue)| transmit_queue(connection, policy, priority, queue)))
+            .await?;
         Ok(())
     }
 }
@@ -114,11 +125,21 @@ async fn transmit_message(
     connection: &Connection,
     policy: &HedgePolicy,
     priority: Priority,
-    message: QueuedMessage,
+    mut message: QueuedMessage,
 ) -> std::io::Result<()> {
-    let stream = write_stream(connection, priority, &message.bytes, None).await?;
+    let is_burst = matches!(priority, Priority::Granted | Priority::Cancellable);
+    let _allowance = is_burst.then(|| BurstAllowance::add(connection, message.bytes.len() as u64));
+    let mut stream = write_stream(connection, priority, &message.bytes, None).await?;
     let acknowledgement = stream.stopped();
-    if priority == Priority::Bulk || message.bytes.len() > MAX_HEDGED_BYTES {
+    if priority == Priority::Cancellable {
+        tokio::select! {
+            result = acknowledgement => drop(result?),
+            // The reset fails only if the message is already delivered.
+            Ok(()) = message.cancellation.changed() => drop(stream.reset(0_u8.into())),
+        }
+        return Ok(());
+    }
+    if priority > Priority::Write || message.bytes.len() > MAX_HEDGED_BYTES {
         return Ok(acknowledgement.await.map(drop)?);
     }
     let (sent_at, delay) = (Instant::now(), policy.get_delay(connection.min_rtt()));
@@ -175,16 +196,16 @@ pub fn receive_messages(
         Ok(Some((read_message(connection, connection.accept_uni().await?, budget), ())))
     })
     .try_buffer_unordered(MAX_STREAMS as usize)
-    .try_filter_map(move |ReceivedMessage { bytes, index, original_index, cost_sample }| {
-        future::ok(filter.record_message(index, original_index).then_some((bytes, cost_sample)))
+    .try_filter_map(move |ReceivedMessage { content, index, original_index }| {
+        future::ok(filter.record_message(index, original_index).then_some(content).flatten())
     })
 }
 
 struct ReceivedMessage {
-    bytes: Bytes,
+    /// `None` if the sender has cancelled the message.
+    content: Option<(Bytes, Option<CostSample>)>,
     index: u64,
     original_index: u64,
-    cost_sample: Option<CostSample>,
 }
 
 async fn read_message(
@@ -192,9 +213,19 @@ async fn read_message(
     mut stream: RecvStream,
     budget: &Semaphore,
 ) -> Result<ReceivedMessage, ConnectionFailure> {
+    let index = stream.id().index();
     let (mut message, mut meter) = (Vec::new(), DispersionMeter::new(connection.min_rtt()));
-    // Unordered reads return each packet when it arrives, even behind a lost one.
-    while let Some(chunk) = stream.read_chunk(MAX_MESSAGE_BYTES, false).await.map_err(std::io::Error::from)? {
+    loop {
+        // Unordered reads return each packet when it arrives, even behind a lost one.
+        let chunk = match stream.read_chunk(MAX_MESSAGE_BYTES, false).await {
+            Ok(Some(chunk)) => chunk,
+            Ok(None) => break,
+            Err(quinn::ReadError::Reset(_)) => {
+                budget.add_permits(message.len());
+                return Ok(ReceivedMessage { content: None, index, original_index: index });
+            }
+            Err(error) => return Err(ConnectionFailure::Stream(error.into())),
+        };
         let end_offset = chunk.offset + chunk.bytes.len() as u64;
         if end_offset > (MAX_MESSAGE_BYTES + size_of::<Trailer>()) as u64 {
             return Err(ConnectionFailure::MessageTooLarge);
@@ -207,8 +238,8 @@ async fn read_message(
     }
     budget.add_permits(message.len());
     let (content, trailer) = message.split_last_chunk().ok_or(ConnectionFailure::InvalidTrailer)?;
-    let (index, distance) = (stream.id().index(), Trailer::from_le_bytes(*trailer));
+    let distance = Trailer::from_le_bytes(*trailer);
     let original_index = index.checked_sub(distance.into()).ok_or(ConnectionFailure::InvalidTrailer)?;
     message.truncate(content.len());
-    Ok(ReceivedMessage { bytes: message.into(), index, original_index, cost_sample: meter.get_sample() })
+    Ok(ReceivedMessage { content: Some((message.into(), meter.get_sample())), index, original_index })
 }

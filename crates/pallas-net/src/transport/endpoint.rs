@@ -201,6 +201,11 @@ impl ConnectionTable {
         lost_peers.keys().copied().collect()
     }
 
+    pub fn sum_message_bytes(&self) -> u64 {
+        let statistics = self.statistics.lock();
+        statistics.sent_message_bytes + statistics.received_message_bytes
+    }
+
     pub fn get_link_advice(&self) -> LinkAdvice {
         *self.link_advice.lock()
     }
@@ -293,6 +298,15 @@ impl Endpoint {
     /// Returns the link cost that the last message of several packets has shown, once.
     pub fn take_cost_sample(&self, id: ConnectionId) -> Option<CostSample> {
         self.0.table.connections.lock().get_mut(&id)?.cost_sample.take()
+    }
+
+    pub fn get_min_round_trip(&self, id: ConnectionId) -> Option<Duration> {
+        Some(self.0.table.connections.lock().get(&id)?.connection.min_rtt())
+    }
+
+    /// Discards the undelivered messages of connection `id` that have [`Priority::Cancellable`].
+    pub fn cancel_messages(&self, id: ConnectionId) {
+        self.0.table.connections.lock().entry(id).and_modify(|open| open.queue.cancel_messages());
     }
 
     /// Closes a connection after a short wait for its queued messages. [`Event::Disconnected`] follows.

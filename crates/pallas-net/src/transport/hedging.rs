@@ -13,7 +13,7 @@ use pallas_wire::airtime::LinkAdvice;
 use parking_lot::Mutex;
 
 /// Adds to the time after which the loss of a message's last packet is noticed.
-pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(15);
+pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 
 /// The loss of a packet from a longer message is usually exposed by the packets after it.
 pub const MAX_HEDGED_BYTES: usize = 4096;

@@ -23,8 +23,9 @@ const IPV6_PAYLOAD_BYTES: u16 = 1452;
 const BLACK_HOLE_COOLDOWN: Duration = Duration::from_secs(2);
 /// A lost handshake packet is resent after three times this value; quinn's default would wait a second.
 const INITIAL_RTT: Duration = Duration::from_millis(80);
-/// The receiver acknowledges at once when more than this many packets are unacknowledged.
-const ACK_ELICITING_THRESHOLD: u32 = 9;
+/// The receiver acknowledges at once when more than this many packets are unacknowledged. Each acknowledgement
+/// may collide with a burst, so up to 50 Mbit/s only the timer sends one, and a gap sends none.
+const ACK_ELICITING_THRESHOLD: u32 = 120;
 /// Limits the data that quinn buffers for one connection while the event channel is full.
 const RECEIVE_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_ID_BYTES: usize = 5;
@@ -79,7 +80,10 @@ fn build_transport_config(is_ipv4: bool, initial_rtt: Duration) -> Arc<Transport
     let mut mtu_discovery = MtuDiscoveryConfig::default();
     mtu_discovery.upper_bound(payload_bytes).black_hole_cooldown(BLACK_HOLE_COOLDOWN);
     let mut ack_frequency = AckFrequencyConfig::default();
-    ack_frequency.ack_eliciting_threshold(ACK_ELICITING_THRESHOLD.into()).max_ack_delay(Some(MAX_ACK_DELAY));
+    ack_frequency
+        .ack_eliciting_threshold(ACK_ELICITING_THRESHOLD.into())
+        .max_ack_delay(Some(MAX_ACK_DELAY))
+        .reordering_threshold(0_u8.into());
 
     let mut config = TransportConfig::default();
     config

@@ -16,6 +16,7 @@ use super::effect::{AdminError, AdminReply, ArchiveEffect, JobId, RequestId, Wor
 use super::manifest::Manifest;
 use super::space::{Balances, SpaceLedger};
 use super::status::SpaceStatus;
+use crate::airtime::TurnRequest;
 use crate::membership::presence::Presence;
 
 /// A set of which a spare needs `required_count` members.
@@ -114,6 +115,11 @@ impl<'a> Context<'a> {
 
     pub fn schedule_timer(&mut self, time: Instant) {
         self.state.deadline = Some(self.state.deadline.map_or(time, |deadline| deadline.min(time)));
+    }
+
+    /// Returns the most bytes that a turn for `request` may carry. If none may start yet, it schedules a timer.
+    pub fn request_turn(&mut self, request: TurnRequest) -> Option<u64> {
+        self.presence.airtime.request_turn(self.now, request).map_err(|time| self.schedule_timer(time)).ok()
     }
 
     pub fn next_job(&self) -> JobId {

@@ -27,7 +27,6 @@ mod space;
 pub mod status;
 #[cfg(test)]
 mod tests;
-mod window;
 pub mod worker;
 
 use std::collections::BTreeSet;
@@ -222,7 +221,9 @@ impl Archive {
     pub fn on_message(&mut self, now: Instant, presence: &mut Presence, member: Member, response: HolderResponse) {
         let holder = presence.get_holder_id(member);
         if let HolderResponse::Data { request_id, data } = &response {
-            self.salvager.iter_pullers().for_each(|puller| puller.on_data(now, holder, *request_id, data.as_ref()));
+            self.salvager
+                .iter_pullers()
+                .for_each(|puller| puller.on_data(now, &mut presence.airtime, holder, *request_id, data.as_ref()));
         }
         self.handle_input(now, presence, |context, phase| {
             response
@@ -235,7 +236,7 @@ impl Archive {
                     context.presence.set_charging(holder, is_charging);
                 }
                 (Phase::Restoring(restore), HolderResponse::Data { request_id, data }) => {
-                    restore.puller.on_data(now, holder, request_id, data.as_ref());
+                    restore.puller.on_data(now, &mut context.presence.airtime, holder, request_id, data.as_ref());
                 }
                 (Phase::Serving(maintenance), response) => maintenance.on_response(context, holder, response),
                 _ => {}

@@ -1,6 +1,7 @@
 //! Rule S9: a standby pulls the sealed stripes ahead of its epoch, so that its restore finds them on its disk.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
@@ -98,15 +99,19 @@ impl Prefetcher {
 
     pub fn record_link_cost(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
         if self.is_active() {
-            self.presence.link_costs.record_sample(now, holder, sample);
+            self.presence.record_link_cost(now, holder, sample);
         }
+    }
+
+    pub fn record_round_trip(&mut self, holder: HolderId, round_trip: Duration) {
+        self.presence.airtime.record_round_trip(holder, round_trip);
     }
 
     pub fn on_data(&mut self, now: Instant, member: Member, request_id: u64, data: Option<&Bytes>) {
         if let Some(pass) = &mut self.pass {
             let pulled_bytes = if self.is_standby { &mut self.standby_bytes } else { &mut self.candidate_bytes };
             *pulled_bytes += data.map_or(0, |data| data.len() as u64);
-            pass.restore.puller.on_data(now, member.into(), request_id, data);
+            pass.restore.puller.on_data(now, &mut self.presence.airtime, member.into(), request_id, data);
         }
     }
 

@@ -21,7 +21,7 @@ use super::manifest::Manifest;
 use super::progress::ProgressMeter;
 use super::pull::Puller;
 use super::status::RestoreStatus;
-use super::window::Urgency;
+use crate::airtime::Urgency;
 use crate::membership::presence::Presence;
 
 const MAX_NAMED_STRIPES: usize = 8;

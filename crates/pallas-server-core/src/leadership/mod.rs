@@ -166,6 +166,7 @@ impl Leadership {
     pub fn next_deadline(&self) -> Option<Instant> {
         match &self.phase {
             Phase::Serving(service) => service.next_deadline().into_iter().chain(self.notices.next_deadline()).min(),
+            Phase::RecoveringTail(recovery) => recovery.next_deadline(),
             _ => None,
         }
     }
@@ -349,6 +350,11 @@ impl Leadership {
             self.on_committed(context, change);
         }
         self.store_committed_value(context);
+        if let Phase::RecoveringTail(recovery) = &mut self.phase
+            && recovery.next_deadline().is_some_and(|deadline| deadline <= context.now)
+        {
+            recovery.request_fragments(context, &self.roster);
+        }
         self.advance_restore(context);
         self.advance_tail_copy(context);
         if let (Phase::Serving(service), Some(replicator)) = (&mut self.phase, &mut self.replicator) {

@@ -15,7 +15,11 @@ use crate::context::Context;
 use crate::roster::Roster;
 use crate::service::INITIAL_CREDIT_BYTES;
 
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+/// A large site hears of progress less often, because its notices take airtime from the rebuild. The maximum is below
+/// the interval of keep-alives, which the notices then replace.
+const PROGRESS_INTERVAL_PER_DEVICE: Duration = Duration::from_millis(100);
+const MIN_PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(22);
 /// A sealed position goes to this many devices in each tick, so that they do not all release their outboxes at once.
 const SEALED_NOTICES_PER_TICK: usize = 32;
 /// What a device transfers when it learns that the site is serving: an inquiry and its first write.
@@ -85,8 +89,10 @@ impl Notices {
     /// Tells every device of a new state or a large change of `space`, and of restore progress at intervals.
     pub fn set_state(&mut self, context: &mut Context, roster: &Roster, state: SiteState, space: Option<SiteSpace>) {
         self.current.space = space;
+        let progress_interval = (PROGRESS_INTERVAL_PER_DEVICE * context.sessions.len() as u32)
+            .clamp(MIN_PROGRESS_INTERVAL, MAX_PROGRESS_INTERVAL);
         let is_progress_due =
-            matches!(state, SiteState::Restoring(_)) && context.now - self.last_broadcast_at >= PROGRESS_INTERVAL;
+            matches!(state, SiteState::Restoring(_)) && context.now - self.last_broadcast_at >= progress_interval;
         let previous_state = std::mem::replace(&mut self.current.state, state);
         if is_progress_due
             || discriminant(&state) != discriminant(&previous_state)

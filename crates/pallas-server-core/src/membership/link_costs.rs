@@ -18,8 +18,6 @@ const DISTRUST_BOUND_COUNT: u32 = 4;
 /// Each upper bound raises an otherwise unsupported estimate by this factor, at most to the cost at 1 Mbit/s.
 const BOUND_STEP_FACTOR: u32 = 5;
 const MAX_ASSUMED_BYTE_AIRTIME: Duration = Duration::from_micros(8);
-/// Of the last 32 samples.
-const OVERLOAD_PAUSE_COUNT: u32 = 14;
 /// One message should occupy the link no longer than this, because on a shared queue all others wait for it.
 const MAX_MESSAGE_AIRTIME: Duration = Duration::from_millis(40);
 /// The base cost is computed again once this share of the devices has been sampled.
@@ -84,8 +82,6 @@ impl Estimate {
 
 pub struct LinkCosts {
     estimates: FxHashMap<HolderId, Estimate>,
-    /// One bit for each of the last samples, set for an upper bound.
-    pause_history: u32,
     base_cost: ByteCost,
     /// The smoothed airtime of the first messages of devices.
     first_probe_airtime: Duration,
@@ -100,7 +96,6 @@ impl Default for LinkCosts {
     fn default() -> Self {
         Self {
             estimates: FxHashMap::default(),
-            pause_history: 0,
             base_cost: ByteCost::MIN,
             first_probe_airtime: Duration::from_millis(2),
             samples_since_refresh: 0,
@@ -113,7 +108,6 @@ impl Default for LinkCosts {
 impl LinkCosts {
     pub fn record_sample(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
         tracing::trace!(%holder, ?sample, "measured a link");
-        self.pause_history = self.pause_history << 1 | u32::from(sample.kind == SampleKind::UpperBound);
         let (is_slow, is_first) = (self.is_slow(holder), !self.estimates.contains_key(&holder));
         let estimate =
             self.estimates.entry(holder).or_insert(Estimate::new(now, self.base_cost, Evidence::UpperBounds));
@@ -145,9 +139,18 @@ impl LinkCosts {
         self.estimates.entry(holder).or_insert(Estimate::new(now, cost, Evidence::ShortSample));
     }
 
-    /// Returns whether many recent messages arrived with pauses, which means that too many devices send at once.
-    pub fn is_overloaded(&self) -> bool {
-        self.pause_history.count_ones() >= OVERLOAD_PAUSE_COUNT
+    /// Returns whether `sample` is far slower than `holder` was thought to be.
+    pub fn is_unexpectedly_slow(&self, holder: HolderId, sample: CostSample) -> bool {
+        sample.cost.get_ratio(self.get_cost(holder)) > OUTLIER_RATIO
+    }
+
+    /// Returns the most bytes to request of `holder` at once, which are few while its samples are inconclusive.
+    pub fn get_turn_limit(&self, holder: HolderId) -> u64 {
+        if self.estimates.get(&holder).is_some_and(|estimate| estimate.outlier.is_some()) {
+            LONG_SAMPLE_BYTES
+        } else {
+            u64::MAX
+        }
     }
 
     /// The cost of a device with a good signal on this site: the lowest decile.

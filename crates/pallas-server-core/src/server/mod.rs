@@ -111,8 +111,16 @@ impl Server {
     /// Records what the transport measured of a message on `connection`, before the driver passes that message.
     pub fn record_link_cost(&mut self, now: Instant, connection: ConnectionId, sample: CostSample) {
         if let Some(holder) = self.context.find_holder(connection) {
-            self.context.presence.link_costs.record_sample(now, holder, sample);
+            self.context.presence.record_link_cost(now, holder, sample);
             self.standby.prefetcher.record_link_cost(now, holder, sample);
+        }
+    }
+
+    /// Records the shortest round trip that the transport has seen on `connection`.
+    pub fn record_round_trip(&mut self, connection: ConnectionId, round_trip: Duration) {
+        if let Some(holder) = self.context.find_holder(connection) {
+            self.context.presence.airtime.record_round_trip(holder, round_trip);
+            self.standby.prefetcher.record_round_trip(holder, round_trip);
         }
     }
 
@@ -133,6 +141,7 @@ impl Server {
     fn dispatch_event(&mut self, event: Event) {
         match event {
             Event::Connected { connection, peer } => {
+                self.context.presence.airtime.reserve_handshake(self.context.now, self.context.sessions.len());
                 self.context.sessions.insert(connection, Session::new(peer));
                 self.discovery.send_probe(&mut self.context, connection);
             }

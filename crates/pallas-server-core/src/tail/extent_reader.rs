@@ -17,11 +17,14 @@ use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 
 use super::batch::EncryptedBatch;
+use crate::airtime::{TurnId, Urgency};
 use crate::context::Context;
 use crate::roster::Roster;
 
-const POSITIONS_PER_REQUEST: usize = 32;
-const MAX_REQUESTS_PER_MEMBER: usize = 2;
+/// Until a response has shown the size of this extent's fragments, they are assumed to be large.
+const INITIAL_FRAGMENT_BYTES: u64 = 4_000;
+/// The position and the hash that come with each fragment.
+const FRAGMENT_HEADER_BYTES: u64 = 40;
 
 /// The requests of a member that has answered none for this long are repeated to other members.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -41,7 +44,7 @@ struct MemberState {
     successor: Option<Member>,
     /// Positions that the inventory lists as present, but whose fragments turned out to be damaged.
     damaged: PositionSet,
-    requests: BTreeMap<u64, PositionSet>,
+    requests: BTreeMap<u64, (TurnId, PositionSet)>,
     last_progress: Instant,
 }
 
@@ -58,7 +61,7 @@ impl MemberState {
     }
 
     fn has_requested(&self, position: BatchPosition) -> bool {
-        self.requests.values().any(|positions| positions.contains(position))
+        self.requests.values().any(|(_, positions)| positions.contains(position))
     }
 }
 
@@ -73,6 +76,9 @@ pub struct ExtentReader {
     /// The completed batches that have not been taken.
     batches: BTreeMap<BatchPosition, EncryptedBatch>,
     request_count: u64,
+    mean_fragment_bytes: u64,
+    /// When the scheduler may grant the turn that it has refused.
+    pub retry_time: Option<Instant>,
 }
 
 impl ExtentReader {
@@ -84,6 +90,8 @@ impl ExtentReader {
             completed: PositionSet::default(),
             batches: BTreeMap::new(),
             request_count: 0,
+            mean_fragment_bytes: INITIAL_FRAGMENT_BYTES,
+            retry_time: None,
         }
     }
 
@@ -155,7 +163,7 @@ impl ExtentReader {
     }
 
     /// Ignores a response about another extent, or from a store that was not asked.
-    pub fn handle_response(&mut self, context: &Context, member: Member, response: &AcceptorResponse) {
+    pub fn handle_response(&mut self, context: &mut Context, member: Member, response: &AcceptorResponse) {
         let Some(index) = self.find_device(member).filter(|&index| *self.get_source(index) == member) else { return };
         let state = &mut self.members[index];
         match response {
@@ -165,7 +173,11 @@ impl ExtentReader {
             AcceptorResponse::TailFragments { extent, request_id, fragments, unreadable }
                 if *extent == self.extent.id =>
             {
-                state.requests.remove(request_id);
+                if let Some((turn, _)) = state.requests.remove(request_id) {
+                    context.presence.airtime.finish_turn(context.now, turn);
+                }
+                let byte_count: u64 = fragments.iter().map(|fragment| fragment.data.len() as u64).sum();
+                self.mean_fragment_bytes = FRAGMENT_HEADER_BYTES + byte_count / fragments.len().max(1) as u64;
                 state.last_progress = context.now;
                 unreadable.iter().for_each(|&position| self.mark_damaged(index, position));
                 fragments.iter().for_each(|fragment| self.insert_fragment(&context.config.data_key, index, fragment));
@@ -201,56 +213,52 @@ impl ExtentReader {
         self.members[index].damaged.insert(position);
     }
 
-    /// Sends each online member requests for fragments that are still needed, up to its limit.
+    /// Asks online members for the fragments that are still needed, in the turns that the scheduler grants.
     pub fn request_fragments(&mut self, context: &mut Context, roster: &Roster) {
+        self.retry_time = None;
         let (slow_indexes, fast_indexes): (Vec<_>, Vec<_>) =
             (0..self.members.len()).partition(|&index| context.is_slow(*self.get_source(index)));
-        self.request_from_members(context, roster, &fast_indexes, MAX_REQUESTS_PER_MEMBER);
+        self.request_from_members(context, roster, &fast_indexes);
         // Slow members are asked only for what the fast ones turn out not to supply.
         let is_sending =
             |state: &MemberState| !state.requests.is_empty() && context.now - state.last_progress < STALL_TIMEOUT;
-        if !fast_indexes.iter().any(|&index| is_sending(&self.members[index])) {
-            self.request_from_members(context, roster, &slow_indexes, 1);
+        if self.retry_time.is_none() && !fast_indexes.iter().any(|&index| is_sending(&self.members[index])) {
+            self.request_from_members(context, roster, &slow_indexes);
         }
     }
 
-    fn request_from_members(
-        &mut self,
-        context: &mut Context,
-        roster: &Roster,
-        indexes: &[usize],
-        max_request_count: usize,
-    ) {
-        for request_limit in 1..=max_request_count {
-            for &index in indexes {
-                let member = *self.get_source(index);
-                if self.members[index].requests.len() < request_limit
-                    && roster.is_online(&member)
-                    && let Some(request) = self.create_request(context.now, index)
-                {
-                    roster.send_request(context, member, request);
-                }
+    fn request_from_members(&mut self, context: &mut Context, roster: &Roster, indexes: &[usize]) {
+        for &index in indexes {
+            let (member, now) = (*self.get_source(index), context.now);
+            if !self.members[index].requests.is_empty()
+                || !roster.is_online(&member)
+                || self.iter_needed_positions(now, index).next().is_none()
+            {
+                continue;
             }
+            let request =
+                context.presence.create_turn_request(context.presence.get_holder_id(member), Urgency::Critical);
+            let position_count = match context.presence.airtime.request_turn(now, request) {
+                Ok(max_bytes) => (max_bytes / self.mean_fragment_bytes).max(1),
+                Err(retry_time) => return self.retry_time = Some(retry_time),
+            };
+            let positions = Vec::from_iter(self.iter_needed_positions(now, index).take(position_count as usize));
+            let turn =
+                context.presence.airtime.start_turn(now, request, positions.len() as u64 * self.mean_fragment_bytes);
+            self.request_count += 1;
+            self.members[index].last_progress = now;
+            self.members[index].requests.insert(self.request_count, (turn, positions.iter().copied().collect()));
+            let request =
+                AcceptorRequest::FetchTail { extent: self.extent.id, request_id: self.request_count, positions };
+            roster.send_request(context, member, request);
         }
     }
 
-    fn create_request(&mut self, now: Instant, index: usize) -> Option<AcceptorRequest> {
-        let positions: Vec<BatchPosition> = (self.members[index].inventory.as_ref()?.present)
-            .iter_from(self.completed.find_gap(self.extent.start))
+    fn iter_needed_positions(&self, now: Instant, index: usize) -> impl Iterator<Item = BatchPosition> {
+        (self.members[index].inventory.iter())
+            .flat_map(|inventory| inventory.present.iter_from(self.completed.find_gap(self.extent.start)))
             .take_while(|&position| self.extent.contains(position))
-            .filter(|&position| self.needs_fragment(now, index, position))
-            .take(POSITIONS_PER_REQUEST)
-            .collect();
-        if positions.is_empty() {
-            return None;
-        }
-        self.request_count += 1;
-        let state = &mut self.members[index];
-        if state.requests.is_empty() {
-            state.last_progress = now;
-        }
-        state.requests.insert(self.request_count, positions.iter().copied().collect());
-        Some(AcceptorRequest::FetchTail { extent: self.extent.id, request_id: self.request_count, positions })
+            .filter(move |&position| self.needs_fragment(now, index, position))
     }
 
     fn needs_fragment(&self, now: Instant, index: usize, position: BatchPosition) -> bool {

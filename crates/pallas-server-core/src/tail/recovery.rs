@@ -99,6 +99,11 @@ impl TailRecovery {
         self.request_fragments(context, roster);
     }
 
+    /// Returns when [`Self::request_fragments`] must be called again.
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.readers.iter().filter_map(|reader| reader.retry_time).min()
+    }
+
     pub fn request_fragments(&mut self, context: &mut Context, roster: &Roster) {
         if self.local_hashes.is_some() {
             self.readers.iter_mut().for_each(|reader| reader.request_fragments(context, roster));

@@ -1,18 +1,20 @@
 //! Connections between servers and devices, with the transport's guarantees and no others.
 //!
-//! Messages travel in their wire format, each with its own latency. One that cannot be delivered is retransmitted
-//! until its connection times out. The two ends of a connection close at different times.
+//! Messages travel in their wire format. They contend for a cell, and then each has its own latency. One that cannot be
+//! delivered is retransmitted until its connection times out. The two ends of a connection close at different times.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_device_core::Input;
 use pallas_server_core::Event;
+use pallas_server_core::airtime::link_model::LinkModel;
 use pallas_wire::airtime::{ByteCost, CostSample};
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::{ConnectionId, Member};
 use pallas_wire::message::{DeviceMessage, ServerMessage};
-use pallas_wire::transport::DiscoveryMode;
+use pallas_wire::time::Instant;
+use pallas_wire::transport::{DiscoveryMode, Priority};
 use rand::Rng;
 
 use super::process::ProcessClock;
@@ -23,7 +25,8 @@ use crate::environment::Situation;
 const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(1_500);
 /// An idle end learns from its keep-alive that the other end has closed.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(25);
-/// One device in this many appears slow to the servers. Which ones changes with each period.
+const CELL_COUNT: usize = 2;
+/// One device in this many is slow. Which ones changes with each period.
 const SLOW_DEVICE_DIVISOR: u64 = 4;
 const SLOW_PERIOD: Duration = Duration::from_secs(45);
 const SLOW_COST_MULTIPLE: u32 = 25;
@@ -59,7 +62,12 @@ pub(crate) struct Packet {
 }
 
 pub(crate) enum NetworkAction {
-    Connect { server: usize, device: usize },
+    Connect {
+        server: usize,
+        device: usize,
+    },
+    /// A transmission on the link ends.
+    Depart,
     Deliver(Packet),
     Close(ConnectionId, Side),
 }
@@ -71,10 +79,12 @@ struct Connection {
     member: Member,
     /// Indexed by [`Side`].
     is_open: [bool; 2],
+    /// The cancellable messages that were sent earlier are never delivered.
+    cancelled_at: Duration,
 }
 
-#[derive(Default)]
 pub(crate) struct Network {
+    link: LinkModel<Packet>,
     pub cuts: Vec<Cut>,
     /// While set, each device's answer to a read of a stripe's fragment says that it is missing.
     pub withholds_fragments: bool,
@@ -82,6 +92,18 @@ pub(crate) struct Network {
     connections: Vec<Connection>,
     /// The connections of which at least one end is open.
     open_connections: Vec<ConnectionId>,
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self {
+            link: LinkModel::new(CELL_COUNT),
+            cuts: Vec::new(),
+            withholds_fragments: false,
+            connections: Vec::new(),
+            open_connections: Vec::new(),
+        }
+    }
 }
 
 impl Network {
@@ -119,6 +141,7 @@ impl World {
     pub(super) fn run_network_action(&mut self, action: NetworkAction) {
         match action {
             NetworkAction::Connect { server, device } => self.open_connection(server, device),
+            NetworkAction::Depart => self.finish_transmissions(),
             NetworkAction::Deliver(packet) => self.receive_packet(packet),
             NetworkAction::Close(id, side) => self.close_connection(id, side),
         }
@@ -176,6 +199,7 @@ impl World {
             device,
             member: self.devices[device].member,
             is_open: [true; 2],
+            cancelled_at: Duration::ZERO,
         });
         self.network.open_connections.push(connection);
         self.environment.print_trace(format_args!("d{device} connects to s{server}"));
@@ -195,6 +219,30 @@ impl World {
         let seed = self.fingerprint ^ environment.now.as_nanos() as u64;
         self.fingerprint = xxhash_rust::xxh3::xxh3_64_with_seed(&payload, seed);
         let packet = Packet { connection, receiver, payload: payload.into(), sent_at: environment.now };
+        let (now, device) = (Instant(environment.now), self.network.get_connection(connection).device);
+        let (airtime, previous_deadline) =
+            (self.compute_airtime(device, packet.payload.len() as u64), self.network.link.next_deadline());
+        self.network.link.enqueue_message(now, device, receiver == Side::Server, airtime, packet);
+        if self.network.link.next_deadline() != previous_deadline {
+            self.finish_transmissions();
+        }
+    }
+
+    fn finish_transmissions(&mut self) {
+        let now = Instant(self.environment.now);
+        if self.network.link.next_deadline().is_none_or(|deadline| deadline > now) {
+            return;
+        }
+        while let Some(packet) = self.network.link.poll_departure(now) {
+            self.schedule_delivery(packet);
+        }
+        if let Some(deadline) = self.network.link.next_deadline() {
+            self.environment.schedule_action(deadline - now, Action::Network(NetworkAction::Depart));
+        }
+    }
+
+    fn schedule_delivery(&mut self, packet: Packet) {
+        let environment = &mut self.environment;
         let is_duplicated =
             environment.is_faulty && environment.rng.random_bool(environment.settings.duplication_probability);
         if is_duplicated {
@@ -210,7 +258,7 @@ impl World {
         let Packet { connection, receiver, sent_at, .. } = packet;
         let Connection { server, device, is_open, .. } = self.network.get_connection(connection);
         if is_open[receiver as usize] && self.can_receive(server, device, receiver) {
-            return self.deliver_message(connection, receiver, &packet.payload);
+            return self.deliver_message(&packet);
         }
         let environment = &mut self.environment;
         let remaining_time = (sent_at + environment.settings.connection_timeout).saturating_sub(environment.now);
@@ -225,10 +273,13 @@ impl World {
     }
 
     /// Like a real driver, the receiver closes the connection if it cannot decode `payload`.
-    fn deliver_message(&mut self, connection: ConnectionId, receiver: Side, payload: &[u8]) {
-        let Connection { server, device, member, .. } = self.network.get_connection(connection);
+    fn deliver_message(&mut self, &Packet { connection, receiver, ref payload, sent_at }: &Packet) {
+        let Connection { server, device, member, cancelled_at, .. } = self.network.get_connection(connection);
         let result = match receiver {
             Side::Server => DeviceMessage::decode(payload).map(|message| {
+                if message.priority() == Priority::Cancellable && sent_at < cancelled_at {
+                    return;
+                }
                 self.environment.print_trace(format_args!("d{device} -> s{server} {}", Summary(&message)));
                 self.monitor.observe_delivery(member, connection, &message);
                 self.measure_link(connection, payload.len() as u64);
@@ -236,6 +287,9 @@ impl World {
             }),
             Side::Device => ServerMessage::decode(payload).map(|message| {
                 self.environment.print_trace(format_args!("s{server} -> d{device} {}", Summary(&message)));
+                if message.cancels_reads() {
+                    self.network.connections[connection.0 as usize].cancelled_at = self.environment.now;
+                }
                 self.pass_device_input(device, Input::Message { connection, message });
             }),
         };
@@ -244,11 +298,16 @@ impl World {
         }
     }
 
+    fn compute_airtime(&self, device: usize, byte_count: u64) -> Duration {
+        let period_index = self.environment.now.as_secs() / SLOW_PERIOD.as_secs();
+        let is_slow = (device as u64 + period_index).is_multiple_of(SLOW_DEVICE_DIVISOR);
+        ByteCost::MIN.get_airtime(byte_count) * if is_slow { SLOW_COST_MULTIPLE } else { 1 }
+    }
+
     /// Gives the server the sample that its transport would take of a message of `byte_count` bytes.
     fn measure_link(&mut self, connection: ConnectionId, byte_count: u64) {
         let (Connection { server, device, .. }, now) = (self.network.get_connection(connection), self.environment.now);
-        let is_slow = (device as u64 + now.as_secs() / SLOW_PERIOD.as_secs()).is_multiple_of(SLOW_DEVICE_DIVISOR);
-        let airtime = ByteCost::MIN.get_airtime(byte_count) * if is_slow { SLOW_COST_MULTIPLE } else { 1 };
+        let airtime = self.compute_airtime(device, byte_count);
         if let Some((process, sample)) =
             self.servers[server].process.as_mut().zip(CostSample::simulate(byte_count, airtime))
         {

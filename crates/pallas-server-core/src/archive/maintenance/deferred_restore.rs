@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use pallas_codec::hash::Hash;
 use pallas_wire::time::Instant;
 
+use crate::airtime::Urgency;
 use crate::archive::context::Context;
 use crate::archive::coverage::name_needed_devices;
 use crate::archive::effect::{JobId, LocalInventory, Work, WorkError, WorkOutput, Workspace};
 use crate::archive::manifest::Manifest;
 use crate::archive::pull::Puller;
 use crate::archive::status::DeferredStatus;
-use crate::archive::window::Urgency;
 use crate::membership::presence::Presence;
 
 /// Few enough that a stripe which a read needs does not wait long for the disk or the link.

@@ -8,10 +8,10 @@ use pallas_wire::ids::LogPoint;
 use pallas_wire::time::Instant;
 
 use super::jobs::{Jobs, Purpose};
+use crate::airtime::Urgency;
 use crate::archive::context::Context;
 use crate::archive::effect::{AdminError, AdminReply, RequestId};
 use crate::archive::status::JobKind;
-use crate::archive::window::Urgency;
 
 /// The longest time that `pallas import` is expected to take between two chunks.
 const IMPORT_CHUNK_GAP: Duration = Duration::from_secs(10);
@@ -52,12 +52,12 @@ impl Importer {
         self.session.iter_mut().for_each(|session| session.is_drained = true);
     }
 
-    pub fn begin_session(&mut self, now: Instant, jobs: &mut Jobs, request: RequestId) -> Result<(), AdminError> {
+    pub fn begin_session(&mut self, jobs: &mut Jobs, request: RequestId) -> Result<(), AdminError> {
         if self.is_holding_admission(jobs) {
             return Err(AdminError::ImportInProgress);
         }
         self.session = Some(ImportSession { id: request, is_drained: false, waiting_request: Some(request) });
-        jobs.placer.set_urgency(now, Urgency::Foreground);
+        jobs.placer.urgency = Urgency::Foreground;
         Ok(())
     }
 
@@ -84,7 +84,7 @@ impl Importer {
     pub fn end_session(&mut self, now: Instant, jobs: &mut Jobs, session_id: RequestId) {
         if self.session.take_if(|session| session.id == session_id).is_some() {
             self.settled_at = now + IMPORT_CHUNK_GAP;
-            jobs.placer.set_urgency(now, Urgency::Background);
+            jobs.placer.urgency = Urgency::Background;
         }
     }
 

@@ -6,11 +6,11 @@ use pallas_codec::hash::Hash;
 use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 
+use crate::airtime::Urgency;
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
 use crate::archive::manifest::Manifest;
 use crate::archive::pull::Puller;
-use crate::archive::window::Urgency;
 
 pub(super) struct LocalFiles {
     /// The job that installs segments and deletes unlisted files.

@@ -87,7 +87,7 @@ impl Maintenance {
             epoch,
             root,
             manifest: restore.manifest,
-            jobs: Jobs::new(Placer::new(context.now, epoch)),
+            jobs: Jobs::new(Placer::new(epoch)),
             publisher,
             garbage: Garbage::new(epoch),
             auditor,
@@ -120,7 +120,7 @@ impl Maintenance {
         body: AdminRequest,
     ) -> Result<(), AdminError> {
         match body {
-            AdminRequest::BeginImport => self.importer.begin_session(context.now, &mut self.jobs, request)?,
+            AdminRequest::BeginImport => self.importer.begin_session(&mut self.jobs, request)?,
             AdminRequest::ImportSegment { session, positions } => {
                 let purpose = self.importer.accept_segment(self.root.sealed, request, session, positions.clone())?;
                 self.jobs.start_segment_build(context, &self.manifest, purpose, positions);
@@ -177,11 +177,13 @@ impl Maintenance {
                 if stamp.epoch == self.epoch {
                     context.state.ledger.record_response(JobId(stamp.placement), id.stripe, holder, is_stored);
                 }
-                self.jobs.placer.on_stored(context.now, holder, id, stamp, is_stored)
+                self.jobs.placer.on_stored(context, holder, id, stamp, is_stored)
             }
             HolderResponse::Data { request_id, data } => {
                 self.readiness.on_data(holder, request_id, data.is_some());
-                self.iter_pullers().for_each(|puller| puller.on_data(context.now, holder, request_id, data.as_ref()));
+                self.iter_pullers().for_each(|puller| {
+                    puller.on_data(context.now, &mut context.presence.airtime, holder, request_id, data.as_ref())
+                });
             }
             HolderResponse::Inventory { start, fragments, next, .. } => {
                 let page = Inventory { start, fragments, next };

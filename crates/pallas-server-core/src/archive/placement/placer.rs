@@ -11,12 +11,12 @@ use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stamp, Stripe}
 use pallas_wire::time::Instant;
 
 use super::planner::Planner;
+use crate::airtime::{TurnId, Urgency};
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, Workspace};
 use crate::archive::manifest::Manifest;
 use crate::archive::space::{Redundancy, SpaceUse};
 use crate::archive::status::JobKind;
-use crate::archive::window::{TransferWindow, Urgency};
 
 /// The number of stripes of one job whose fragments are in memory.
 const MAX_ACTIVE_STRIPES: usize = 4;
@@ -24,11 +24,9 @@ const MAX_ACTIVE_STRIPES: usize = 4;
 const MAX_ROUNDS: u32 = 3;
 /// A job fails if one of its stripes is not placed after this many rounds.
 const MAX_ROUNDS_UNPLACED: u32 = 15;
-/// A holder is passed over if it takes this long, plus a multiple of the airtime in flight.
+/// A holder is passed over if it takes this long, plus a multiple of its fragment's airtime.
 const STORE_TIMEOUT: Duration = Duration::from_secs(3);
 const TIMEOUT_AIRTIME_MULTIPLE: u32 = 12;
-/// An unacknowledged fragment leaves the window after this multiple of the smoothed latency.
-const STALL_LATENCY_MULTIPLE: u32 = 4;
 
 /// The stripes of one job. A stripe may already have locations, to which the placer adds.
 pub struct Placement {
@@ -49,9 +47,8 @@ pub struct PlacementOutcome {
 
 struct SentFragment {
     location: FragmentLocation,
-    sent_at: Instant,
     expires_at: Instant,
-    airtime: Duration,
+    turn: TurnId,
 }
 
 #[derive(Default)]
@@ -88,25 +85,21 @@ pub struct Placer {
     epoch: Epoch,
     /// The most urgent kind first.
     jobs: BTreeMap<(JobKind, JobId), JobState>,
-    window: TransferWindow,
+    pub urgency: Urgency,
     /// The holders that have not answered a request in time. They get no more until they do.
     unresponsive: BTreeSet<HolderId>,
     pub sent_bytes: BTreeMap<JobKind, u64>,
 }
 
 impl Placer {
-    pub fn new(now: Instant, epoch: Epoch) -> Self {
+    pub fn new(epoch: Epoch) -> Self {
         Self {
             epoch,
             jobs: BTreeMap::new(),
-            window: TransferWindow::new(now, Urgency::Background),
+            urgency: Urgency::Background,
             unresponsive: BTreeSet::new(),
             sent_bytes: BTreeMap::new(),
         }
-    }
-
-    pub fn set_urgency(&mut self, now: Instant, urgency: Urgency) {
-        self.window = TransferWindow::new(now, urgency);
     }
 
     pub fn start_placement(&mut self, Placement { job, kind, space_use, redundancy, stripes }: Placement) {
@@ -134,7 +127,14 @@ impl Placer {
         }
     }
 
-    pub fn on_stored(&mut self, now: Instant, holder: HolderId, id: FragmentId, stamp: Stamp, is_stored: bool) {
+    pub fn on_stored(
+        &mut self,
+        context: &mut Context,
+        holder: HolderId,
+        id: FragmentId,
+        stamp: Stamp,
+        is_stored: bool,
+    ) {
         self.unresponsive.remove(&holder);
         let is_current = stamp.epoch == self.epoch;
         let Some(active) = self.find_active_stripe(JobId(stamp.placement), id.stripe).filter(|_| is_current) else {
@@ -144,8 +144,7 @@ impl Placer {
         let Some(sent) = active.round.sent.extract_if(.., |sent| sent.location == location).next() else { return };
         active.stripe.locations.extend(is_stored.then_some(location));
         active.round.has_failure |= !is_stored;
-        let fragment_size = active.stripe.fragment_size();
-        self.window.record_delivery(now, fragment_size, sent.airtime, now - sent.sent_at);
+        context.presence.airtime.finish_turn(context.now, sent.turn);
     }
 
     pub fn on_offline(&mut self, holder: HolderId) {
@@ -169,42 +168,28 @@ impl Placer {
     }
 
     fn send_fragments(&mut self, context: &mut Context) {
-        let mut window_airtime = self.sum_window_airtime(context);
         for (&(kind, job), state) in &mut self.jobs {
             for ActiveStripe { stripe, round, .. } in &mut state.active {
-                while !self.window.is_full(context.now, window_airtime)
-                    && let Some((location, data)) = round.unsent.pop_front()
-                {
+                while let Some((location, data)) = round.unsent.pop_front() {
                     if !context.presence.is_online(location.holder) || self.unresponsive.contains(&location.holder) {
                         round.has_failure = true;
                         continue;
                     }
-                    let airtime = context.presence.link_costs.get_cost(location.holder).get_airtime(data.len() as u64);
-                    self.window.start_transfer(context.now, data.len() as u64, airtime);
-                    window_airtime += airtime;
-                    *self.sent_bytes.entry(kind).or_default() += data.len() as u64;
-                    let timeout = STORE_TIMEOUT + window_airtime * TIMEOUT_AIRTIME_MULTIPLE;
-                    round.sent.push(SentFragment {
-                        location,
-                        sent_at: context.now,
-                        expires_at: context.now + timeout,
-                        airtime,
-                    });
+                    let (request, byte_count) =
+                        (context.presence.create_turn_request(location.holder, self.urgency), data.len() as u64);
+                    if context.request_turn(request).is_none() {
+                        return round.unsent.push_front((location, data));
+                    }
+                    *self.sent_bytes.entry(kind).or_default() += byte_count;
+                    let timeout = STORE_TIMEOUT + request.cost.get_airtime(byte_count) * TIMEOUT_AIRTIME_MULTIPLE;
+                    let turn = context.presence.airtime.start_turn(context.now, request, byte_count);
+                    round.sent.push(SentFragment { location, expires_at: context.now + timeout, turn });
                     let (id, stamp) =
                         (stripe.get_fragment_id(location.index), Stamp { epoch: self.epoch, placement: job.0 });
                     context.send_request(location.holder, HolderRequest::Store { id, stamp, data });
                 }
             }
         }
-        // Schedules the stall timer of the new fragments.
-        self.sum_window_airtime(context);
-        context.is_due(self.window.paused_until);
-    }
-
-    fn sum_window_airtime(&self, context: &mut Context) -> Duration {
-        let stall_timeout = self.window.smoothed_latency() * STALL_LATENCY_MULTIPLE;
-        let sent = self.jobs.values().flat_map(|state| &state.active).flat_map(|active| &active.round.sent);
-        sent.filter(|sent| !context.is_due(sent.sent_at + stall_timeout)).map(|sent| sent.airtime).sum()
     }
 
     fn find_active_stripe(&mut self, job: JobId, hash: Hash) -> Option<&mut ActiveStripe> {

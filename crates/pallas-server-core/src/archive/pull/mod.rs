@@ -1,4 +1,5 @@
-//! The pull scheduler: it fetches the k fragments of each stripe that take the least airtime.
+//! Fetches the k fragments of each stripe that take the least airtime. In one turn, a holder sends its fragments of
+//! many stripes.
 //!
 //! A stripe is *queued*, then *open* while its fragments arrive in memory, then *submitted* to the driver. If too few
 //! holders are online, the driver keeps the fragments that there are, and the stripe is *blocked* until more connect.
@@ -7,30 +8,31 @@ mod requests;
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
 use pallas_wire::simulation::RareState;
-use pallas_wire::stripe::{HolderId, Stripe};
+use pallas_wire::stripe::{FragmentId, HolderId, Stripe};
 use pallas_wire::time::Instant;
 
-use self::requests::RequestTable;
+use self::requests::{Request, RequestTable};
 use self::transfer::Transfer;
 use super::context::Context;
 use super::coverage::Shortfall;
 use super::effect::{JobId, Work, Workspace};
 use super::manifest::Manifest;
-use super::window::Urgency;
+use crate::airtime::{AirtimeScheduler, Urgency};
 use crate::membership::presence::Presence;
 
 /// The limit on the size of the open and submitted stripes, which are in memory.
 const MAX_BUFFERED_BYTES: u64 = 96 << 20;
-const MAX_OPEN_STRIPES: usize = 64;
-/// While other stripes keep the link busy, a stalled fragment gets this long: it usually arrives, and a hedge would
-/// then have been wasted.
-const BUSY_HEDGE_DELAY: Duration = Duration::from_secs(4);
+const MAX_OPEN_STRIPES: usize = 256;
+/// A sender gets consecutive turns while it has this much to send, up to the second limit, which spreads the upload.
+const MIN_CONSECUTIVE_TURN_BYTES: u64 = 128 << 10;
+const MAX_CONSECUTIVE_BYTES: u64 = 2 << 20;
 /// The queue is sorted again at most this often while devices come and go.
 const SORT_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a blocked stripe tries again the fragments that were missing or corrupt.
@@ -45,6 +47,7 @@ struct OpenTransfer {
 pub(super) struct Puller {
     job: JobId,
     workspace: Workspace,
+    urgency: Urgency,
     requests: RequestTable,
     queued: VecDeque<Transfer>,
     /// The stripes that precede all others, lowest rank first.
@@ -66,7 +69,8 @@ impl Puller {
         Self {
             job,
             workspace,
-            requests: RequestTable::new(now, urgency),
+            urgency,
+            requests: RequestTable::default(),
             queued: VecDeque::new(),
             ranks: BTreeMap::new(),
             open: Vec::new(),
@@ -105,22 +109,20 @@ impl Puller {
     }
 
     pub fn on_offline(&mut self, holder: HolderId) {
-        for request in self.requests.cancel_requests(holder) {
-            if let Some(transfer) = self.find_open_transfer(request.id.stripe, request.request_id) {
-                transfer.return_range(request);
-            }
-        }
+        self.requests.remove_requests(holder).into_iter().for_each(|request| self.return_range(request));
     }
 
     /// Ignores a response to a request that another puller sent.
-    pub fn on_data(&mut self, now: Instant, holder: HolderId, request_id: u64, data: Option<&Bytes>) {
-        let received_bytes = data.map_or(0, Bytes::len) as u64;
-        let was_stalled = self.requests.get_sender(holder).stalled_at.is_some();
-        let Some(request) = self.requests.complete_request(now, holder, request_id, received_bytes) else { return };
-        if was_stalled {
-            self.on_online();
-        }
-        self.received_bytes += received_bytes;
+    pub fn on_data(
+        &mut self,
+        now: Instant,
+        scheduler: &mut AirtimeScheduler,
+        holder: HolderId,
+        request_id: u64,
+        data: Option<&Bytes>,
+    ) {
+        let Some(request) = self.requests.complete_request(now, scheduler, holder, request_id) else { return };
+        self.received_bytes += data.map_or(0, Bytes::len) as u64;
         let data = data.filter(|data| data.len() == request.range.len());
         if data.is_none() {
             self.record_fault(holder);
@@ -149,17 +151,11 @@ impl Puller {
     }
 
     pub fn send_requests(&mut self, context: &mut Context) {
-        self.requests.detect_stalls(context);
+        self.requests.cancel_overdue_turns(context).into_iter().for_each(|request| self.return_range(request));
         self.requeue_blocked_stripes(context);
-        self.request_open_stripes(context, BUSY_HEDGE_DELAY);
         self.submit_finished_stripes(context);
-        while !self.requests.is_window_full(context.now) && self.open_next_stripe(context) {}
-        if !self.requests.is_window_full(context.now) {
-            // Nothing else can use the link, so a hedge delays nothing.
-            self.request_open_stripes(context, Duration::ZERO);
-        }
-        // Schedules the stall timer of the new requests.
-        self.requests.detect_stalls(context);
+        while self.open_next_stripe(context) {}
+        while self.start_next_turn(context) {}
         if !self.blocked.is_empty() {
             context.schedule_timer(self.next_retry_at.max(context.now + SORT_INTERVAL));
         }
@@ -219,15 +215,77 @@ impl Puller {
         }
     }
 
-    fn request_open_stripes(&mut self, context: &mut Context, hedge_delay: Duration) {
+    /// Returns false if no fragment is left to request, or the scheduler grants no turn yet.
+    fn start_next_turn(&mut self, context: &mut Context) -> bool {
+        let preferred = context.presence.airtime.find_preferred_sender(context.now);
+        let preferred = preferred.filter(|&holder| self.can_continue(holder));
+        let Some(holder) = preferred.or_else(|| self.select_holder(context)) else { return false };
+        let request = context.presence.create_turn_request(holder, self.urgency);
+        let Some(max_bytes) = context.request_turn(request) else { return false };
+        let max_bytes = max_bytes.min(context.presence.link_costs.get_turn_limit(holder));
+        let ranges = self.take_ranges(context, holder, max_bytes);
+        let sender = self.requests.get_sender_mut(holder);
+        if ranges.is_empty() {
+            sender.consecutive_bytes = MAX_CONSECUTIVE_BYTES;
+            return preferred.is_some();
+        }
+        if preferred.is_none() {
+            sender.consecutive_bytes = 0;
+        }
+        self.requests.start_turn(context, request, ranges);
+        true
+    }
+
+    fn can_continue(&self, holder: HolderId) -> bool {
+        self.requests.get_sender(holder).consecutive_bytes < MAX_CONSECUTIVE_BYTES.min(self.received_bytes / 32)
+            && self.open.iter().map(|open| open.transfer.sum_unrequested_bytes(holder)).sum::<u64>()
+                >= MIN_CONSECUTIVE_TURN_BYTES
+    }
+
+    /// Returns, of the holders that the oldest unfinished stripe can use, the one that has uploaded the least. A holder
+    /// whose turn is unfinished may have left or be slow, so it gets no other.
+    fn select_holder(&self, context: &Context) -> Option<HolderId> {
+        self.open.iter().find_map(|open| {
+            let holders =
+                open.transfer.list_candidates(context, &self.requests).into_iter().map(|location| location.holder);
+            holders
+                .filter(|&holder| !self.requests.has_turn(holder))
+                .min_by_key(|&holder| (self.requests.get_sender(holder).requested_bytes, holder))
+        })
+    }
+
+    /// Takes about `max_bytes` of the fragments of `holder`, oldest stripe first.
+    fn take_ranges(&mut self, context: &Context, holder: HolderId, max_bytes: u64) -> Vec<(FragmentId, Range<u32>)> {
+        let max_range_bytes = max_bytes.min(context.config.max_range_bytes);
+        let (mut ranges, mut byte_count) = (Vec::new(), 0);
         for OpenTransfer { transfer, .. } in &mut self.open {
-            transfer.request_ranges(context, &mut self.requests, hedge_delay);
+            while transfer.sum_unrequested_bytes(holder) > 0
+                && let Some(location) = transfer
+                    .list_candidates(context, &self.requests)
+                    .into_iter()
+                    .find(|location| location.holder == holder)
+                && let Some(range) = transfer.take_range(location, max_range_bytes as u32)
+            {
+                let range_bytes = range.len() as u64;
+                byte_count += range_bytes;
+                ranges.push((transfer.stripe.get_fragment_id(location.index), range));
+                if byte_count + range_bytes > max_bytes || byte_count + max_range_bytes / 2 > max_bytes {
+                    return ranges;
+                }
+            }
+        }
+        ranges
+    }
+
+    fn return_range(&mut self, request: Request) {
+        if let Some(transfer) = self.find_open_transfer(request.id.stripe, request.request_id) {
+            transfer.return_range(request);
         }
     }
 
     fn submit_finished_stripes(&mut self, context: &mut Context) {
         let is_finished = |open: &mut OpenTransfer| {
-            open.transfer.has_enough_fragments() || open.transfer.is_exhausted(context.presence, &self.requests)
+            open.transfer.has_enough_fragments() || open.transfer.is_exhausted(context.presence)
         };
         for OpenTransfer { mut transfer, .. } in self.open.extract_if(.., is_finished).collect::<Vec<_>>() {
             let fragments = transfer.take_fragments();
@@ -250,12 +308,11 @@ impl Puller {
         if buffered_bytes >= MAX_BUFFERED_BYTES || self.open.len() >= MAX_OPEN_STRIPES {
             return false;
         }
-        let Some(mut transfer) = self.queued.pop_front() else { return false };
-        if transfer.is_exhausted(context.presence, &self.requests) {
+        let Some(transfer) = self.queued.pop_front() else { return false };
+        if transfer.is_exhausted(context.presence) {
             self.blocked.push(transfer);
         } else {
             let opened_at_request_id = context.allocate_request_id();
-            transfer.request_ranges(context, &mut self.requests, BUSY_HEDGE_DELAY);
             self.open.push(OpenTransfer { transfer, opened_at_request_id });
         }
         true
@@ -267,7 +324,7 @@ impl Puller {
     }
 
     fn record_fault(&mut self, holder: HolderId) {
-        self.requests.avoid_sender(holder);
+        self.requests.get_sender_mut(holder).is_avoided = true;
         self.faulty_holders.insert(holder);
     }
 }

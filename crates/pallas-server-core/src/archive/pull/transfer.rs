@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pallas_wire::stripe::{FragmentLocation, Stripe};
+use pallas_wire::stripe::{FragmentLocation, HolderId, Stripe};
 
-use super::requests::{Request, RequestTable, Sender};
+use super::requests::{Request, RequestTable};
 use crate::archive::context::Context;
 use crate::membership::presence::Presence;
 
 /// Fragments whose airtimes differ by less than this factor are equally cheap, so that the upload is spread.
 const AIRTIME_TOLERANCE: f64 = 1.25;
-/// Added to the airtime of a fragment whose holder has sent a bad one.
+/// Added to the airtime of a fragment whose holder has sent a bad one, or has just missed a deadline.
 const AVOIDANCE_PENALTY: Duration = Duration::from_secs(3600);
 
 /// One fragment that is being received. It stays when a cheaper one replaces it, in case it is needed again.
@@ -52,7 +52,6 @@ impl FragmentBuffer {
 /// An incomplete fragment whose holder is online.
 struct Source {
     location: FragmentLocation,
-    sender: Sender,
     /// What the ranges that are not requested yet would take.
     airtime: Duration,
     is_started: bool,
@@ -95,45 +94,48 @@ impl Transfer {
         self.buffers.iter().filter(|buffer| buffer.is_complete()).count()
     }
 
-    /// Requests as many ranges of the cheapest fragments as the window and their senders allow. A holder that has been
-    /// stalled for `hedge_delay` is not counted on.
-    pub fn request_ranges(&mut self, context: &mut Context, requests: &mut RequestTable, hedge_delay: Duration) {
-        let is_on_its_way = |buffer: &&FragmentBuffer| {
-            let is_stalled = || requests.get_sender(buffer.location.holder).stalled_at.is_some();
-            buffer.is_complete() || (buffer.unrequested_ranges.is_empty() && !is_stalled())
-        };
-        if requests.is_window_full(context.now)
-            || self.buffers.iter().filter(is_on_its_way).count() >= self.required_count()
-        {
-            return;
-        }
-        let lacking_count = self.required_count() - self.count_complete_fragments();
-        let sources = rank_cheapest_sources(self.list_sources(context, requests, hedge_delay), lacking_count);
-        for &Source { location, .. } in sources.iter().take(lacking_count) {
-            while !requests.is_window_full(context.now)
-                && requests.has_capacity(context, location.holder, sources.len())
-            {
-                let max_bytes = requests.get_range_limit(context, location.holder);
-                let Some(range) = self.open_buffer(location).take_range(max_bytes) else { break };
-                requests.send_request(context, location.holder, self.stripe.get_fragment_id(location.index), range);
-            }
-        }
+    /// Returns whether the fragments that are complete or fully requested are too few.
+    fn needs_requests(&self) -> bool {
+        self.buffers.iter().filter(|buffer| buffer.unrequested_ranges.is_empty()).count() < self.required_count()
     }
 
-    fn list_sources(&self, context: &mut Context, requests: &RequestTable, hedge_delay: Duration) -> Vec<Source> {
-        let create_source = |location: FragmentLocation| {
-            let sender = requests.get_sender(location.holder);
-            let buffer = self.find_buffer(location.index).map(|position| &self.buffers[position]);
-            if buffer.is_some_and(FragmentBuffer::is_complete)
-                || !context.presence.is_online(location.holder)
-                || sender.stalled_at.is_some_and(|stalled_at| context.is_due(stalled_at + hedge_delay))
-            {
+    /// Returns how many bytes `holder` could still be asked for, whatever they cost.
+    pub fn sum_unrequested_bytes(&self, holder: HolderId) -> u64 {
+        let locations = self.stripe.locations.iter().filter(|location| location.holder == holder);
+        locations.filter(|_| self.needs_requests()).map(|location| self.count_unrequested_bytes(location.index)).sum()
+    }
+
+    fn count_unrequested_bytes(&self, index: u8) -> u64 {
+        let buffer = self.find_buffer(index).map(|position| &self.buffers[position]);
+        buffer.map_or(self.stripe.fragment_size(), FragmentBuffer::sum_unrequested_bytes)
+    }
+
+    /// Lists the fragments of which a range may be requested next, because they are among the cheapest.
+    pub fn list_candidates(&self, context: &Context, requests: &RequestTable) -> Vec<FragmentLocation> {
+        if !self.needs_requests() {
+            return Vec::new();
+        }
+        let lacking_count = self.required_count() - self.count_complete_fragments();
+        let sources = select_cheapest_sources(self.list_sources(context, requests), lacking_count);
+        sources.into_iter().filter(|source| !source.airtime.is_zero()).map(|source| source.location).collect()
+    }
+
+    pub fn take_range(&mut self, location: FragmentLocation, max_bytes: u32) -> Option<Range<u32>> {
+        self.open_buffer(location).take_range(max_bytes)
+    }
+
+    fn list_sources(&self, context: &Context, requests: &RequestTable) -> Vec<Source> {
+        let (presence, now) = (&*context.presence, context.now);
+        let create_source = |location @ FragmentLocation { holder, index }| {
+            let buffer = self.find_buffer(index).map(|position| &self.buffers[position]);
+            if buffer.is_some_and(FragmentBuffer::is_complete) || !presence.is_online(holder) {
                 return None;
             }
-            let byte_count = buffer.map_or(self.stripe.fragment_size(), FragmentBuffer::sum_unrequested_bytes);
-            let penalty = AVOIDANCE_PENALTY * u32::from(sender.is_avoided && byte_count > 0);
-            let airtime = context.presence.link_costs.get_cost(location.holder).get_airtime(byte_count) + penalty;
-            Some(Source { location, sender, airtime, is_started: buffer.is_some() })
+            let byte_count = self.count_unrequested_bytes(index);
+            let is_avoided = requests.get_sender(holder).is_avoided || presence.airtime.has_failed(now, holder);
+            let cost = presence.airtime.correct_cost(now, holder, presence.link_costs.get_cost(holder));
+            let airtime = cost.get_airtime(byte_count) + AVOIDANCE_PENALTY * u32::from(is_avoided && byte_count > 0);
+            Some(Source { location, airtime, is_started: buffer.is_some() })
         };
         self.iter_sources().filter_map(create_source).collect()
     }
@@ -146,14 +148,10 @@ impl Transfer {
         &mut self.buffers[position]
     }
 
-    /// Returns whether no more fragments can arrive until another holder connects or recovers from a stall.
-    pub fn is_exhausted(&self, presence: &Presence, requests: &RequestTable) -> bool {
-        self.iter_sources().filter(|location| presence.is_online(location.holder)).all(|location| {
-            match self.find_buffer(location.index) {
-                Some(position) => self.buffers[position].is_complete(),
-                None => requests.get_sender(location.holder).stalled_at.is_some(),
-            }
-        })
+    /// Returns whether no more fragments can arrive until another holder connects.
+    pub fn is_exhausted(&self, presence: &Presence) -> bool {
+        let is_complete = |index| self.find_buffer(index).is_some_and(|position| self.buffers[position].is_complete());
+        self.iter_sources().all(|location| !presence.is_online(location.holder) || is_complete(location.index))
     }
 
     /// Stores the answer to `request`. `None` means that the holder lacks the fragment.
@@ -162,6 +160,12 @@ impl Transfer {
         match data {
             Some(data) => {
                 let buffer = &mut self.buffers[position];
+                // The range of a cancelled request counts only if it has not been requested again.
+                if request.turn.is_none()
+                    && buffer.unrequested_ranges.extract_if(.., |range| *range == request.range).count() == 0
+                {
+                    return;
+                }
                 buffer.data[request.range.start as usize..][..data.len()].copy_from_slice(data);
                 buffer.missing_bytes -= data.len();
             }
@@ -172,7 +176,7 @@ impl Transfer {
         }
     }
 
-    /// Notes that `request` was lost with its connection.
+    /// Notes that `request` was cancelled, or lost with its connection.
     pub fn return_range(&mut self, request: Request) {
         if let Some(position) = self.find_buffer(request.id.index) {
             self.buffers[position].unrequested_ranges.push(request.range);
@@ -192,22 +196,17 @@ impl Transfer {
     }
 }
 
-/// Returns the `sources` that are about as cheap as the `lacking_count` cheapest, in the order in which to use them:
-/// those that are clearly cheaper, then those that are started, then the idle senders that have uploaded the least.
-fn rank_cheapest_sources(mut sources: Vec<Source>, lacking_count: usize) -> Vec<Source> {
+/// Returns the `sources` that are about as cheap as the `lacking_count` cheapest. Once that many are clearly cheaper or
+/// started, it returns only those.
+fn select_cheapest_sources(mut sources: Vec<Source>, lacking_count: usize) -> Vec<Source> {
     let Some(last_index) = lacking_count.min(sources.len()).checked_sub(1) else { return sources };
     let threshold = sources.select_nth_unstable_by_key(last_index, |source| source.airtime).1.airtime;
     let (lower_limit, upper_limit) = (threshold.div_f64(AIRTIME_TOLERANCE), threshold.mul_f64(AIRTIME_TOLERANCE));
     sources.retain(|source| source.airtime <= upper_limit);
-    sources.sort_by_key(|Source { sender, airtime, is_started, location }| {
-        (
-            *airtime >= lower_limit,
-            !is_started,
-            sender.stalled_at,
-            sender.outstanding_airtime,
-            sender.requested_bytes,
-            location.index,
-        )
-    });
+    let is_chosen = |source: &Source| source.airtime < lower_limit || source.is_started;
+    if sources.iter().filter(|source| is_chosen(source)).count() >= lacking_count {
+        sources.sort_by_key(|source| (!is_chosen(source), source.airtime, source.location.index));
+        sources.truncate(lacking_count);
+    }
     sources
 }

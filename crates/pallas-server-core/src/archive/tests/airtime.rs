@@ -38,7 +38,7 @@ fn assert_near_optimum(duration: Duration, optimum_seconds: f64) {
 
 #[test]
 fn a_rebuild_asks_slow_holders_only_for_a_probe() {
-    let mut site = create_site(50, 300);
+    let mut site = create_site(50, 150);
     set_airtime_factor(&mut site, 0..10, 25.0);
     assert_near_optimum(site.rebuild_from_devices(), compute_optimum(&site));
     assert!(site.devices[..10].iter().all(|device| device.uploaded_bytes < 10_000));
@@ -71,6 +71,26 @@ fn a_rebuild_follows_rates_that_swap() {
     set_airtime_factor(&mut site, 0..20, 1.0);
     set_airtime_factor(&mut site, 20..40, 4.0);
     assert_near_optimum(4 * SECOND + site.finish_restore(), optimum_seconds);
+}
+
+#[test]
+fn a_rebuild_learns_to_use_several_cells_at_once() {
+    let mut site = create_site(50, 300);
+    set_airtime_factor(&mut site, 0..50, 5.0);
+    site.cell_count = 5;
+    let (duration, optimum_seconds) = (site.rebuild_from_devices(), compute_optimum(&site) / 5.0);
+    assert!(duration.as_secs_f64() < 1.4 * optimum_seconds, "took {duration:?}; the optimum is {optimum_seconds} s");
+}
+
+#[test]
+fn a_holder_that_stops_answering_costs_one_turn() {
+    let mut site = create_site(50, 150);
+    let undisturbed_duration = site.rebuild_from_devices();
+    site.start_server(MemoryFiles::default());
+    site.run_for(SECOND);
+    site.devices[..5].iter_mut().for_each(|device| device.behavior = Behavior::Silent);
+    let delay = (SECOND + site.finish_restore()).saturating_sub(undisturbed_duration);
+    assert!(delay < 5 * Duration::from_millis(100), "{delay:?}");
 }
 
 #[test]

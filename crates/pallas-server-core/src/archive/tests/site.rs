@@ -15,6 +15,7 @@ use pallas_wire::holder_message::{HolderRequest, HolderResponse};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::airtime::link_model::LinkModel;
 use crate::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
 use crate::archive::worker::{WorkResult, run_work};
 use crate::archive::*;
@@ -71,7 +72,9 @@ pub struct Site {
     /// By arrival time and sequence number, with the index of the device.
     deliveries: BTreeMap<(Instant, u64), (usize, Delivery)>,
     sequence: u64,
-    link_busy_until: Instant,
+    link: LinkModel<(usize, Delivery)>,
+    /// Takes effect at the next start of a server.
+    pub cell_count: usize,
     replies: Vec<Result<AdminReply, AdminError>>,
     rng: ChaCha8Rng,
 }
@@ -112,7 +115,8 @@ impl Site {
             epoch: Epoch::default(),
             deliveries: BTreeMap::new(),
             sequence: 0,
-            link_busy_until: Instant::default(),
+            link: LinkModel::new(1),
+            cell_count: 1,
             replies: Vec::new(),
             rng: ChaCha8Rng::seed_from_u64(1),
         };
@@ -147,6 +151,7 @@ impl Site {
         self.archive = Archive::new(self.config.clone(), self.epoch.into());
         self.live = create_workspace(files);
         self.deliveries.clear();
+        self.link = LinkModel::new(self.cell_count);
         self.archive.start_epoch(self.now, &mut self.presence, self.epoch, self.root.clone());
         for index in 0..self.devices.len() {
             self.devices[index].uploaded_bytes = 0;
@@ -174,6 +179,7 @@ impl Site {
     pub fn connect(&mut self, indexes: Range<usize>) {
         for index in indexes {
             self.devices[index].is_online = true;
+            self.presence.airtime.record_round_trip(self.devices[index].member.into(), 2 * ONE_WAY_DELAY);
             self.archive.on_online(
                 self.now,
                 &mut self.presence,
@@ -282,7 +288,17 @@ impl Site {
             return true;
         }
         let arrival = self.deliveries.keys().next().map(|&(time, _)| time);
-        self.now = [arrival, self.archive.next_deadline()].into_iter().flatten().fold(end, Instant::min);
+        let deadlines = [arrival, self.archive.next_deadline(), self.link.next_deadline()];
+        self.now = deadlines.into_iter().flatten().fold(end, Instant::min);
+        if self.link.next_deadline().is_some_and(|time| time <= self.now) {
+            if let Some(delivery) =
+                self.link.poll_departure(self.now).filter(|&(index, _)| self.devices[index].is_online)
+            {
+                self.sequence += 1;
+                self.deliveries.insert((self.now + ONE_WAY_DELAY, self.sequence), delivery);
+            }
+            return true;
+        }
         match self.deliveries.first_entry().filter(|entry| entry.key().0 <= self.now).map(|entry| entry.remove()) {
             Some((index, Delivery::Request(request))) => self.answer_request(index, request),
             Some((index, Delivery::Response(response))) => {
@@ -300,7 +316,7 @@ impl Site {
     fn measure_response(&mut self, index: usize, response: &HolderResponse) {
         let HolderResponse::Data { data: Some(data), .. } = response else { return };
         if let Some(sample) = CostSample::simulate(data.len() as u64, self.get_airtime(index, data.len())) {
-            self.presence.link_costs.record_sample(self.now, self.devices[index].member.into(), sample);
+            self.presence.record_link_cost(self.now, self.devices[index].member.into(), sample);
         }
     }
 
@@ -349,6 +365,11 @@ impl Site {
         if behavior == Behavior::Silent {
             return;
         }
+        if request == HolderRequest::CancelReads {
+            self.link.discard_messages(index, |(sender, delivery)| {
+                *sender == index && matches!(delivery, Delivery::Response(HolderResponse::Data { .. }))
+            });
+        }
         for mut response in holder::handle_request(&mut self.devices[index].storage, request).unwrap() {
             if let HolderResponse::Data { data: Some(data), .. } = &mut response {
                 self.devices[index].uploaded_bytes += data.len() as u64;
@@ -366,8 +387,7 @@ impl Site {
             Delivery::Response(response) => postcard::to_stdvec(response),
         };
         let airtime = self.get_airtime(index, encoded.unwrap().len());
-        self.link_busy_until = self.link_busy_until.max(self.now) + airtime;
-        self.sequence += 1;
-        self.deliveries.insert((self.link_busy_until + ONE_WAY_DELAY, self.sequence), (index, delivery));
+        let is_uplink = matches!(delivery, Delivery::Response(_));
+        self.link.enqueue_message(self.now, index, is_uplink, airtime, (index, delivery));
     }
 }

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pallas_wire::airtime::CostSample;
 use pallas_wire::ids::Member;
 use pallas_wire::quorum::GENESIS_VOTER_COUNT;
 use pallas_wire::stripe::HolderId;
@@ -24,6 +25,7 @@ pub use self::notes::BackupRecord;
 use self::notes::SiteNotes;
 use super::ensemble_rank;
 use super::link_costs::LinkCosts;
+use crate::airtime::{AirtimeScheduler, TurnRequest, Urgency};
 
 /// A device is stable if it was online for at least this share of the observation window.
 const STABLE_AVAILABILITY: f64 = 0.8;
@@ -120,6 +122,7 @@ pub struct PresenceSnapshot {
 pub struct Presence {
     pub ensemble_ranking: ensemble_rank::EnsembleRanking,
     pub link_costs: LinkCosts,
+    pub airtime: AirtimeScheduler,
     slot_seconds: u16,
     site_second: u64,
     /// The instant that corresponds to `site_second`.
@@ -144,6 +147,7 @@ impl Presence {
         Self {
             ensemble_ranking: Default::default(),
             link_costs: LinkCosts::default(),
+            airtime: AirtimeScheduler::default(),
             slot_seconds: slot_duration.as_secs().clamp(1, u16::MAX.into()) as u16,
             site_second: 0,
             updated_at: Instant::default(),
@@ -239,6 +243,17 @@ impl Presence {
         if let Some(sibling) = sibling.filter(|sibling| sibling.is_replaced) {
             self.set_online(now, sibling.member, sibling.name.clone());
         }
+    }
+
+    pub fn record_link_cost(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
+        if self.link_costs.is_unexpectedly_slow(holder, sample) {
+            self.airtime.record_slow_sender(holder);
+        }
+        self.link_costs.record_sample(now, holder, sample);
+    }
+
+    pub fn create_turn_request(&self, holder: HolderId, urgency: Urgency) -> TurnRequest {
+        TurnRequest { holder, cost: self.link_costs.get_cost(holder), urgency }
     }
 
     pub fn set_free_bytes(&mut self, holder: HolderId, free_bytes: u64) {

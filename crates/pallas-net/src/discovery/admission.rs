@@ -1,0 +1,122 @@
+//! Admits handshakes at the rate that the link bears. A device asks with one small packet, and dials once it is granted.
+//!
+//! A handshake takes some 25 channel accesses, so those of a whole site at once collide until none finishes.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::packet::{Packet, PacketKind};
+use super::socket::SharedSocket;
+
+const MAX_CONCURRENT_HANDSHAKES: usize = 10;
+/// A handshake that takes longer waits for a retransmission, and leaves the link to the next.
+const GRANT_LIFETIME: Duration = Duration::from_millis(250);
+const MAX_WAITING_DEVICES: usize = 4096;
+
+/// A device dials without a grant after this many requests, so forged ones can only delay it.
+const MAX_REQUEST_COUNT: usize = 8;
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(2500);
+
+/// The address of a device, and the local address at which it reaches the server.
+type Requester = (SocketAddr, Option<IpAddr>);
+
+#[derive(Default)]
+struct DialQueue {
+    waiting: VecDeque<Requester>,
+    /// Each with the time at which its grant expires, oldest first.
+    granted: VecDeque<(SocketAddr, Instant)>,
+}
+
+impl DialQueue {
+    /// The election waits for voters, so they go first.
+    fn add_request(&mut self, requester: Requester, is_voter: bool) {
+        if self.waiting.len() < MAX_WAITING_DEVICES && !self.waiting.contains(&requester) {
+            self.waiting.insert(if is_voter { 0 } else { self.waiting.len() }, requester);
+        }
+    }
+
+    fn poll_grant(&mut self, now: Instant) -> Option<Requester> {
+        self.granted.retain(|&(_, expires_at)| expires_at > now);
+        let requester = self.waiting.pop_front_if(|_| self.granted.len() < MAX_CONCURRENT_HANDSHAKES)?;
+        self.granted.push_back((requester.0, now + GRANT_LIFETIME));
+        Some(requester)
+    }
+}
+
+/// The server's side.
+#[derive(Default)]
+pub struct Admission {
+    queue: Mutex<DialQueue>,
+    queue_changed: Notify,
+}
+
+impl Admission {
+    pub fn add_request(&self, requester: Requester, is_voter: bool) {
+        self.queue.lock().add_request(requester, is_voter);
+        self.queue_changed.notify_one();
+    }
+
+    pub fn finish_handshake(&self, address: SocketAddr) {
+        self.queue.lock().granted.retain(|&(other, _)| other != address);
+        self.queue_changed.notify_one();
+    }
+
+    pub async fn send_grants(&self, socket: &SharedSocket, beacon: &Packet) {
+        let grant = Packet { kind: PacketKind::DialGrant, ..beacon.clone() };
+        loop {
+            while let Some((address, local_ip)) = self.queue.lock().poll_grant(Instant::now()) {
+                socket.send_packet(&grant, address, local_ip);
+            }
+            let oldest_grant = self.queue.lock().granted.front().copied();
+            match oldest_grant {
+                Some((_, expires_at)) => {
+                    _ = tokio::time::timeout_at(expires_at.into(), self.queue_changed.notified()).await
+                }
+                None => self.queue_changed.notified().await,
+            }
+        }
+    }
+}
+
+/// The device's side. Repeats `request` at doubling intervals until `grant` is notified.
+pub async fn request_grant(
+    socket: &SharedSocket,
+    request: &Packet,
+    server: SocketAddr,
+    grant: &Notify,
+    first_interval: Duration,
+) {
+    for attempt_index in 0..MAX_REQUEST_COUNT {
+        socket.send_packet(request, server, None);
+        let interval = MAX_REQUEST_INTERVAL.min(first_interval * (1 << attempt_index));
+        if tokio::time::timeout(interval, grant.notified()).await.is_ok() {
+            return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn voters_go_first_and_each_finished_or_expired_handshake_admits_one_device() {
+        let (admission, now) = (Admission::default(), Instant::now());
+        let create_address = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let list_granted_ports = |now| {
+            Vec::from_iter(
+                std::iter::from_fn(|| admission.queue.lock().poll_grant(now)).map(|(address, _)| address.port()),
+            )
+        };
+        (1..=14).chain([2]).for_each(|port| admission.add_request((create_address(port), None), port == 14));
+
+        assert_eq!(list_granted_ports(now), [14, 1, 2, 3, 4, 5, 6, 7, 8, 9]);
+        admission.finish_handshake(create_address(3));
+        assert_eq!(list_granted_ports(now), [10]);
+        assert_eq!(list_granted_ports(now + GRANT_LIFETIME), [11, 12, 13]);
+    }
+}
