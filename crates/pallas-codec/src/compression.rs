@@ -21,6 +21,7 @@ thread_local! {
     // Creating a context takes longer than compressing a small batch.
     static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(LEVEL).expect("LEVEL is valid"));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+    static PREFIX_DECOMPRESSOR: RefCell<zstd::zstd_safe::DCtx<'static>> = RefCell::default();
 }
 
 /// Compresses `data` at zstd level 3.
@@ -33,6 +34,34 @@ pub fn decompress(compressed: &[u8], max_size: usize) -> Result<Vec<u8>, Decompr
     DECOMPRESSOR
         .with_borrow_mut(|decompressor| decompressor.decompress(compressed, max_size))
         .map_err(|_| DecompressionError { max_size })
+}
+
+/// A first byte of 0 keeps zstd from parsing `parts` as a trained dictionary.
+fn join_prefix(parts: &[&[u8]]) -> Vec<u8> {
+    [&[&[0][..]], parts].concat().concat()
+}
+
+/// Compresses `data` as if the concatenation of `prefix_parts` preceded it.
+pub fn compress_with_prefix(data: &[u8], prefix_parts: &[&[u8]]) -> Vec<u8> {
+    let (mut output, prefix) =
+        (Vec::with_capacity(zstd::zstd_safe::compress_bound(data.len())), join_prefix(prefix_parts));
+    COMPRESSOR
+        .with_borrow_mut(|compressor| compressor.context_mut().compress_using_dict(&mut output, data, &prefix, LEVEL))
+        .expect("the output buffer has zstd's bound");
+    output
+}
+
+/// Reverses [`compress_with_prefix`], allocating `max_size` bytes.
+pub fn decompress_with_prefix(
+    compressed: &[u8],
+    prefix_parts: &[&[u8]],
+    max_size: usize,
+) -> Result<Vec<u8>, DecompressionError> {
+    let (mut output, prefix) = (Vec::with_capacity(max_size), join_prefix(prefix_parts));
+    PREFIX_DECOMPRESSOR
+        .with_borrow_mut(|context| context.decompress_using_dict(&mut output, compressed, &prefix))
+        .map_err(|_| DecompressionError { max_size })?;
+    Ok(output)
 }
 
 /// A small table in postcard, compressed at zstd's highest regular level.

@@ -103,7 +103,7 @@ pub fn start_device(
     let socket = DeviceSocket::bind(options.listen).map_err(wrap_error)?;
     let bound = create_endpoint(socket.clone(), credential, None).map_err(wrap_error)?;
     let client_config = quic::build_client_config(credential, PROTOCOL_VERSIONS, options.listen.is_ipv4());
-    let (table, events) = ConnectionTable::new(credential.site().clone());
+    let (table, events) = ConnectionTable::new(credential.site().clone(), bound.socket.clone());
     let discovery =
         Discovery { mode: watch::Sender::default(), network_change: Arc::default(), socket: socket.clone() };
     let quic = bound.quic.clone();

@@ -40,7 +40,7 @@ pub fn start_server(
     let config = quic::build_server_config(credential, PROTOCOL_VERSIONS, options.listen.is_ipv4());
     let BoundEndpoint { quic, socket, packets } = bind_endpoint(options.listen, credential, Some(config))?;
     let address = quic.local_addr().map_err(|cause| NetworkError::Bind { address: options.listen, cause })?;
-    let (table, events) = ConnectionTable::new(credential.site().clone());
+    let (table, events) = ConnectionTable::new(credential.site().clone(), socket.clone());
     let beacon = Packet::new(PacketKind::Beacon, credential.site().id);
     let listener = Arc::new(Listener {
         quic: quic.clone(),

@@ -36,6 +36,8 @@ impl Release {
 /// A message or behaviour that a node uses only on a connection that has negotiated it. It is never serialized.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
+    /// Small messages travel as datagrams beside QUIC.
+    Exchange,
     /// `AcceptorResponse::OtherServers`.
     ServerReleases,
     /// `HolderRequest::CancelReads`.

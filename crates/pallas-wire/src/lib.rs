@@ -9,6 +9,7 @@ pub mod client_message;
 pub mod compatibility;
 pub mod epoch_certificate;
 pub mod erasure;
+pub mod exchange_role;
 pub mod execution;
 pub mod forced_recovery;
 pub mod genesis;

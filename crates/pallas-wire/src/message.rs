@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::acceptor_message::{AcceptorRequest, AcceptorResponse, DeviceReport, Probe, Refusal};
 use crate::client_message::{ClientReply, ClientRequest};
+use crate::exchange_role::ExchangeRole;
 use crate::holder_message::{HolderRequest, HolderResponse};
 use crate::ids::Epoch;
 use crate::register::RegisterValue;
@@ -82,7 +83,12 @@ impl ServerMessage {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encode_frame(self, matches!(self, Self::Fenced { body: ServerBody::Client(_), .. }))
+        self.to_outgoing().into_frame()
+    }
+
+    pub fn to_outgoing(&self) -> OutgoingMessage {
+        let is_compressible = matches!(self, Self::Fenced { body: ServerBody::Client(_), .. });
+        OutgoingMessage { plain: encode_plain(self), is_compressible, priority: self.priority(), role: self.into() }
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
@@ -106,7 +112,12 @@ impl DeviceMessage {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encode_frame(self, matches!(self, Self::Fenced { body: DeviceBody::Client(_), .. }))
+        self.to_outgoing().into_frame()
+    }
+
+    pub fn to_outgoing(&self) -> OutgoingMessage {
+        let is_compressible = matches!(self, Self::Fenced { body: DeviceBody::Client(_), .. });
+        OutgoingMessage { plain: encode_plain(self), is_compressible, priority: self.priority(), role: self.into() }
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
@@ -115,6 +126,24 @@ impl DeviceMessage {
             check_value(value)?;
         }
         Ok(message)
+    }
+}
+
+/// An encoded message, and what its transport needs to know of it.
+#[derive(Clone, Debug)]
+pub struct OutgoingMessage {
+    /// An uncompressed frame.
+    pub plain: Vec<u8>,
+    /// Only client messages are compressible: fragments are ciphertext.
+    pub is_compressible: bool,
+    pub priority: Priority,
+    pub role: ExchangeRole,
+}
+
+impl OutgoingMessage {
+    /// Returns a frame that can be decoded by itself.
+    pub fn into_frame(self) -> Vec<u8> {
+        if self.is_compressible { compress_frame(self.plain) } else { self.plain }
     }
 }
 
@@ -140,16 +169,18 @@ fn check_value(value: &RegisterValue) -> Result<(), DecodeError> {
 
 /// Returns about how many bytes `content` takes in a client message.
 pub fn measure_client_bytes(content: &impl Serialize) -> usize {
-    encode_frame(content, true).len()
+    compress_frame(encode_plain(content)).len()
 }
 
-/// Only client messages are compressible: fragments are ciphertext.
-fn encode_frame<M: Serialize>(message: &M, is_compressible: bool) -> Vec<u8> {
-    let plain = FORMAT.encode(&Frame::Plain(message));
-    if !is_compressible || plain.len() < MIN_COMPRESSED_BYTES {
+fn encode_plain(message: &impl Serialize) -> Vec<u8> {
+    FORMAT.encode(&Frame::Plain(message))
+}
+
+fn compress_frame(plain: Vec<u8>) -> Vec<u8> {
+    if plain.len() < MIN_COMPRESSED_BYTES {
         return plain;
     }
-    FORMAT.encode(&Frame::<M>::Compressed { size: plain.len(), data: compress(&plain).into() })
+    FORMAT.encode(&Frame::<()>::Compressed { size: plain.len(), data: compress(&plain).into() })
 }
 
 fn decode_frame<M: DeserializeOwned>(encoded: &[u8]) -> Result<M, DecodeError> {

@@ -147,7 +147,7 @@ impl Network {
 
     pub fn send_message(&self, connection: ConnectionId, message: &DeviceMessage) {
         if let Some(active) = &self.active {
-            active.endpoint.send(connection, message.priority(), message.encode().into());
+            active.endpoint.send_message(connection, message.to_outgoing());
         }
     }
 

@@ -12,7 +12,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 use tokio::sync::mpsc;
 
 use super::packet::Packet;
-use crate::transport::quic;
+use crate::transport::{Router, quic};
 use crate::{Credential, NetworkError};
 
 /// Holds the first packets of a whole site's handshakes. The kernel may grant less.
@@ -28,11 +28,12 @@ pub struct ReceivedPacket {
     pub local_ip: Option<IpAddr>,
 }
 
-/// Passes every datagram to quinn, and copies those that are discovery packets to a channel.
+/// Passes every datagram to quinn, and copies those of discovery and of exchanges to their channels.
 #[derive(Debug)]
 pub struct SharedSocket {
     inner: Arc<dyn AsyncUdpSocket>,
     packets: mpsc::Sender<ReceivedPacket>,
+    pub router: Router,
 }
 
 /// A QUIC endpoint and the discovery side of its socket.
@@ -56,7 +57,7 @@ pub fn create_endpoint(
     server_config: Option<quinn::ServerConfig>,
 ) -> io::Result<BoundEndpoint> {
     let (sender, packets) = mpsc::channel(PACKET_CHANNEL_CAPACITY);
-    let socket = Arc::new(SharedSocket { inner, packets: sender });
+    let socket = Arc::new(SharedSocket { inner, packets: sender, router: Router::default() });
     let config = quic::build_endpoint_config(credential);
     let quic =
         quinn::Endpoint::new_with_abstract_socket(config, server_config, socket.clone(), Arc::new(TokioRuntime))?;
@@ -109,7 +110,9 @@ impl AsyncUdpSocket for SharedSocket {
     ) -> Poll<io::Result<usize>> {
         let buffer_count = ready!(self.inner.poll_recv(context, buffers, metadata))?;
         for (buffer, metadata) in buffers.iter().zip(&metadata[..buffer_count]) {
-            for packet in buffer[..metadata.len].chunks(metadata.stride.max(1)).filter_map(Packet::decode) {
+            for datagram in buffer[..metadata.len].chunks(metadata.stride.max(1)) {
+                self.router.route_datagram(datagram);
+                let Some(packet) = Packet::decode(datagram) else { continue };
                 let received = ReceivedPacket { packet, source: metadata.addr, local_ip: metadata.dst_ip };
                 let _ = self.packets.try_send(received);
             }

@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use super::congestion::BurstAllowance;
 use super::dispersion::DispersionMeter;
+use super::exchange::ExchangeFailure;
 use super::hedging::{DuplicateFilter, HedgePolicy, MAX_HEDGED_BYTES};
 
 /// The limit, for each direction of a connection, on the bytes of messages that are not yet delivered.
@@ -41,6 +42,8 @@ pub enum ConnectionFailure {
     Unresponsive,
     #[error(transparent)]
     Connection(#[from] quinn::ConnectionError),
+    #[error(transparent)]
+    Exchange(#[from] ExchangeFailure),
     #[error(transparent)]
     Stream(#[from] std::io::Error),
 }

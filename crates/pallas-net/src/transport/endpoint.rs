@@ -10,8 +10,10 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use futures_util::future::join_all;
 use pallas_wire::airtime::{CostSample, LinkAdvice};
+use pallas_wire::compatibility::Feature;
 use pallas_wire::identity::{Peer, Role, Site};
 use pallas_wire::ids::ConnectionId;
+use pallas_wire::message::OutgoingMessage;
 use pallas_wire::transport::Priority;
 use parking_lot::Mutex;
 use quinn::{Connection, VarInt};
@@ -21,9 +23,11 @@ use tokio::task::AbortHandle;
 use super::Refusal;
 use super::congestion::MAX_WINDOW_BYTES;
 use super::connection::{self, ConnectionFailure, MAX_QUEUED_BYTES, SendQueue, send_keep_alive};
+use super::exchange::{Exchange, ExchangeQueue};
 use super::hedging::HedgePolicy;
 use super::liveness::{self, Liveness, PacketCounts, Verdict};
 use super::status_query::{self, StatusQuery};
+use crate::discovery::socket::SharedSocket;
 
 /// While the channel is full, connections stop reading and QUIC's flow control stops the senders.
 const EVENT_CHANNEL_CAPACITY: usize = 1024;
@@ -63,6 +67,7 @@ pub struct NetworkStatistics {
 struct OpenConnection {
     connection: Connection,
     queue: SendQueue,
+    exchange_queue: Option<Arc<ExchangeQueue>>,
     hedge_policy: Arc<HedgePolicy>,
     /// The newest sample that has not been taken.
     cost_sample: Option<CostSample>,
@@ -73,6 +78,7 @@ struct OpenConnection {
 /// The open connections of one endpoint.
 pub struct ConnectionTable {
     site: Site,
+    socket: Arc<SharedSocket>,
     events: mpsc::Sender<Event>,
     connections: Mutex<HashMap<ConnectionId, OpenConnection>>,
     /// The peers that stopped answering and have not connected again, with the time at which they were given up.
@@ -84,10 +90,13 @@ pub struct ConnectionTable {
 }
 
 impl ConnectionTable {
-    pub fn new(site: Site) -> (Arc<Self>, mpsc::Receiver<Event>) {
+    pub fn new(site: Site, socket: Arc<SharedSocket>) -> (Arc<Self>, mpsc::Receiver<Event>) {
         let (events, receiver) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
         let (connections, lost_peers, link_advice, statistics, status_handler) = Default::default();
-        (Arc::new(Self { site, events, connections, lost_peers, link_advice, statistics, status_handler }), receiver)
+        (
+            Arc::new(Self { site, socket, events, connections, lost_peers, link_advice, statistics, status_handler }),
+            receiver,
+        )
     }
 
     /// Carries the messages of an established `connection` until it ends.
@@ -95,6 +104,11 @@ impl ConnectionTable {
         let Some(peer) = super::tls::get_peer(&connection, &self.site) else { return };
         let id = ConnectionId(NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed));
         let (address, sends_keep_alives) = (connection.remote_address(), peer.role == Role::Server);
+        let exchange = match peer.supports(Feature::Exchange).then(|| Exchange::open(self.socket.clone(), &connection))
+        {
+            Some(None) => return connection.close(CLOSE_CODE, b""),
+            opened => opened.flatten(),
+        };
         let (queue, transmitter) = connection::create_send_queue();
         let hedge_policy = Arc::new(HedgePolicy::default());
         hedge_policy.apply_advice(self.get_link_advice());
@@ -104,6 +118,7 @@ impl ConnectionTable {
             OpenConnection {
                 connection: connection.clone(),
                 queue,
+                exchange_queue: exchange.as_ref().map(|exchange| exchange.queue.clone()),
                 hedge_policy: hedge_policy.clone(),
                 cost_sample: None,
                 _close_guard,
@@ -116,6 +131,7 @@ impl ConnectionTable {
         let result = tokio::select! {
             result = transmitter.transmit_messages(&connection, &hedge_policy) => result,
             result = self.deliver_messages(id, &connection, close_request) => result,
+            result = self.run_exchange(id, exchange) => result,
             result = status_query::answer_queries(&connection, || self.status_handler.lock().clone()) => result,
             failure = self.monitor_liveness(&connection, sends_keep_alives) => Err(failure),
         };
@@ -149,8 +165,7 @@ impl ConnectionTable {
                 if cost_sample.is_some() {
                     self.connections.lock().entry(id).and_modify(|open| open.cost_sample = cost_sample);
                 }
-                self.statistics.lock().received_message_bytes += bytes.len() as u64;
-                self.emit_event(Event::Message { id, bytes }).await;
+                self.emit_message(id, bytes).await;
                 Ok(())
             });
         tokio::select! {
@@ -158,6 +173,20 @@ impl ConnectionTable {
             _ = close_request => tokio::time::sleep(CLOSE_TIMEOUT).await,
         }
         Ok(())
+    }
+
+    async fn run_exchange(&self, id: ConnectionId, exchange: Option<Exchange>) -> Result<(), ConnectionFailure> {
+        let Some(mut exchange) = exchange else { return std::future::pending().await };
+        loop {
+            for bytes in exchange.run_step(&self.statistics).await? {
+                self.emit_message(id, bytes).await;
+            }
+        }
+    }
+
+    async fn emit_message(&self, id: ConnectionId, bytes: Bytes) {
+        self.statistics.lock().received_message_bytes += bytes.len() as u64;
+        self.emit_event(Event::Message { id, bytes }).await;
     }
 
     async fn monitor_liveness(&self, connection: &Connection, sends_keep_alives: bool) -> ConnectionFailure {
@@ -265,7 +294,19 @@ impl Endpoint {
         Self(Arc::new(EndpointState { quic, table, task }))
     }
 
-    /// Queues a message. If it cannot be queued, the connection is closed, so a message is never lost on its own.
+    /// Queues `message` on the connection's exchange if that takes it, and otherwise like [`Self::send`].
+    pub fn send_message(&self, id: ConnectionId, message: OutgoingMessage) {
+        let queue = self.0.table.connections.lock().get(&id).and_then(|open| open.exchange_queue.clone());
+        let result = match queue {
+            Some(queue) => queue.try_push(message),
+            None => Err(message),
+        };
+        if let Err(message) = result {
+            self.send(id, message.priority, message.into_frame().into());
+        }
+    }
+
+    /// Queues a stream. If it cannot be queued, the connection is closed, so a message is never lost on its own.
     pub fn send(&self, id: ConnectionId, priority: Priority, bytes: Bytes) {
         self.0.table.statistics.lock().sent_message_bytes += bytes.len() as u64;
         let result = self.0.table.connections.lock().get(&id).map(|open| open.queue.push(priority, bytes));

@@ -4,6 +4,7 @@ mod congestion;
 mod connection;
 mod dispersion;
 mod endpoint;
+mod exchange;
 mod hedging;
 mod liveness;
 pub mod quic;
@@ -15,6 +16,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
 pub use endpoint::{ConnectionTable, Endpoint, Event, NetworkStatistics};
+pub use exchange::Router;
 pub use refusal::Refusal;
 pub use status_query::StatusQuery;
 

@@ -98,7 +98,7 @@ impl EventLoop {
                 {
                     self.endpoint.set_peer_advice(connection, advice);
                 }
-                self.endpoint.send(connection, message.priority(), message.encode().into())
+                self.endpoint.send_message(connection, message.to_outgoing())
             }
             Effect::Close(connection) => self.endpoint.close(connection),
             Effect::StoreGenesis(genesis) => {

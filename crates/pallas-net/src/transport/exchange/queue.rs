@@ -1,0 +1,63 @@
+//! The messages that wait for an exchange. Those that wait together travel as one.
+
+use bytes::Bytes;
+use pallas_wire::exchange_role::ExchangeRole;
+use pallas_wire::message::{OutgoingMessage, Priority};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+/// Further messages take streams, which have congestion control. It is part of the protocol.
+pub const MAX_QUEUED_BYTES: usize = 24 << 10;
+/// The limit on a message that cannot be compressed. The packets of longer ones measure the link on their stream.
+const MAX_INCOMPRESSIBLE_BYTES: usize = 8 << 10;
+const MAX_LENGTH_PREFIX_BYTES: usize = 3;
+
+/// The concatenation of plain frames, each after its length.
+#[derive(Default)]
+pub struct MessageGroup {
+    pub bytes: Vec<u8>,
+    pub is_compressible: bool,
+    pub role: ExchangeRole,
+}
+
+/// Returns the frames in the `bytes` of a group, or `None` if they are corrupt.
+pub fn split_group(mut bytes: &[u8]) -> Option<Vec<Bytes>> {
+    let mut frames = Vec::new();
+    while !bytes.is_empty() {
+        let frame;
+        (frame, bytes) = postcard::take_from_bytes(bytes).ok()?;
+        frames.push(frame);
+    }
+    Some(frames)
+}
+
+#[derive(Default)]
+pub struct ExchangeQueue {
+    group: Mutex<MessageGroup>,
+    message_queued: Notify,
+}
+
+impl ExchangeQueue {
+    /// Returns `message` if it needs a stream.
+    pub fn try_push(&self, message: OutgoingMessage) -> Result<(), OutgoingMessage> {
+        let mut group = self.group.lock();
+        if message.priority > Priority::Write
+            || group.bytes.len() + MAX_LENGTH_PREFIX_BYTES + message.plain.len() > MAX_QUEUED_BYTES
+            || (!message.is_compressible && message.plain.len() > MAX_INCOMPRESSIBLE_BYTES)
+        {
+            return Err(message);
+        }
+        postcard::to_io(&Bytes::from(message.plain), &mut group.bytes).expect("a vector accepts every write");
+        group.is_compressible |= message.is_compressible;
+        group.role = group.role.combine(message.role);
+        self.message_queued.notify_one();
+        Ok(())
+    }
+
+    pub async fn take_group(&self) -> MessageGroup {
+        while self.group.lock().bytes.is_empty() {
+            self.message_queued.notified().await;
+        }
+        std::mem::take(&mut self.group.lock())
+    }
+}

@@ -1,0 +1,277 @@
+//! Ordered, exactly-once delivery over datagrams, in which a reply is the only acknowledgement of its request.
+//!
+//! The sender of a request retries until the peer has *released* it, which the reply does. Every packet states how many
+//! segments its sender has sent, so a requester that sees the release also knows of the reply, and retries until it
+//! has that. The reply therefore needs neither a timer nor an acknowledgement of its own.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use pallas_wire::exchange_role::ExchangeRole;
+use serde::{Deserialize, Serialize};
+
+use super::retry_timer::{RetryTimer, Timestamps};
+
+/// With its header and tag, a segment fits the 1,200 bytes that every QUIC path carries.
+const MAX_SEGMENT_BYTES: usize = 1_150;
+/// No further message is taken while this many segments are unacknowledged.
+const WINDOW_SEGMENTS: usize = 24;
+/// Exceeds the window together with the largest message.
+const MAX_SEGMENT_DISTANCE: u64 = 64;
+const MAX_SEGMENTS_PER_RETRY: usize = 4;
+/// How long the acknowledgement of a message that expects no reply waits for a packet to carry it.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(30);
+/// A retry releases a request of this age, because some requests get no reply.
+const MAX_REQUEST_AGE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Packet {
+    /// The number of segments that the sender has sent.
+    sent_count: u64,
+    /// The number of segments that it has received in order.
+    received_count: u64,
+    /// The number of consecutive segments after those that it knows to be lost.
+    missing_count: u8,
+    timestamps: Timestamps,
+    /// The requests that end within this many segments need no more retries.
+    released_count: u64,
+    /// Asks the receiver for an immediate answer, which repeats its unacknowledged segments.
+    is_retry: bool,
+    /// A segment, and how many were sent after it.
+    segment: Option<(Segment, u8)>,
+}
+
+impl Packet {
+    pub fn count_data_bytes(&self) -> usize {
+        self.segment.as_ref().map_or(0, |(segment, _)| segment.data.len())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Segment {
+    /// Present on the last segment of a message.
+    expectation: Option<Expectation>,
+    data: Bytes,
+}
+
+/// What ends the retries for a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Expectation {
+    Nothing,
+    Acknowledgement,
+    Release,
+}
+
+struct SentSegment {
+    segment: Segment,
+    sent_at: Instant,
+}
+
+struct PendingMessage {
+    end_count: u64,
+    expectation: Expectation,
+    sent_at: Instant,
+    deadline: Instant,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a packet names segments outside the window")]
+pub struct WindowViolation;
+
+#[derive(Default)]
+pub struct Channel {
+    pub timer: RetryTimer,
+    sent_count: u64,
+    unacknowledged: VecDeque<SentSegment>,
+    pending_messages: Vec<PendingMessage>,
+    received_count: u64,
+    peer_sent_count: u64,
+    /// Present while `peer_sent_count` exceeds `received_count`.
+    gap_deadline: Option<Instant>,
+    reordered_segments: BTreeMap<u64, Segment>,
+    partial_message: Vec<u8>,
+    /// The `received_count` at the end of each unreleased request, and its arrival.
+    open_requests: VecDeque<(u64, Instant)>,
+    released_count: u64,
+    acknowledgement_deadline: Option<Instant>,
+    pub outgoing_packets: Vec<Packet>,
+}
+
+impl Channel {
+    pub fn can_send(&self) -> bool {
+        self.unacknowledged.len() < WINDOW_SEGMENTS
+    }
+
+    pub fn sent_count(&self) -> u64 {
+        self.sent_count
+    }
+
+    fn count_acknowledged(&self) -> u64 {
+        self.sent_count - self.unacknowledged.len() as u64
+    }
+
+    /// Returns a number of segments that the peer had received before it sent any message that is still to arrive.
+    pub fn get_stable_count(&self) -> Option<u64> {
+        self.gap_deadline.is_none().then(|| self.count_acknowledged())
+    }
+
+    pub fn send_message(&mut self, now: Instant, mut data: Bytes, role: ExchangeRole) {
+        while data.len() > MAX_SEGMENT_BYTES {
+            self.send_segment(now, Segment { expectation: None, data: data.split_to(MAX_SEGMENT_BYTES) });
+        }
+        // The peer retries until it has a packet that follows this one, unless an earlier packet has satisfied it.
+        let is_covered = self.release_requests(role.answered_count) || self.acknowledgement_deadline.is_some();
+        let (expectation, allowance) = match role.service_time {
+            // Only an acknowledgement reopens the window.
+            _ if self.unacknowledged.len() >= WINDOW_SEGMENTS - 1 => {
+                (Expectation::Acknowledgement, ACKNOWLEDGEMENT_DELAY)
+            }
+            Some(service_time) => (Expectation::Release, service_time),
+            _ if is_covered => (Expectation::Nothing, Duration::ZERO),
+            _ => (Expectation::Acknowledgement, ACKNOWLEDGEMENT_DELAY),
+        };
+        self.send_segment(now, Segment { expectation: Some(expectation), data });
+        if expectation != Expectation::Nothing {
+            let deadline = now + self.timer.get_first_timeout(allowance);
+            self.pending_messages.push(PendingMessage {
+                end_count: self.sent_count,
+                expectation,
+                sent_at: now,
+                deadline,
+            });
+        }
+    }
+
+    fn send_segment(&mut self, now: Instant, segment: Segment) {
+        self.sent_count += 1;
+        self.unacknowledged.push_back(SentSegment { segment: segment.clone(), sent_at: now });
+        self.emit_packet(now, Some((segment, 0)), false);
+    }
+
+    fn emit_packet(&mut self, now: Instant, segment: Option<(Segment, u8)>, is_retry: bool) {
+        self.acknowledgement_deadline = None;
+        let gap_end = self.reordered_segments.keys().next().unwrap_or(&self.peer_sent_count);
+        self.outgoing_packets.push(Packet {
+            sent_count: self.sent_count,
+            received_count: self.received_count,
+            missing_count: (gap_end - self.received_count) as u8,
+            timestamps: self.timer.create_timestamps(now),
+            released_count: self.released_count,
+            is_retry,
+            segment,
+        });
+    }
+
+    /// Releases up to `count` requests, oldest first, and returns whether there was one.
+    fn release_requests(&mut self, count: usize) -> bool {
+        let last = self.open_requests.drain(..count.min(self.open_requests.len())).next_back();
+        last.inspect(|&(end_count, _)| self.released_count = end_count).is_some()
+    }
+
+    /// Returns the messages that `packet` completes.
+    pub fn receive_packet(&mut self, now: Instant, packet: Packet) -> Result<Vec<Vec<u8>>, WindowViolation> {
+        if packet.received_count > self.sent_count
+            || packet.sent_count > self.received_count + MAX_SEGMENT_DISTANCE
+            || self.partial_message.len() > MAX_SEGMENT_DISTANCE as usize * MAX_SEGMENT_BYTES
+        {
+            return Err(WindowViolation);
+        }
+        self.apply_acknowledgement(now, &packet);
+        let is_gap_new = self.gap_deadline.is_none();
+        self.peer_sent_count = self.peer_sent_count.max(packet.sent_count);
+        if let Some((segment, distance)) = packet.segment {
+            let index = packet.sent_count.checked_sub(1 + u64::from(distance)).ok_or(WindowViolation)?;
+            self.reordered_segments.extend((index >= self.received_count).then_some((index, segment)));
+        }
+        let messages = self.assemble_messages(now);
+        if self.received_count == self.peer_sent_count {
+            self.gap_deadline = None;
+        } else if is_gap_new {
+            self.gap_deadline = Some(now);
+        }
+        if packet.is_retry {
+            self.release_requests(self.open_requests.partition_point(|&(_, arrival)| now - arrival >= MAX_REQUEST_AGE));
+            let missing_end = packet.received_count + u64::from(packet.missing_count);
+            self.repeat_segments(now, missing_end.saturating_sub(self.count_acknowledged()) as usize, false);
+        }
+        Ok(messages)
+    }
+
+    fn apply_acknowledgement(&mut self, now: Instant, packet: &Packet) {
+        let new_count = packet.received_count.saturating_sub(self.count_acknowledged());
+        if self.unacknowledged.drain(..new_count as usize).count() > 0 {
+            self.timer.record_progress();
+        }
+        self.timer.record_timestamps(now, packet.timestamps);
+        let is_finished = |message: &mut PendingMessage| match message.expectation {
+            Expectation::Release => message.end_count <= packet.released_count,
+            _ => message.end_count <= packet.received_count,
+        };
+        if let Some(newest) = self.pending_messages.extract_if(.., is_finished).last() {
+            self.timer.record_latency(now - newest.sent_at);
+            self.timer.record_progress();
+        }
+        // The peer has these requests, and is still working on them.
+        for message in self.pending_messages.iter_mut().filter(|message| message.deadline <= now) {
+            if message.end_count <= packet.received_count {
+                message.deadline = now + 2 * (now - message.sent_at);
+            }
+        }
+    }
+
+    fn assemble_messages(&mut self, now: Instant) -> Vec<Vec<u8>> {
+        let mut messages = Vec::new();
+        while let Some(Segment { expectation, data }) = self.reordered_segments.remove(&self.received_count) {
+            self.received_count += 1;
+            self.timer.record_progress();
+            self.partial_message.extend_from_slice(&data);
+            match expectation {
+                None => continue,
+                Some(Expectation::Nothing) => {}
+                Some(Expectation::Acknowledgement) => {
+                    self.acknowledgement_deadline.get_or_insert(now + ACKNOWLEDGEMENT_DELAY);
+                }
+                Some(Expectation::Release) => {
+                    // The release of a request implies that of the earlier ones, so the queue can be bounded.
+                    self.open_requests.drain(..self.open_requests.len().saturating_sub(MAX_SEGMENT_DISTANCE as usize));
+                    self.open_requests.push_back((self.received_count, now));
+                }
+            }
+            messages.push(std::mem::take(&mut self.partial_message));
+        }
+        messages
+    }
+
+    /// Repeats the oldest `missing_count` segments. A timeout is often a queue, so without such evidence it repeats only
+    /// the oldest one, and none that may still be in flight.
+    fn repeat_segments(&mut self, now: Instant, missing_count: usize, is_retry: bool) {
+        let is_overdue =
+            self.unacknowledged.front().is_some_and(|oldest| now - oldest.sent_at >= self.timer.round_trip());
+        let count = missing_count.clamp(is_overdue.into(), MAX_SEGMENTS_PER_RETRY);
+        let distances = (0..self.unacknowledged.len() as u8).rev();
+        let mut segments =
+            Vec::from_iter(self.unacknowledged.iter().map(|sent| sent.segment.clone()).zip(distances).take(count));
+        let last = segments.pop();
+        segments.into_iter().for_each(|segment| self.emit_packet(now, Some(segment), false));
+        self.emit_packet(now, last, is_retry);
+    }
+
+    fn get_retry_time(&self) -> Option<Instant> {
+        let deadline = self.pending_messages.iter().map(|message| message.deadline).chain(self.gap_deadline).min()?;
+        Some(self.timer.apply_backoff(deadline))
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.get_retry_time().into_iter().chain(self.acknowledgement_deadline).min()
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.get_retry_time().is_some_and(|time| time <= now) {
+            self.timer.record_retry(now);
+            self.repeat_segments(now, 0, true);
+        } else if self.acknowledgement_deadline.is_some_and(|deadline| deadline <= now) {
+            self.emit_packet(now, None, false);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! When a channel repeats its segments.
+//!
+//! A device may send one message a second, so a smoothed estimate would lag a minute behind the link. Only the last
+//! sample counts here.
+
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+/// Covers the usual variation of the link's queue.
+const MARGIN: Duration = Duration::from_millis(20);
+const BACKOFF_FACTOR: f64 = 2.0;
+const LATENCY_FACTOR: f64 = 1.5;
+/// Devices connect in crowds, so the first message of a connection expects a queue.
+const INITIAL_LATENCY: Duration = Duration::from_millis(120);
+const MAX_INTERVAL: Duration = Duration::from_secs(2);
+/// An older timestamp is not echoed, because a suspended phone's clock may have stopped meanwhile.
+const MAX_ECHO_AGE: Duration = Duration::from_secs(2);
+
+/// Measures the round trip without the time for which the peer held a packet. Both fields are wrapping milliseconds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Timestamps {
+    sent_ms: [u8; 2],
+    /// The `sent_ms` of the last received packet, plus the time since its arrival.
+    echoed_ms: Option<[u8; 2]>,
+}
+
+#[derive(Default)]
+pub struct RetryTimer {
+    origin: Option<Instant>,
+    round_trip: Duration,
+    /// The time until the last message was released or acknowledged.
+    latency: Duration,
+    /// The peer's last timestamp, and its arrival.
+    peer_timestamp: Option<(u16, Instant)>,
+    retry_count: u32,
+    last_retry_at: Option<Instant>,
+}
+
+impl RetryTimer {
+    pub fn new(round_trip: Duration) -> Self {
+        Self { round_trip, latency: INITIAL_LATENCY, ..Self::default() }
+    }
+
+    fn get_clock_ms(&mut self, now: Instant) -> u16 {
+        (now - *self.origin.get_or_insert(now)).as_millis() as u16
+    }
+
+    pub fn create_timestamps(&mut self, now: Instant) -> Timestamps {
+        let recent = self.peer_timestamp.filter(|&(_, arrival)| now - arrival < MAX_ECHO_AGE);
+        let echoed_ms = recent.map(|(sent_ms, arrival)| sent_ms.wrapping_add((now - arrival).as_millis() as u16));
+        Timestamps { sent_ms: self.get_clock_ms(now).to_le_bytes(), echoed_ms: echoed_ms.map(u16::to_le_bytes) }
+    }
+
+    pub fn record_timestamps(&mut self, now: Instant, timestamps: Timestamps) {
+        self.peer_timestamp = Some((u16::from_le_bytes(timestamps.sent_ms), now));
+        if let Some(echoed_ms) = timestamps.echoed_ms {
+            let round_trip_ms = self.get_clock_ms(now).wrapping_sub(u16::from_le_bytes(echoed_ms)).cast_signed();
+            self.round_trip = Duration::from_millis(round_trip_ms.unsigned_abs().into()).min(MAX_INTERVAL);
+        }
+    }
+
+    pub fn record_latency(&mut self, latency: Duration) {
+        self.latency = latency.min(MAX_INTERVAL);
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// Returns the timeout of a message that the peer may hold for `allowance`.
+    pub fn get_first_timeout(&self, allowance: Duration) -> Duration {
+        (self.round_trip + allowance + MARGIN).max(self.latency.mul_f64(LATENCY_FACTOR))
+    }
+
+    pub fn record_retry(&mut self, now: Instant) {
+        self.retry_count += 1;
+        self.last_retry_at = Some(now);
+    }
+
+    pub fn record_progress(&mut self) {
+        self.retry_count = 0;
+    }
+
+    /// The number of retries since the last progress.
+    pub fn retry_count(&self) -> u32 {
+        self.retry_count
+    }
+
+    /// Returns the earliest time from `deadline` on at which a retry is allowed.
+    pub fn apply_backoff(&self, deadline: Instant) -> Instant {
+        let factor = BACKOFF_FACTOR.powi(self.retry_count.clamp(1, 16) as i32 - 1);
+        let interval = (self.round_trip + MARGIN).mul_f64(factor).min(MAX_INTERVAL);
+        self.last_retry_at.map_or(deadline, |retry_at| deadline.max(retry_at + interval))
+    }
+}
