@@ -1,6 +1,7 @@
 //! zstd compression with a bound on the decompressed size.
 
 use std::cell::RefCell;
+use std::io::Write;
 use std::marker::PhantomData;
 
 use serde::de::DeserializeOwned;
@@ -8,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
 const LEVEL: i32 = 3;
+/// On a backlog, this saves 8% against level 3 at thrice the time. Level 12 saves 4% more at twice that.
+const STREAM_LEVEL: i32 = 6;
 const TABLE_LEVEL: i32 = 19;
 
 /// The input is not zstd data, or decompresses to more than the limit.
@@ -62,6 +65,38 @@ pub fn decompress_with_prefix(
         .with_borrow_mut(|context| context.decompress_using_dict(&mut output, compressed, &prefix))
         .map_err(|_| DecompressionError { max_size })?;
     Ok(output)
+}
+
+/// Compresses items into one frame until that has reached a size.
+pub struct BoundedCompressor {
+    encoder: zstd::stream::Encoder<'static, Vec<u8>>,
+    max_size: usize,
+    unflushed_size: usize,
+}
+
+impl BoundedCompressor {
+    pub fn new(max_size: usize) -> Self {
+        let encoder = zstd::stream::Encoder::new(Vec::new(), STREAM_LEVEL).expect("STREAM_LEVEL is valid");
+        Self { encoder, max_size, unflushed_size: 0 }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.encoder.get_ref().len() > self.max_size
+    }
+
+    pub fn push_bytes(&mut self, data: &[u8]) {
+        self.encoder.write_all(data).expect("writing to a vector cannot fail");
+        self.unflushed_size += data.len();
+        // A flush costs a few bytes, so the exact size is determined only once it may exceed the limit.
+        if self.encoder.get_ref().len() + self.unflushed_size > self.max_size {
+            self.encoder.flush().expect("writing to a vector cannot fail");
+            self.unflushed_size = 0;
+        }
+    }
+
+    pub fn finish(self) -> Vec<u8> {
+        self.encoder.finish().expect("writing to a vector cannot fail")
+    }
 }
 
 /// A small table in postcard, compressed at zstd's highest regular level.

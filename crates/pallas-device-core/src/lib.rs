@@ -21,6 +21,7 @@ mod outbox;
 pub mod power;
 mod ready;
 mod request;
+mod request_gate;
 mod rows;
 mod session;
 pub mod space;
@@ -32,6 +33,7 @@ mod upload;
 
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_wire::client_message::SiteState;
+use pallas_wire::compatibility::Feature;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::{ConnectionId, StoreId};
@@ -124,6 +126,7 @@ impl Device {
         }
         let server = self.acceptor.certified_server();
         if server != previous_server {
+            self.client.has_backlog_turns = self.acceptor.server_supports(Feature::BacklogTurns);
             self.client.replace_session(storage, server.map(|server| server.epoch))?;
             self.reported_space = None;
         }

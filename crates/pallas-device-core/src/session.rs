@@ -1,15 +1,23 @@
 //! The client's state on one connection to one certified server.
 
+use std::time::Duration;
+
 use pallas_codec::entry::WritePosition;
 use pallas_wire::client_message::{ClientRequest, SiteNotice, SiteState};
+use pallas_wire::time::Instant;
 
+use super::request_gate::RequestGate;
 use super::upload::Upload;
+
+/// While a device waits for a turn, a watch of the sealed position waits this long for a request to share its packet.
+const MAX_WATCH_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(super) struct Session {
     pub upload: Upload,
     /// Not yet handed to the acceptor. They end with the session, so none reaches a later server.
     pub requests: Vec<ClientRequest>,
+    pub gate: RequestGate,
     pub notice: Option<SiteNotice>,
     /// The highest position in any notice, receipt or answer.
     pub saved_position: WritePosition,
@@ -25,6 +33,7 @@ impl Session {
         Self {
             upload,
             requests: Vec::new(),
+            gate: RequestGate::default(),
             notice: None,
             saved_position: WritePosition::default(),
             is_revoked: false,
@@ -36,6 +45,19 @@ impl Session {
 
     pub fn is_serving(&self) -> bool {
         self.notice.is_some_and(|notice| notice.state == SiteState::Serving)
+    }
+
+    /// Returns the requests to send `now`, and when the others or the held writes are due.
+    pub fn take_due_requests(&mut self, now: Instant, has_held_writes: bool) -> (Vec<ClientRequest>, Option<Instant>) {
+        let watch_time = self.gate.last_exchange_time + MAX_WATCH_DELAY;
+        if self.upload.is_awaiting_turn()
+            && matches!(self.requests[..], [ClientRequest::WatchSealed(_)])
+            && now < watch_time
+        {
+            return (Vec::new(), Some(watch_time));
+        }
+        let requests = self.gate.take_due_requests(now, &mut self.requests);
+        (requests, (has_held_writes || !self.requests.is_empty()).then(|| self.gate.get_next_exchange_time()))
     }
 
     pub fn handle_notice(&mut self, notice: SiteNotice) {

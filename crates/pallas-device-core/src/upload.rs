@@ -1,7 +1,8 @@
-//! Offers the outbox to the server of one session, within its credit (rule W3).
+//! Offers the outbox to the server of one session, within its credit or in granted turns (rule W3).
 
 use std::collections::{BTreeMap, VecDeque};
 
+use pallas_wire::backlog::TurnBuilder;
 use pallas_wire::client_message::{ClientRequest, MAX_INQUIRY_COUNT, MAX_UNREQUESTED_WRITE_BYTES};
 use pallas_wire::write::{Receipt, Write};
 
@@ -22,9 +23,23 @@ enum Phase {
     Granted,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum TurnState {
+    /// The server is of release 0.2.
+    Unsupported,
+    Idle,
+    Requested,
+    Granted {
+        max_bytes: u32,
+    },
+}
+
 #[derive(Debug)]
 pub(super) struct Upload {
     phase: Phase,
+    turn: TurnState,
+    /// The index and size of the first pending write, which is offered without waiting for the inquiry.
+    early_offer: Option<(u64, usize)>,
     /// This session's server has reported every write below this index saved.
     saved_end_index: u64,
     /// Writes below this index may have been offered in an earlier session.
@@ -38,9 +53,11 @@ pub(super) struct Upload {
 }
 
 impl Upload {
-    pub fn new(outbox: &Outbox, inquiry_end_index: u64) -> Self {
+    pub fn new(outbox: &Outbox, inquiry_end_index: u64, has_turns: bool) -> Self {
         Self {
             phase: Phase::Ready,
+            turn: if has_turns { TurnState::Idle } else { TurnState::Unsupported },
+            early_offer: None,
             saved_end_index: outbox.indexes().start,
             inquiry_end_index,
             offered_sizes: VecDeque::new(),
@@ -64,25 +81,76 @@ impl Upload {
         self.saved_end_index + self.offered_sizes.len() as u64
     }
 
+    /// This session has offered no write at or above the returned index.
+    pub fn get_offered_end_index(&self) -> u64 {
+        self.next_index().max(self.early_offer.map_or(0, |(index, _)| index + 1))
+    }
+
+    pub fn is_awaiting_turn(&self) -> bool {
+        self.turn == TurnState::Requested
+    }
+
+    /// Returns whether the server has reserved the link for the next request.
+    pub fn has_grant(&self) -> bool {
+        self.phase == Phase::Granted || matches!(self.turn, TurnState::Granted { .. })
+    }
+
     pub fn poll_request(
         &mut self,
         storage: &dyn Storage,
         outbox: &Outbox,
     ) -> Result<Option<ClientRequest>, StorageError> {
         let start_index = self.next_index();
-        match self.phase {
-            Phase::AwaitingInquiry { .. } | Phase::AwaitingGrant => Ok(None),
-            Phase::Ready if start_index < self.inquiry_end_index => {
+        match (self.phase, self.turn) {
+            (Phase::AwaitingInquiry { .. }, TurnState::Idle) => self.create_early_request(storage, outbox),
+            (Phase::AwaitingInquiry { .. } | Phase::AwaitingGrant, _) => Ok(None),
+            (Phase::Ready, _) if start_index < self.inquiry_end_index => {
                 let end_index = self.inquiry_end_index.min(start_index + MAX_INQUIRY_COUNT as u64);
                 self.phase = Phase::AwaitingInquiry { end_index };
                 let write_ids = (start_index..end_index).map(|index| outbox.get_write_id(index));
                 Ok(Some(ClientRequest::Inquire(write_ids.collect())))
             }
-            Phase::Ready | Phase::Granted => self.create_offer(storage, outbox),
+            (_, TurnState::Requested) => Ok(None),
+            (_, TurnState::Granted { max_bytes }) => self.create_turn(storage, outbox, max_bytes).map(Some),
+            (_, TurnState::Idle | TurnState::Unsupported) => self.create_offer(storage, outbox),
         }
     }
 
-    /// Returns an offer, or a request for credit if the next write is large.
+    /// Returns the requests that share a packet with the inquiry: the first pending write, then the request for a turn.
+    fn create_early_request(
+        &mut self,
+        storage: &dyn Storage,
+        outbox: &Outbox,
+    ) -> Result<Option<ClientRequest>, StorageError> {
+        if let Some((index, size)) = self.early_offer {
+            return Ok(self.request_turn_if_useful(outbox, index + 1, size));
+        }
+        let Some(index) = outbox.pending_indexes().next() else { return Ok(None) };
+        let write = outbox.read_write(storage, index)?;
+        if write.is_bulk() {
+            return Ok(None);
+        }
+        self.early_offer = Some((index, write.size_bytes()));
+        let (is_outbox_start, has_backlog) = (index == outbox.indexes().start, index + 1 < outbox.indexes().end);
+        Ok(Some(ClientRequest::Offer { writes: vec![write], is_outbox_start, has_backlog }))
+    }
+
+    /// Asks for a turn if the writes from `start_index`, at `write_size` each, exceed the credit.
+    fn request_turn_if_useful(
+        &mut self,
+        outbox: &Outbox,
+        start_index: u64,
+        write_size: usize,
+    ) -> Option<ClientRequest> {
+        let write_count = count_writes(outbox, start_index);
+        let exceeds_credit = u64::from(write_count) * write_size as u64 > self.credit_bytes.into();
+        (self.turn == TurnState::Idle && write_count > 1 && exceeds_credit).then(|| {
+            self.turn = TurnState::Requested;
+            ClientRequest::RequestTurn { write_count }
+        })
+    }
+
+    /// Returns an offer, a request for credit if the next write is large, or a request for a turn.
     fn create_offer(&mut self, storage: &dyn Storage, outbox: &Outbox) -> Result<Option<ClientRequest>, StorageError> {
         let is_outbox_start = self.next_index() == outbox.indexes().start;
         let byte_limit = (self.credit_bytes as usize).min(self.offered_bytes + MAX_OFFER_BYTES);
@@ -102,7 +170,32 @@ impl Upload {
             writes.push(self.record_offer(write));
         }
         let has_backlog = self.next_index() < outbox.indexes().end;
-        Ok((!writes.is_empty()).then_some(ClientRequest::Offer { writes, is_outbox_start, has_backlog }))
+        Ok(if !writes.is_empty() {
+            Some(ClientRequest::Offer { writes, is_outbox_start, has_backlog })
+        } else if has_backlog {
+            self.request_turn_if_useful(outbox, self.next_index(), self.offered_bytes / self.offered_sizes.len())
+        } else {
+            None
+        })
+    }
+
+    fn create_turn(
+        &mut self,
+        storage: &dyn Storage,
+        outbox: &Outbox,
+        max_bytes: u32,
+    ) -> Result<ClientRequest, StorageError> {
+        let is_outbox_start = self.next_index() == outbox.indexes().start;
+        let mut builder = TurnBuilder::new(max_bytes);
+        while count_writes(outbox, self.next_index()) > 0 && !builder.is_full() {
+            builder.push_write(&self.record_offer(outbox.read_write(storage, self.next_index())?));
+        }
+        let remaining_write_count = count_writes(outbox, self.next_index());
+        self.turn = if remaining_write_count > 0 { TurnState::Requested } else { TurnState::Idle };
+        // New writes follow a turn without waiting for its receipts.
+        self.offered_sizes.iter_mut().for_each(|size| *size = 0);
+        self.offered_bytes = 0;
+        Ok(ClientRequest::Turn { writes: builder.finish(), is_outbox_start, remaining_write_count })
     }
 
     fn record_offer(&mut self, write: Write) -> Write {
@@ -114,6 +207,12 @@ impl Upload {
     pub fn handle_grant(&mut self) {
         if self.phase == Phase::AwaitingGrant {
             self.phase = Phase::Granted;
+        }
+    }
+
+    pub fn handle_turn_grant(&mut self, max_bytes: u32) {
+        if self.turn == TurnState::Requested {
+            self.turn = TurnState::Granted { max_bytes };
         }
     }
 
@@ -145,6 +244,18 @@ impl Upload {
             if self.saved_end_index < end_index {
                 self.inquiry_end_index = 0;
             }
+            // If the log lacks an earlier write, the early offer waits on the server and is repeated as a duplicate.
+            if let Some((_, size)) =
+                self.early_offer.filter(|&(index, _)| index == self.next_index() && !self.is_inquiring())
+            {
+                self.offered_sizes.push_back(size);
+                self.offered_bytes += size;
+            }
         }
     }
+}
+
+/// Returns how many writes turns can carry from `start_index`. They end before the next bulk write.
+fn count_writes(outbox: &Outbox, start_index: u64) -> u32 {
+    outbox.find_next_bulk_index(start_index).saturating_sub(start_index).try_into().unwrap_or(u32::MAX)
 }

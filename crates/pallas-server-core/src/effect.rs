@@ -91,6 +91,11 @@ pub enum StoreEffect {
         writes: Vec<AdmittedWrite>,
     },
     FindReceipts(ReceiptLookup),
+    /// Encode a bundle, and read ahead what applying `writes` will need. It may run in any order.
+    PrepareBundle {
+        number: u64,
+        writes: Vec<AdmittedWrite>,
+    },
     /// Run the query of `request`. One across collections omits those that `access` may not read. `is_confirmed` goes
     /// into the answer.
     Answer {
@@ -113,6 +118,10 @@ pub enum StoreEvent {
     ReceiptsFound {
         lookup: ReceiptLookup,
         receipts: Vec<Receipt>,
+    },
+    BundlePrepared {
+        number: u64,
+        encoded: Bytes,
     },
     /// The answer needs a stripe of an attachment that is not restored yet.
     ReadDeferred {

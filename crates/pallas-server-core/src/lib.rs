@@ -9,6 +9,7 @@
 
 pub mod airtime;
 pub mod archive;
+mod bundle;
 mod config;
 mod context;
 mod effect;

@@ -6,6 +6,7 @@ use pallas_wire::identity::Access;
 use pallas_wire::query::QueryAnswer;
 use pallas_wire::write::{AdmittedWrite, Receipt};
 
+use crate::bundle::encode_bundle;
 use crate::effect::{StoreEffect, StoreEvent};
 
 /// A server's log of saved writes.
@@ -21,6 +22,9 @@ pub trait SavedLog {
         first_position: WritePosition,
         writes: &[AdmittedWrite],
     ) -> Result<Vec<Receipt>, Self::Error>;
+
+    /// Caches the records that applying `writes` will read.
+    fn prefetch_records(&self, _writes: &[AdmittedWrite]) {}
 
     /// Returns the last write of every producer (rule W2).
     fn list_last_writes(&self) -> Vec<WriteId>;
@@ -41,6 +45,10 @@ pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Re
         }
         StoreEffect::Apply { first_position, writes } => {
             StoreEvent::Applied(log.apply_writes(first_position, &writes)?)
+        }
+        StoreEffect::PrepareBundle { number, writes } => {
+            log.prefetch_records(&writes);
+            StoreEvent::BundlePrepared { number, encoded: encode_bundle(&writes) }
         }
         StoreEffect::FindReceipts(lookup) => {
             StoreEvent::ReceiptsFound { receipts: log.find_receipts(&lookup.write_ids)?, lookup }

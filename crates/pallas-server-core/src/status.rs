@@ -42,6 +42,9 @@ pub struct ServerStatus {
     pub standbys: Vec<Arc<str>>,
     /// Present if offered writes have waited for 10 s or more, in which none was saved.
     pub write_stall_seconds: Option<u64>,
+    /// `None` once the server has caught up with the connected devices.
+    #[serde(default)]
+    pub backlog: Option<BacklogStatus>,
     /// The devices that the server is waiting for, and those that it will need after them.
     pub needed_devices: Option<NeededDevices>,
     /// Whether devices are still finding this new server, so that `needed_devices` may name some that are on.
@@ -175,4 +178,13 @@ pub(crate) fn find_needed_voters(
     membership.voter_sets.iter().find_map(|voters| {
         NeededDevices::find_shortfall(list_member_statuses(voters, &is_online), get_voter_quorum(voters.len()))
     })
+}
+
+/// The work that connected devices have announced, and that is not saved yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BacklogStatus {
+    /// A lower bound: a device of release 0.2 states no count, and no device counts beyond its next attachment.
+    pub write_count: u64,
+    /// The devices that still have to upload some.
+    pub device_count: usize,
 }

@@ -163,7 +163,7 @@ impl Settings {
 
 /// Shortens hours to seconds, so that one seed reaches merging, repair, audits and deletion.
 fn generate_archive_config(rng: &mut impl Rng, has_small_sets: bool) -> ArchiveConfig {
-    ArchiveConfig {
+    let config = ArchiveConfig {
         seal_interval: choose_duration(rng, &[2_000, 5_000, 15_000, 60_000]),
         drain_period: choose_duration(rng, &[0, 3_000]),
         scan_interval: choose_duration(rng, &[4_000, 15_000]),
@@ -176,7 +176,8 @@ fn generate_archive_config(rng: &mut impl Rng, has_small_sets: bool) -> ArchiveC
         min_fragment_bytes: choose_value(rng, &[64, 64, 4_096]),
         max_range_bytes: choose_value(rng, &[512, 32_768]),
         ..ArchiveConfig::default()
-    }
+    };
+    ArchiveConfig { bundle_raw_bytes: 8 * config.max_range_bytes as usize, ..config }
 }
 
 pub(crate) fn choose_value<T: Copy>(rng: &mut impl Rng, values: &[T]) -> T {

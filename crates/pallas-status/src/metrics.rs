@@ -37,6 +37,8 @@ fn register_server_metrics(registry: &mut Registry, status: &ServerStatus) {
     register_gauge(registry, "epoch", "Highest certified epoch", status.epoch);
     register_gauge(registry, "saved_position", "Position of the last saved write", status.saved_position.0);
     register_gauge(registry, "sealed_position", "Position of the last sealed write", status.sealed_position.0);
+    let backlog_write_count = status.backlog.map_or(0, |backlog| backlog.write_count);
+    register_gauge(registry, "backlog_writes", "Known writes that are still on their way", backlog_write_count);
     register_gauge(registry, "connected_devices", "Devices with a connection", status.connected_device_count);
     register_gauge(registry, "revoked_keys", "Keys in the revocation list", status.revoked_keys.len());
     let count_online = |members: &[MemberStatus]| members.iter().filter(|member| member.is_online).count();

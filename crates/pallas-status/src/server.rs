@@ -156,7 +156,10 @@ fn describe_state(status: &ServerStatus) -> Finding {
             Finding::describe_outage(Headline::SiteFull.get_definition().text)
         }
         (None, ServerState::Serving) => match status.write_stall_seconds {
-            None => Finding::new(Headline::Saving),
+            None => Finding::new(Headline::Saving).with_details(status.backlog.map(|backlog| {
+                let changes = format_count(backlog.write_count, "change");
+                format!("The server is catching up: at least {changes} are still on their way from the devices.")
+            })),
             Some(seconds) => Finding::describe_outage(&format!(
                 "The server has received work, but has saved none for {}.",
                 format_duration(seconds)

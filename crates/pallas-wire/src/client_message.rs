@@ -3,9 +3,13 @@
 //! Messages of one connection may be reordered. They are lost only with the connection, so nothing is retransmitted on
 //! a timeout. All the state that they create belongs to one *session*: one connection in one epoch.
 
+use std::time::Duration;
+
 use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
 use serde::{Deserialize, Serialize};
 
+use crate::airtime::ByteCost;
+use crate::backlog::CompressedWrites;
 use crate::bounded::deserialize_bounded;
 use crate::query::{Query, QueryAnswer};
 use crate::transport::Priority;
@@ -42,13 +46,39 @@ pub enum ClientRequest {
     WatchSaved(WritePosition),
     /// Asks for one [`SiteNotice`] as soon as the committed sealed position has reached this value.
     WatchSealed(WritePosition),
+    /// Asks for one [`ClientReply::TurnGranted`]. The device offers nothing more until then.
+    RequestTurn {
+        write_count: u32,
+    },
+    /// The one answer to [`ClientReply::TurnGranted`]. It is an offer that needs no credit, and has no bulk write.
+    Turn {
+        writes: CompressedWrites,
+        is_outbox_start: bool,
+        /// Unless it is 0, this acts like [`Self::RequestTurn`].
+        remaining_write_count: u32,
+    },
 }
 
 impl ClientRequest {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Offer { writes, .. } if writes.iter().any(Write::needs_credit_request) => Priority::Bulk,
+            Self::Turn { .. } => Priority::Granted,
             _ => Priority::Write,
+        }
+    }
+
+    /// Returns whether the server has reserved the link for this request.
+    pub fn is_granted(&self) -> bool {
+        self.priority() != Priority::Write
+    }
+
+    /// Returns the writes of an offer or a turn.
+    pub fn list_writes(&self) -> Vec<Write> {
+        match self {
+            Self::Offer { writes, .. } => writes.clone(),
+            Self::Turn { writes, .. } => writes.decode().unwrap_or_default(),
+            _ => Vec::new(),
         }
     }
 }
@@ -86,6 +116,38 @@ pub enum ClientReply {
     },
     /// The device is revoked, or its invitation is void. The server ignores its offers and refuses its reads.
     Revoked,
+    /// Lets the device send one [`ClientRequest::Turn`] of about `max_bytes` after compression.
+    TurnGranted {
+        max_bytes: u32,
+    },
+    /// Replaces the pace of a lower `number`. Without a pace, requests are sent at once.
+    SetPace {
+        number: u64,
+        pace: Option<RequestPace>,
+    },
+}
+
+/// How often a device on a congested link may start an *exchange*, in which it sends all its waiting requests together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestPace {
+    pub interval_ms: u16,
+    /// The cost of the device's own link.
+    pub cost: ByteCost,
+}
+
+impl RequestPace {
+    /// The airtime of the answers that one interval allows.
+    pub const EXCHANGE_AIRTIME: Duration = Duration::from_millis(4);
+
+    pub fn get_exchange_bytes(self) -> u64 {
+        self.cost.get_byte_count(Self::EXCHANGE_AIRTIME)
+    }
+
+    /// Returns the time from an exchange whose answers take `answer_bytes` to the next.
+    pub fn compute_delay(self, answer_bytes: u64) -> Duration {
+        let interval_count = (answer_bytes as f64 / self.get_exchange_bytes() as f64).max(1.0);
+        Duration::from_millis(self.interval_ms.into()).mul_f64(interval_count)
+    }
 }
 
 impl ClientReply {

@@ -42,6 +42,8 @@ pub enum Feature {
     ServerReleases,
     /// `HolderRequest::CancelReads`.
     ReadCancellation,
+    /// `ClientRequest::{RequestTurn, Turn}` and `ClientReply::{TurnGranted, SetPace}`.
+    BacklogTurns,
 }
 
 impl Feature {

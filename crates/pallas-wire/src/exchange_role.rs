@@ -41,7 +41,7 @@ impl From<&ServerMessage> for ExchangeRole {
         match body {
             ServerBody::Acceptor(AcceptorRequest::Append { .. }) => Self::for_request(FSYNC_SERVICE_TIME),
             ServerBody::Client(ClientReply::Saved { receipts, .. }) => Self::for_reply(receipts.len()),
-            ServerBody::Client(ClientReply::Read { .. }) => Self::for_reply(1),
+            ServerBody::Client(ClientReply::Read { .. } | ClientReply::Logged { .. }) => Self::for_reply(1),
             _ => Self::default(),
         }
     }
@@ -51,7 +51,7 @@ impl From<&DeviceMessage> for ExchangeRole {
     fn from(message: &DeviceMessage) -> Self {
         let DeviceMessage::Fenced { body, .. } = message else { return Self::default() };
         match body {
-            DeviceBody::Client(ClientRequest::Offer { .. } | ClientRequest::Read(_)) => {
+            DeviceBody::Client(ClientRequest::Offer { .. } | ClientRequest::Read(_) | ClientRequest::Inquire(_)) => {
                 Self::for_request(ROUND_SERVICE_TIME)
             }
             DeviceBody::Acceptor(AcceptorResponse::Appended { .. }) => Self::for_reply(1),

@@ -3,6 +3,7 @@
 pub mod acceptor_message;
 pub mod airtime;
 pub mod attachment;
+pub mod backlog;
 mod bounded;
 pub mod branch;
 pub mod client_message;

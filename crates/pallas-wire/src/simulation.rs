@@ -108,6 +108,8 @@ pub enum RareState {
     VotersChanged,
     DuplicateWriteOffered,
     LargeWriteAbandoned,
+    BundledWriteAdmitted,
+    BundledWriteOmitted,
     WriteAwaitedSpace,
     SavedBatchLeftInExtent,
     RecoveryReserveUsed,

@@ -44,7 +44,7 @@ pub fn measure_batches(options: &Options) -> Result<()> {
     Ok(())
 }
 
-fn print_cost(
+pub fn print_cost(
     name: &str,
     batches: &[Vec<LogEntry>],
     mut encode_batch: impl FnMut(&[LogEntry]) -> Result<Vec<u8>>,

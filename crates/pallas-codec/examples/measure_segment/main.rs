@@ -1,5 +1,6 @@
 //! Measures the size and the coding speed of a trace as one segment. docs/performance.md has the commands.
 
+mod backlogs;
 mod batches;
 mod blocks;
 mod columns;
@@ -25,6 +26,8 @@ enum Command {
     Measure(Options),
     /// Compares compressors on short runs of a trace.
     Batches(batches::Options),
+    /// Compares compressors on the backlogs of an outage.
+    Backlogs(backlogs::Options),
 }
 
 #[derive(clap::Args)]
@@ -67,6 +70,7 @@ fn main() -> Result<()> {
     match Command::parse() {
         Command::Sort(options) => blocks::write_blocks(&options),
         Command::Batches(options) => batches::measure_batches(&options),
+        Command::Backlogs(options) => backlogs::measure_backlogs(&options),
         Command::Measure(options) => measure_segment(&options),
     }
 }

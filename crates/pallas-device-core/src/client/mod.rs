@@ -21,6 +21,7 @@ use pallas_codec::entry::WritePosition;
 use pallas_wire::client_message::{ClientReply, ClientRequest, SiteState};
 use pallas_wire::identity::{Peer, RevocationList};
 use pallas_wire::ids::Epoch;
+use pallas_wire::message::measure_client_bytes;
 use pallas_wire::query::Selection;
 use pallas_wire::time::Instant;
 use rand::Rng;
@@ -61,6 +62,8 @@ pub struct Client {
     next_erasure_poll: Instant,
     /// The erased position that the server had announced when the markers were last requested.
     polled_erased_position: WritePosition,
+    /// Whether the server of the next session grants turns.
+    pub has_backlog_turns: bool,
     pub watched_position: WritePosition,
     pub events: VecDeque<Event>,
     /// Computed by [`Self::collect_requests`].
@@ -88,6 +91,7 @@ impl Client {
             polled_erased_position: WritePosition::default(),
             reads: Reads::default(),
             app_reads: BTreeMap::new(),
+            has_backlog_turns: false,
             watched_position: WritePosition::default(),
             events: VecDeque::new(),
             next_deadline: None,
@@ -132,7 +136,7 @@ impl Client {
     /// Ends the current session, and starts one with the server of `epoch` if there is one.
     pub fn replace_session(&mut self, storage: &mut dyn Storage, epoch: Option<Epoch>) -> Result<(), StorageError> {
         if let Some(session) = self.session.take() {
-            self.offered_end_index = self.offered_end_index.max(session.upload.next_index());
+            self.offered_end_index = self.offered_end_index.max(session.upload.get_offered_end_index());
         }
         self.abandon_reads(storage)?;
         for subscription in self.cache.subscriptions.values_mut() {
@@ -145,7 +149,7 @@ impl Client {
             self.missing_writes = MissingWrites::start_generation(storage, &self.outbox)?;
             self.overlay = Overlay::default();
         }
-        self.session = Some(Session::new(Upload::new(&self.outbox, self.offered_end_index)));
+        self.session = Some(Session::new(Upload::new(&self.outbox, self.offered_end_index, self.has_backlog_turns)));
         Ok(())
     }
 
@@ -168,6 +172,8 @@ impl Client {
                 return self.record_revocation(storage);
             }
             ClientReply::Credit { .. } => session.upload.handle_grant(),
+            ClientReply::TurnGranted { max_bytes } => session.upload.handle_turn_grant(max_bytes),
+            ClientReply::SetPace { number, pace } => session.gate.set_pace(number, pace),
             ClientReply::Logged { receipts } => {
                 self.missing_writes.record_receipts(storage, &receipts)?;
                 saved_receipts = session.upload.handle_receipts(storage, &mut self.outbox, receipts)?;
@@ -178,6 +184,7 @@ impl Client {
                 session.upload.credit_bytes = credit_bytes;
             }
             ClientReply::Read { read_id, result } => {
+                session.gate.record_answer(|| measure_client_bytes(&result));
                 session.raise_saved_position(result.as_ref().map(|read| read.answer.position).unwrap_or_default());
                 return self.handle_read_reply(now, storage, ReadId(read_id), result);
             }
@@ -232,15 +239,20 @@ impl Client {
         })?;
         let is_watching = self.watched_position > self.get_saved_position() || self.has_current_subscription();
         let Some(session) = &mut self.session else { return Ok(Vec::new()) };
+        let is_upload_due = session.gate.get_next_exchange_time() <= now || session.upload.has_grant();
         if session.is_serving() {
-            while let Some(request) = session.upload.poll_request(storage, &self.outbox)? {
+            while is_upload_due && let Some(request) = session.upload.poll_request(storage, &self.outbox)? {
                 session.requests.push(request);
             }
             if is_watching {
                 session.watch_next_saved_write();
             }
         }
-        Ok(std::mem::take(&mut session.requests))
+        session.requests.retain(|request| !self.reads.is_abandoned(request));
+        let has_unoffered_writes = session.upload.next_index() < self.outbox.indexes().end;
+        let (requests, deadline) = session.take_due_requests(now, !is_upload_due && has_unoffered_writes);
+        self.next_deadline = self.next_deadline.into_iter().chain(deadline).min();
+        Ok(requests)
     }
 
     fn get_saved_position(&self) -> WritePosition {

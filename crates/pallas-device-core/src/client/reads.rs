@@ -67,6 +67,11 @@ impl Reads {
         self.sent.retain(|_, sent| ![Purpose::App(read_id), Purpose::Fetch(read_id)].contains(&sent.purpose));
     }
 
+    /// Returns whether `request` is a read that has timed out.
+    pub fn is_abandoned(&self, request: &ClientRequest) -> bool {
+        matches!(request, ClientRequest::Read(read) if !self.sent.contains_key(&ReadId(read.read_id)))
+    }
+
     pub fn allocate_id(&mut self) -> ReadId {
         self.last_id.0 += 1;
         self.last_id

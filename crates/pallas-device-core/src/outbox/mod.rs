@@ -89,6 +89,11 @@ impl Outbox {
         self.bulk_sizes.get(&self.pending_indexes().start).copied()
     }
 
+    /// Returns the index of the first bulk write from `start_index`, or the end of the outbox.
+    pub fn find_next_bulk_index(&self, start_index: u64) -> u64 {
+        self.bulk_sizes.range(start_index..).next().map_or(self.head.end_index, |(&index, _)| index)
+    }
+
     /// Returns the producers whose last writes an answer must report (rule W4).
     pub fn list_unreleased_producers(&self) -> Vec<ProducerId> {
         let mut producers = self.producers.list_from(self.head.first_index);

@@ -21,6 +21,7 @@ use crate::{ClientError, Consistency, Event, Read, ReadId, ReadOutput, ReadValue
 
 pub const COLLECTION: &str = "patients";
 pub const CREDIT_BYTES: u32 = 4096;
+pub const TURN_BYTES: u32 = 10_000;
 
 pub fn create_key(id: &str) -> RecordKey {
     RecordKey { collection: COLLECTION.into(), id: id.into() }
@@ -47,6 +48,7 @@ pub fn convert_to_json(output: ReadOutput) -> Value {
 pub struct Server {
     pub log: Vec<LogEntry>,
     receipts: BTreeMap<WriteId, Receipt>,
+    next_grant: Option<ClientReply>,
 }
 
 impl Server {
@@ -66,6 +68,12 @@ impl Server {
                 ClientReply::Logged { receipts: ids.iter().filter_map(|id| self.receipts.get(id).copied()).collect() }
             }
             ClientRequest::RequestCredit { bytes } => ClientReply::Credit { bytes },
+            ClientRequest::RequestTurn { .. } => ClientReply::TurnGranted { max_bytes: TURN_BYTES },
+            ClientRequest::Turn { writes, is_outbox_start, remaining_write_count } => {
+                let has_backlog = remaining_write_count > 0;
+                self.next_grant = has_backlog.then_some(ClientReply::TurnGranted { max_bytes: TURN_BYTES });
+                self.create_reply(ClientRequest::Offer { writes: writes.decode()?, is_outbox_start, has_backlog })?
+            }
             ClientRequest::Offer { writes, .. } => {
                 let save_write = |write: Write| {
                     assert!(
@@ -170,7 +178,10 @@ impl Fixture {
 
     /// Lets the server handle the client's requests, and returns its replies without delivering them.
     pub fn take_replies(&mut self) -> Vec<ClientReply> {
-        self.take_requests().into_iter().filter_map(|request| self.server.create_reply(request)).collect()
+        let requests = self.take_requests().into_iter();
+        let mut replies = Vec::from_iter(requests.filter_map(|request| self.server.create_reply(request)));
+        replies.extend(self.server.next_grant.take());
+        replies
     }
 
     pub fn deliver_reply(&mut self, reply: ClientReply) {

@@ -1,5 +1,6 @@
 //! Tests of the client against a server that answers only when a test says so.
 
+mod backlogs;
 mod branches;
 mod damage;
 mod fixture;

@@ -17,6 +17,8 @@ pub struct ArchiveConfig {
     pub seal_interval: Duration,
     /// The raw size of unsealed batches that starts a seal early. It bounds the tail that a spare must recover.
     pub seal_raw_bytes: u64,
+    /// The raw size of a full bundle. A larger one compresses better, but applying it delays new writes for longer.
+    pub bundle_raw_bytes: usize,
     pub merge_policy: MergePolicy,
     /// Serves records before the stripes of attachments are restored, which saves about 3 minutes for each GB of them.
     /// It is off because promise 3 names every stripe. Turn it on when `pallas check` suggests it, and attachments may
@@ -57,6 +59,7 @@ impl Default for ArchiveConfig {
             max_format_level: FormatLevel::CURRENT,
             seal_interval: MINUTE,
             seal_raw_bytes: 16 << 20,
+            bundle_raw_bytes: 6 << 20,
             merge_policy: MergePolicy::default(),
             defers_attachments: false,
             full_merge_airtime_share: 0.008,

@@ -36,6 +36,8 @@ pub(super) struct SharedState {
     pub tail: UnsealedTail,
     /// Until then the link is left to the outboxes.
     pub drained_at: Instant,
+    /// From this time, the size of the tail may start a seal.
+    pub early_seal_time: Instant,
     pub ledger: SpaceLedger,
     pub space: Option<SpaceStatus>,
     pub quorum_needs: Vec<QuorumNeed>,
@@ -88,6 +90,7 @@ impl SharedState {
             last_error: None,
             tail: UnsealedTail::default(),
             drained_at: Instant::default(),
+            early_seal_time: Instant::default(),
             ledger: SpaceLedger::default(),
             space: None,
             quorum_needs: Vec::new(),

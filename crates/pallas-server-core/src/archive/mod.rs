@@ -148,6 +148,11 @@ impl Archive {
         self.state.last_error.as_ref().filter(|_| self.restore_failure_count >= MAX_RESTORE_FAILURES).cloned()
     }
 
+    /// Until `end_time`, the size of the tail starts no seal.
+    pub fn defer_early_seal(&mut self, end_time: Instant) {
+        self.state.early_seal_time = end_time;
+    }
+
     /// Starts sealing and deletion. The epoch must have committed a value, and [`Self::is_restored`] must hold.
     pub fn on_serving(&mut self, now: Instant, presence: &mut Presence) {
         if let Phase::Restoring(restore) = &self.phase {

@@ -13,7 +13,7 @@ use pallas_wire::time::Instant;
 
 use super::{Leadership, Phase};
 use crate::context::Context;
-use crate::status::{find_needed_voters, list_member_statuses};
+use crate::status::{BacklogStatus, find_needed_voters, list_member_statuses};
 use crate::{NeededDevices, ServerState};
 
 /// The ensemble is pinged once a round has been unconfirmed for this long, so that absent members are replaced early.
@@ -114,12 +114,11 @@ impl Leadership {
             }
             self.resend_requests(context, member);
         }
-        match &mut self.phase {
-            Phase::RecoveringTail(recovery) => recovery.request_fragments(context, &self.roster),
-            Phase::Serving(service) => service.on_tick(context, &self.roster),
-            _ => {}
+        if let Phase::RecoveringTail(recovery) = &mut self.phase {
+            recovery.request_fragments(context, &self.roster);
         }
         if let (Phase::Serving(service), Some(replicator)) = (&mut self.phase, &mut self.replicator) {
+            service.on_tick(context, &self.roster, replicator);
             service.update_space(context, &self.roster, replicator);
         }
         self.nominate_members(context);
@@ -170,8 +169,7 @@ impl Leadership {
 
     fn probe_links(&mut self, context: &mut Context) {
         let ensemble = self.replicator.as_ref().map_or(&[][..], |replicator| &replicator.extent().ensemble.members);
-        let is_serving =
-            matches!(&self.phase, Phase::Serving(service) if !service.pacer.is_in_startup_period(context.now));
+        let is_serving = matches!(&self.phase, Phase::Serving(service) if !service.is_in_startup_period(context.now) && !service.is_draining);
         self.link_prober.send_probes(context, &self.roster, ensemble, is_serving);
         self.link_advisor.send_changed_advice(context, &self.roster, is_serving);
     }
@@ -213,6 +211,10 @@ impl Leadership {
             (Phase::Serving(_), _) => ServerState::Electing,
             _ => ServerState::Restoring,
         }
+    }
+
+    pub fn get_backlog(&self) -> Option<BacklogStatus> {
+        if let Phase::Serving(service) = &self.phase { service.get_backlog() } else { None }
     }
 
     pub fn find_write_stall(&self, now: Instant) -> Option<Duration> {

@@ -330,6 +330,9 @@ impl Leadership {
             (StoreEvent::ReceiptsFound { lookup, receipts }, Phase::Serving(service)) => {
                 service.on_receipts_found(context, &self.roster, lookup, receipts);
             }
+            (StoreEvent::BundlePrepared { number, encoded }, Phase::Serving(service)) => {
+                service.on_bundle_prepared(number, encoded);
+            }
             (StoreEvent::ReadDeferred { connection, read_id }, Phase::Serving(service)) => {
                 service.reads.finish_read(context, &self.roster, connection, read_id, Err(ReadRefusal::Restoring));
             }

@@ -6,7 +6,6 @@ use std::mem::discriminant;
 use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
-use pallas_wire::airtime::ByteCost;
 use pallas_wire::client_message::{ClientReply, RestoreProgress, SiteNotice, SiteSpace, SiteState};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::time::Instant;
@@ -23,7 +22,9 @@ const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(22);
 /// A sealed position goes to this many devices in each tick, so that they do not all release their outboxes at once.
 const SEALED_NOTICES_PER_TICK: usize = 32;
 /// What a device transfers when it learns that the site is serving: an inquiry and its first write.
-const FIRST_WRITE_BYTES: u64 = 3_500;
+const FIRST_WRITE_BYTES: u64 = 2_000;
+/// Their channel accesses, and the fragments of that write.
+const FIRST_WRITE_OVERHEAD: Duration = Duration::from_micros(1_400);
 /// The airtime of the first writes that may be requested at once. More would overflow the link's queue.
 const MAX_FIRST_WRITE_BURST: Duration = Duration::from_millis(60);
 
@@ -113,9 +114,8 @@ impl Notices {
         {
             if self.current.state == SiteState::Serving {
                 let airtime = context.get_link_cost(connection).get_airtime(FIRST_WRITE_BYTES);
-                // A slow device takes long to recover from a loss, so the link gets as much time again for the first reads.
-                let airtime = 2 * airtime - ByteCost::MIN.get_airtime(FIRST_WRITE_BYTES);
-                self.link_busy_until = self.link_busy_until.max(context.now) + airtime;
+                // The link gets as much time again for the first reads.
+                self.link_busy_until = self.link_busy_until.max(context.now) + 2 * (airtime + FIRST_WRITE_OVERHEAD);
             }
             self.send_notice(context, roster, connection);
         }

@@ -18,7 +18,7 @@ use super::proposer::Change;
 use super::{Leadership, Phase};
 use crate::archive::Archive;
 use crate::context::Context;
-use crate::membership::selection::create_ensemble;
+use crate::membership::selection::{create_drain_ensemble, create_ensemble};
 use crate::roster::Roster;
 
 /// A membership goes to as many devices in each tick as this allows. Sent to 600 at once, it takes half a second.
@@ -122,7 +122,8 @@ impl Leadership {
         }
         if self.reconfiguration.ensemble.is_none() {
             let current = self.replicator.as_ref().map(|replicator| &replicator.extent().ensemble);
-            let selected = context.select_ensemble(current);
+            let has_wrong_code = |current: &&Ensemble| **current != self.choose_code(current.members.clone());
+            let selected = context.select_ensemble(current).or_else(|| current.filter(has_wrong_code).cloned());
             self.reconfiguration.ensemble =
                 selected.map(|set| Nomination::start(context, &mut self.roster, set.members));
         }
@@ -130,6 +131,14 @@ impl Leadership {
             let current: Vec<Member> = self.value().membership.iter_voters().collect();
             let selected = context.select_voters(&current);
             self.reconfiguration.voters = selected.map(|set| Nomination::start(context, &mut self.roster, set));
+        }
+    }
+
+    fn choose_code(&self, members: Vec<Member>) -> Ensemble {
+        let is_draining = matches!(&self.phase, Phase::Serving(service) if service.is_draining);
+        match is_draining && members.iter().all(|member| self.is_online(member)) {
+            true => create_drain_ensemble(members),
+            false => create_ensemble(members),
         }
     }
 
@@ -143,7 +152,7 @@ impl Leadership {
                 value.membership.voter_sets.remove(0);
             });
         } else if let Some(ensemble) = self.reconfiguration.poll_ensemble(context, &mut self.roster) {
-            self.propose_ensemble(context, ensemble);
+            self.propose_ensemble(context, self.choose_code(ensemble.members));
         } else if let Some(voters) = Nomination::poll(&mut self.reconfiguration.voters, context, &mut self.roster) {
             self.propose_voters(context, &voters);
         } else if std::mem::take(&mut self.reconfiguration.has_new_revocations) {

@@ -92,6 +92,14 @@ pub fn create_ensemble(members: Vec<Member>) -> Ensemble {
     Ensemble { data_count: get_data_count(members.len()), write_quorum: get_write_quorum(members.len()), members }
 }
 
+/// Returns an ensemble for draining backlogs, whose fragments take as little as half the bytes. It survives the same
+/// losses, because w - k is the same, but a round waits for all members but one.
+pub fn create_drain_ensemble(members: Vec<Member>) -> Ensemble {
+    let Ensemble { members, data_count, write_quorum } = create_ensemble(members);
+    let increase = members.len().saturating_sub(write_quorum + 1);
+    Ensemble { members, data_count: data_count + increase, write_quorum: write_quorum + increase }
+}
+
 fn get_data_count(ensemble_size: usize) -> usize {
     (ensemble_size / 4).clamp(1, 3)
 }

@@ -1,6 +1,6 @@
 //! Flow control of offers, which bounds the server's memory and the link's queue.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use pallas_wire::client_message::MAX_UNREQUESTED_WRITE_BYTES;
 use pallas_wire::ids::ConnectionId;
@@ -9,38 +9,12 @@ use pallas_wire::ids::ConnectionId;
 /// second, every device has a write saved before any has its whole backlog on the link.
 pub const INITIAL_CREDIT_BYTES: u32 = 1 << 10;
 
-/// Shared between the devices that have backlogs.
-const TOTAL_CREDIT_BYTES: usize = 1 << 20;
-const MIN_CREDIT_BYTES: usize = 32 << 10;
 pub const MAX_CREDIT_BYTES: usize = 512 << 10;
 
-/// The limit on the large writes that are being uploaded or wait for their last chunk.
-const MAX_GRANTED_BYTES: usize = 48 << 20;
+/// The limit on the large writes that are being uploaded or wait for their last chunk, and on one device's turns.
+pub const MAX_GRANTED_BYTES: usize = 48 << 20;
 /// Writes up to [`MAX_CREDIT_BYTES`] may exceed it by this, so that larger ones which wait for space do not block them.
 const SMALL_GRANT_BYTES: usize = 4 << 20;
-
-/// Estimates how many devices have backlogs. The queues do not show it: they are empty while offers are on the link.
-#[derive(Debug, Default)]
-pub struct BackloggedDevices {
-    since_tick: BTreeSet<ConnectionId>,
-    decayed_count: usize,
-}
-
-impl BackloggedDevices {
-    pub fn record_offer(&mut self, connection: ConnectionId, write_count: usize) {
-        self.since_tick.extend((write_count > 1).then_some(connection));
-    }
-
-    pub fn on_tick(&mut self) {
-        self.decayed_count = std::mem::take(&mut self.since_tick).len().max(self.decayed_count * 3 / 4);
-    }
-
-    /// Returns each device's credit.
-    pub fn get_credit_bytes(&self) -> u32 {
-        let device_count = self.since_tick.len().max(self.decayed_count).max(1);
-        (TOTAL_CREDIT_BYTES / device_count).clamp(MIN_CREDIT_BYTES, MAX_CREDIT_BYTES) as u32
-    }
-}
 
 /// The permissions to upload large writes, granted in order of request.
 #[derive(Debug, Default)]
@@ -80,20 +54,5 @@ impl Grants {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.requests.retain(|(requester, _)| *requester != connection);
         self.granted_bytes.remove(&connection);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn credit_is_small_while_many_devices_have_backlogs_and_grows_afterwards() {
-        let mut devices = BackloggedDevices::default();
-        (0..100).for_each(|index| devices.record_offer(ConnectionId(index), 2));
-        devices.on_tick();
-        assert_eq!(devices.get_credit_bytes() as usize, MIN_CREDIT_BYTES);
-        (0..20).for_each(|_| devices.on_tick());
-        assert_eq!(devices.get_credit_bytes() as usize, MAX_CREDIT_BYTES);
     }
 }

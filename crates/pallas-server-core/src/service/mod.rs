@@ -6,23 +6,28 @@
 mod admission;
 mod allowance;
 mod authorization;
+mod bundler;
+mod congestion;
 mod credit;
 mod enrolment;
 mod growth;
 mod offer_queue;
-mod pacer;
 mod producer_table;
 mod reads;
 mod recent_deletions;
 mod salvage;
 mod space_budget;
 mod tail_space;
+mod upload_turns;
+mod uploads;
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use pallas_codec::entry::{WriteId, WritePosition};
-use pallas_wire::client_message::{ClientReply, ClientRequest, ReadRefusal, SiteSpace};
+use pallas_wire::airtime::ByteCost;
+use pallas_wire::client_message::{ClientReply, ClientRequest, SiteSpace};
 use pallas_wire::identity::{Peer, RevocationList};
 use pallas_wire::ids::{BatchPosition, ConnectionId, LogPoint};
 use pallas_wire::register::RegisterValue;
@@ -31,12 +36,13 @@ use pallas_wire::write::{AdmittedWrite, Receipt};
 
 use self::admission::{Admission, Selection};
 use self::allowance::Allowance;
+use self::congestion::CongestionControl;
 pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
 use self::enrolment::Enrolments;
-use self::pacer::{Pacer, Verdict};
 use self::reads::Reads;
 use self::salvage::Salvage;
 use self::space_budget::SpaceBudget;
+use self::upload_turns::{Upload, UploadTurns};
 use crate::context::Context;
 use crate::effect::LookupPurpose;
 use crate::effect::Source;
@@ -48,11 +54,18 @@ use crate::{Effect, ReceiptLookup, StoreEffect};
 /// The fragment bytes that a large write adds to each batch: 10 ms of a 50 Mbit/s link.
 const CODED_CHUNK_BYTES: usize = 64 << 10;
 
+/// A round takes several channel accesses for each member, so bundles travel in few, large rounds.
+const BUNDLE_ROUND_INTERVAL: Duration = Duration::from_millis(100);
+
 /// Admission waits while the record store is this many batches behind.
 const MAX_UNAPPLIED_BATCHES: usize = 64;
 
 /// Admission waits while sealing is this far behind, which bounds the memory of the server and of its successor.
-const MAX_UNSEALED_BYTES: u64 = 512 << 20;
+const MAX_UNSEALED_BYTES: u64 = 640 << 20;
+
+/// At the start of service, backlogs wait this long for each device, whose first write and reads go ahead.
+const STARTUP_AIRTIME_PER_DEVICE: Duration = Duration::from_millis(6);
+const MAX_STARTUP_DURATION: Duration = Duration::from_secs(8);
 
 /// A saved batch that the record store is applying.
 #[derive(Debug)]
@@ -66,7 +79,15 @@ struct UnappliedBatch {
 pub(crate) struct Service {
     admission: Admission,
     enrolments: Enrolments,
-    pub pacer: Pacer,
+    congestion: CongestionControl,
+    turns: UploadTurns,
+    startup_end: Instant,
+    /// Set from a known backlog of about a full bundle until little of it remains.
+    pub is_draining: bool,
+    /// Whether every member of the ensemble has the space for a drain.
+    has_drain_space: bool,
+    /// For each connection of release 0.2, whether its last offer left a backlog.
+    legacy_backlogs: BTreeMap<ConnectionId, bool>,
     pub reads: Reads,
     pub salvage: Salvage,
     log: LogBuilder,
@@ -83,6 +104,8 @@ pub(crate) struct Service {
     unsealed_bytes: u64,
     /// When the next round starts, if there is work for it.
     next_round_time: Option<Instant>,
+    /// During a drain, no round starts earlier.
+    next_chunk_time: Instant,
     /// The last time at which a write, or a chunk of one, was saved, or at which none was waiting.
     pub last_progress_at: Instant,
 }
@@ -97,10 +120,16 @@ impl Service {
     ) -> Self {
         let mut budget = SpaceBudget::default();
         tail.batches.iter().for_each(|batch| budget.record_batch(batch));
+        let startup_duration = MAX_STARTUP_DURATION.min(STARTUP_AIRTIME_PER_DEVICE * context.sessions.len() as u32);
         Self {
             admission: Admission::new(last_writes, !value.loss_reports.is_empty()),
             enrolments: Enrolments::default(),
-            pacer: Pacer::new(context.now, &context.presence),
+            congestion: CongestionControl::new(),
+            turns: UploadTurns::new(),
+            startup_end: context.now + startup_duration,
+            is_draining: false,
+            has_drain_space: false,
+            legacy_backlogs: BTreeMap::new(),
             reads: Reads::default(),
             salvage: Salvage::start(context, roster, value),
             log: LogBuilder::new(tail.restore_point),
@@ -112,12 +141,18 @@ impl Service {
             unsealed: VecDeque::new(),
             unsealed_bytes: 0,
             next_round_time: None,
+            next_chunk_time: context.now,
             last_progress_at: context.now,
         }
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
-        self.next_round_time.into_iter().chain(self.pacer.next_deadline()).min()
+        self.next_round_time.into_iter().chain(self.turns.next_deadline).min()
+    }
+
+    /// Returns whether the link is still reserved for the first write of each device, and for reads.
+    pub fn is_in_startup_period(&self, now: Instant) -> bool {
+        now < self.startup_end
     }
 
     pub fn handle_request(
@@ -128,36 +163,26 @@ impl Service {
         connection: ConnectionId,
         request: ClientRequest,
     ) {
-        let Some(holder) = context.find_holder(connection) else { return };
-        match self.pacer.push_request(context.now, &context.presence.link_costs, connection, holder, request) {
-            Verdict::Held => {}
-            Verdict::Overflow(request @ ClientRequest::Read(_)) => refuse_read(context, roster, connection, &request),
-            // Admission enforces the credit of offers.
-            Verdict::Pass(request) | Verdict::Overflow(request) => {
-                self.execute_request(context, roster, replicator, connection, request)
-            }
+        if uploads::has_turns(context, connection)
+            && let Some(reply) = self.congestion.update_pace(connection, context.get_link_cost(connection))
+        {
+            roster.send_reply(context, connection, reply);
         }
-    }
-
-    fn execute_request(
-        &mut self,
-        context: &mut Context,
-        roster: &Roster,
-        replicator: &Replicator,
-        connection: ConnectionId,
-        request: ClientRequest,
-    ) {
         match request {
             ClientRequest::Inquire(write_ids) => {
                 find_receipts(context, roster, write_ids, LookupPurpose::Inquiry(connection))
             }
-            ClientRequest::RequestCredit { bytes } => self.admission.grants.push_request(connection, bytes),
-            ClientRequest::Offer { writes, is_outbox_start, .. } => {
-                let Some(session) = context.sessions.get(&connection) else { return };
-                if self.admission.push_offer(connection, &session.peer, writes, is_outbox_start).is_err() {
-                    tracing::warn!(device = %session.peer.name, "closing a connection whose offers exceed its credit or the limits of a write");
-                    context.emit_effect(Effect::Close(connection));
-                }
+            ClientRequest::RequestCredit { bytes } => {
+                self.turns.push_upload(context, connection, Upload::LargeWrite { byte_count: bytes })
+            }
+            ClientRequest::RequestTurn { write_count } => {
+                self.turns.push_upload(context, connection, Upload::Backlog { write_count })
+            }
+            ClientRequest::Offer { writes, is_outbox_start, has_backlog } => {
+                self.handle_offer(context, connection, writes, is_outbox_start, has_backlog);
+            }
+            ClientRequest::Turn { writes, is_outbox_start, remaining_write_count } => {
+                self.handle_turn(context, connection, &writes, is_outbox_start, remaining_write_count);
             }
             ClientRequest::Read(request) => {
                 self.reads.push_read(context, roster, replicator.rounds().last_started() + 1, connection, request);
@@ -183,17 +208,24 @@ impl Service {
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.admission.remove_connection(connection);
-        self.pacer.remove_connection(connection);
+        self.congestion.remove_connection(connection);
+        self.legacy_backlogs.remove(&connection);
+        self.turns.remove_connection(connection);
     }
 
-    pub fn on_tick(&mut self, context: &mut Context, roster: &Roster) {
-        self.admission.backlogged_devices.on_tick();
-        if !self.admission.has_unanswered_offers() && !self.pacer.has_held_offers() {
+    pub fn on_tick(&mut self, context: &mut Context, roster: &Roster, replicator: &Replicator) {
+        // The first writes and reads cause a queue that ends by itself.
+        if !self.is_in_startup_period(context.now) {
+            let queue_delay = replicator.rounds().estimate_queue_delay(context.now);
+            let costs = context.sessions.keys().map(|&connection| context.get_link_cost(connection));
+            let device_weight = costs.map(|cost| cost.get_ratio(ByteCost::MIN)).sum();
+            self.congestion.on_tick(queue_delay, device_weight, !self.turns.is_empty());
+        }
+        if !self.admission.has_unanswered_offers() {
             self.last_progress_at = context.now;
         }
-        for (connection, request) in self.pacer.take_expired_reads(context.now) {
-            refuse_read(context, roster, connection, &request);
-        }
+        self.update_drain_state(context, replicator);
+        self.turns.cancel_late_turns(context);
         self.salvage.on_tick(context, roster, &mut self.admission);
     }
 
@@ -226,11 +258,6 @@ impl Service {
 
     /// Applies what is saved, answers what is confirmed, and starts the next round if it is due.
     pub fn run_due_work(&mut self, context: &mut Context, roster: &Roster, replicator: &mut Replicator) {
-        let (measured_at, queue_delay) = replicator.rounds().queue_delay.get_measurement();
-        self.pacer.adapt_share(measured_at, queue_delay);
-        while let Some((connection, request)) = self.pacer.pop_request(context.now) {
-            self.execute_request(context, roster, replicator, connection, request);
-        }
         while let Some(batch) = replicator.pop_saved_batch() {
             self.apply_batch(context, roster, batch);
         }
@@ -240,12 +267,13 @@ impl Service {
             self.start_round(context, roster, replicator);
         }
         self.next_round_time = self.get_next_round_time(context, replicator);
+        self.advance_uploads(context, roster, replicator);
         while let Some((connection, bytes)) = self.admission.grants.pop_grant() {
             roster.send_reply(context, connection, ClientReply::Credit { bytes });
         }
         let is_drained = replicator.is_drained()
             && self.unapplied.is_empty()
-            && !self.admission.has_large_write()
+            && !self.admission.has_chunks()
             && !self.abandoned_chunks.contains(&replicator.saved().batch);
         if is_drained && context.archive.is_holding_admission() {
             context.archive.on_tail_drained(context.now, &mut context.presence);
@@ -257,16 +285,18 @@ impl Service {
     }
 
     fn can_create_batch(&self, context: &Context, replicator: &Replicator) -> bool {
-        (self.admission.has_large_write() || (self.admission.has_offers() && self.admits_offers(context)))
+        (self.admission.has_chunks() || (self.admission.has_offers() && self.admits_offers(context)))
             && self.unapplied.len() < MAX_UNAPPLIED_BATCHES
-            && replicator.can_take_batch()
+            && replicator.can_take_batch(context, self.admission.has_bundle_chunks())
     }
 
     fn get_next_round_time(&self, context: &Context, replicator: &Replicator) -> Option<Instant> {
         let rounds = replicator.rounds();
         let has_batch = self.can_create_batch(context, replicator);
         let has_work = has_batch || self.reads.needs_round(rounds.last_started());
-        has_work.then(|| rounds.get_next_start_time(has_batch && self.admission.is_backlogged()))?
+        let start_time =
+            has_work.then(|| rounds.get_next_start_time(has_batch && self.admission.is_backlogged()))??;
+        Some(start_time.max(self.next_chunk_time))
     }
 
     /// Writes the next batch to the local disk and the ensemble at the same time (rule T1).
@@ -279,25 +309,37 @@ impl Service {
             self.budget.record_batch(&batch);
             replicator.push_batch(context, batch, false);
         }
+        if self.is_draining || self.admission.has_bundle_chunks() {
+            self.next_chunk_time = context.now + BUNDLE_ROUND_INTERVAL;
+        }
         replicator.start_round(context, roster);
     }
 
     fn create_batch(&mut self, context: &mut Context, roster: &Roster, replicator: &Replicator) -> Option<LoggedBatch> {
-        let (chunk_size, allowance) =
-            (replicator.get_data_size(CODED_CHUNK_BYTES), self.compute_allowance(context, replicator));
+        if self.admits_offers(context) {
+            self.admission.start_bundle();
+        }
+        let chunk_size = match self.admission.has_bundle() {
+            true => replicator.compute_bundle_chunk_size(context).min(context.config.archive.bundle_raw_bytes / 64),
+            false => replicator.get_data_size(CODED_CHUNK_BYTES),
+        };
+        let allowance = self.compute_allowance(context, replicator);
         let end = self.log.end();
-        if self.admission.abandon_unfit_write(chunk_size, allowance) {
+        if self.admission.abandon_unfit_chunks(chunk_size, allowance) {
             self.abandoned_chunks = self.first_chunk_position..end.batch.next();
         }
-        if !self.admission.has_started_large_write() {
+        if !self.admission.has_started_chunks() {
             self.first_chunk_position = end.batch.next();
         }
-        let Selection { chunk, writes, segment_bytes, duplicates } =
+        let Selection { chunk, chunked_writes, writes, segment_bytes, duplicates } =
             self.admission.select_batch(chunk_size, self.admits_offers(context), allowance);
         context.archive.ledger_mut().large_write_segment_bytes = self.admission.get_large_write_segment_bytes();
         for (source, writes) in duplicates {
             let write_ids = writes.iter().map(|admitted| admitted.write.id).collect();
             find_receipts(context, roster, write_ids, LookupPurpose::Duplicates { source, writes });
+        }
+        if chunk.as_ref().is_some_and(|chunk| !chunk.is_last) && !self.admission.has_started_chunks() {
+            self.abandoned_chunks = self.first_chunk_position..end.batch.next().next();
         }
         if chunk.is_none() && writes.is_empty() {
             return None;
@@ -310,7 +352,7 @@ impl Service {
             writes,
             saved_position: replicator.saved().batch,
         };
-        let batch = self.log.append_batch(batch.encrypt(&context.config.data_key));
+        let batch = self.log.append_batch_with(batch.encrypt(&context.config.data_key), |_| chunked_writes);
         context.archive.ledger_mut().reserve_batch(batch.end, segment_bytes, batch.is_sealable);
         Some(batch)
     }
@@ -389,20 +431,6 @@ impl Service {
                 }
             }
         }
-    }
-
-    fn send_receipts(&self, context: &mut Context, roster: &Roster, connection: ConnectionId, receipts: Vec<Receipt>) {
-        let Some(holder) = context.find_holder(connection) else { return };
-        let credit_limit = self.pacer.get_credit_limit(&context.presence.link_costs, connection, holder);
-        let credit_bytes = self.admission.backlogged_devices.get_credit_bytes().min(credit_limit);
-        roster.send_reply(context, connection, ClientReply::Saved { receipts, credit_bytes });
-    }
-}
-
-fn refuse_read(context: &mut Context, roster: &Roster, connection: ConnectionId, request: &ClientRequest) {
-    if let ClientRequest::Read(request) = request {
-        let result = Err(ReadRefusal::Overloaded);
-        roster.send_reply(context, connection, ClientReply::Read { read_id: request.read_id, result });
     }
 }
 

@@ -25,6 +25,8 @@ pub struct OfferedWrite {
     pub admitted: AdmittedWrite,
     /// Whether the write may enter the log without its predecessor, which a forced recovery has lost.
     pub is_predecessor_waived: bool,
+    /// Whether it arrived in a granted turn, and so needed no credit.
+    pub is_granted: bool,
     /// What the chunks of a large write carry.
     pub chunk_data: Option<Bytes>,
     segment_bytes: u64,
@@ -33,7 +35,13 @@ pub struct OfferedWrite {
 impl OfferedWrite {
     pub fn new(admitted: AdmittedWrite, is_predecessor_waived: bool) -> Self {
         let chunk_data = admitted.write.needs_credit_request().then(|| encode_large_write(&admitted));
-        Self { segment_bytes: admitted.write.compute_max_segment_bytes(), admitted, is_predecessor_waived, chunk_data }
+        Self {
+            segment_bytes: admitted.write.compute_max_segment_bytes(),
+            admitted,
+            is_predecessor_waived,
+            is_granted: false,
+            chunk_data,
+        }
     }
 
     pub fn get_demand(&self, source: Source) -> Demand {
@@ -51,6 +59,7 @@ impl OfferedWrite {
 struct Queue {
     writes: VecDeque<OfferedWrite>,
     byte_count: usize,
+    granted_bytes: usize,
     is_scheduled: bool,
 }
 
@@ -69,6 +78,19 @@ impl OfferQueues {
         self.queues.get(&source).map_or(0, |queue| queue.byte_count)
     }
 
+    /// Returns the part of [`Self::get_byte_count`] that needed no credit.
+    pub fn get_granted_bytes(&self, source: Source) -> usize {
+        self.queues.get(&source).map_or(0, |queue| queue.granted_bytes)
+    }
+
+    pub fn sum_granted_bytes(&self, is_included: impl Fn(Source) -> bool) -> usize {
+        self.queues.iter().filter(|(source, _)| is_included(**source)).map(|(_, queue)| queue.granted_bytes).sum()
+    }
+
+    pub fn count_writes(&self) -> usize {
+        self.queues.values().map(|queue| queue.writes.len()).sum()
+    }
+
     pub fn source_count(&self) -> usize {
         self.queues.len()
     }
@@ -81,6 +103,7 @@ impl OfferQueues {
         for offered in writes {
             let queue = self.queues.entry(source).or_default();
             queue.byte_count += offered.admitted.write.size_bytes();
+            queue.granted_bytes += offered.admitted.write.size_bytes() * usize::from(offered.is_granted);
             queue.writes.push_back(offered);
         }
         self.schedule_turn(source);
@@ -118,6 +141,7 @@ impl OfferQueues {
         let queue = self.queues.get_mut(&source)?;
         let offered = queue.writes.remove(queue.writes.iter().position(is_ready)?)?;
         queue.byte_count -= offered.admitted.write.size_bytes();
+        queue.granted_bytes -= offered.admitted.write.size_bytes() * usize::from(offered.is_granted);
         if queue.writes.is_empty() {
             self.queues.remove(&source);
         }

@@ -3,8 +3,9 @@
 use std::collections::HashMap;
 
 use pallas_codec::entry::{ProducerId, WriteId};
+use pallas_wire::write::Write;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct ProducerTable {
     last_sequences: HashMap<ProducerId, u64>,
     /// Writes below their producer's last sequence that a forced recovery lost, and whether each is back in the log.
@@ -19,6 +20,11 @@ impl ProducerTable {
     /// Returns whether the log has `id` or a later write of its producer.
     pub fn has_reached(&self, id: WriteId) -> bool {
         self.last_sequences.get(&id.producer).is_some_and(|&last| id.sequence <= last)
+    }
+
+    /// Returns whether the log lacks `write` and its successors, and has its predecessor.
+    pub fn is_next(&self, write: &Write) -> bool {
+        !self.has_reached(write.id) && write.predecessor().is_none_or(|predecessor| self.has_reached(predecessor))
     }
 
     pub fn contains(&self, id: WriteId) -> bool {

@@ -12,12 +12,14 @@ use pallas_wire::write::AdmittedWrite;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::bundle::{decode_bundle, is_bundle};
+
 const FORMAT: Format = Format::new("a batch", 2);
 /// A server that wrote version 1 never had more unsaved batches.
 const V1_MAX_UNSAVED_BATCHES: u64 = 64;
 const ENCRYPTION_DOMAIN: &str = "pallas batch";
 
-/// A piece of one large write.
+/// A piece of one large write, or of one bundle.
 ///
 /// Batches are saved in order, so a large write in one batch would delay every later write by its whole transfer.
 /// It is spread over consecutive batches instead, and enters the log with its last chunk.
@@ -34,7 +36,7 @@ pub struct Batch {
     pub epoch: Epoch,
     pub position: BatchPosition,
     pub previous_hash: Hash,
-    /// A write that this chunk completes precedes `writes`.
+    /// The writes that this chunk completes precede `writes`.
     pub chunk: Option<Chunk>,
     pub writes: Vec<AdmittedWrite>,
     /// The last batch that was saved when this one was created (rule S6).
@@ -120,9 +122,24 @@ impl LogBuilder {
     }
 
     pub fn append_batch(&mut self, encrypted: EncryptedBatch) -> LoggedBatch {
+        self.append_batch_with(encrypted, |chunk_data| {
+            let writes = match is_bundle(chunk_data) {
+                true => decode_bundle(chunk_data),
+                false => decode_compressed::<AdmittedWrite, _>(chunk_data).map(|write| vec![write]),
+            };
+            writes.unwrap_or_default()
+        })
+    }
+
+    /// `get_chunked_writes` gets the data of all chunks if `encrypted` has the last, and returns their writes.
+    pub fn append_batch_with(
+        &mut self,
+        encrypted: EncryptedBatch,
+        get_chunked_writes: impl FnOnce(&[u8]) -> Vec<AdmittedWrite>,
+    ) -> LoggedBatch {
         let EncryptedBatch { batch, hash, ciphertext } = encrypted;
-        let mut writes = batch.writes;
-        writes.splice(..0, self.append_chunk(batch.chunk));
+        let mut writes = self.append_chunk(batch.chunk).as_deref().map(get_chunked_writes).unwrap_or_default();
+        writes.extend(batch.writes);
         self.end.batch = batch.position;
         self.end.batch_hash = hash;
         self.end.write.0 += writes.iter().map(|admitted| admitted.write.position_count()).sum::<u64>();
@@ -130,13 +147,13 @@ impl LogBuilder {
     }
 
     /// A write whose chunks were interrupted by a succession is dropped. Its author offers it again.
-    fn append_chunk(&mut self, chunk: Option<Chunk>) -> Option<AdmittedWrite> {
+    fn append_chunk(&mut self, chunk: Option<Chunk>) -> Option<Vec<u8>> {
         if !self.chunk_data.is_empty() && chunk.as_ref().is_none_or(|chunk| chunk.offset != self.chunk_data.len()) {
             RareState::LargeWriteAbandoned.record();
             self.chunk_data = Vec::new();
         }
         let chunk = chunk.filter(|chunk| chunk.offset == self.chunk_data.len())?;
         self.chunk_data.extend_from_slice(&chunk.data);
-        chunk.is_last.then(|| decode_compressed::<AdmittedWrite, _>(&std::mem::take(&mut self.chunk_data)).ok())?
+        chunk.is_last.then(|| std::mem::take(&mut self.chunk_data))
     }
 }

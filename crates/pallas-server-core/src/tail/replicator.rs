@@ -1,6 +1,7 @@
 //! Saving batches on the open extent's ensemble, and confirming the epoch for reads (rules T1 to T4).
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_codec::erasure::FragmentAuthenticator;
@@ -14,10 +15,16 @@ use pallas_wire::simulation::{Mutation, RareState};
 use super::batch::LoggedBatch;
 use super::rounds::Rounds;
 use crate::context::Context;
+use crate::membership::selection::MIN_ENSEMBLE_SIZE;
 use crate::roster::Roster;
 
 /// The limit on unsaved fragment bytes: enough to fill a 50 Mbit/s link, yet only about 40 ms of queueing on it.
 const MAX_UNSAVED_BYTES: usize = 256 << 10;
+/// The limit for each member while a bundle is sent. The smallest ensemble reaches it without one (rule B1).
+const MAX_UNSAVED_MEMBER_BYTES: usize = MAX_UNSAVED_BYTES / MIN_ENSEMBLE_SIZE;
+/// The airtime of a bundle's unsaved fragments: a round trip, and the two batches that queue meanwhile.
+const BUNDLE_WINDOW_AIRTIME: Duration = Duration::from_millis(80);
+const MIN_BUNDLE_CHUNK_BYTES: usize = 256;
 const MAX_UNSAVED_BATCHES: usize = 64;
 
 /// The part of a member's recovery reserve that a serving server may use.
@@ -88,8 +95,31 @@ impl Replicator {
         self.unsaved.is_empty()
     }
 
-    pub fn can_take_batch(&self) -> bool {
-        self.unsaved.len() < MAX_UNSAVED_BATCHES && self.sum_unsaved_bytes() < self.get_data_size(MAX_UNSAVED_BYTES)
+    pub fn can_take_batch(&self, context: &Context, has_bundle: bool) -> bool {
+        let max_bytes =
+            if has_bundle { self.compute_bundle_limit(context) } else { self.get_data_size(MAX_UNSAVED_BYTES) };
+        self.unsaved.len() < MAX_UNSAVED_BATCHES && self.sum_unsaved_bytes() < max_bytes
+    }
+
+    /// Returns the least space for batches that any member has.
+    pub fn find_min_free_bytes(&self, context: &Context) -> u64 {
+        let get_free_bytes = |&member| context.presence.get_tail_free_bytes(context.presence.get_holder_id(member));
+        self.extent.ensemble.members.iter().map(get_free_bytes).min().unwrap_or(0)
+    }
+
+    /// Returns the limit on unsaved bytes while a bundle is sent. A successor may copy those at k = 1, so they exceed
+    /// what the recovery reserve holds only if every member has far more space (rule B1).
+    fn compute_bundle_limit(&self, context: &Context) -> usize {
+        let max_bytes = MAX_UNSAVED_MEMBER_BYTES * self.extent.ensemble.data_count;
+        let has_space = self.find_min_free_bytes(context) >= 8 * max_bytes as u64;
+        if has_space { max_bytes } else { self.get_data_size(MAX_UNSAVED_BYTES) }
+    }
+
+    /// Returns the size of a bundle's next chunk. It leaves a part of the limit on unsaved bytes to new writes.
+    pub fn compute_bundle_chunk_size(&self, context: &Context) -> usize {
+        let coded_bytes = context.presence.link_costs.base_cost().get_byte_count(BUNDLE_WINDOW_AIRTIME) as usize;
+        let window_bytes = self.get_data_size(coded_bytes).min(self.compute_bundle_limit(context) * 3 / 4);
+        window_bytes.saturating_sub(self.sum_unsaved_bytes()).min(window_bytes / 2).max(MIN_BUNDLE_CHUNK_BYTES)
     }
 
     /// Returns whether the unsaved fragments are enough to queue on the link.

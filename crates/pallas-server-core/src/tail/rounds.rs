@@ -19,6 +19,8 @@ const MAX_CONGESTION_MULTIPLE: u32 = 3;
 /// Rounds that are unconfirmed for longer lengthen the interval too, because a collapsing link yields no measurement.
 const MAX_USUAL_ROUND_TRIP: Duration = Duration::from_millis(150);
 
+const MEASUREMENT_LIFETIME: Duration = Duration::from_millis(500);
+
 const MAX_UNCONFIRMED_ROUNDS: usize = 64;
 
 #[derive(Debug, Default)]
@@ -56,6 +58,13 @@ impl Rounds {
     /// Returns for how long the oldest unconfirmed round has been waiting.
     pub fn get_stall_duration(&self, now: Instant) -> Duration {
         self.unconfirmed.front().map_or(Duration::ZERO, |&start_time| now - start_time)
+    }
+
+    /// Estimates how long a message now waits for the link. A collapsing link yields no measurement, only a stall.
+    pub fn estimate_queue_delay(&self, now: Instant) -> Duration {
+        let (measured_at, queue_delay) = self.queue_delay.get_measurement();
+        let measured = if now - measured_at < MEASUREMENT_LIFETIME { queue_delay } else { Duration::ZERO };
+        measured.max(self.get_stall_duration(now).saturating_sub(MAX_USUAL_ROUND_TRIP))
     }
 
     pub fn start_round(&mut self, now: Instant) {

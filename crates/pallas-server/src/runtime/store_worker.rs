@@ -17,7 +17,7 @@ use pallas_wire::write::{AdmittedWrite, Receipt};
 
 use super::CompletionSender;
 use super::read_pool::ReadPool;
-use crate::store::{RecordStore, StoreError};
+use crate::store::{Priority, RecordStore, StoreError};
 use crate::timing::run_timed_step;
 
 /// Point reads mostly wait for the disk, so they have more threads than a small server has cores.
@@ -25,12 +25,15 @@ const POINT_READ_THREAD_COUNT: usize = 4;
 /// Scans have a pool of their own, so that devices which read the whole history delay no point read.
 const SCAN_THREAD_COUNT: usize = 2;
 const RECEIPT_THREAD_COUNT: usize = 2;
+/// Enough to encode bundles as fast as a 50 Mbit/s link delivers their writes.
+const BUNDLE_THREAD_COUNT: usize = 3;
 
 pub(super) struct StoreWorker {
     executor: Executor,
     ordered_effects: mpsc::Sender<(Epoch, StoreEffect)>,
     point_read_pool: ReadPool,
     scan_pool: ReadPool,
+    bundle_pool: rayon::ThreadPool,
 }
 
 impl StoreWorker {
@@ -45,6 +48,7 @@ impl StoreWorker {
             ordered_effects,
             point_read_pool: ReadPool::new("point-read", POINT_READ_THREAD_COUNT)?,
             scan_pool: ReadPool::new("scan", SCAN_THREAD_COUNT)?,
+            bundle_pool: Priority::Normal.create_pool("bundle", BUNDLE_THREAD_COUNT)?,
         })
     }
 
@@ -52,6 +56,10 @@ impl StoreWorker {
         let pool = match &effect {
             StoreEffect::Answer { request, .. } if matches!(request.query, Query::Get { .. }) => &self.point_read_pool,
             StoreEffect::Answer { .. } => &self.scan_pool,
+            StoreEffect::PrepareBundle { .. } => {
+                let executor = self.executor.clone();
+                return self.bundle_pool.spawn_fifo(move || _ = executor.complete_effect(epoch, effect));
+            }
             _ => {
                 return self
                     .ordered_effects
@@ -128,6 +136,10 @@ impl SavedLog for &RecordStore {
         writes: &[AdmittedWrite],
     ) -> Result<Vec<Receipt>, StoreError> {
         self.apply(first_position, writes)
+    }
+
+    fn prefetch_records(&self, writes: &[AdmittedWrite]) {
+        RecordStore::prefetch_records(self, writes)
     }
 
     fn list_last_writes(&self) -> Vec<WriteId> {

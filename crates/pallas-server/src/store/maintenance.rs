@@ -16,7 +16,7 @@ use super::view::View;
 use super::workers::Priority;
 
 /// Compact blocks are decoded this long after their installation, so that the outboxes drain first.
-const DECODING_DELAY: Duration = Duration::from_secs(if cfg!(test) { 3600 } else { 20 });
+const DECODING_DELAY: Duration = Duration::from_secs(if cfg!(test) { 3600 } else { 45 });
 
 /// Dropping this handle waits for the thread, so that a closed store no longer touches its directory.
 pub(super) struct Maintenance {

@@ -7,7 +7,7 @@ use pallas_codec::entry::WriteId;
 use pallas_codec::hash::Hash;
 use pallas_server_core::{Effect, EncryptedBatch, Event, Server, ServerState, StoreEvent};
 use pallas_wire::acceptor_message::AcceptorResponse;
-use pallas_wire::client_message::{ClientReply, ClientRequest};
+use pallas_wire::client_message::ClientReply;
 use pallas_wire::ids::{BatchPosition, ConnectionId, Epoch};
 use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 use pallas_wire::register::ExtentId;
@@ -37,10 +37,9 @@ impl StallMonitor {
         match *event {
             Event::Message {
                 connection,
-                message:
-                    DeviceMessage::Fenced { epoch, body: DeviceBody::Client(ClientRequest::Offer { ref writes, .. }) },
+                message: DeviceMessage::Fenced { epoch, body: DeviceBody::Client(ref request) },
             } => {
-                for write in writes {
+                for write in request.list_writes() {
                     self.offers.insert((connection, write.id), (epoch, now));
                     self.large_writes.extend(write.needs_credit_request().then_some((connection, write.id)));
                 }

@@ -142,9 +142,12 @@ impl Display for Summary<'_, DeviceMessage> {
             DeviceBody::Holder(HolderResponse::Data { request_id, data: Some(data) }) => {
                 write!(formatter, "Data for request {request_id} ({} bytes)", data.len())
             }
-            DeviceBody::Client(ClientRequest::Offer { writes, .. }) => {
+            DeviceBody::Client(request @ (ClientRequest::Offer { .. } | ClientRequest::Turn { .. })) => {
                 formatter.write_str("Offer")?;
-                writes.iter().try_for_each(|write| write!(formatter, " {:?}-{}", write.id.producer, write.id.sequence))
+                request
+                    .list_writes()
+                    .iter()
+                    .try_for_each(|write| write!(formatter, " {:?}-{}", write.id.producer, write.id.sequence))
             }
             DeviceBody::Acceptor(response) => Abbreviated(response).fmt(formatter),
             DeviceBody::Holder(response) => Abbreviated(response).fmt(formatter),

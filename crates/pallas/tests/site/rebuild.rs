@@ -95,3 +95,25 @@ fn server_with_an_old_disk_regains_later_writes_before_it_answers() {
     let _spare = site.start_spare("spare");
     assert_patients_appear_once(&devices[1], 25);
 }
+
+#[test]
+fn a_drained_backlog_survives_the_loss_of_its_authors_and_the_server_before_its_seal() {
+    const PATIENT_COUNT: usize = 300;
+    let (mut site, mut primary, mut devices) = Site::start_with_server_arguments(10, "--seal-interval 1h");
+    save_patients(&devices, 0..0);
+    primary.kill();
+    let mut last_write_ids = [String::new(), String::new()];
+    for index in 0..PATIENT_COUNT {
+        let device = &devices[8 + index % 2];
+        device.enqueue_write("POST", "stock/ors/increment", &json!({"count": 1}));
+        last_write_ids[index % 2] = device.enqueue_write("PUT", &format!("patients/p-{index}"), &create_patient(index));
+    }
+
+    primary.start();
+    devices[8..].iter().zip(&last_write_ids).for_each(|(device, write_id)| _ = device.wait_until_saved(write_id));
+    primary.kill();
+    devices.truncate(8);
+
+    let _spare = site.start_spare("spare");
+    assert_patients_appear_once(&devices[0], PATIENT_COUNT);
+}

@@ -82,6 +82,7 @@ fn start_seal(context: &mut Context, jobs: &mut Jobs, manifest: &Manifest, commi
 fn is_seal_due(context: &mut Context) -> bool {
     let UnsealedTail { raw_bytes, first_saved_at, is_seal_requested, .. } = context.state.tail;
     is_seal_requested
-        || (raw_bytes >= context.config.seal_raw_bytes && context.is_due(context.state.drained_at))
+        || (raw_bytes >= context.config.seal_raw_bytes
+            && context.is_due(context.state.drained_at.max(context.state.early_seal_time)))
         || first_saved_at.is_none_or(|time| context.is_due(time + context.config.seal_interval))
 }

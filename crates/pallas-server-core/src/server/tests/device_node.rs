@@ -23,6 +23,7 @@ pub struct DeviceNode {
     pub storage: MemoryStorage,
     pub receipts: BTreeMap<WriteId, Receipt>,
     pub read_results: Vec<Result<ReadAnswer, ReadRefusal>>,
+    pub replies: Vec<ClientReply>,
     config: AcceptorConfig,
     last_write: WriteId,
 }
@@ -37,6 +38,7 @@ impl DeviceNode {
             storage,
             receipts: BTreeMap::new(),
             read_results: Vec::new(),
+            replies: Vec::new(),
             config,
             last_write: WriteId { producer: ProducerId([index; 12]), sequence: 0 },
         }
@@ -70,7 +72,11 @@ impl DeviceNode {
 
     pub fn handle_message(&mut self, now: Instant, connection: ConnectionId, message: ServerMessage) {
         let previous_server = self.acceptor.certified_server();
-        match self.acceptor.handle_message(now, &mut self.storage, connection, message).unwrap() {
+        let delivery = self.acceptor.handle_message(now, &mut self.storage, connection, message).unwrap();
+        if let Some(Delivery::Client(reply)) = &delivery {
+            self.replies.push(reply.clone());
+        }
+        match delivery {
             Some(Delivery::Holder(request)) => {
                 let responses = holder::handle_request(&mut self.storage, request).unwrap();
                 responses.into_iter().for_each(|response| self.acceptor.send(DeviceBody::Holder(response)));

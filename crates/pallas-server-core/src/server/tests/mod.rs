@@ -1,5 +1,6 @@
 //! Scripted races on an in-memory site. The simulator explores random schedules; these pin down the known hard ones.
 
+mod backlogs;
 mod cluster;
 mod device_node;
 mod forced_recovery;

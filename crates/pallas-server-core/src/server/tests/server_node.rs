@@ -19,7 +19,7 @@ use crate::archive::worker::run_work;
 use crate::archive::{ArchiveConfig, ArchiveEffect, ArchiveEvent};
 use crate::{Effect, Event, GenesisState, Server, ServerConfig, StopReason, run_store_effect};
 
-const DATA_KEY: DataKey = DataKey([7; 32]);
+pub const DATA_KEY: DataKey = DataKey([7; 32]);
 const ENTRIES_PER_STRIPE: usize = 4;
 
 #[derive(Clone, Default)]

@@ -33,16 +33,16 @@ struct ReplayPlan {
 }
 
 impl View {
+    /// Returns the keys of the records that `writes` depend on and the tail lacks. Neighbours in it share a page read.
+    pub fn list_uncached_keys<'a>(&self, writes: &'a [AdmittedWrite]) -> Vec<&'a RecordKey> {
+        let changes = writes.iter().flat_map(|admitted| &admitted.write.changes).filter(|change| reads_record(change));
+        let keys = changes.map(|change| &change.key).filter(|key| self.tail.get_state(key).is_none());
+        keys.sorted_unstable().dedup().collect()
+    }
+
     /// Reads the records that `writes` depend on in parallel, because their evaluation is serial.
     pub(super) fn prefetch_states(&mut self, writes: &[AdmittedWrite]) -> Result<()> {
-        let changes = writes.iter().flat_map(|admitted| &admitted.write.changes).filter(|change| reads_record(change));
-        // In key order, neighbouring records share a page read.
-        let keys = changes
-            .map(|change| &change.key)
-            .filter(|key| self.tail.get_state(key).is_none())
-            .sorted_unstable()
-            .dedup()
-            .collect_vec();
+        let keys = self.list_uncached_keys(writes);
         if keys.len() < MIN_PREFETCH_KEY_COUNT {
             return Ok(());
         }

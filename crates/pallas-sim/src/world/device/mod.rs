@@ -9,7 +9,6 @@ use pallas_codec::entry::WriteId;
 use pallas_device_core::acceptor::AcceptorConfig;
 use pallas_device_core::storage::{StorageError, Transaction};
 use pallas_device_core::{Device, DeviceStatus, Input, ReadId, Ready};
-use pallas_wire::client_message::ClientRequest;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::identity::Role;
 use pallas_wire::ids::{ConnectionId, Epoch, Member, StoreId};
@@ -281,9 +280,8 @@ impl World {
     }
 
     fn send_device_message(&mut self, index: usize, connection: ConnectionId, message: &DeviceMessage) {
-        if let DeviceMessage::Fenced { epoch, body: DeviceBody::Client(ClientRequest::Offer { writes, .. }) } = message
-        {
-            self.history.offered_writes.extend(writes.iter().map(|write| (epoch.branch(), write.id)));
+        if let DeviceMessage::Fenced { epoch, body: DeviceBody::Client(request) } = message {
+            self.history.offered_writes.extend(request.list_writes().iter().map(|write| (epoch.branch(), write.id)));
         }
         let previous_root = self.monitor.get_committed_root();
         self.monitor.observe_device_message(&mut self.environment, self.devices[index].member, message);

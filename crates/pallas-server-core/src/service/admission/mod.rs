@@ -1,8 +1,9 @@
 //! Deciding which offered writes enter the log, and in which order (rule W2).
 
+mod chunks;
+
 use std::collections::{BTreeMap, HashMap};
 
-use bytes::Bytes;
 use pallas_codec::entry::WriteId;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
@@ -10,15 +11,16 @@ use pallas_wire::record::validate_key;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::write::{AdmittedWrite, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
 
+use self::chunks::{Chunks, LargeWrite};
 use super::allowance::{Allowance, Demand};
 use super::authorization::authorize_write;
-use super::credit::{BackloggedDevices, Grants};
+use super::bundler::Bundler;
+use super::credit::{Grants, MAX_GRANTED_BYTES};
 use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
 use super::producer_table::ProducerTable;
 use super::recent_deletions::RecentDeletions;
 use crate::effect::Source;
-use crate::tail::Chunk;
-use crate::tail::encode_large_write;
+use crate::tail::{Chunk, encode_large_write};
 
 /// A batch ends with the turn that reaches this size. Its fragments then take about 12 ms of a 50 Mbit/s link.
 const MAX_BATCH_BYTES: usize = 64 << 10;
@@ -34,6 +36,8 @@ pub struct LimitExceeded;
 #[derive(Debug, Default)]
 pub struct Selection {
     pub chunk: Option<Chunk>,
+    /// The writes that enter the log if `chunk` is the last.
+    pub chunked_writes: Vec<AdmittedWrite>,
     pub writes: Vec<AdmittedWrite>,
     /// The most that the writes which enter the log with this batch add to a segment.
     pub segment_bytes: u64,
@@ -41,24 +45,15 @@ pub struct Selection {
     pub duplicates: BTreeMap<Source, Vec<AdmittedWrite>>,
 }
 
-/// The one large write whose chunks are being added to batches.
-#[derive(Debug)]
-struct LargeWrite {
-    id: WriteId,
-    offset: usize,
-    remaining: Bytes,
-    segment_bytes: u64,
-    /// What to queue again if the space runs out. `None` once the connection has closed.
-    offer: Option<(Source, OfferedWrite)>,
-}
-
 #[derive(Debug)]
 pub struct Admission {
     pub producers: ProducerTable,
-    queues: OfferQueues,
+    pub queues: OfferQueues,
     pub grants: Grants,
-    pub backlogged_devices: BackloggedDevices,
+    pub bundler: Bundler,
     large_write: Option<LargeWrite>,
+    /// The bundle whose chunks are being added to batches. It excludes a large write.
+    bundle: Option<(Chunks, Vec<(Source, OfferedWrite)>)>,
     /// The sources that get the receipt of each write that is admitted and not yet applied.
     receipt_sources: HashMap<WriteId, Vec<Source>>,
     /// The sources whose next write did not fit.
@@ -79,7 +74,8 @@ impl Admission {
             producers: ProducerTable::new(last_writes),
             queues: OfferQueues::default(),
             grants: Grants::default(),
-            backlogged_devices: BackloggedDevices::default(),
+            bundler: Bundler::default(),
+            bundle: None,
             large_write: None,
             receipt_sources: HashMap::new(),
             waiting: BTreeMap::new(),
@@ -108,27 +104,23 @@ impl Admission {
     pub fn has_unanswered_offers(&self) -> bool {
         self.queues.source_count() > self.waiting.values().filter(|demand| demand.is_bulk()).count()
             || !self.receipt_sources.is_empty()
+            || self.has_bundle()
+            || !self.bundler.is_empty()
+    }
+
+    /// Returns the number of writes that have arrived and have no receipt yet.
+    pub fn count_unanswered_writes(&self) -> usize {
+        let bundled_count = self.bundler.count_writes() + self.bundle.as_ref().map_or(0, |(_, writes)| writes.len());
+        self.queues.count_writes() + bundled_count + self.receipt_sources.len()
     }
 
     pub fn has_offers(&self) -> bool {
-        self.queues.has_turns()
+        self.queues.has_turns() || self.bundler.has_encoded_bundle()
     }
 
     /// Returns whether the last batch was full, so that waiting would not make the next one larger.
     pub fn is_backlogged(&self) -> bool {
         self.is_backlogged
-    }
-
-    pub fn has_large_write(&self) -> bool {
-        self.large_write.is_some()
-    }
-
-    pub fn get_large_write_segment_bytes(&self) -> u64 {
-        self.large_write.as_ref().map_or(0, |large| large.segment_bytes)
-    }
-
-    pub fn has_started_large_write(&self) -> bool {
-        self.large_write.as_ref().is_some_and(|large| large.offset > 0)
     }
 
     /// Queues the writes of one offer. A write that the role of `peer` forbids is logged with the outcome `refused`.
@@ -138,19 +130,27 @@ impl Admission {
         peer: &Peer,
         writes: Vec<Write>,
         is_outbox_start: bool,
+        is_granted: bool,
     ) -> Result<(), LimitExceeded> {
         let source = Source::Device(connection);
-        let byte_count = self.queues.get_byte_count(source) + writes.iter().map(Write::size_bytes).sum::<usize>();
-        if byte_count > self.grants.get_queue_limit(connection) || !writes.iter().all(is_within_limits) {
+        let (byte_count, granted_bytes) =
+            (writes.iter().map(Write::size_bytes).sum::<usize>(), self.queues.get_granted_bytes(source));
+        let has_credit = match is_granted {
+            true => granted_bytes + byte_count <= MAX_GRANTED_BYTES,
+            false => {
+                self.queues.get_byte_count(source) - granted_bytes + byte_count
+                    <= self.grants.get_queue_limit(connection)
+            }
+        };
+        if !has_credit || !writes.iter().all(is_within_limits) {
             return Err(LimitExceeded);
         }
-        self.backlogged_devices.record_offer(connection, writes.len());
         let offered = writes.into_iter().enumerate().map(|(index, write)| {
             let authorization = authorize_write(&peer.access, &write);
-            OfferedWrite::new(
-                AdmittedWrite { write, device: peer.name.clone(), authorization },
-                is_outbox_start && index == 0,
-            )
+            let admitted = AdmittedWrite { write, device: peer.name.clone(), authorization };
+            let mut offered = OfferedWrite::new(admitted, is_outbox_start && index == 0);
+            offered.is_granted = is_granted;
+            offered
         });
         self.queues.push_writes(source, offered);
         Ok(())
@@ -175,6 +175,7 @@ impl Admission {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.queues.remove_source(Source::Device(connection));
         self.grants.remove_connection(connection);
+        self.bundler.sources.remove(&Source::Device(connection));
         self.waiting.remove(&Source::Device(connection));
         if let Some(large) = &mut self.large_write {
             large.offer.take_if(|(source, _)| *source == Source::Device(connection));
@@ -188,24 +189,10 @@ impl Admission {
         }
     }
 
-    /// Queues the large write again if the space for its next chunk is gone, and returns whether it did.
-    pub fn abandon_unfit_write(&mut self, chunk_size: usize, allowance: Allowance) -> bool {
-        let lacks_space = |large: &mut LargeWrite| chunk_size.min(large.remaining.len()) as u64 > allowance.tail_bytes;
-        let Some(large) = self.large_write.take_if(lacks_space) else { return false };
-        self.receipt_sources.remove(&large.id);
-        if let Some((source, offered)) = large.offer {
-            self.queues.push_writes(source, [offered]);
-        }
-        self.queues.schedule_all();
-        true
-    }
-
-    /// Takes the large write's next chunk of up to `chunk_size` bytes and, if `admits_offers`, the due turns.
+    /// Takes the next chunk of up to `chunk_size` bytes and, if `admits_offers`, the due turns.
     pub fn select_batch(&mut self, chunk_size: usize, admits_offers: bool, mut allowance: Allowance) -> Selection {
-        let large_write_segment_bytes = self.get_large_write_segment_bytes();
-        let mut selection = Selection { chunk: self.take_chunk(chunk_size), ..Selection::default() };
-        selection.segment_bytes = large_write_segment_bytes - self.get_large_write_segment_bytes();
-        allowance.deduct_bytes(selection.chunk.as_ref().map_or(0, |chunk| chunk.data.len() as u64), 0);
+        let mut selection = Selection::default();
+        self.take_chunk(chunk_size, admits_offers, &mut selection, &mut allowance);
         let mut byte_count = 0;
         while admits_offers
             && byte_count < MAX_BATCH_BYTES
@@ -218,8 +205,8 @@ impl Admission {
         } else {
             0
         };
-        let is_large_write_alone = self.has_large_write() && self.chunk_only_count >= MIN_CHUNK_ONLY_BATCHES;
-        self.is_backlogged = byte_count >= MAX_BATCH_BYTES && self.has_offers() || is_large_write_alone;
+        let is_large_write_alone = self.large_write.is_some() && self.chunk_only_count >= MIN_CHUNK_ONLY_BATCHES;
+        self.is_backlogged = byte_count >= MAX_BATCH_BYTES && self.queues.has_turns() || is_large_write_alone;
         selection
     }
 
@@ -248,7 +235,8 @@ impl Admission {
                 || Mutation::NoPredecessorCheck.is_enabled();
             // The large write is not yet in `producers`, and its author may now offer a placeholder under its id.
             let waits_for = |large: &LargeWrite| write.needs_credit_request() || write.id == large.id;
-            if !is_in_order || self.large_write.as_ref().is_some_and(waits_for) {
+            let waits_for_bundle = write.needs_credit_request() && self.bundle.is_some();
+            if !is_in_order || waits_for_bundle || self.large_write.as_ref().is_some_and(waits_for) {
                 return false;
             }
             let has_space = allowance.covers_demand(offered.get_demand(source)) || self.producers.contains(write.id);
@@ -290,8 +278,8 @@ impl Admission {
         let Demand { batch_bytes, segment_bytes, .. } = offered.get_demand(source);
         allowance.deduct_bytes(batch_bytes, segment_bytes);
         if let Some(remaining) = offered.chunk_data.clone() {
-            self.large_write =
-                Some(LargeWrite { id, offset: 0, remaining, segment_bytes, offer: Some((source, offered)) });
+            let (admitted, chunks) = (offered.admitted.clone(), Chunks::new(remaining));
+            self.large_write = Some(LargeWrite { id, admitted, chunks, segment_bytes, offer: Some((source, offered)) });
         } else {
             self.producers.insert(id);
             selection.segment_bytes += segment_bytes;
@@ -303,21 +291,6 @@ impl Admission {
         if let (Source::Device(connection), Some(_)) = (source, &offered.chunk_data) {
             self.grants.release_grant(connection, offered.admitted.write.size_bytes());
         }
-    }
-
-    fn take_chunk(&mut self, chunk_size: usize) -> Option<Chunk> {
-        let LargeWrite { id, offset, remaining, .. } = self.large_write.as_mut()?;
-        let data = remaining.split_to(chunk_size.min(remaining.len()));
-        let chunk = Chunk { offset: *offset, data, is_last: remaining.is_empty() };
-        *offset += chunk.data.len();
-        if chunk.is_last {
-            self.producers.insert(*id);
-            if let Some((source, offered)) = self.large_write.take().and_then(|large| large.offer) {
-                self.release_grant(source, &offered);
-            }
-            self.queues.schedule_all();
-        }
-        Some(chunk)
     }
 
     /// Groups the receipts of applied writes by the connections that wait for them.

@@ -1,0 +1,164 @@
+//! Turns, bundles and the pace of requests (rule T6).
+
+use pallas_codec::entry::WriteId;
+use pallas_wire::acceptor_message::AcceptorRequest;
+use pallas_wire::backlog::TurnBuilder;
+use pallas_wire::client_message::{ClientReply, ClientRequest, RequestPace};
+use pallas_wire::compatibility::Release;
+use pallas_wire::write::Write;
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+
+use super::cluster::Cluster;
+use super::server_node::DATA_KEY;
+use crate::EncryptedBatch;
+use crate::ServerState::Serving;
+use crate::status::BacklogStatus;
+use crate::tail::Batch;
+
+const BACKLOG_WRITE_COUNT: usize = 400;
+
+fn create_backlog(cluster: &mut Cluster, device: usize) -> Vec<Write> {
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(device as u64);
+    let mut create_value = || format!(r#"{{"note":"{}"}}"#, Alphanumeric.sample_string(&mut rng, 1_000));
+    (0..BACKLOG_WRITE_COUNT).map(|_| cluster.devices[device].create_write(create_value())).collect()
+}
+
+fn send_turn(cluster: &mut Cluster, device: usize, writes: &[Write]) {
+    let mut builder = TurnBuilder::new(u32::MAX);
+    writes.iter().for_each(|write| builder.push_write(write));
+    let turn = ClientRequest::Turn { writes: builder.finish(), is_outbox_start: false, remaining_write_count: 0 };
+    cluster.devices[device].send_request(turn);
+}
+
+fn list_batches(cluster: &Cluster) -> Vec<Batch> {
+    let ciphertexts = cluster.servers[0].disk.batches.iter().cloned();
+    ciphertexts.map(|ciphertext| EncryptedBatch::decrypt(&DATA_KEY, ciphertext).unwrap().batch).collect()
+}
+
+fn list_ids(writes: &[Write]) -> Vec<WriteId> {
+    writes.iter().map(|write| write.id).collect()
+}
+
+fn replace_server(cluster: &mut Cluster) -> usize {
+    cluster.isolate_server(0);
+    let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
+    cluster.wait_for_state(spare, Serving);
+    spare
+}
+
+#[test]
+fn a_backlog_is_saved_as_a_bundle_behind_a_new_write_and_a_spare_recovers_it() {
+    let mut cluster = Cluster::start_site(12);
+    let backlog = create_backlog(&mut cluster, 0);
+    send_turn(&mut cluster, 0, &backlog);
+
+    let new_write = cluster.save_write(1);
+
+    cluster.wait_until(|cluster| cluster.devices[0].receipts.len() == backlog.len());
+    assert_eq!(list_batches(&cluster).iter().map(|batch| batch.writes.len()).sum::<usize>(), 1);
+    let spare = replace_server(&mut cluster);
+    assert_eq!(cluster.get_log(spare), [vec![new_write.id], list_ids(&backlog)].concat());
+    assert_eq!(cluster.servers[spare].workspace.log, cluster.servers[0].workspace.log);
+}
+
+#[test]
+fn a_bundle_omits_the_writes_that_were_logged_while_its_chunks_were_sent() {
+    for duplicate_count in [2, BACKLOG_WRITE_COUNT] {
+        let mut cluster = Cluster::start_site(12);
+        let backlog = create_backlog(&mut cluster, 0);
+        send_turn(&mut cluster, 0, &backlog);
+
+        backlog[..duplicate_count].iter().for_each(|write| cluster.devices[0].offer_write(write));
+
+        cluster.run_for_seconds(5);
+        let is_finished = |batch: &Batch| batch.chunk.as_ref().is_some_and(|chunk| chunk.is_last);
+        assert_eq!(list_batches(&cluster).iter().any(is_finished), duplicate_count < backlog.len());
+        if duplicate_count == backlog.len() {
+            cluster.wait_until_sealed(0);
+        }
+        let spare = replace_server(&mut cluster);
+        assert_eq!([cluster.get_log(0), cluster.get_log(spare)], [list_ids(&backlog), list_ids(&backlog)]);
+    }
+}
+
+#[test]
+fn a_bundle_that_a_succession_interrupts_is_saved_once_when_uploaded_again() {
+    let mut cluster = Cluster::start_site(12);
+    let backlog = create_backlog(&mut cluster, 0);
+    send_turn(&mut cluster, 0, &backlog);
+    let new_write = cluster.save_write(1);
+    let spare = replace_server(&mut cluster);
+    assert_eq!(cluster.get_log(spare), [new_write.id]);
+
+    send_turn(&mut cluster, 0, &backlog);
+
+    cluster.wait_until(|cluster| cluster.devices[0].receipts.len() == backlog.len());
+    assert_eq!(cluster.get_log(spare)[1..], list_ids(&backlog));
+}
+
+#[test]
+fn turns_go_to_one_device_at_a_time_and_the_status_counts_their_writes() {
+    let mut cluster = Cluster::start_site(12);
+    let backlogs = [0, 1, 2].map(|device| create_backlog(&mut cluster, device));
+    let request = ClientRequest::RequestTurn { write_count: BACKLOG_WRITE_COUNT as u32 };
+    cluster.devices[..3].iter_mut().for_each(|device| device.send_request(request.clone()));
+    let has_grant = |cluster: &Cluster, device: usize| {
+        cluster.devices[device].replies.iter().any(|reply| matches!(reply, ClientReply::TurnGranted { .. }))
+    };
+
+    cluster.wait_until(|cluster| has_grant(cluster, 0));
+
+    assert!(!has_grant(&cluster, 2));
+    let expected = BacklogStatus { write_count: 3 * BACKLOG_WRITE_COUNT as u64, device_count: 3 };
+    assert_eq!(cluster.get_status(0).backlog, Some(expected));
+    for (device, backlog) in backlogs.iter().enumerate() {
+        cluster.wait_until(|cluster| has_grant(cluster, device));
+        send_turn(&mut cluster, device, backlog);
+    }
+    cluster.wait_until(|cluster| cluster.get_status(0).backlog.is_none());
+    assert_eq!(cluster.get_log(0).len(), 3 * BACKLOG_WRITE_COUNT);
+}
+
+#[test]
+fn a_device_of_release_0_2_gets_its_turn_as_the_credit_of_a_receipt() {
+    let mut cluster = Cluster::start_site(12);
+    cluster.disconnect_devices(&[0]);
+    cluster.devices[0].peer.release = Release::V0_2;
+    cluster.connect_devices(0, &[0]);
+    cluster.run_for_seconds(2);
+    let backlog = create_backlog(&mut cluster, 0);
+
+    for range in [0..1, 1..2, 2..390, 390..backlog.len()] {
+        let (writes, has_backlog) = (backlog[range.clone()].to_vec(), range.end < backlog.len());
+        cluster.devices[0].send_request(ClientRequest::Offer { writes, is_outbox_start: false, has_backlog });
+        cluster.wait_until(|cluster| cluster.devices[0].receipts.len() == range.end);
+    }
+
+    let credits = Vec::from_iter(cluster.devices[0].replies.iter().filter_map(|reply| match reply {
+        ClientReply::Saved { credit_bytes, .. } => Some(*credit_bytes),
+        ClientReply::Notice(_) => None,
+        other => panic!("unexpected reply {other:?}"),
+    }));
+    assert!(credits[1] > 10 * credits[0], "{credits:?}");
+    assert_eq!(cluster.get_log(0), list_ids(&backlog));
+}
+
+#[test]
+fn requests_are_paced_only_while_rounds_are_late() {
+    let mut cluster = Cluster::start_site(12);
+    let send_read = |cluster: &mut Cluster| -> Option<RequestPace> {
+        cluster.send_read(0, false);
+        cluster.run_for_seconds(3);
+        let mut replies = cluster.devices[0].replies.iter().rev();
+        replies.find_map(|reply| if let ClientReply::SetPace { pace, .. } = reply { Some(*pace) } else { None })?
+    };
+    cluster.delay_requests(|_, request| matches!(request, AcceptorRequest::Append { .. }));
+    assert_eq!(send_read(&mut cluster), None);
+    assert!(send_read(&mut cluster).is_some());
+
+    cluster.release_requests();
+
+    cluster.run_for_seconds(5);
+    assert_eq!(send_read(&mut cluster), None);
+}

@@ -1,0 +1,105 @@
+//! Collects the writes of backlogs into bundles, and holds those until batches take their chunks (rule T6).
+//!
+//! Nothing here affects safety: admission checks each write of a bundle when it takes the last chunk.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use pallas_wire::time::Instant;
+use pallas_wire::write::{AdmittedWrite, Write};
+
+use super::offer_queue::OfferedWrite;
+use super::producer_table::ProducerTable;
+use crate::effect::Source;
+
+/// A bundle that is not full waits this long for further turns, and as long as earlier bundles wait.
+const MAX_FILL_DURATION: Duration = Duration::from_millis(300);
+
+/// A change counts as at least this size, because applying a bundle delays the writes after it.
+pub const MIN_CHANGE_BYTES: usize = 1 << 10;
+
+#[derive(Debug, Default)]
+struct Bundle {
+    writes: Vec<(Source, OfferedWrite)>,
+    encoded: Option<Bytes>,
+    number: u64,
+    raw_bytes: usize,
+    created_at: Instant,
+    /// Set once its encoding has started.
+    is_closed: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Bundler {
+    bundles: VecDeque<Bundle>,
+    created_count: u64,
+    /// The writes that are expected to enter the log with a bundle.
+    pub bundled: ProducerTable,
+    /// The open connections that have had a write in a bundle.
+    pub sources: BTreeSet<Source>,
+}
+
+impl Bundler {
+    pub fn is_empty(&self) -> bool {
+        self.bundles.is_empty()
+    }
+
+    pub fn count_writes(&self) -> usize {
+        self.bundles.iter().map(|bundle| bundle.writes.len()).sum()
+    }
+
+    pub fn sum_raw_bytes(&self) -> usize {
+        self.bundles.iter().map(|bundle| bundle.raw_bytes).sum()
+    }
+
+    pub fn sum_encoded_bytes(&self) -> usize {
+        self.bundles.iter().flat_map(|bundle| &bundle.encoded).map(Bytes::len).sum()
+    }
+
+    /// Returns whether `write` is new, and directly follows a write of `logged` or of a bundle.
+    pub fn accepts_write(&self, logged: &ProducerTable, write: &Write) -> bool {
+        let has_reached = |id| logged.has_reached(id) || self.bundled.has_reached(id);
+        !write.is_bulk() && !has_reached(write.id) && write.predecessor().is_none_or(has_reached)
+    }
+
+    pub fn push_write(&mut self, now: Instant, max_raw_bytes: usize, source: Source, offered: OfferedWrite) {
+        let open = self.bundles.pop_back_if(|bundle| !bundle.is_closed && bundle.raw_bytes < max_raw_bytes);
+        let mut bundle = open.unwrap_or_else(|| {
+            self.created_count += 1;
+            Bundle { number: self.created_count, created_at: now, ..Bundle::default() }
+        });
+        let write = &offered.admitted.write;
+        self.bundled.insert(write.id);
+        self.sources.insert(source);
+        bundle.raw_bytes += write.size_bytes().max(write.position_count() as usize * MIN_CHANGE_BYTES);
+        bundle.writes.push((source, offered));
+        self.bundles.push_back(bundle);
+    }
+
+    /// Returns the number and the writes of the next bundle to encode.
+    pub fn close_due_bundle(&mut self, now: Instant, expects_writes: bool) -> Option<(u64, Vec<AdmittedWrite>)> {
+        let bundle_count = self.bundles.len();
+        let (index, bundle) = self.bundles.iter_mut().enumerate().find(|(_, bundle)| !bundle.is_closed)?;
+        let is_full = index + 1 < bundle_count;
+        bundle.is_closed = is_full || !expects_writes || (index == 0 && now - bundle.created_at >= MAX_FILL_DURATION);
+        let writes = bundle.writes.iter().map(|(_, offered)| offered.admitted.clone());
+        bundle.is_closed.then(|| (bundle.number, writes.collect()))
+    }
+
+    pub fn on_encoded(&mut self, number: u64, encoded: Bytes) {
+        if let Some(bundle) = self.bundles.iter_mut().find(|bundle| bundle.number == number) {
+            tracing::debug!(write_count = bundle.writes.len(), byte_count = encoded.len(), "encoded a bundle");
+            bundle.encoded = Some(encoded);
+        }
+    }
+
+    pub fn has_encoded_bundle(&self) -> bool {
+        self.bundles.front().is_some_and(|bundle| bundle.encoded.is_some())
+    }
+
+    pub fn pop_encoded_bundle(&mut self) -> Option<(Bytes, Vec<(Source, OfferedWrite)>)> {
+        let bundle = self.bundles.pop_front_if(|bundle| bundle.encoded.is_some())?;
+        Some((bundle.encoded?, bundle.writes))
+    }
+}

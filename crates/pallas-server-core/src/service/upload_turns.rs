@@ -1,0 +1,223 @@
+//! Decides which device uploads its backlog or its large write next, in a turn of the airtime scheduler.
+//!
+//! Devices get equal airtime, and a short upload goes first. journal/backlog-drain.md has the alternatives.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pallas_wire::airtime::LONG_SAMPLE_BYTES;
+use pallas_wire::ids::ConnectionId;
+use pallas_wire::time::Instant;
+use pallas_wire::write::{Receipt, Write};
+
+use crate::airtime::{TurnId, Urgency};
+use crate::context::Context;
+use crate::status::BacklogStatus;
+
+/// Below this queue the link is idle, and a turn waits only for the one before it.
+const IDLE_QUEUE_DELAY: Duration = Duration::from_millis(10);
+/// A longer queue delays the next turn at once, because a cell collapses faster than the period adapts.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(70);
+/// The limit on the periods of all running turns.
+const MAX_PLANNED_DURATION: Duration = Duration::from_millis(180);
+/// The channel accesses of a turn's grant, receipts and acknowledgements.
+const TURN_OVERHEAD: Duration = Duration::from_millis(1);
+/// Replies queue during a turn, because the access point gets only one transmission for each of its aggregate frames.
+const MAX_BACKLOG_AIRTIME: Duration = Duration::from_millis(40);
+/// One large write holds back the other uploads for at most this many turns.
+const MAX_LARGE_WRITE_TURNS: u64 = 4;
+/// The assumed compressed size of a write, until turns have arrived.
+const INITIAL_BYTES_PER_WRITE: u64 = 400;
+/// A device of release 0.2 does not state the size of its backlog, so its turns start small and grow.
+const MIN_LEGACY_TURN_WRITES: u64 = 64;
+const LEGACY_TURN_GROWTH: u64 = 4;
+/// Unlike a stored fragment, an upload must first be read and compressed.
+const MAX_PREPARATION_DELAY: Duration = Duration::from_secs(1);
+
+/// What a device waits to upload.
+#[derive(Debug)]
+pub enum Upload {
+    Backlog {
+        write_count: u32,
+    },
+    /// A device of release 0.2 offers more whenever it gets receipts. These therefore wait, and are its grant.
+    LegacyBacklog {
+        receipts: Vec<Receipt>,
+    },
+    LargeWrite {
+        byte_count: u32,
+    },
+}
+
+/// A connection can wait for one turn of each kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum UploadKind {
+    Backlog,
+    LargeWrite,
+}
+
+type UploadId = (ConnectionId, UploadKind);
+
+impl Upload {
+    fn get_kind(&self) -> UploadKind {
+        if matches!(self, Self::LargeWrite { .. }) { UploadKind::LargeWrite } else { UploadKind::Backlog }
+    }
+
+    fn count_known_writes(&self) -> u64 {
+        if let Self::Backlog { write_count } = *self { write_count.into() } else { 1 }
+    }
+}
+
+#[derive(Debug)]
+struct RunningTurn {
+    id: TurnId,
+    airtime: Duration,
+    known_write_count: u64,
+}
+
+#[derive(Debug)]
+pub struct UploadTurns {
+    /// Each upload with its virtual finish time (self-clocked fair queueing).
+    waiting: BTreeMap<UploadId, (Duration, Upload)>,
+    order: BTreeSet<(Duration, UploadId)>,
+    virtual_time: Duration,
+    running: BTreeMap<UploadId, RunningTurn>,
+    /// The smoothed size of a write after compression, and before.
+    bytes_per_write: u64,
+    pub raw_bytes_per_write: u64,
+    /// From this time, the next turn leaves enough of the link to other traffic.
+    next_turn_time: Instant,
+    pub next_deadline: Option<Instant>,
+}
+
+impl UploadTurns {
+    pub fn new() -> Self {
+        Self {
+            waiting: BTreeMap::new(),
+            order: BTreeSet::new(),
+            virtual_time: Duration::ZERO,
+            running: BTreeMap::new(),
+            bytes_per_write: INITIAL_BYTES_PER_WRITE,
+            raw_bytes_per_write: INITIAL_BYTES_PER_WRITE,
+            next_turn_time: Instant::default(),
+            next_deadline: None,
+        }
+    }
+
+    pub fn has_waiting_uploads(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.running.is_empty()
+    }
+
+    pub fn get_status(&self) -> BacklogStatus {
+        let waiting = self.waiting.values().map(|(_, upload)| upload.count_known_writes());
+        BacklogStatus {
+            write_count: waiting.chain(self.running.values().map(|turn| turn.known_write_count)).sum(),
+            device_count: self.waiting.len() + self.running.len(),
+        }
+    }
+
+    /// Queues `upload`, unless `connection` already waits with one of its kind.
+    pub fn push_upload(&mut self, context: &Context, connection: ConnectionId, upload: Upload) {
+        let airtime = context.get_link_cost(connection).get_airtime(self.estimate_bytes(&upload));
+        let finish_time = self.virtual_time + airtime.min(MAX_BACKLOG_AIRTIME) + TURN_OVERHEAD;
+        let id = (connection, upload.get_kind());
+        self.order.insert((self.waiting.entry(id).or_insert((finish_time, upload)).0, id));
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.waiting.retain(|id, _| id.0 != connection);
+        self.order.retain(|(_, id)| id.0 != connection);
+    }
+
+    /// Returns the receipts that wait for the turn of `connection`, if that is how it is granted.
+    pub fn find_held_receipts(&mut self, connection: ConnectionId) -> Option<&mut Vec<Receipt>> {
+        match self.waiting.get_mut(&(connection, UploadKind::Backlog))? {
+            (_, Upload::LegacyBacklog { receipts }) => Some(receipts),
+            _ => None,
+        }
+    }
+
+    /// Starts the turn of the first upload that `is_ready` accepts, if it is due. Returns it with its limit in bytes.
+    pub fn start_due_turn(
+        &mut self,
+        context: &mut Context,
+        queue_delay: Duration,
+        turn_period: f64,
+        is_ready: impl Fn(ConnectionId, &Upload) -> bool,
+    ) -> Option<(ConnectionId, Upload, u64)> {
+        let now = context.now;
+        let is_idle = self.running.is_empty() && queue_delay < IDLE_QUEUE_DELAY;
+        let congestion_delay = queue_delay.saturating_sub(MAX_QUEUE_DELAY) * 2;
+        let due_time = if is_idle { now } else { self.next_turn_time + congestion_delay };
+        self.next_deadline = Some(due_time).filter(|&time| time > now && self.has_waiting_uploads());
+        // Devices take unequal times to prepare their uploads, which must not all reach the link at once.
+        let on_time = self.running.values().filter(|turn| context.presence.airtime.get_deadline(turn.id) > now);
+        if due_time > now
+            || on_time.map(|turn| turn.airtime).sum::<Duration>().mul_f64(turn_period) >= MAX_PLANNED_DURATION
+        {
+            return None;
+        }
+        let &(finish_time, id @ (connection, kind)) =
+            self.order.iter().find(|(_, id)| is_ready(id.0, &self.waiting[id].1))?;
+        let request = context.presence.create_turn_request(context.find_holder(connection)?, Urgency::Foreground);
+        let grant = context.presence.airtime.request_turn(now, request);
+        self.next_deadline = grant.err();
+        let (max_bytes, (_, upload)) = (grant.ok()?, self.waiting.remove(&id)?);
+        self.order.remove(&(finish_time, id));
+
+        let max_bytes = match kind {
+            UploadKind::Backlog => {
+                max_bytes.min(request.cost.get_byte_count(MAX_BACKLOG_AIRTIME).max(LONG_SAMPLE_BYTES))
+            }
+            UploadKind::LargeWrite => MAX_LARGE_WRITE_TURNS * max_bytes,
+        };
+        let byte_count = self.estimate_bytes(&upload).min(max_bytes);
+        let airtime = request.cost.get_airtime(byte_count) + TURN_OVERHEAD;
+        let turn = context.presence.airtime.start_turn(now, request, byte_count);
+        self.running.insert(id, RunningTurn { id: turn, airtime, known_write_count: upload.count_known_writes() });
+        self.virtual_time = self.virtual_time.max(finish_time);
+        self.next_turn_time = now + airtime.min(2 * MAX_BACKLOG_AIRTIME).mul_f64(turn_period);
+        let is_legacy = matches!(upload, Upload::LegacyBacklog { .. });
+        Some((connection, upload, if is_legacy { byte_count } else { max_bytes }))
+    }
+
+    pub fn finish_turn(&mut self, context: &mut Context, connection: ConnectionId, kind: UploadKind) {
+        if let Some(turn) = self.running.remove(&(connection, kind)) {
+            context.presence.airtime.finish_turn(context.now, turn.id);
+        }
+    }
+
+    /// Their uploads are still accepted when they arrive.
+    pub fn cancel_late_turns(&mut self, context: &mut Context) {
+        let (now, scheduler) = (context.now, &mut context.presence.airtime);
+        self.running.retain(|_, turn| {
+            let is_late = now > scheduler.get_deadline(turn.id) + MAX_PREPARATION_DELAY;
+            if is_late {
+                scheduler.cancel_turn(now, turn.id);
+            }
+            !is_late
+        });
+    }
+
+    pub fn record_turn_size(&mut self, writes: &[Write], byte_count: usize) {
+        if let Some(bytes_per_write) = byte_count.checked_div(writes.len()) {
+            self.bytes_per_write = (3 * self.bytes_per_write + bytes_per_write as u64) / 4;
+            let raw_bytes_per_write = writes.iter().map(Write::size_bytes).sum::<usize>() / writes.len();
+            self.raw_bytes_per_write = (15 * self.raw_bytes_per_write + raw_bytes_per_write as u64) / 16;
+        }
+    }
+
+    fn estimate_bytes(&self, upload: &Upload) -> u64 {
+        match *upload {
+            Upload::Backlog { write_count } => u64::from(write_count) * self.bytes_per_write,
+            Upload::LegacyBacklog { ref receipts } => {
+                (LEGACY_TURN_GROWTH * receipts.len() as u64).max(MIN_LEGACY_TURN_WRITES) * INITIAL_BYTES_PER_WRITE
+            }
+            Upload::LargeWrite { byte_count } => byte_count.into(),
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! How writes reach admission: as offers within a credit, or in granted turns, whose writes go into bundles.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pallas_wire::backlog::CompressedWrites;
+use pallas_wire::client_message::{ClientReply, MAX_UNREQUESTED_WRITE_BYTES};
+use pallas_wire::compatibility::{Feature, FormatLevel};
+use pallas_wire::ids::ConnectionId;
+use pallas_wire::write::{Receipt, Write};
+
+use super::bundler::MIN_CHANGE_BYTES;
+use super::credit::{INITIAL_CREDIT_BYTES, MAX_CREDIT_BYTES};
+use super::upload_turns::{Upload, UploadKind};
+use super::{MAX_UNSEALED_BYTES, Service};
+use crate::context::Context;
+use crate::effect::Source;
+use crate::roster::Roster;
+use crate::status::BacklogStatus;
+use crate::tail::Replicator;
+use crate::{Effect, StoreEffect};
+
+/// No turn starts while the writes of this many full bundles wait, or this many encoded bytes.
+const MAX_WAITING_BUNDLES: usize = 6;
+const MAX_WAITING_ENCODED_BYTES: usize = 1 << 20;
+
+/// Known backlogs below this fraction of a full bundle go into ordinary batches, which save them sooner.
+const MIN_BUNDLE_DIVISOR: usize = 16;
+
+/// With less space for batches on any member, backlogs go into ordinary batches, whose space is checked write by write.
+const MIN_DRAIN_FREE_BYTES: u64 = 256 << 10;
+/// A backlog that makes no progress for this long, as on a full site, is no drain.
+const MAX_DRAIN_STALL: Duration = Duration::from_secs(5);
+
+const SEAL_DELAY: Duration = Duration::from_secs(2);
+
+/// Converts the size of a turn into the credit of a device of release 0.2.
+const TYPICAL_COMPRESSION_RATIO: u64 = 4;
+/// Receipts that serve as a grant stop waiting once nothing has been saved for this long.
+const HELD_RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The status omits a smaller backlog, which is saved within about a second.
+const MIN_REPORTED_WRITE_COUNT: u64 = 200;
+
+impl Service {
+    pub fn get_backlog(&self) -> Option<BacklogStatus> {
+        Some(self.measure_backlog()).filter(|status| status.write_count >= MIN_REPORTED_WRITE_COUNT)
+    }
+
+    pub(super) fn update_drain_state(&mut self, context: &mut Context, replicator: &Replicator) {
+        self.has_drain_space = replicator.find_min_free_bytes(context) >= MIN_DRAIN_FREE_BYTES;
+        let min_bytes = context.config.archive.bundle_raw_bytes / if self.is_draining { MIN_BUNDLE_DIVISOR } else { 1 };
+        let write_count = self.measure_backlog().write_count;
+        self.is_draining = write_count as usize * MIN_CHANGE_BYTES >= min_bytes
+            && self.has_drain_space
+            && context.now - self.last_progress_at < MAX_DRAIN_STALL;
+        // A seal and the release of the outboxes would slow a drain that can finish without them.
+        let final_bytes = self.unsealed_bytes + write_count * self.turns.raw_bytes_per_write;
+        if self.is_draining && final_bytes < MAX_UNSEALED_BYTES {
+            context.archive.defer_early_seal(context.now + SEAL_DELAY);
+        }
+    }
+
+    fn measure_backlog(&self) -> BacklogStatus {
+        let mut status = self.turns.get_status();
+        status.write_count += self.admission.count_unanswered_writes() as u64;
+        status
+    }
+
+    pub fn on_bundle_prepared(&mut self, number: u64, encoded: Bytes) {
+        self.admission.bundler.on_encoded(number, encoded);
+    }
+
+    pub(super) fn handle_offer(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        writes: Vec<Write>,
+        is_outbox_start: bool,
+        has_backlog: bool,
+    ) {
+        let is_large = writes.iter().any(Write::needs_credit_request);
+        self.queue_writes(context, connection, Some(writes), is_outbox_start, false);
+        if is_large {
+            self.turns.finish_turn(context, connection, UploadKind::LargeWrite);
+        } else if !has_turns(context, connection) {
+            self.turns.finish_turn(context, connection, UploadKind::Backlog);
+            // The receipt of a connection's first offer does not wait.
+            if self.legacy_backlogs.insert(connection, has_backlog).is_some() && has_backlog {
+                self.turns.push_upload(context, connection, Upload::LegacyBacklog { receipts: Vec::new() });
+                self.bundle_backlog(context, connection);
+            }
+        }
+    }
+
+    pub(super) fn handle_turn(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        compressed: &CompressedWrites,
+        is_outbox_start: bool,
+        remaining_write_count: u32,
+    ) {
+        self.turns.finish_turn(context, connection, UploadKind::Backlog);
+        let writes = compressed.decode();
+        self.turns.record_turn_size(writes.as_deref().unwrap_or_default(), compressed.0.len());
+        if remaining_write_count > 0 {
+            self.turns.push_upload(context, connection, Upload::Backlog { write_count: remaining_write_count });
+        }
+        self.queue_writes(context, connection, writes, is_outbox_start, true);
+        self.bundle_backlog(context, connection);
+    }
+
+    /// `writes` is `None` if they could not be decoded.
+    fn queue_writes(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        writes: Option<Vec<Write>>,
+        is_outbox_start: bool,
+        is_granted: bool,
+    ) {
+        let Some(session) = context.sessions.get(&connection) else { return };
+        let push_offer =
+            |writes| self.admission.push_offer(connection, &session.peer, writes, is_outbox_start, is_granted).ok();
+        if writes.and_then(push_offer).is_none() {
+            tracing::warn!(device = %session.peer.name, "closing a connection whose offers exceed its credit or the limits of a write");
+            context.emit_effect(Effect::Close(connection));
+        }
+    }
+
+    fn bundle_backlog(&mut self, context: &Context, connection: ConnectionId) {
+        let (source, bundle_bytes) = (Source::Device(connection), context.config.archive.bundle_raw_bytes);
+        let known_bytes = self.admission.queues.get_byte_count(source)
+            + self.admission.bundler.sum_raw_bytes()
+            + self.turns.get_status().write_count as usize * MIN_CHANGE_BYTES;
+        if self.has_drain_space
+            && context.archive.get_format_level() >= FormatLevel::V0_3
+            && known_bytes >= bundle_bytes / MIN_BUNDLE_DIVISOR
+        {
+            self.admission.bundle_writes(context.now, source, bundle_bytes);
+        }
+    }
+
+    /// Starts to encode the bundles that are due, and grants the turns that are.
+    pub(super) fn advance_uploads(&mut self, context: &mut Context, roster: &Roster, replicator: &Replicator) {
+        while let Some((number, writes)) = self.admission.bundler.close_due_bundle(context.now, !self.turns.is_empty())
+        {
+            context.emit_effect(Effect::Store {
+                epoch: roster.epoch(),
+                effect: StoreEffect::PrepareBundle { number, writes },
+            });
+        }
+        self.turns.next_deadline = None;
+        if !self.turns.has_waiting_uploads() {
+            return;
+        }
+        let (bundler, queues) = (&self.admission.bundler, &self.admission.queues);
+        // A bulk write that waits for space delays only its own device (rule B2).
+        let can_advance = |source| self.admission.waiting.get(&source).is_none_or(|demand| !demand.is_bulk());
+        let has_capacity = !self.is_in_startup_period(context.now)
+            && bundler.sum_encoded_bytes() < MAX_WAITING_ENCODED_BYTES
+            && bundler.sum_raw_bytes() + queues.sum_granted_bytes(can_advance)
+                < MAX_WAITING_BUNDLES * context.config.archive.bundle_raw_bytes;
+        let is_stalled = context.now - self.last_progress_at >= HELD_RECEIPT_TIMEOUT;
+        let is_ready = |connection, upload: &Upload| match upload {
+            Upload::Backlog { .. } => has_capacity && queues.get_granted_bytes(Source::Device(connection)) == 0,
+            Upload::LegacyBacklog { receipts } => (has_capacity || is_stalled) && !receipts.is_empty(),
+            Upload::LargeWrite { .. } => true,
+        };
+        let queue_delay = replicator.rounds().estimate_queue_delay(context.now);
+        while let Some((connection, upload, max_bytes)) =
+            self.turns.start_due_turn(context, queue_delay, self.congestion.get_turn_period(), is_ready)
+        {
+            match upload {
+                Upload::Backlog { .. } => {
+                    roster.send_reply(context, connection, ClientReply::TurnGranted { max_bytes: max_bytes as u32 });
+                }
+                Upload::LegacyBacklog { receipts } => {
+                    let max_credit_bytes = (MAX_CREDIT_BYTES - MAX_UNREQUESTED_WRITE_BYTES) as u64;
+                    let credit_bytes = (max_bytes * TYPICAL_COMPRESSION_RATIO).min(max_credit_bytes) as u32;
+                    roster.send_reply(context, connection, ClientReply::Saved { receipts, credit_bytes });
+                }
+                Upload::LargeWrite { byte_count } => self.admission.grants.push_request(connection, byte_count),
+            }
+        }
+    }
+
+    pub(super) fn send_receipts(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        connection: ConnectionId,
+        receipts: Vec<Receipt>,
+    ) {
+        if let Some(held) = self.turns.find_held_receipts(connection) {
+            return held.extend(receipts);
+        }
+        let is_busy = self.turns.has_waiting_uploads() || self.is_in_startup_period(context.now);
+        let credit_bytes = match self.legacy_backlogs.get(&connection) {
+            Some(true) => INITIAL_CREDIT_BYTES,
+            _ => self.congestion.compute_credit_bytes(context.get_link_cost(connection), is_busy),
+        };
+        roster.send_reply(context, connection, ClientReply::Saved { receipts, credit_bytes });
+    }
+}
+
+pub(super) fn has_turns(context: &Context, connection: ConnectionId) -> bool {
+    context.sessions.get(&connection).is_some_and(|session| session.peer.supports(Feature::BacklogTurns))
+}
