@@ -18,6 +18,12 @@ pub enum Priority {
     Bulk,
 }
 
+impl Priority {
+    pub fn is_burst(self) -> bool {
+        matches!(self, Self::Granted | Self::Cancellable)
+    }
+}
+
 /// How actively a device probes for servers (rule S1). It connects to a server that announces itself in every mode.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum DiscoveryMode {

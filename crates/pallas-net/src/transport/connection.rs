@@ -130,8 +130,7 @@ async fn transmit_message(
     priority: Priority,
     mut message: QueuedMessage,
 ) -> std::io::Result<()> {
-    let is_burst = matches!(priority, Priority::Granted | Priority::Cancellable);
-    let _allowance = is_burst.then(|| BurstAllowance::add(connection, message.bytes.len() as u64));
+    let _allowance = priority.is_burst().then(|| BurstAllowance::add(connection, message.bytes.len() as u64));
     let mut stream = write_stream(connection, priority, &message.bytes, None).await?;
     let acknowledgement = stream.stopped();
     if priority == Priority::Cancellable {

@@ -342,7 +342,9 @@ impl Endpoint {
     }
 
     pub fn get_min_round_trip(&self, id: ConnectionId) -> Option<Duration> {
-        Some(self.0.table.connections.lock().get(&id)?.connection.min_rtt())
+        let connections = self.0.table.connections.lock();
+        let OpenConnection { connection, exchange_queue, .. } = connections.get(&id)?;
+        exchange_queue.as_ref().and_then(|queue| *queue.min_round_trip.lock()).or_else(|| Some(connection.min_rtt()))
     }
 
     /// Discards the undelivered messages of connection `id` that have [`Priority::Cancellable`].

@@ -6,6 +6,7 @@
 #[cfg(any(test, feature = "simulation"))]
 pub mod link_model;
 mod sender_limit;
+mod turn;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,8 @@ use pallas_wire::time::Instant;
 use rustc_hash::FxHashMap;
 
 use self::sender_limit::SenderLimit;
+use self::turn::{Arrival, Turn};
+pub use self::turn::{TurnId, TurnRequest, Urgency};
 
 /// A turn is sent in one burst, so it must fit into a queue of 100 ms.
 const FOREGROUND_TURN_AIRTIME: Duration = Duration::from_millis(80);
@@ -25,12 +28,9 @@ const BACKGROUND_TURN_AIRTIME: Duration = Duration::from_millis(20);
 const BACKGROUND_PERIOD_MULTIPLE: u32 = 4;
 const MAX_TURN_BYTES: u64 = 1 << 20;
 /// A turn that takes this much longer than planned has failed.
-const TURN_TIMEOUT: Duration = Duration::from_millis(200);
+const TURN_TIMEOUT: Duration = Duration::from_millis(300);
 /// The timeout of a device doubles with each failed turn in a row, up to this many times.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 8;
-/// Arrivals closer than three aggregate frames show no rate, unless they carry this many bytes.
-const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(16);
-const MIN_SAMPLE_BYTES: u64 = 256 << 10;
 /// How long the result of a device's turn predicts its next one.
 const OBSERVATION_LIFETIME: Duration = Duration::from_secs(60);
 /// A turn may be this much slower than usual by chance.
@@ -43,11 +43,10 @@ const FIRST_TURN_GROWTH_FACTOR: f64 = 1.1;
 const TURN_OVERHEAD: Duration = Duration::from_millis(2);
 /// An unanswered turn counts as at least this much airtime in flight, so that small turns cannot congest the link.
 const MIN_UNANSWERED_AIRTIME: Duration = Duration::from_millis(16);
-/// The grants move by this much toward the time at which half of the turns follow their predecessor without a gap.
-const LEAD_TIME_STEP: Duration = Duration::from_millis(1);
-const MAX_LEAD_TIME: Duration = Duration::from_millis(60);
-/// A turn whose first message comes later than this after the previous message has found the link idle.
-const MAX_MESSAGE_GAP: Duration = Duration::from_millis(7);
+/// The lead time rises by one step or falls by two with each turn, and so settles at the lowest third of the delays.
+const LEAD_TIME_STEP: Duration = Duration::from_micros(250);
+/// Consecutive turns are planned to overlap by this much, because a gap costs more.
+const TURN_OVERLAP: Duration = Duration::from_millis(3);
 /// No turn starts for this long after a device has connected. The pauses add up to at most the second value.
 const HANDSHAKE_PAUSE: Duration = Duration::from_millis(25);
 const MAX_PAUSE: Duration = Duration::from_millis(150);
@@ -55,62 +54,6 @@ const MAX_PAUSE: Duration = Duration::from_millis(150);
 const MAX_PAUSING_CONNECTIONS: usize = 640;
 /// A turn that its owner never finishes is forgotten after this long.
 const TURN_LIFETIME: Duration = Duration::from_secs(600);
-
-/// Whether a transfer competes with the site's writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Urgency {
-    /// Like [`Self::Foreground`], and ahead of it.
-    Critical,
-    /// The site waits for the transfer, so it may take the whole link.
-    Foreground,
-    Background,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct TurnId(u64);
-
-/// The device at the other end of a transfer, and what its bytes cost when it has its cell to itself.
-#[derive(Clone, Copy, Debug)]
-pub struct TurnRequest {
-    pub holder: HolderId,
-    pub cost: ByteCost,
-    pub urgency: Urgency,
-}
-
-struct Turn {
-    request: TurnRequest,
-    byte_count: u64,
-    /// Whether the turn was planned to follow another directly.
-    is_successor: bool,
-    started_at: Instant,
-    deadline: Instant,
-    /// When the last byte is expected to leave the air.
-    end_time: Instant,
-    seconds_per_byte: f64,
-    /// The times and end offsets of the first and the furthest arrival.
-    arrivals: Option<[(Instant, u64); 2]>,
-}
-
-impl Turn {
-    fn shows_rate(&self) -> bool {
-        self.byte_count >= 2 * SHORT_SAMPLE_BYTES
-    }
-
-    fn count_remaining_bytes(&self) -> u64 {
-        self.byte_count.saturating_sub(self.arrivals.map_or(0, |[_, (_, offset)]| offset))
-    }
-
-    fn get_remaining_airtime(&self) -> Duration {
-        Duration::from_secs_f64(self.seconds_per_byte * self.count_remaining_bytes() as f64)
-    }
-
-    fn measure_seconds_per_byte(&self) -> Option<f64> {
-        let [first, last] = self.arrivals?;
-        let (duration, byte_count) = (last.0 - first.0, last.1 - first.1);
-        (duration >= MIN_SAMPLE_DURATION || byte_count >= MIN_SAMPLE_BYTES)
-            .then(|| duration.max(Duration::from_millis(1)).as_secs_f64() / byte_count as f64)
-    }
-}
 
 #[derive(Clone, Copy, Default)]
 struct DeviceState {
@@ -178,8 +121,9 @@ impl AirtimeScheduler {
 
     /// Leaves `airtime` after the current turn to an exchange of small messages with many devices, for the same reason.
     pub fn reserve_airtime(&mut self, now: Instant, airtime: Duration) {
-        if let Some(turn) = self.find_limiting_turn(now, 1, Duration::ZERO).filter(|_| self.get_sender_limit() == 1) {
-            self.extend_pause(now, turn.end_time, airtime);
+        let idle_time = self.find_idle_time(now);
+        if idle_time > now && self.get_sender_limit() == 1 {
+            self.extend_pause(now, idle_time, airtime);
         }
     }
 
@@ -190,10 +134,9 @@ impl AirtimeScheduler {
         }
     }
 
-    /// Records that a message of `holder` has arrived far slower than expected.
+    /// Records that `holder` is far slower than expected.
     pub fn record_slow_sender(&mut self, holder: HolderId) {
-        let mut turns = self.turns.values().filter(|turn| turn.request.holder == holder);
-        if turns.any(|turn| turn.arrivals.is_none() && turn.shows_rate()) {
+        if self.turns.values().any(|turn| turn.request.holder == holder) {
             tracing::debug!(%holder, "a sender is slower than expected");
             self.max_first_turn_bytes = LONG_SAMPLE_BYTES;
             // Rates change for many devices at once, as when an access point fails.
@@ -212,7 +155,7 @@ impl AirtimeScheduler {
         };
         let start_time = earliest_time.max(self.paused_until).max(self.find_start_time(now, request, airtime));
         if request.urgency == Urgency::Critical {
-            self.critical_request_expiry = start_time + MIN_SAMPLE_DURATION * u32::from(start_time > now);
+            self.critical_request_expiry = start_time + MIN_UNANSWERED_AIRTIME * u32::from(start_time > now);
         }
         if start_time > now {
             if request.urgency == Urgency::Foreground {
@@ -229,7 +172,7 @@ impl AirtimeScheduler {
     /// Starts the turn that [`Self::request_turn`] has granted. Its owner ends it with [`Self::finish_turn`] or
     /// [`Self::cancel_turn`]. One that it abandons delays others only until its timeout.
     pub fn start_turn(&mut self, now: Instant, request: TurnRequest, byte_count: u64) -> TurnId {
-        self.turns.retain(|_, turn| now - turn.started_at < TURN_LIFETIME);
+        self.turns.retain(|_, turn| now - turn.granted_at < TURN_LIFETIME);
         let device = self.get_device(request.holder);
         let seconds_per_byte = self.estimate_seconds_per_byte(now, request.holder, request.cost);
         let airtime = Duration::from_secs_f64(seconds_per_byte * byte_count as f64);
@@ -240,13 +183,12 @@ impl AirtimeScheduler {
         let turn = Turn {
             request,
             byte_count,
-            is_successor: self.get_sender_limit() == 1
-                && self.find_limiting_turn(now, 1, device.round_trip / 2).is_some(),
-            started_at: now,
+            granted_at: now,
+            planned_start: now + device.round_trip + self.lead_time,
+            planned_seconds_per_byte: seconds_per_byte,
             deadline: now + 2 * device.round_trip + airtime + timeout,
-            end_time: now + device.round_trip + self.lead_time + airtime + TURN_OVERHEAD,
-            seconds_per_byte,
             arrivals: None,
+            foreign_airtimes: Default::default(),
         };
         self.turn_count += 1;
         tracing::trace!(turn = self.turn_count, holder = %request.holder, byte_count, ?airtime, round_trip = ?device.round_trip, lead_time = ?self.lead_time, "granted a turn");
@@ -257,27 +199,29 @@ impl AirtimeScheduler {
     /// Records the arrival of a message that ends at `end_offset` of turn `id`. Earlier ones may await retransmission.
     pub fn record_progress(&mut self, now: Instant, id: TurnId, end_offset: u64) {
         let Some(turn) = self.turns.get_mut(&id) else { return };
-        let (first_arrival, previous_offset) = turn.arrivals.map_or(((now, end_offset), 0), |[a, b]| (a, b.1));
-        if end_offset <= previous_offset {
-            return;
+        if turn.arrivals.is_none() {
+            let is_late = now > turn.planned_start + turn.request.cost.get_airtime(end_offset);
+            self.lead_time = if is_late {
+                self.lead_time + LEAD_TIME_STEP
+            } else {
+                self.lead_time.saturating_sub(2 * LEAD_TIME_STEP)
+            };
+            self.lead_time = self.lead_time.min(FOREGROUND_TURN_AIRTIME / 2);
         }
-        let gap = now - std::mem::replace(&mut self.last_arrival_time, now);
-        if turn.arrivals.is_none() && turn.is_successor {
-            let was_idle = gap > MAX_MESSAGE_GAP.max(TURN_OVERHEAD + turn.request.cost.get_airtime(end_offset));
-            let lead_time = self.lead_time + 2 * LEAD_TIME_STEP * u32::from(was_idle);
-            self.lead_time = lead_time.saturating_sub(LEAD_TIME_STEP).min(MAX_LEAD_TIME);
+        let airtime = turn.request.cost.get_airtime(turn.record_arrival(Arrival { time: now, end_offset }));
+        self.last_arrival_time = now;
+        if self.get_sender_limit() == 1 {
+            let others = self.turns.iter_mut().filter(|(other, _)| **other != id);
+            others.for_each(|(_, turn)| turn.foreign_airtimes[1] += airtime);
         }
-        turn.arrivals = Some([first_arrival, (now, end_offset)]);
-        turn.seconds_per_byte = turn.measure_seconds_per_byte().unwrap_or(turn.seconds_per_byte);
-        turn.end_time = now + turn.get_remaining_airtime();
-        self.sender_limit.record_delivery(now, turn.request.cost.get_airtime(end_offset - previous_offset));
+        self.sender_limit.record_delivery(now, airtime);
     }
 
     /// Returns when turn `id` should be cancelled. One that is mostly through has time for its retransmissions.
     pub fn get_deadline(&self, id: TurnId) -> Instant {
         self.turns.get(&id).map_or(Instant::default(), |turn| {
             let is_mostly_through = turn.count_remaining_bytes() <= turn.byte_count / 2;
-            turn.deadline + (turn.deadline - turn.started_at) * 2 * u32::from(is_mostly_through)
+            turn.deadline + (turn.deadline - turn.granted_at) * 2 * u32::from(is_mostly_through)
         })
     }
 
@@ -286,7 +230,7 @@ impl AirtimeScheduler {
         let Some(byte_count) = self.turns.get(&id).map(|turn| turn.byte_count) else { return };
         self.record_progress(now, id, byte_count);
         let Some(turn) = self.remove_turn(now, id) else { return };
-        tracing::trace!(turn = id.0, first = ?turn.arrivals.map(|[a, _]| a.0 - turn.started_at), last = ?turn.arrivals.map(|[_, b]| b.0 - turn.started_at), "finished a turn");
+        tracing::trace!(turn = id.0, first = ?turn.arrivals.map(|[a, _]| a.time - turn.granted_at), last = ?turn.arrivals.map(|[_, b]| b.time - turn.granted_at), "finished a turn");
         let device = self.devices.entry(turn.request.holder).or_default();
         device.consecutive_failure_count = 0;
         if turn.shows_rate() && !std::mem::replace(&mut device.is_rate_confirmed, true) {
@@ -298,8 +242,8 @@ impl AirtimeScheduler {
             self.sender_limit.record_duration_ratio(ratio);
         }
         if turn.request.urgency == Urgency::Background && id == TurnId(self.turn_count) {
-            let period = (now - turn.started_at) * BACKGROUND_PERIOD_MULTIPLE;
-            self.next_background_time = self.next_background_time.min(turn.started_at + period);
+            let period = (now - turn.granted_at) * BACKGROUND_PERIOD_MULTIPLE;
+            self.next_background_time = self.next_background_time.min(turn.granted_at + period);
         }
     }
 
@@ -309,7 +253,7 @@ impl AirtimeScheduler {
         tracing::debug!(turn = id.0, holder = %turn.request.holder, remaining_bytes = turn.count_remaining_bytes(), "cancelled a turn");
         self.devices.entry(turn.request.holder).or_default().consecutive_failure_count += 1;
         // If nothing arrives at all, the link has failed or collapsed, and more turns would only keep it so.
-        if self.last_arrival_time < turn.started_at {
+        if self.last_arrival_time < turn.granted_at {
             self.extend_pause(now, now, MAX_PAUSE);
         }
     }
@@ -341,18 +285,26 @@ impl AirtimeScheduler {
     /// Returns the sender whose turn leaves the air next, unless that turn is slower than most. A further turn of that
     /// device collides with nothing, and keeps a cell busy that few others use.
     pub fn find_preferred_sender(&self, now: Instant) -> Option<HolderId> {
-        let turn = self.find_limiting_turn(now, self.get_sender_limit(), Duration::ZERO)?;
+        let mut on_air = Vec::from_iter(self.turns.values().filter(|turn| turn.get_end_time() > now));
+        on_air.sort_by_cached_key(|turn| std::cmp::Reverse(turn.get_end_time()));
+        let turn = on_air.get(self.get_sender_limit() - 1)?;
         let usual_seconds_per_byte =
             turn.request.cost.get_airtime(1).as_secs_f64() * self.sender_limit.get_duration_ratio();
         (turn.measure_seconds_per_byte()? <= usual_seconds_per_byte * 1.1).then_some(turn.request.holder)
     }
 
-    /// Returns the turn after whose end fewer than `sender_limit` are on the air, unless that is so within `delay`.
-    fn find_limiting_turn(&self, now: Instant, sender_limit: usize, delay: Duration) -> Option<&Turn> {
-        let on_air = self.turns.values().filter(|turn| turn.end_time > now + delay && turn.deadline > now);
-        let mut turns = Vec::from_iter(on_air);
-        turns.sort_by_key(|turn| std::cmp::Reverse(turn.end_time));
-        turns.get(sender_limit - 1).copied()
+    /// Returns when fewer turns will be on the air than the sender limit allows.
+    fn find_idle_time(&self, now: Instant) -> Instant {
+        let mut turns = Vec::from_iter(self.turns.values().filter(|turn| turn.deadline > now));
+        turns.sort_by_key(|turn| turn.get_ready_time());
+        let mut idle_times = vec![Instant::default(); self.get_sender_limit()];
+        for turn in turns {
+            let idle_time = idle_times.iter_mut().min().expect("the sender limit is positive");
+            *idle_time = turn.get_ready_time().max(*idle_time)
+                + turn.get_remaining_airtime()
+                + TURN_OVERHEAD * u32::from(turn.arrivals.is_none());
+        }
+        idle_times.into_iter().min().unwrap_or_default()
     }
 
     fn find_start_time(&self, now: Instant, request: TurnRequest, airtime: Duration) -> Instant {
@@ -374,10 +326,8 @@ impl AirtimeScheduler {
         if in_flight.clone().map(get_airtime).sum::<Duration>() > max_airtime {
             return in_flight.map(|turn| turn.deadline).fold(now + airtime / 4, Instant::min);
         }
-        match self.find_limiting_turn(now, sender_limit, round_trip) {
-            Some(turn) => turn.deadline.min(now + ((turn.end_time - now) - round_trip)),
-            None => now,
-        }
+        // Progress and deadlines change the prediction, so the caller asks again within one turn.
+        now + (self.find_idle_time(now) - now).saturating_sub(round_trip + TURN_OVERLAP).min(airtime)
     }
 
     fn remove_turn(&mut self, now: Instant, id: TurnId) -> Option<Turn> {

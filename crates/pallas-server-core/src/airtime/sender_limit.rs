@@ -19,8 +19,8 @@ const MIN_SINGLE_CELL_GAIN: f64 = 1.4;
 const MAX_SINGLE_CELL_THROUGHPUT: f64 = 1.15;
 /// Steps of this size toward each sample follow the median, which a few disturbed turns do not move.
 const DURATION_RATIO_STEP: f64 = 1.03;
-/// The intervals between two trials double with each rejected one, up to this count.
-const MAX_WAIT_INTERVALS: u32 = 32;
+/// The intervals between two trials triple with each rejected one, up to this count.
+const MAX_WAIT_INTERVALS: u32 = 54;
 
 #[derive(Default)]
 pub(super) struct SenderLimit {
@@ -97,11 +97,11 @@ impl SenderLimit {
                 (self.index, self.throughput, self.wait_interval_count) = (trial_index, throughput, 0);
             } else {
                 self.tries_lower_next = !self.tries_lower_next;
-                self.wait_interval_count = (2 * self.wait_interval_count).clamp(1, MAX_WAIT_INTERVALS);
+                self.wait_interval_count = (3 * self.wait_interval_count).clamp(2, MAX_WAIT_INTERVALS);
             }
         } else {
             // A disturbed interval must not make the next trial look good.
-            self.throughput = throughput.max(self.throughput.midpoint(throughput));
+            self.throughput = throughput.max(0.8 * self.throughput + 0.2 * throughput);
             self.elapsed_interval_count += 1;
         }
         if self.elapsed_interval_count >= self.wait_interval_count {

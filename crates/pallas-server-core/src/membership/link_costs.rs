@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 /// A device is slow if it costs more than this multiple of the site's base cost.
 const SLOW_COST_RATIO: f64 = 3.0;
 /// A sample that differs from the estimate by more than this factor is an outlier.
-const OUTLIER_RATIO: f64 = 2.5;
+pub(super) const OUTLIER_RATIO: f64 = 2.5;
 /// With this many outliers among the last 16 samples, the whole site has changed, as when an access point fails.
 const RESET_OUTLIER_COUNT: u32 = 10;
 /// A fast device whose messages all arrive with pauses may have become slow.
@@ -137,11 +137,6 @@ impl LinkCosts {
     /// Takes the cost that an earlier server measured, unless this one has its own estimate.
     pub fn record_hint(&mut self, now: Instant, holder: HolderId, cost: ByteCost) {
         self.estimates.entry(holder).or_insert(Estimate::new(now, cost, Evidence::ShortSample));
-    }
-
-    /// Returns whether `sample` is far slower than `holder` was thought to be.
-    pub fn is_unexpectedly_slow(&self, holder: HolderId, sample: CostSample) -> bool {
-        sample.cost.get_ratio(self.get_cost(holder)) > OUTLIER_RATIO
     }
 
     /// Returns the most bytes to request of `holder` at once, which are few while its samples are inconclusive.

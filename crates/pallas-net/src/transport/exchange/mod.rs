@@ -95,7 +95,10 @@ impl Exchange {
                 for group in session.receive_packet(Instant::now(), packet)? {
                     messages.extend(split_group(&group).ok_or(ExchangeFailure::CorruptMessage)?);
                 }
+                let mut min_round_trip = queue.min_round_trip.lock();
+                *min_round_trip = min_round_trip.iter().copied().chain([session.channel.timer.round_trip()]).min();
             }
+            () = queue.burst_queued.notified() => session.channel.flush_acknowledgement(Instant::now()),
             group = queue.take_group(), if session.channel.can_send() => {
                 let byte_count = session.send_group(Instant::now(), &group);
                 statistics.lock().sent_message_bytes += byte_count as u64;

@@ -1,5 +1,7 @@
 //! The messages that wait for an exchange. Those that wait together travel as one.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use pallas_wire::exchange_role::ExchangeRole;
 use pallas_wire::message::{OutgoingMessage, Priority};
@@ -35,11 +37,17 @@ pub fn split_group(mut bytes: &[u8]) -> Option<Vec<Bytes>> {
 pub struct ExchangeQueue {
     group: Mutex<MessageGroup>,
     message_queued: Notify,
+    /// An acknowledgement must precede a burst, or it would wait behind it in the radio's queue.
+    pub(super) burst_queued: Notify,
+    pub min_round_trip: Mutex<Option<Duration>>,
 }
 
 impl ExchangeQueue {
     /// Returns `message` if it needs a stream.
     pub fn try_push(&self, message: OutgoingMessage) -> Result<(), OutgoingMessage> {
+        if message.priority.is_burst() {
+            self.burst_queued.notify_one();
+        }
         let mut group = self.group.lock();
         if message.priority > Priority::Write
             || group.bytes.len() + MAX_LENGTH_PREFIX_BYTES + message.plain.len() > MAX_QUEUED_BYTES

@@ -266,6 +266,12 @@ impl Channel {
         self.get_retry_time().into_iter().chain(self.acknowledgement_deadline).min()
     }
 
+    pub fn flush_acknowledgement(&mut self, now: Instant) {
+        if self.acknowledgement_deadline.is_some() {
+            self.emit_packet(now, None, false);
+        }
+    }
+
     pub fn handle_timeout(&mut self, now: Instant) {
         if self.get_retry_time().is_some_and(|time| time <= now) {
             self.timer.record_retry(now);

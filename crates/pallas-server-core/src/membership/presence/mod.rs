@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pallas_wire::airtime::CostSample;
+use pallas_wire::airtime::{CostSample, SampleKind};
 use pallas_wire::ids::Member;
 use pallas_wire::quorum::GENESIS_VOTER_COUNT;
 use pallas_wire::stripe::HolderId;
@@ -24,7 +24,7 @@ use self::history::{AttendanceHistory, SLOT_COUNT, SlotSet};
 pub use self::notes::BackupRecord;
 use self::notes::SiteNotes;
 use super::ensemble_rank;
-use super::link_costs::LinkCosts;
+use super::link_costs::{LinkCosts, OUTLIER_RATIO};
 use crate::airtime::{AirtimeScheduler, TurnRequest, Urgency};
 
 /// A device is stable if it was online for at least this share of the observation window.
@@ -246,10 +246,12 @@ impl Presence {
     }
 
     pub fn record_link_cost(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
-        if self.link_costs.is_unexpectedly_slow(holder, sample) {
+        let previous_cost = self.link_costs.get_cost(holder);
+        self.link_costs.record_sample(now, holder, sample);
+        if sample.kind != SampleKind::Short && self.link_costs.get_cost(holder).get_ratio(previous_cost) > OUTLIER_RATIO
+        {
             self.airtime.record_slow_sender(holder);
         }
-        self.link_costs.record_sample(now, holder, sample);
     }
 
     pub fn create_turn_request(&self, holder: HolderId, urgency: Urgency) -> TurnRequest {

@@ -1,0 +1,98 @@
+//! One granted transfer, and what its arrivals show.
+
+use std::time::Duration;
+
+use pallas_wire::airtime::{ByteCost, SHORT_SAMPLE_BYTES};
+use pallas_wire::stripe::HolderId;
+use pallas_wire::time::Instant;
+
+/// Arrivals closer than five aggregate frames show no rate, unless they carry this many bytes.
+const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(27);
+const MIN_SAMPLE_BYTES: u64 = 256 << 10;
+
+/// Whether a transfer competes with the site's writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// Like [`Self::Foreground`], and ahead of it.
+    Critical,
+    /// The site waits for the transfer, so it may take the whole link.
+    Foreground,
+    Background,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TurnId(pub(super) u64);
+
+/// The device at the other end of a transfer, and what its bytes cost when it has its cell to itself.
+#[derive(Clone, Copy, Debug)]
+pub struct TurnRequest {
+    pub holder: HolderId,
+    pub cost: ByteCost,
+    pub urgency: Urgency,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Arrival {
+    pub time: Instant,
+    pub end_offset: u64,
+}
+
+pub(super) struct Turn {
+    pub request: TurnRequest,
+    pub byte_count: u64,
+    pub granted_at: Instant,
+    pub planned_start: Instant,
+    pub planned_seconds_per_byte: f64,
+    pub deadline: Instant,
+    /// The first and the furthest message that have arrived.
+    pub arrivals: Option<[Arrival; 2]>,
+    /// The airtime that other turns of the same cell took between those two, and since the second.
+    pub foreign_airtimes: [Duration; 2],
+}
+
+impl Turn {
+    /// Returns the bytes by which `arrival` advances the turn.
+    pub fn record_arrival(&mut self, arrival: Arrival) -> u64 {
+        let added_bytes = arrival.end_offset.saturating_sub(self.get_end_offset());
+        if added_bytes > 0 {
+            let [earlier, latest] = self.foreign_airtimes;
+            self.foreign_airtimes = [earlier + latest * u32::from(self.arrivals.is_some()), Duration::ZERO];
+            self.arrivals = Some([self.arrivals.map_or(arrival, |[first, _]| first), arrival]);
+        }
+        added_bytes
+    }
+
+    pub fn shows_rate(&self) -> bool {
+        self.byte_count >= 2 * SHORT_SAMPLE_BYTES
+    }
+
+    fn get_end_offset(&self) -> u64 {
+        self.arrivals.map_or(0, |[_, last]| last.end_offset)
+    }
+
+    pub fn count_remaining_bytes(&self) -> u64 {
+        self.byte_count.saturating_sub(self.get_end_offset())
+    }
+
+    /// Returns the time from which the turn needs [`Self::get_remaining_airtime`].
+    pub fn get_ready_time(&self) -> Instant {
+        self.arrivals.map_or(self.planned_start, |[_, last]| last.time)
+    }
+
+    pub fn get_remaining_airtime(&self) -> Duration {
+        let seconds_per_byte = self.measure_seconds_per_byte().unwrap_or(self.planned_seconds_per_byte);
+        Duration::from_secs_f64(seconds_per_byte * self.count_remaining_bytes() as f64)
+    }
+
+    pub fn get_end_time(&self) -> Instant {
+        self.get_ready_time() + self.get_remaining_airtime()
+    }
+
+    pub fn measure_seconds_per_byte(&self) -> Option<f64> {
+        let [first, last] = self.arrivals?;
+        let (duration, byte_count) = (last.time - first.time, last.end_offset - first.end_offset);
+        let airtime = duration.checked_sub(self.foreign_airtimes[0]).filter(|&airtime| airtime * 3 >= duration * 2)?;
+        (airtime >= MIN_SAMPLE_DURATION || byte_count >= MIN_SAMPLE_BYTES)
+            .then(|| airtime.max(Duration::from_millis(1)).as_secs_f64() / byte_count as f64)
+    }
+}
