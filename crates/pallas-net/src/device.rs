@@ -346,7 +346,7 @@ impl Dialer {
             .max(Instant::now() + MAX_PROBE_INTERVAL.min(self.get_dial_window().max(delay) + timeout));
         let (kind, request_interval) = match self.was_voter {
             true => (PacketKind::VoterDialRequest, LinkAdvice::MIN_DIAL_WINDOW / 2),
-            false => (PacketKind::DialRequest, self.get_dial_window() / 2),
+            false => (PacketKind::DialRequest, self.get_dial_window()),
         };
         let (socket, request) = (self.bound.socket.clone(), Packet { kind, ..self.probe.clone() });
         let grant = self.grants.entry(address).or_default().clone();

@@ -71,7 +71,7 @@ pub fn start_server(
             ),
             announcer::sweep_subnets(address.port(), &beacon, &options, &listener.table, &broadcast_received),
             announce_server,
-            listener.admission.send_grants(&socket, &beacon),
+            listener.admission.send_grants(&socket, &beacon, &listener.table.queue_monitor),
             announcer::recall_lost_devices(&socket, &beacon, &listener.table),
         );
     });

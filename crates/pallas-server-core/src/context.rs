@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use pallas_wire::acceptor_message::DeviceReport;
+use pallas_wire::acceptor_message::{AcceptorRequest, DeviceReport};
 use pallas_wire::airtime::ByteCost;
 use pallas_wire::compatibility::Feature;
 use pallas_wire::compatibility::Release;
@@ -23,6 +24,9 @@ use crate::local_copy::{LocalValue, StripeList};
 use crate::membership::presence::Presence;
 use crate::membership::selection::SetSelector;
 use crate::{Effect, ServerConfig};
+
+/// The two channel accesses of a small message and its answer.
+const EXCHANGE_ACCESS_AIRTIME: Duration = Duration::from_micros(600);
 
 /// One connection to a device.
 #[derive(Debug)]
@@ -159,6 +163,20 @@ impl Context {
     }
 
     pub fn send_fenced(&mut self, connection: ConnectionId, epoch: Epoch, body: ServerBody) {
+        if let Some(byte_count) = estimate_broadcast_bytes(&body).filter(|_| !self.archive.is_restored()) {
+            let airtime = EXCHANGE_ACCESS_AIRTIME + self.get_link_cost(connection).get_airtime(byte_count);
+            self.presence.airtime.reserve_airtime(self.now, airtime);
+        }
         self.emit_effect(Effect::Send { connection, message: ServerMessage::Fenced { epoch, body } });
+    }
+}
+
+/// Returns the size of `body` and its answer, if it is of a kind that goes to many devices at once.
+fn estimate_broadcast_bytes(body: &ServerBody) -> Option<u64> {
+    match body {
+        ServerBody::Acceptor(AcceptorRequest::Accept(_) | AcceptorRequest::UpdateMembership(_)) => Some(6_000),
+        ServerBody::Acceptor(AcceptorRequest::Heartbeat { .. } | AcceptorRequest::AdviseLink(_))
+        | ServerBody::Client(_) => Some(300),
+        ServerBody::Acceptor(_) | ServerBody::Holder(_) => None,
     }
 }

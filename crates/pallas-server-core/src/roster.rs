@@ -16,8 +16,6 @@ use crate::context::Context;
 /// The interval and the timeout together detect an absent voter or ensemble member within 6 s.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
-/// A small request, its response and an acknowledgement take three channel accesses.
-const EXCHANGE_AIRTIME: Duration = Duration::from_micros(600);
 
 /// An urgent ping times out after this many smoothed round trips, but no sooner than [`MIN_PING_TIMEOUT`].
 const PING_TIMEOUT_ROUND_TRIPS: u32 = 6;
@@ -215,7 +213,6 @@ impl Roster {
         // All heartbeats fall due together, so that bulk transfers pause only once for them.
         let interval_count = context.now.0.div_duration_f64(HEARTBEAT_INTERVAL) as u32;
         contact.next_heartbeat_at = Instant(HEARTBEAT_INTERVAL * (interval_count + 1));
-        context.presence.airtime.reserve_airtime(context.now, EXCHANGE_AIRTIME);
         self.send_request(
             context,
             member,

@@ -11,8 +11,15 @@ use tokio::sync::Notify;
 
 use super::packet::{Packet, PacketKind};
 use super::socket::SharedSocket;
+use crate::transport::QueueMonitor;
 
-const MAX_CONCURRENT_HANDSHAKES: usize = 10;
+/// The number of concurrent handshakes grows by a step with each that finishes in time, and shrinks with each other one.
+const MIN_WINDOW: f64 = 2.0;
+const MAX_WINDOW: f64 = 14.0;
+const WINDOW_STEP: f64 = 0.5;
+const WINDOW_DECREASE_FACTOR: f64 = 0.85;
+/// Nothing is granted while packets wait this long for the link.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(15);
 /// A handshake that takes longer waits for a retransmission, and leaves the link to the next.
 const GRANT_LIFETIME: Duration = Duration::from_millis(250);
 const MAX_WAITING_DEVICES: usize = 4096;
@@ -29,6 +36,8 @@ struct DialQueue {
     waiting: VecDeque<Requester>,
     /// Each with the time at which its grant expires, oldest first.
     granted: VecDeque<(SocketAddr, Instant)>,
+    /// The part of the window above [`MIN_WINDOW`].
+    extra_window: f64,
 }
 
 impl DialQueue {
@@ -40,8 +49,11 @@ impl DialQueue {
     }
 
     fn poll_grant(&mut self, now: Instant) -> Option<Requester> {
-        self.granted.retain(|&(_, expires_at)| expires_at > now);
-        let requester = self.waiting.pop_front_if(|_| self.granted.len() < MAX_CONCURRENT_HANDSHAKES)?;
+        while self.granted.pop_front_if(|(_, expires_at)| *expires_at <= now).is_some() {
+            self.extra_window *= WINDOW_DECREASE_FACTOR;
+        }
+        let requester =
+            self.waiting.pop_front_if(|_| self.granted.len() < (MIN_WINDOW + self.extra_window) as usize)?;
         self.granted.push_back((requester.0, now + GRANT_LIFETIME));
         Some(requester)
     }
@@ -61,13 +73,20 @@ impl Admission {
     }
 
     pub fn finish_handshake(&self, address: SocketAddr) {
-        self.queue.lock().granted.retain(|&(other, _)| other != address);
+        let mut queue = self.queue.lock();
+        if let Some(index) = queue.granted.iter().position(|&(other, _)| other == address) {
+            queue.granted.remove(index);
+            queue.extra_window = (queue.extra_window + WINDOW_STEP).min(MAX_WINDOW - MIN_WINDOW);
+        }
         self.queue_changed.notify_one();
     }
 
-    pub async fn send_grants(&self, socket: &SharedSocket, beacon: &Packet) {
+    pub async fn send_grants(&self, socket: &SharedSocket, beacon: &Packet, monitor: &QueueMonitor) {
         let grant = Packet { kind: PacketKind::DialGrant, ..beacon.clone() };
         loop {
+            while monitor.get_delay(Instant::now()) > MAX_QUEUE_DELAY {
+                tokio::time::sleep(MAX_QUEUE_DELAY).await;
+            }
             while let Some((address, local_ip)) = self.queue.lock().poll_grant(Instant::now()) {
                 socket.send_packet(&grant, address, local_ip);
             }
@@ -104,7 +123,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn voters_go_first_and_each_finished_or_expired_handshake_admits_one_device() {
+    fn voters_go_first_and_the_window_follows_finished_and_expired_handshakes() {
         let (admission, now) = (Admission::default(), Instant::now());
         let create_address = |port| SocketAddr::from(([127, 0, 0, 1], port));
         let list_granted_ports = |now| {
@@ -114,9 +133,9 @@ mod tests {
         };
         (1..=14).chain([2]).for_each(|port| admission.add_request((create_address(port), None), port == 14));
 
-        assert_eq!(list_granted_ports(now), [14, 1, 2, 3, 4, 5, 6, 7, 8, 9]);
-        admission.finish_handshake(create_address(3));
-        assert_eq!(list_granted_ports(now), [10]);
-        assert_eq!(list_granted_ports(now + GRANT_LIFETIME), [11, 12, 13]);
+        assert_eq!(list_granted_ports(now), [14, 1]);
+        [14, 1].into_iter().for_each(|port| admission.finish_handshake(create_address(port)));
+        assert_eq!(list_granted_ports(now), [2, 3, 4]);
+        assert_eq!(list_granted_ports(now + GRANT_LIFETIME), [5, 6]);
     }
 }

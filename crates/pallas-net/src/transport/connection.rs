@@ -7,11 +7,12 @@ use bytes::Bytes;
 use futures_util::{TryStreamExt, future, stream};
 use pallas_wire::airtime::CostSample;
 use pallas_wire::transport::{MAX_MESSAGE_BYTES, Priority};
+use parking_lot::Mutex;
 use quinn::{Connection, RecvStream, SendStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use super::congestion::BurstAllowance;
-use super::dispersion::DispersionMeter;
+use super::dispersion::BurstMeter;
 use super::exchange::ExchangeFailure;
 use super::hedging::{DuplicateFilter, HedgePolicy, MAX_HEDGED_BYTES};
 
@@ -194,8 +195,9 @@ pub fn receive_messages(
     budget: &Semaphore,
 ) -> impl stream::Stream<Item = Result<(Bytes, Option<CostSample>), ConnectionFailure>> {
     let mut filter = DuplicateFilter::default();
-    stream::try_unfold((), move |()| async move {
-        Ok(Some((read_message(connection, connection.accept_uni().await?, budget), ())))
+    let meter = Arc::new(Mutex::new(BurstMeter::default()));
+    stream::try_unfold(meter, move |meter| async move {
+        Ok(Some((read_message(connection, connection.accept_uni().await?, budget, meter.clone()), meter)))
     })
     .try_buffer_unordered(MAX_STREAMS as usize)
     .try_filter_map(move |ReceivedMessage { content, index, original_index }| {
@@ -214,9 +216,10 @@ async fn read_message(
     connection: &Connection,
     mut stream: RecvStream,
     budget: &Semaphore,
+    meter: Arc<Mutex<BurstMeter>>,
 ) -> Result<ReceivedMessage, ConnectionFailure> {
     let index = stream.id().index();
-    let (mut message, mut meter) = (Vec::new(), DispersionMeter::new(connection.min_rtt()));
+    let (mut message, min_round_trip) = (Vec::new(), connection.min_rtt());
     loop {
         // Unordered reads return each packet when it arrives, even behind a lost one.
         let chunk = match stream.read_chunk(MAX_MESSAGE_BYTES, false).await {
@@ -232,8 +235,8 @@ async fn read_message(
         if end_offset > (MAX_MESSAGE_BYTES + size_of::<Trailer>()) as u64 {
             return Err(ConnectionFailure::MessageTooLarge);
         }
-        meter.record_packet(Instant::now(), end_offset);
         let added_bytes = (end_offset as usize).saturating_sub(message.len());
+        meter.lock().record_chunk(Instant::now(), min_round_trip, message.is_empty(), added_bytes as u64);
         budget.try_acquire_many(added_bytes as u32).map_err(|_| ConnectionFailure::QueueFull)?.forget();
         message.resize(message.len() + added_bytes, 0);
         message[chunk.offset as usize..end_offset as usize].copy_from_slice(&chunk.bytes);
@@ -243,5 +246,6 @@ async fn read_message(
     let distance = Trailer::from_le_bytes(*trailer);
     let original_index = index.checked_sub(distance.into()).ok_or(ConnectionFailure::InvalidTrailer)?;
     message.truncate(content.len());
-    Ok(ReceivedMessage { content: Some((message.into(), meter.get_sample())), index, original_index })
+    let cost_sample = meter.lock().finish_message(message.len() as u64);
+    Ok(ReceivedMessage { content: Some((message.into(), cost_sample)), index, original_index })
 }

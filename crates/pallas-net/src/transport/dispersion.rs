@@ -1,4 +1,4 @@
-//! Measures a sender's cost per byte from the arrival times of the packets of one message.
+//! Measures a sender's cost per byte from the arrival times of the packets of one burst.
 //!
 //! Packets that were sent together arrive no closer than their airtime. Other stations' packets, pacing and
 //! retransmissions only widen the gaps, so the densest run of packets is the best estimate. Runs are measured in stream
@@ -18,7 +18,37 @@ const MAX_AGGREGATE_AIRTIME: Duration = Duration::from_millis(6);
 /// One packet at 1 Mbit/s, with a margin.
 const MAX_PACKET_AIRTIME: Duration = Duration::from_millis(15);
 
-pub struct DispersionMeter {
+/// A shorter message is not part of a burst, so the gap after it shows no rate.
+const MIN_BURST_MESSAGE_BYTES: u64 = 2_800;
+
+/// Joins the messages of one connection that follow each other directly. A fragment may be too short for a long run.
+#[derive(Default)]
+pub struct BurstMeter {
+    meter: Option<DispersionMeter>,
+    end_offset: u64,
+}
+
+impl BurstMeter {
+    /// Records a chunk that extends its message by `added_bytes`.
+    pub fn record_chunk(&mut self, now: Instant, min_round_trip: Duration, starts_message: bool, added_bytes: u64) {
+        self.meter.take_if(|meter| {
+            starts_message && meter.arrivals.back().is_none_or(|&(time, _)| now - time > MAX_PACKET_AIRTIME)
+        });
+        self.end_offset += added_bytes;
+        // Within a burst, a message starts in the packet that ends its predecessor.
+        if !starts_message || self.meter.is_none() {
+            self.meter.get_or_insert_with(|| DispersionMeter::new(min_round_trip)).record_packet(now, self.end_offset);
+        }
+    }
+
+    pub fn finish_message(&mut self, byte_count: u64) -> Option<CostSample> {
+        let sample = self.meter.as_ref()?.get_sample();
+        self.meter.take_if(|meter| byte_count < MIN_BURST_MESSAGE_BYTES || meter.cheapest_long_run.is_some());
+        sample
+    }
+}
+
+struct DispersionMeter {
     /// A gap of this length may be a wait for an acknowledgement.
     pause_threshold: Duration,
     /// The arrival times and end offsets of the newest packets, back to the start of a long run.
@@ -34,7 +64,7 @@ struct Run {
 }
 
 impl DispersionMeter {
-    pub fn new(min_round_trip: Duration) -> Self {
+    fn new(min_round_trip: Duration) -> Self {
         Self {
             pause_threshold: MAX_PACKET_AIRTIME.max(min_round_trip * 3 / 4),
             arrivals: VecDeque::new(),
@@ -44,7 +74,7 @@ impl DispersionMeter {
     }
 
     /// Records a packet that ends at `end_offset` of the message. One that fills a hole is ignored.
-    pub fn record_packet(&mut self, now: Instant, end_offset: u64) {
+    fn record_packet(&mut self, now: Instant, end_offset: u64) {
         if self.arrivals.back().is_some_and(|&(_, offset)| offset >= end_offset) {
             return;
         }
@@ -69,7 +99,7 @@ impl DispersionMeter {
         }
     }
 
-    pub fn get_sample(&self) -> Option<CostSample> {
+    fn get_sample(&self) -> Option<CostSample> {
         let run = self.cheapest_long_run.or(self.cheapest_short_run)?;
         let kind = match self.cheapest_long_run {
             _ if run.has_pause => SampleKind::UpperBound,
@@ -105,6 +135,23 @@ mod tests {
         assert_eq!(measure_packets([(0, 0), (1, 42_000)]), Some((42_000, SampleKind::UpperBound)));
         let burst = [0, 1, 5, 6].map(|number| (number, number * 280));
         assert_eq!(measure_packets(burst.into_iter().chain([(2, 50_000), (7, 51_000)])), Some((280, SampleKind::Long)));
+    }
+
+    #[test]
+    fn short_messages_of_one_burst_yield_a_long_sample() {
+        let (mut meter, start) = (BurstMeter::default(), Instant::now());
+        let kinds = [0, 6, 100].map(|start_ms| {
+            for index in 0..4 {
+                meter.record_chunk(
+                    start + Duration::from_millis(start_ms + 2 * index),
+                    Duration::ZERO,
+                    index == 0,
+                    1400,
+                );
+            }
+            meter.finish_message(5600).unwrap().kind
+        });
+        assert_eq!(kinds, [SampleKind::Short, SampleKind::Long, SampleKind::Short]);
     }
 
     #[test]

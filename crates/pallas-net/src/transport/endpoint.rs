@@ -20,13 +20,13 @@ use quinn::{Connection, VarInt};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::AbortHandle;
 
-use super::Refusal;
 use super::congestion::MAX_WINDOW_BYTES;
 use super::connection::{self, ConnectionFailure, MAX_QUEUED_BYTES, SendQueue, send_keep_alive};
 use super::exchange::{Exchange, ExchangeQueue};
 use super::hedging::HedgePolicy;
 use super::liveness::{self, Liveness, PacketCounts, Verdict};
 use super::status_query::{self, StatusQuery};
+use super::{QueueMonitor, Refusal};
 use crate::discovery::socket::SharedSocket;
 
 /// While the channel is full, connections stop reading and QUIC's flow control stops the senders.
@@ -85,6 +85,7 @@ pub struct ConnectionTable {
     lost_peers: Mutex<HashMap<SocketAddr, Instant>>,
     /// On a device, what its server last told it.
     link_advice: Mutex<LinkAdvice>,
+    pub queue_monitor: QueueMonitor,
     statistics: Mutex<NetworkStatistics>,
     status_handler: Mutex<Option<mpsc::Sender<StatusQuery>>>,
 }
@@ -92,9 +93,19 @@ pub struct ConnectionTable {
 impl ConnectionTable {
     pub fn new(site: Site, socket: Arc<SharedSocket>) -> (Arc<Self>, mpsc::Receiver<Event>) {
         let (events, receiver) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
-        let (connections, lost_peers, link_advice, statistics, status_handler) = Default::default();
+        let (connections, lost_peers, link_advice, queue_monitor, statistics, status_handler) = Default::default();
         (
-            Arc::new(Self { site, socket, events, connections, lost_peers, link_advice, statistics, status_handler }),
+            Arc::new(Self {
+                site,
+                socket,
+                events,
+                connections,
+                lost_peers,
+                link_advice,
+                queue_monitor,
+                statistics,
+                status_handler,
+            }),
             receiver,
         )
     }
@@ -178,7 +189,7 @@ impl ConnectionTable {
     async fn run_exchange(&self, id: ConnectionId, exchange: Option<Exchange>) -> Result<(), ConnectionFailure> {
         let Some(mut exchange) = exchange else { return std::future::pending().await };
         loop {
-            for bytes in exchange.run_step(&self.statistics).await? {
+            for bytes in exchange.run_step(&self.statistics, &self.queue_monitor).await? {
                 self.emit_message(id, bytes).await;
             }
         }
@@ -339,6 +350,11 @@ impl Endpoint {
     /// Returns the link cost that the last message of several packets has shown, once.
     pub fn take_cost_sample(&self, id: ConnectionId) -> Option<CostSample> {
         self.0.table.connections.lock().get_mut(&id)?.cost_sample.take()
+    }
+
+    /// Returns how long the packets of all connections wait for the link.
+    pub fn get_queue_delay(&self) -> Duration {
+        self.0.table.queue_monitor.get_delay(Instant::now())
     }
 
     pub fn get_min_round_trip(&self, id: ConnectionId) -> Option<Duration> {

@@ -7,6 +7,7 @@ mod endpoint;
 mod exchange;
 mod hedging;
 mod liveness;
+mod queue_monitor;
 pub mod quic;
 mod refusal;
 mod status_query;
@@ -17,6 +18,7 @@ use std::ops::RangeInclusive;
 
 pub use endpoint::{ConnectionTable, Endpoint, Event, NetworkStatistics};
 pub use exchange::Router;
+pub use queue_monitor::QueueMonitor;
 pub use refusal::Refusal;
 pub use status_query::StatusQuery;
 

@@ -43,13 +43,13 @@ const FIRST_TURN_GROWTH_FACTOR: f64 = 1.1;
 const TURN_OVERHEAD: Duration = Duration::from_millis(2);
 /// An unanswered turn counts as at least this much airtime in flight, so that small turns cannot congest the link.
 const MIN_UNANSWERED_AIRTIME: Duration = Duration::from_millis(16);
-/// The lead time rises by one step or falls by two with each turn, and so settles at the lowest third of the delays.
+/// The lead time rises by one step or falls by three with each turn, and so settles at the lowest quarter of the delays.
 const LEAD_TIME_STEP: Duration = Duration::from_micros(250);
-/// Consecutive turns are planned to overlap by this much, because a gap costs more.
-const TURN_OVERLAP: Duration = Duration::from_millis(3);
 /// No turn starts for this long after a device has connected. The pauses add up to at most the second value.
 const HANDSHAKE_PAUSE: Duration = Duration::from_millis(25);
 const MAX_PAUSE: Duration = Duration::from_millis(150);
+/// Turns pause while small messages wait longer than this for the link.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(30);
 /// A site with more connections has many cells, and its handshakes take too long to wait for.
 const MAX_PAUSING_CONNECTIONS: usize = 640;
 /// A turn that its owner never finishes is forgotten after this long.
@@ -134,6 +134,19 @@ impl AirtimeScheduler {
         }
     }
 
+    /// Records that a sample has confirmed the cost of `holder`.
+    pub fn confirm_rate(&mut self, holder: HolderId) {
+        if !std::mem::replace(&mut self.devices.entry(holder).or_default().is_rate_confirmed, true) {
+            self.max_first_turn_bytes =
+                MAX_TURN_BYTES.min((self.max_first_turn_bytes as f64 * FIRST_TURN_GROWTH_FACTOR) as u64);
+        }
+    }
+
+    /// An access point gets the channel no more often than each station, so its queue drains only while turns pause.
+    pub fn record_queue_delay(&mut self, now: Instant, delay: Duration) {
+        self.paused_until = self.paused_until.max(now + delay.saturating_sub(MAX_QUEUE_DELAY).min(MAX_PAUSE));
+    }
+
     /// Records that `holder` is far slower than expected.
     pub fn record_slow_sender(&mut self, holder: HolderId) {
         if self.turns.values().any(|turn| turn.request.holder == holder) {
@@ -188,6 +201,7 @@ impl AirtimeScheduler {
             planned_seconds_per_byte: seconds_per_byte,
             deadline: now + 2 * device.round_trip + airtime + timeout,
             arrivals: None,
+            measured_seconds_per_byte: None,
             foreign_airtimes: Default::default(),
         };
         self.turn_count += 1;
@@ -204,7 +218,7 @@ impl AirtimeScheduler {
             self.lead_time = if is_late {
                 self.lead_time + LEAD_TIME_STEP
             } else {
-                self.lead_time.saturating_sub(2 * LEAD_TIME_STEP)
+                self.lead_time.saturating_sub(3 * LEAD_TIME_STEP)
             };
             self.lead_time = self.lead_time.min(FOREGROUND_TURN_AIRTIME / 2);
         }
@@ -231,15 +245,13 @@ impl AirtimeScheduler {
         self.record_progress(now, id, byte_count);
         let Some(turn) = self.remove_turn(now, id) else { return };
         tracing::trace!(turn = id.0, first = ?turn.arrivals.map(|[a, _]| a.time - turn.granted_at), last = ?turn.arrivals.map(|[_, b]| b.time - turn.granted_at), "finished a turn");
-        let device = self.devices.entry(turn.request.holder).or_default();
-        device.consecutive_failure_count = 0;
-        if turn.shows_rate() && !std::mem::replace(&mut device.is_rate_confirmed, true) {
-            self.max_first_turn_bytes =
-                MAX_TURN_BYTES.min((self.max_first_turn_bytes as f64 * FIRST_TURN_GROWTH_FACTOR) as u64);
-        }
-        if let Some(seconds_per_byte) = turn.measure_seconds_per_byte() {
-            let ratio = seconds_per_byte / turn.request.cost.get_airtime(1).as_secs_f64();
-            self.sender_limit.record_duration_ratio(ratio);
+        self.devices.entry(turn.request.holder).or_default().consecutive_failure_count = 0;
+        // A ratio that is too high makes turns too short for a sample, but their whole duration still bounds it.
+        let max_seconds_per_byte = (now - turn.planned_start).as_secs_f64() / byte_count as f64;
+        let bound =
+            Some(max_seconds_per_byte).filter(|&bound| turn.shows_rate() && bound < turn.planned_seconds_per_byte);
+        if let Some(seconds_per_byte) = turn.measured_seconds_per_byte.or(bound) {
+            self.sender_limit.record_duration_ratio(seconds_per_byte / turn.request.cost.get_airtime(1).as_secs_f64());
         }
         if turn.request.urgency == Urgency::Background && id == TurnId(self.turn_count) {
             let period = (now - turn.granted_at) * BACKGROUND_PERIOD_MULTIPLE;
@@ -290,7 +302,7 @@ impl AirtimeScheduler {
         let turn = on_air.get(self.get_sender_limit() - 1)?;
         let usual_seconds_per_byte =
             turn.request.cost.get_airtime(1).as_secs_f64() * self.sender_limit.get_duration_ratio();
-        (turn.measure_seconds_per_byte()? <= usual_seconds_per_byte * 1.1).then_some(turn.request.holder)
+        (turn.measured_seconds_per_byte? <= usual_seconds_per_byte * 1.1).then_some(turn.request.holder)
     }
 
     /// Returns when fewer turns will be on the air than the sender limit allows.
@@ -327,13 +339,13 @@ impl AirtimeScheduler {
             return in_flight.map(|turn| turn.deadline).fold(now + airtime / 4, Instant::min);
         }
         // Progress and deadlines change the prediction, so the caller asks again within one turn.
-        now + (self.find_idle_time(now) - now).saturating_sub(round_trip + TURN_OVERLAP).min(airtime)
+        now + (self.find_idle_time(now) - now).saturating_sub(round_trip).min(airtime)
     }
 
     fn remove_turn(&mut self, now: Instant, id: TurnId) -> Option<Turn> {
         let turn = self.turns.remove(&id)?;
         let device = self.devices.entry(turn.request.holder).or_default();
-        device.observation = turn.measure_seconds_per_byte().zip(Some(turn.request.cost));
+        device.observation = turn.measured_seconds_per_byte.zip(Some(turn.request.cost));
         (device.duration_ratio, device.last_turn_end) = (self.sender_limit.get_duration_ratio(), Some(now));
         Some(turn)
     }

@@ -48,6 +48,7 @@ pub(super) struct Turn {
     pub arrivals: Option<[Arrival; 2]>,
     /// The airtime that other turns of the same cell took between those two, and since the second.
     pub foreign_airtimes: [Duration; 2],
+    pub measured_seconds_per_byte: Option<f64>,
 }
 
 impl Turn {
@@ -58,6 +59,10 @@ impl Turn {
             let [earlier, latest] = self.foreign_airtimes;
             self.foreign_airtimes = [earlier + latest * u32::from(self.arrivals.is_some()), Duration::ZERO];
             self.arrivals = Some([self.arrivals.map_or(arrival, |[first, _]| first), arrival]);
+            // No message overtakes the last ones, so they may have waited for a retransmission.
+            if self.measured_seconds_per_byte.is_none() || arrival.end_offset < self.byte_count / 8 * 7 {
+                self.measured_seconds_per_byte = self.measure_seconds_per_byte();
+            }
         }
         added_bytes
     }
@@ -80,7 +85,7 @@ impl Turn {
     }
 
     pub fn get_remaining_airtime(&self) -> Duration {
-        let seconds_per_byte = self.measure_seconds_per_byte().unwrap_or(self.planned_seconds_per_byte);
+        let seconds_per_byte = self.measured_seconds_per_byte.unwrap_or(self.planned_seconds_per_byte);
         Duration::from_secs_f64(seconds_per_byte * self.count_remaining_bytes() as f64)
     }
 
@@ -88,10 +93,10 @@ impl Turn {
         self.get_ready_time() + self.get_remaining_airtime()
     }
 
-    pub fn measure_seconds_per_byte(&self) -> Option<f64> {
+    fn measure_seconds_per_byte(&self) -> Option<f64> {
         let [first, last] = self.arrivals?;
         let (duration, byte_count) = (last.time - first.time, last.end_offset - first.end_offset);
-        let airtime = duration.checked_sub(self.foreign_airtimes[0]).filter(|&airtime| airtime * 3 >= duration * 2)?;
+        let airtime = duration.checked_sub(self.foreign_airtimes[0]).filter(|&airtime| airtime * 4 >= duration * 3)?;
         (airtime >= MIN_SAMPLE_DURATION || byte_count >= MIN_SAMPLE_BYTES)
             .then(|| airtime.max(Duration::from_millis(1)).as_secs_f64() / byte_count as f64)
     }

@@ -16,7 +16,7 @@ const CONNECTION_BYTES: u64 = 9_000;
 const CONNECTION_ACCESS_AIRTIME: Duration = Duration::from_millis(5);
 /// A dial window is sent again once it has changed by this factor.
 const DIAL_WINDOW_TOLERANCE: f64 = 1.4;
-const MAX_MESSAGES_PER_TICK: usize = 160;
+const MAX_MESSAGES_PER_TICK: usize = 32;
 
 /// The advice that each device holds.
 #[derive(Debug, Default)]
@@ -28,8 +28,7 @@ impl LinkAdvisor {
     }
 
     /// Fast devices get a dial window in which all of them can connect, and slow devices one for the whole site.
-    /// Until the server serves, devices are still arriving, so only a window that is too short is corrected.
-    pub fn send_changed_advice(&mut self, context: &mut Context, roster: &Roster, is_serving: bool) {
+    pub fn send_changed_advice(&mut self, context: &mut Context, roster: &Roster) {
         let costs = &context.presence.link_costs;
         let online = context.presence.iter().filter(|(_, device)| device.is_online());
         let dial_windows = [false, true].map(|includes_slow| {
@@ -48,9 +47,7 @@ impl LinkAdvisor {
             let has_changed = is_measured != held.is_measured
                 || slow_cost.is_some() != held.slow_cost.is_some()
                 || window_ratio > DIAL_WINDOW_TOLERANCE;
-            let is_too_short = dial_window > held.dial_window && window_ratio > DIAL_WINDOW_TOLERANCE;
-            (is_too_short || (is_serving && has_changed))
-                .then_some((device.member, LinkAdvice { is_measured, slow_cost, dial_window }))
+            has_changed.then_some((device.member, LinkAdvice { is_measured, slow_cost, dial_window }))
         });
         for (member, advice) in changes.take(MAX_MESSAGES_PER_TICK).collect::<Vec<_>>() {
             self.record_advice(member, advice);

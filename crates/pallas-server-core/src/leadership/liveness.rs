@@ -171,7 +171,9 @@ impl Leadership {
         let ensemble = self.replicator.as_ref().map_or(&[][..], |replicator| &replicator.extent().ensemble.members);
         let is_serving = matches!(&self.phase, Phase::Serving(service) if !service.is_in_startup_period(context.now) && !service.is_draining);
         self.link_prober.send_probes(context, &self.roster, ensemble, is_serving);
-        self.link_advisor.send_changed_advice(context, &self.roster, is_serving);
+        if is_serving {
+            self.link_advisor.send_changed_advice(context, &self.roster);
+        }
     }
 
     fn check_ensemble(&mut self, context: &mut Context) {

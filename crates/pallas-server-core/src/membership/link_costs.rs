@@ -55,10 +55,10 @@ impl Estimate {
             SampleKind::Long => Evidence::LongSample,
         };
         let is_consistent = cost.max(self.cost).get_ratio(cost.min(self.cost)) <= OUTLIER_RATIO;
-        if self.evidence == Evidence::UpperBounds || (!is_consistent && self.outlier.is_some()) {
+        if self.evidence < evidence || (!is_consistent && self.outlier.is_some()) {
             *self = Self::new(now, cost, evidence);
         } else if is_consistent {
-            *self = Self::new(now, self.cost.midpoint(cost), self.evidence.max(evidence));
+            *self = Self::new(now, self.cost.midpoint(cost), self.evidence);
         } else {
             self.outlier = Some(cost);
         }

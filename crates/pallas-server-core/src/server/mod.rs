@@ -116,6 +116,11 @@ impl Server {
         }
     }
 
+    /// Records how long the packets of all connections wait for the link.
+    pub fn record_queue_delay(&mut self, now: Instant, delay: Duration) {
+        self.context.presence.airtime.record_queue_delay(now, delay);
+    }
+
     /// Records the shortest round trip that the transport has seen on `connection`.
     pub fn record_round_trip(&mut self, connection: ConnectionId, round_trip: Duration) {
         if let Some(holder) = self.context.find_holder(connection) {

@@ -53,6 +53,7 @@ impl EventLoop {
                 self.server.set_link_saturated(self.endpoint.is_saturated());
             }
             if let Some(event) = event {
+                self.server.record_queue_delay(self.get_time(), self.endpoint.get_queue_delay());
                 run_timed_step("state machine", || self.server.handle(self.get_time(), event));
             }
         }

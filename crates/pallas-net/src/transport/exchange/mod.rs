@@ -25,8 +25,8 @@ pub use self::queue::ExchangeQueue;
 use self::queue::{MessageGroup, split_group};
 use self::reliability::{Channel, Packet, WindowViolation};
 use self::retry_timer::RetryTimer;
-use super::NetworkStatistics;
 use super::connection::send_keep_alive;
+use super::{NetworkStatistics, QueueMonitor};
 use crate::discovery::socket::SharedSocket;
 
 /// From this many unanswered retries, QUIC tests the path too. It detects a restarted or absent peer and a new address.
@@ -84,8 +84,13 @@ impl Exchange {
     }
 
     /// Sends one queued message, receives one packet or handles one timeout. Returns the messages that have arrived.
-    pub async fn run_step(&mut self, statistics: &Mutex<NetworkStatistics>) -> Result<Vec<Bytes>, ExchangeFailure> {
+    pub async fn run_step(
+        &mut self,
+        statistics: &Mutex<NetworkStatistics>,
+        monitor: &QueueMonitor,
+    ) -> Result<Vec<Bytes>, ExchangeFailure> {
         let (Self { link, session, queue }, mut messages) = (self, Vec::new());
+        session.channel.timer.queue_delay = monitor.get_delay(Instant::now());
         let deadline = session.channel.next_deadline();
         tokio::select! {
             biased;
@@ -95,8 +100,11 @@ impl Exchange {
                 for group in session.receive_packet(Instant::now(), packet)? {
                     messages.extend(split_group(&group).ok_or(ExchangeFailure::CorruptMessage)?);
                 }
-                let mut min_round_trip = queue.min_round_trip.lock();
-                *min_round_trip = min_round_trip.iter().copied().chain([session.channel.timer.round_trip()]).min();
+                if let Some(round_trip) = session.channel.timer.take_sample() {
+                    let min_round_trip = queue.min_round_trip.lock().unwrap_or(link.connection.min_rtt()).min(round_trip);
+                    *queue.min_round_trip.lock() = Some(min_round_trip);
+                    monitor.record_delay(Instant::now(), round_trip - min_round_trip);
+                }
             }
             () = queue.burst_queued.notified() => session.channel.flush_acknowledgement(Instant::now()),
             group = queue.take_group(), if session.channel.can_send() => {
@@ -104,6 +112,7 @@ impl Exchange {
                 statistics.lock().sent_message_bytes += byte_count as u64;
             }
             () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now).into()), if deadline.is_some() => {
+                session.channel.timer.queue_delay = monitor.get_delay(Instant::now());
                 session.channel.handle_timeout(Instant::now());
                 match session.channel.timer.retry_count() {
                     MAX_RETRY_COUNT.. => return Err(ExchangeFailure::Unanswered),

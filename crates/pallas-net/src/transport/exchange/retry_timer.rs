@@ -29,6 +29,9 @@ pub struct Timestamps {
 pub struct RetryTimer {
     origin: Option<Instant>,
     round_trip: Duration,
+    has_new_sample: bool,
+    /// What the other connections of the endpoint show of the link.
+    pub queue_delay: Duration,
     /// The time until the last message was released or acknowledged.
     latency: Duration,
     /// The peer's last timestamp, and its arrival.
@@ -56,8 +59,14 @@ impl RetryTimer {
         self.peer_timestamp = Some((u16::from_le_bytes(timestamps.sent_ms), now));
         if let Some(echoed_ms) = timestamps.echoed_ms {
             let round_trip_ms = self.get_clock_ms(now).wrapping_sub(u16::from_le_bytes(echoed_ms)).cast_signed();
+            self.has_new_sample = true;
             self.round_trip = Duration::from_millis(round_trip_ms.unsigned_abs().into()).min(MAX_INTERVAL);
         }
+    }
+
+    /// Returns each measured round trip once.
+    pub fn take_sample(&mut self) -> Option<Duration> {
+        std::mem::take(&mut self.has_new_sample).then_some(self.round_trip)
     }
 
     pub fn record_latency(&mut self, latency: Duration) {
@@ -91,6 +100,6 @@ impl RetryTimer {
     pub fn apply_backoff(&self, deadline: Instant) -> Instant {
         let factor = BACKOFF_FACTOR.powi(self.retry_count.clamp(1, 16) as i32 - 1);
         let interval = (self.round_trip + MARGIN).mul_f64(factor).min(MAX_INTERVAL);
-        self.last_retry_at.map_or(deadline, |retry_at| deadline.max(retry_at + interval))
+        self.last_retry_at.map_or(deadline, |retry_at| deadline.max(retry_at + interval)) + 2 * self.queue_delay
     }
 }

@@ -248,9 +248,13 @@ impl Presence {
     pub fn record_link_cost(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
         let previous_cost = self.link_costs.get_cost(holder);
         self.link_costs.record_sample(now, holder, sample);
+        let is_measured =
+            !self.link_costs.needs_long_sample(holder) && self.link_costs.get_measurement_time(holder).is_some();
         if sample.kind != SampleKind::Short && self.link_costs.get_cost(holder).get_ratio(previous_cost) > OUTLIER_RATIO
         {
             self.airtime.record_slow_sender(holder);
+        } else if is_measured {
+            self.airtime.confirm_rate(holder);
         }
     }
 

@@ -1,0 +1,43 @@
+//! Estimates how long the packets of all connections wait for the link, mostly in the access point.
+//!
+//! One connection cannot tell that wait from a loss, and the retries of hundreds would lengthen it until nothing arrives.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// A delay counts only if this many consecutive samples show it. A single one may be a phone in power save.
+const SAMPLE_COUNT: usize = 3;
+
+/// For each recent sample, when its queue would have drained.
+#[derive(Default)]
+pub struct QueueMonitor(Mutex<[Option<Instant>; SAMPLE_COUNT]>);
+
+impl QueueMonitor {
+    /// Records by how much a round trip has exceeded the shortest of its connection.
+    pub fn record_delay(&self, now: Instant, delay: Duration) {
+        let mut drain_times = self.0.lock();
+        drain_times.rotate_right(1);
+        drain_times[0] = Some(now + delay);
+    }
+
+    pub fn get_delay(&self, now: Instant) -> Duration {
+        let drain_time = self.0.lock().into_iter().min().flatten();
+        drain_time.map_or(Duration::ZERO, |time| time - now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_is_the_least_of_the_last_samples_and_drains_with_time() {
+        let (monitor, now, to_duration) = (QueueMonitor::default(), Instant::now(), Duration::from_millis);
+        let delays_ms = [300, 200, 400, 500, 10].map(|delay_ms| {
+            monitor.record_delay(now, to_duration(delay_ms));
+            monitor.get_delay(now + to_duration(50)).as_millis()
+        });
+        assert_eq!(delays_ms, [0, 0, 150, 150, 0]);
+    }
+}
