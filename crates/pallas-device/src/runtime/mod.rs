@@ -240,6 +240,7 @@ impl<'a> Driver<'a> {
             self.network.send_message(connection, &message);
         }
         self.network.set_link_advice(engine.machine.acceptor().link_advice());
+        self.network.set_site_restoring(self.status.state == ConnectionState::Restoring);
         self.network.set_discovery_mode(engine.machine.discovery_mode());
         engine.store.run_maintenance()
     }

@@ -159,6 +159,10 @@ impl Network {
         self.active.iter().for_each(|active| active.endpoint.set_link_advice(advice));
     }
 
+    pub fn set_site_restoring(&self, is_restoring: bool) {
+        self.active.iter().for_each(|active| active.endpoint.set_site_restoring(is_restoring));
+    }
+
     pub fn get_endpoint(&self) -> Option<Endpoint> {
         self.active.as_ref().map(|active| active.endpoint.clone())
     }

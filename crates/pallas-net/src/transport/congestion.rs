@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use pallas_wire::transport::MAX_BURST_BYTES;
 use quinn::congestion::{Controller, ControllerFactory, Cubic, CubicConfig};
 use quinn_proto::RttEstimator;
 
@@ -88,8 +89,8 @@ impl Controller for LossTolerantCubic {
     }
 
     fn window(&self) -> u64 {
-        self.cubic.window().clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
-            + BURST_WINDOW_MULTIPLE * self.burst_bytes.load(Relaxed)
+        let window = self.cubic.window().clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        MAX_BURST_BYTES.min(window + BURST_WINDOW_MULTIPLE * self.burst_bytes.load(Relaxed))
     }
 
     fn initial_window(&self) -> u64 {

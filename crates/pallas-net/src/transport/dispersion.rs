@@ -15,6 +15,9 @@ const SHORT_RUN_BYTES: u64 = 1_000;
 const LONG_RUN_BYTES: u64 = 6_500;
 
 const MAX_AGGREGATE_AIRTIME: Duration = Duration::from_millis(6);
+/// The packets of one aggregate frame are read within this time.
+const MAX_AGGREGATE_SPREAD: Duration = Duration::from_micros(500);
+const PACKET_BYTES: u64 = 1_400;
 /// One packet at 1 Mbit/s, with a margin.
 const MAX_PACKET_AIRTIME: Duration = Duration::from_millis(15);
 
@@ -55,6 +58,8 @@ struct DispersionMeter {
     arrivals: VecDeque<(Instant, u64)>,
     cheapest_short_run: Option<Run>,
     cheapest_long_run: Option<Run>,
+    /// The most bytes that have arrived together with an earlier packet.
+    max_aggregated_bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,6 +75,7 @@ impl DispersionMeter {
             arrivals: VecDeque::new(),
             cheapest_short_run: None,
             cheapest_long_run: None,
+            max_aggregated_bytes: 0,
         }
     }
 
@@ -83,6 +89,8 @@ impl DispersionMeter {
             self.arrivals.pop_front();
         }
         let arrivals = &*self.arrivals.make_contiguous();
+        let aggregate_start = arrivals[arrivals.partition_point(|&(time, _)| now - time > MAX_AGGREGATE_SPREAD)].1;
+        self.max_aggregated_bytes = self.max_aggregated_bytes.max(end_offset - aggregate_start);
         let runs = [
             (&arrivals[arrivals.len().saturating_sub(2)..], SHORT_RUN_BYTES, &mut self.cheapest_short_run),
             (arrivals, LONG_RUN_BYTES, &mut self.cheapest_long_run),
@@ -101,6 +109,11 @@ impl DispersionMeter {
 
     fn get_sample(&self) -> Option<CostSample> {
         let run = self.cheapest_long_run.or(self.cheapest_short_run)?;
+        // However long other senders hold the channel between two frames, the size of a frame bounds the cost.
+        let frame_cost = ByteCost::from_transfer(self.max_aggregated_bytes + PACKET_BYTES, MAX_AGGREGATE_AIRTIME);
+        if self.cheapest_long_run.is_some() && self.max_aggregated_bytes >= SHORT_RUN_BYTES && frame_cost < run.cost {
+            return Some(CostSample { cost: frame_cost, kind: SampleKind::Long });
+        }
         let kind = match self.cheapest_long_run {
             _ if run.has_pause => SampleKind::UpperBound,
             Some(_) => SampleKind::Long,

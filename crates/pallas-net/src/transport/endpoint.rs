@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -86,6 +86,7 @@ pub struct ConnectionTable {
     /// On a device, what its server last told it.
     link_advice: Mutex<LinkAdvice>,
     pub queue_monitor: QueueMonitor,
+    is_site_restoring: AtomicBool,
     statistics: Mutex<NetworkStatistics>,
     status_handler: Mutex<Option<mpsc::Sender<StatusQuery>>>,
 }
@@ -93,7 +94,8 @@ pub struct ConnectionTable {
 impl ConnectionTable {
     pub fn new(site: Site, socket: Arc<SharedSocket>) -> (Arc<Self>, mpsc::Receiver<Event>) {
         let (events, receiver) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
-        let (connections, lost_peers, link_advice, queue_monitor, statistics, status_handler) = Default::default();
+        let (connections, lost_peers, link_advice, queue_monitor, is_site_restoring, statistics, status_handler) =
+            Default::default();
         (
             Arc::new(Self {
                 site,
@@ -103,6 +105,7 @@ impl ConnectionTable {
                 lost_peers,
                 link_advice,
                 queue_monitor,
+                is_site_restoring,
                 statistics,
                 status_handler,
             }),
@@ -213,8 +216,11 @@ impl ConnectionTable {
             self.statistics.lock().sent_packets += counts.sent - std::mem::replace(&mut counted_sent, counts.sent);
             self.statistics.lock().received_packets +=
                 counts.received - std::mem::replace(&mut counted_received, counts.received);
+            let is_restoring = self.is_site_restoring.load(Ordering::Relaxed)
+                && self.get_link_advice().dial_window > LinkAdvice::MIN_DIAL_WINDOW;
             let connection_count = self.connections.lock().len();
-            match liveness.check(counts, connection_count) {
+            match liveness.check(counts, if is_restoring { liveness::MAX_KEEP_ALIVE_FACTOR } else { connection_count })
+            {
                 Verdict::Unresponsive => return ConnectionFailure::Unresponsive,
                 Verdict::KeepAliveDue if sends_keep_alives => send_keep_alive(connection),
                 Verdict::KeepAliveDue | Verdict::Alive => {}
@@ -350,6 +356,11 @@ impl Endpoint {
     /// Returns the link cost that the last message of several packets has shown, once.
     pub fn take_cost_sample(&self, id: ConnectionId) -> Option<CostSample> {
         self.0.table.connections.lock().get_mut(&id)?.cost_sample.take()
+    }
+
+    /// On a device of a large site, sends keep-alives rarely while they would collide with the turns of a rebuild.
+    pub fn set_site_restoring(&self, is_restoring: bool) {
+        self.0.table.is_site_restoring.store(is_restoring, Ordering::Relaxed);
     }
 
     /// Returns how long the packets of all connections wait for the link.

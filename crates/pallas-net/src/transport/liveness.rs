@@ -14,7 +14,7 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(80);
 const KEEP_ALIVE_CHECKS: usize = 25;
 /// A device multiplies the keep-alive interval by its connection count, up to this factor, so that a standby server
 /// adds no traffic.
-const MAX_KEEP_ALIVE_FACTOR: usize = 3;
+pub const MAX_KEEP_ALIVE_FACTOR: usize = 3;
 const UNRESPONSIVE_CHECKS: usize = 4;
 /// A lone acknowledgement needs no answer. This many unanswered packets imply retransmissions.
 const RETRANSMISSION_PACKETS: u64 = 3;

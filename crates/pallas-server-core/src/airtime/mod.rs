@@ -11,9 +11,10 @@ mod turn;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pallas_wire::airtime::{ByteCost, LONG_SAMPLE_BYTES, SHORT_SAMPLE_BYTES};
+use pallas_wire::airtime::{ByteCost, SHORT_SAMPLE_BYTES};
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
+use pallas_wire::transport::MAX_BURST_BYTES;
 use rustc_hash::FxHashMap;
 
 use self::sender_limit::SenderLimit;
@@ -26,7 +27,9 @@ const FOREGROUND_TURN_AIRTIME: Duration = Duration::from_millis(80);
 const BACKGROUND_TURN_AIRTIME: Duration = Duration::from_millis(20);
 /// Background turns start this multiple of their airtime apart.
 const BACKGROUND_PERIOD_MULTIPLE: u32 = 4;
-const MAX_TURN_BYTES: u64 = 1 << 20;
+/// The transport limits the burst of a fast device, whose turn can therefore be this many times as long.
+const LONG_TURN_MULTIPLE: u64 = 3;
+const MAX_TURN_BYTES: u64 = 3 << 19;
 /// A turn that takes this much longer than planned has failed.
 const TURN_TIMEOUT: Duration = Duration::from_millis(300);
 /// The timeout of a device doubles with each failed turn in a row, up to this many times.
@@ -37,19 +40,19 @@ const OBSERVATION_LIFETIME: Duration = Duration::from_secs(60);
 const DURATION_TOLERANCE: f64 = 1.3;
 /// How long others are preferred to a device whose turn has failed. The transport ends a dead connection sooner.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(6);
-/// The limit on a device's first turn grows by this factor with each first turn that goes as planned.
-const FIRST_TURN_GROWTH_FACTOR: f64 = 1.1;
+/// Once this many devices in a row were as fast as expected, the first turns of others grow, by the square of the excess.
+const MIN_CONFIRMATION_COUNT: u64 = 20;
 /// The grant and the acknowledgements of a turn, and the error of its start time.
 const TURN_OVERHEAD: Duration = Duration::from_millis(2);
 /// An unanswered turn counts as at least this much airtime in flight, so that small turns cannot congest the link.
 const MIN_UNANSWERED_AIRTIME: Duration = Duration::from_millis(16);
-/// The lead time rises by one step or falls by three with each turn, and so settles at the lowest quarter of the delays.
-const LEAD_TIME_STEP: Duration = Duration::from_micros(250);
+/// The lead time moves by this much with each turn, and so settles at the median of the delays.
+const LEAD_TIME_STEP: Duration = Duration::from_micros(500);
 /// No turn starts for this long after a device has connected. The pauses add up to at most the second value.
 const HANDSHAKE_PAUSE: Duration = Duration::from_millis(25);
 const MAX_PAUSE: Duration = Duration::from_millis(150);
 /// Turns pause while small messages wait longer than this for the link.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(30);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(80);
 /// A site with more connections has many cells, and its handshakes take too long to wait for.
 const MAX_PAUSING_CONNECTIONS: usize = 640;
 /// A turn that its owner never finishes is forgotten after this long.
@@ -72,8 +75,7 @@ pub struct AirtimeScheduler {
     turn_count: u64,
     devices: FxHashMap<HolderId, DeviceState>,
     sender_limit: SenderLimit,
-    /// The limit on the turn of a device whose rate is not confirmed. It is low while such devices turn out to be slow.
-    max_first_turn_bytes: u64,
+    consecutive_confirmation_count: u64,
     /// How long devices take to answer a grant, beyond their round trip.
     lead_time: Duration,
     last_arrival_time: Instant,
@@ -90,7 +92,7 @@ impl Default for AirtimeScheduler {
             turn_count: 0,
             devices: FxHashMap::default(),
             sender_limit: SenderLimit::default(),
-            max_first_turn_bytes: LONG_SAMPLE_BYTES,
+            consecutive_confirmation_count: 0,
             lead_time: Duration::ZERO,
             last_arrival_time: Instant::default(),
             paused_until: Instant::default(),
@@ -135,11 +137,13 @@ impl AirtimeScheduler {
     }
 
     /// Records that a sample has confirmed the cost of `holder`.
-    pub fn confirm_rate(&mut self, holder: HolderId) {
-        if !std::mem::replace(&mut self.devices.entry(holder).or_default().is_rate_confirmed, true) {
-            self.max_first_turn_bytes =
-                MAX_TURN_BYTES.min((self.max_first_turn_bytes as f64 * FIRST_TURN_GROWTH_FACTOR) as u64);
-        }
+    pub fn confirm_rate(&mut self, holder: HolderId, is_slow: bool) {
+        let was_confirmed = std::mem::replace(&mut self.devices.entry(holder).or_default().is_rate_confirmed, true);
+        self.consecutive_confirmation_count += u64::from(!was_confirmed && !is_slow);
+    }
+
+    pub fn is_rate_confirmed(&self, holder: HolderId) -> bool {
+        self.get_device(holder).is_rate_confirmed
     }
 
     /// An access point gets the channel no more often than each station, so its queue drains only while turns pause.
@@ -151,7 +155,7 @@ impl AirtimeScheduler {
     pub fn record_slow_sender(&mut self, holder: HolderId) {
         if self.turns.values().any(|turn| turn.request.holder == holder) {
             tracing::debug!(%holder, "a sender is slower than expected");
-            self.max_first_turn_bytes = LONG_SAMPLE_BYTES;
+            self.consecutive_confirmation_count = 0;
             // Rates change for many devices at once, as when an access point fails.
             if self.get_device(holder).is_rate_confirmed {
                 self.devices.values_mut().for_each(|device| device.is_rate_confirmed = false);
@@ -176,10 +180,16 @@ impl AirtimeScheduler {
             }
             return Err(start_time);
         }
-        let byte_count = airtime.as_secs_f64() / self.estimate_seconds_per_byte(now, request.holder, request.cost);
-        let max_bytes =
-            if self.get_device(request.holder).is_rate_confirmed { MAX_TURN_BYTES } else { self.max_first_turn_bytes };
-        Ok((byte_count as u64).clamp(SHORT_SAMPLE_BYTES, max_bytes))
+        let byte_count =
+            (airtime.as_secs_f64() / self.estimate_seconds_per_byte(now, request.holder, request.cost)) as u64;
+        let is_long = request.reports_progress
+            && request.cost.get_byte_count(airtime).min(2 * byte_count) >= MAX_BURST_BYTES * 2 / 3;
+        let excess_count = self.consecutive_confirmation_count.saturating_sub(MIN_CONFIRMATION_COUNT);
+        let max_bytes = match self.is_rate_confirmed(request.holder) {
+            true => MAX_TURN_BYTES,
+            false => MAX_TURN_BYTES.min(request.sample_bytes + excess_count.pow(2) * SHORT_SAMPLE_BYTES),
+        };
+        Ok((byte_count * if is_long { LONG_TURN_MULTIPLE } else { 1 }).clamp(SHORT_SAMPLE_BYTES, max_bytes))
     }
 
     /// Starts the turn that [`Self::request_turn`] has granted. Its owner ends it with [`Self::finish_turn`] or
@@ -199,7 +209,7 @@ impl AirtimeScheduler {
             granted_at: now,
             planned_start: now + device.round_trip + self.lead_time,
             planned_seconds_per_byte: seconds_per_byte,
-            deadline: now + 2 * device.round_trip + airtime + timeout,
+            deadline: now + 2 * device.round_trip + airtime / 2 + timeout,
             arrivals: None,
             measured_seconds_per_byte: None,
             foreign_airtimes: Default::default(),
@@ -215,12 +225,9 @@ impl AirtimeScheduler {
         let Some(turn) = self.turns.get_mut(&id) else { return };
         if turn.arrivals.is_none() {
             let is_late = now > turn.planned_start + turn.request.cost.get_airtime(end_offset);
-            self.lead_time = if is_late {
-                self.lead_time + LEAD_TIME_STEP
-            } else {
-                self.lead_time.saturating_sub(3 * LEAD_TIME_STEP)
-            };
-            self.lead_time = self.lead_time.min(FOREGROUND_TURN_AIRTIME / 2);
+            self.lead_time =
+                if is_late { self.lead_time + LEAD_TIME_STEP } else { self.lead_time.saturating_sub(LEAD_TIME_STEP) };
+            self.lead_time = self.lead_time.min(FOREGROUND_TURN_AIRTIME / 4);
         }
         let airtime = turn.request.cost.get_airtime(turn.record_arrival(Arrival { time: now, end_offset }));
         self.last_arrival_time = now;
@@ -299,7 +306,7 @@ impl AirtimeScheduler {
     pub fn find_preferred_sender(&self, now: Instant) -> Option<HolderId> {
         let mut on_air = Vec::from_iter(self.turns.values().filter(|turn| turn.get_end_time() > now));
         on_air.sort_by_cached_key(|turn| std::cmp::Reverse(turn.get_end_time()));
-        let turn = on_air.get(self.get_sender_limit() - 1)?;
+        let turn = on_air.get(self.get_sender_limit() - 1).filter(|_| self.get_sender_limit() > 2)?;
         let usual_seconds_per_byte =
             turn.request.cost.get_airtime(1).as_secs_f64() * self.sender_limit.get_duration_ratio();
         (turn.measured_seconds_per_byte? <= usual_seconds_per_byte * 1.1).then_some(turn.request.holder)
@@ -310,7 +317,8 @@ impl AirtimeScheduler {
         let mut turns = Vec::from_iter(self.turns.values().filter(|turn| turn.deadline > now));
         turns.sort_by_key(|turn| turn.get_ready_time());
         let mut idle_times = vec![Instant::default(); self.get_sender_limit()];
-        for turn in turns {
+        // A device that has not begun has missed its grant, or has left.
+        for turn in turns.into_iter().filter(|turn| !turn.is_silent(now)) {
             let idle_time = idle_times.iter_mut().min().expect("the sender limit is positive");
             *idle_time = turn.get_ready_time().max(*idle_time)
                 + turn.get_remaining_airtime()
@@ -330,7 +338,7 @@ impl AirtimeScheduler {
             Urgency::Background => airtime,
         };
         let get_airtime = |turn: &Turn| {
-            turn.get_remaining_airtime().max(
+            turn.get_remaining_airtime().min(airtime).max(
                 MIN_UNANSWERED_AIRTIME
                     * u32::from(turn.arrivals.is_none() && turn.request.urgency != Urgency::Background),
             )
@@ -338,8 +346,8 @@ impl AirtimeScheduler {
         if in_flight.clone().map(get_airtime).sum::<Duration>() > max_airtime {
             return in_flight.map(|turn| turn.deadline).fold(now + airtime / 4, Instant::min);
         }
-        // Progress and deadlines change the prediction, so the caller asks again within one turn.
-        now + (self.find_idle_time(now) - now).saturating_sub(round_trip).min(airtime)
+        // Progress and deadlines change the prediction, so the caller asks again soon.
+        now + (self.find_idle_time(now) - now).saturating_sub(round_trip).min(airtime / 4)
     }
 
     fn remove_turn(&mut self, now: Instant, id: TurnId) -> Option<Turn> {

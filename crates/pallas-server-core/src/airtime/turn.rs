@@ -5,6 +5,7 @@ use std::time::Duration;
 use pallas_wire::airtime::{ByteCost, SHORT_SAMPLE_BYTES};
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
+use pallas_wire::transport::MAX_BURST_BYTES;
 
 /// Arrivals closer than five aggregate frames show no rate, unless they carry this many bytes.
 const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(27);
@@ -28,6 +29,10 @@ pub struct TurnId(pub(super) u64);
 pub struct TurnRequest {
     pub holder: HolderId,
     pub cost: ByteCost,
+    /// The limit on the turn if the cost is in doubt.
+    pub sample_bytes: u64,
+    /// Whether the turn arrives as many messages, whose progress its owner records.
+    pub reports_progress: bool,
     pub urgency: Urgency,
 }
 
@@ -87,6 +92,14 @@ impl Turn {
     pub fn get_remaining_airtime(&self) -> Duration {
         let seconds_per_byte = self.measured_seconds_per_byte.unwrap_or(self.planned_seconds_per_byte);
         Duration::from_secs_f64(seconds_per_byte * self.count_remaining_bytes() as f64)
+    }
+
+    /// Returns whether a long turn should have begun by `now`, and has not.
+    pub fn is_silent(&self, now: Instant) -> bool {
+        self.request.reports_progress
+            && self.byte_count > MAX_BURST_BYTES
+            && self.arrivals.is_none()
+            && now >= self.planned_start + MIN_SAMPLE_DURATION
     }
 
     pub fn get_end_time(&self) -> Instant {

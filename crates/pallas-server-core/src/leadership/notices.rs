@@ -14,11 +14,10 @@ use crate::context::Context;
 use crate::roster::Roster;
 use crate::service::INITIAL_CREDIT_BYTES;
 
-/// A large site hears of progress less often, because its notices take airtime from the rebuild. The maximum is below
-/// the interval of keep-alives, which the notices then replace.
-const PROGRESS_INTERVAL_PER_DEVICE: Duration = Duration::from_millis(100);
+/// A large site hears of progress less often, because its notices take airtime from the rebuild.
+const PROGRESS_INTERVAL_PER_DEVICE: Duration = Duration::from_millis(250);
 const MIN_PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
-const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(22);
+const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(120);
 /// A sealed position goes to this many devices in each tick, so that they do not all release their outboxes at once.
 const SEALED_NOTICES_PER_TICK: usize = 32;
 /// What a device transfers when it learns that the site is serving: an inquiry and its first write.

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use pallas_wire::airtime::{ByteCost, CostSample, LONG_SAMPLE_BYTES, SHORT_SAMPLE_BYTES, SampleKind};
+use pallas_wire::airtime::{ByteCost, CostSample, LONG_SAMPLE_BYTES, LinkAdvice, SHORT_SAMPLE_BYTES, SampleKind};
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// A device is slow if it costs more than this multiple of the site's base cost.
 const SLOW_COST_RATIO: f64 = 3.0;
@@ -82,6 +82,8 @@ impl Estimate {
 
 pub struct LinkCosts {
     estimates: FxHashMap<HolderId, Estimate>,
+    /// The devices that an earlier server found to be fast.
+    fast_holders: FxHashSet<HolderId>,
     base_cost: ByteCost,
     /// The smoothed airtime of the first messages of devices.
     first_probe_airtime: Duration,
@@ -96,6 +98,7 @@ impl Default for LinkCosts {
     fn default() -> Self {
         Self {
             estimates: FxHashMap::default(),
+            fast_holders: FxHashSet::default(),
             base_cost: ByteCost::MIN,
             first_probe_airtime: Duration::from_millis(2),
             samples_since_refresh: 0,
@@ -134,18 +137,18 @@ impl LinkCosts {
         }
     }
 
-    /// Takes the cost that an earlier server measured, unless this one has its own estimate.
-    pub fn record_hint(&mut self, now: Instant, holder: HolderId, cost: ByteCost) {
-        self.estimates.entry(holder).or_insert(Estimate::new(now, cost, Evidence::ShortSample));
+    /// Takes what an earlier server measured, unless this one has its own estimate.
+    pub fn record_advice(&mut self, now: Instant, holder: HolderId, advice: LinkAdvice) {
+        match advice.slow_cost {
+            Some(cost) => _ = self.estimates.entry(holder).or_insert(Estimate::new(now, cost, Evidence::ShortSample)),
+            None => self.fast_holders.extend(advice.is_measured.then_some(holder)),
+        }
     }
 
-    /// Returns the most bytes to request of `holder` at once, which are few while its samples are inconclusive.
-    pub fn get_turn_limit(&self, holder: HolderId) -> u64 {
-        if self.estimates.get(&holder).is_some_and(|estimate| estimate.outlier.is_some()) {
-            LONG_SAMPLE_BYTES
-        } else {
-            u64::MAX
-        }
+    /// Returns the size of the message that should measure `holder` next.
+    pub fn get_sample_bytes(&self, holder: HolderId) -> u64 {
+        let is_known = self.estimates.contains_key(&holder) || self.fast_holders.contains(&holder);
+        if is_known { LONG_SAMPLE_BYTES } else { SHORT_SAMPLE_BYTES }
     }
 
     /// The cost of a device with a good signal on this site: the lowest decile.

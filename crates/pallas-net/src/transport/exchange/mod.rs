@@ -103,7 +103,7 @@ impl Exchange {
                 if let Some(round_trip) = session.channel.timer.take_sample() {
                     let min_round_trip = queue.min_round_trip.lock().unwrap_or(link.connection.min_rtt()).min(round_trip);
                     *queue.min_round_trip.lock() = Some(min_round_trip);
-                    monitor.record_delay(Instant::now(), round_trip - min_round_trip);
+                    monitor.record_delay(Instant::now(), link.connection.stable_id(), round_trip - min_round_trip);
                 }
             }
             () = queue.burst_queued.notified() => session.channel.flush_acknowledgement(Instant::now()),

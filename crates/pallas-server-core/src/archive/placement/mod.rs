@@ -5,4 +5,5 @@ mod planner;
 
 pub(super) use self::placer::{Placement, PlacementOutcome, Placer};
 pub(super) use self::planner::Planner;
+pub(super) use self::planner::get_holder_group;
 pub(super) use super::space::Redundancy;

@@ -23,6 +23,11 @@ const FILL_STEP_PERCENT: u64 = 5;
 /// Above this many listed fragments, those of lost holders are dropped to free their indexes.
 const MAX_LISTED_COUNT: usize = 208;
 
+/// Returns the index of the group that holds `stripe`. Groups with adjacent indexes share most of their devices.
+pub fn get_holder_group(stripe: &Stripe) -> u8 {
+    stripe.hash().0[0] % HOLDER_GROUP_COUNT
+}
+
 struct Device {
     holder: HolderId,
     is_online: bool,
@@ -253,7 +258,7 @@ impl Planner {
             counts[index] += 1;
         }
         // A holder group is the run of the ring that starts at the group's offset.
-        let ring_start = u64::MAX / u64::from(HOLDER_GROUP_COUNT) * u64::from(stripe.hash().0[0] % HOLDER_GROUP_COUNT);
+        let ring_start = u64::MAX / u64::from(HOLDER_GROUP_COUNT) * u64::from(get_holder_group(stripe));
         let mut candidates: Vec<usize> = (0..self.devices.len()).collect();
         candidates.retain(|&index| self.devices[index].is_online && !excluded.contains(&self.devices[index].holder));
         candidates.sort_by_cached_key(|&index| {

@@ -7,6 +7,7 @@
 mod requests;
 mod transfer;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
 use pallas_wire::simulation::RareState;
-use pallas_wire::stripe::{FragmentId, HolderId, Stripe};
+use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stripe};
 use pallas_wire::time::Instant;
 
 use self::requests::{Request, RequestTable};
@@ -24,15 +25,19 @@ use super::context::Context;
 use super::coverage::Shortfall;
 use super::effect::{JobId, Work, Workspace};
 use super::manifest::Manifest;
-use crate::airtime::{AirtimeScheduler, Urgency};
+use super::placement::get_holder_group;
+use crate::airtime::{AirtimeScheduler, TurnRequest, Urgency};
 use crate::membership::presence::Presence;
 
 /// The limit on the size of the open and submitted stripes, which are in memory.
 const MAX_BUFFERED_BYTES: u64 = 96 << 20;
 const MAX_OPEN_STRIPES: usize = 256;
-/// A sender gets consecutive turns while it has this much to send, up to the second limit, which spreads the upload.
-const MIN_CONSECUTIVE_TURN_BYTES: u64 = 128 << 10;
-const MAX_CONSECUTIVE_BYTES: u64 = 2 << 20;
+/// Few long turns waste less airtime than many short ones. A device therefore uploads up to this multiple of an equal
+/// share before the others must have uploaded as much.
+const QUOTA_MULTIPLE: f64 = 1.45;
+const MIN_QUOTA_BYTES: u64 = 128 << 10;
+/// A stripe is scarce if it has fewer online fragments than this to spare.
+const SCARCE_SOURCE_COUNT: usize = 4;
 /// The queue is sorted again at most this often while devices come and go.
 const SORT_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a blocked stripe tries again the fragments that were missing or corrupt.
@@ -60,6 +65,9 @@ pub(super) struct Puller {
     needs_sort: bool,
     next_sort_at: Instant,
     next_retry_at: Instant,
+    /// The holder that waits for the next turn, and the most that it may be asked for.
+    next_sender: Option<(HolderId, u64)>,
+    added_bytes: u64,
     received_bytes: u64,
     faulty_holders: BTreeSet<HolderId>,
 }
@@ -79,6 +87,8 @@ impl Puller {
             needs_sort: false,
             next_sort_at: now,
             next_retry_at: now + BAD_FRAGMENT_RETRY_INTERVAL,
+            next_sender: None,
+            added_bytes: 0,
             received_bytes: 0,
             faulty_holders: BTreeSet::new(),
         }
@@ -95,6 +105,7 @@ impl Puller {
 
     /// Adds a stripe that this puller does not already have. The driver has its fragments at `kept_indexes`.
     pub fn add_stripe(&mut self, stripe: Arc<Stripe>, kept_indexes: Vec<u8>) {
+        self.added_bytes += u64::from(stripe.content.size);
         self.queued.push_back(Transfer::new(stripe, kept_indexes));
         self.needs_sort = true;
     }
@@ -198,7 +209,8 @@ impl Puller {
         self.blocked.iter().filter_map(create_shortfall).collect()
     }
 
-    /// Sorts the queue by rank, then scarcest stripe first, after adding the blocked stripes to it.
+    /// Sorts the queue by rank, then scarce stripes first, after adding the blocked stripes to it. The others are
+    /// grouped by their holders, so that each of those has a fragment of many open stripes.
     fn requeue_blocked_stripes(&mut self, context: &mut Context) {
         if !self.blocked.is_empty() && context.is_due(self.next_retry_at) {
             self.blocked.iter_mut().for_each(|transfer| transfer.tried_indexes.clear());
@@ -209,7 +221,9 @@ impl Puller {
             self.queued.extend(self.blocked.drain(..));
             self.queued.make_contiguous().sort_by_cached_key(|transfer| {
                 let rank = self.ranks.get(&transfer.stripe.hash()).copied().unwrap_or(usize::MAX);
-                (rank, transfer.count_online_sources(context.presence) as isize - transfer.required_count() as isize)
+                let spare_count =
+                    transfer.count_online_sources(context.presence).saturating_sub(transfer.required_count());
+                (rank, spare_count.min(SCARCE_SOURCE_COUNT), get_holder_group(&transfer.stripe))
             });
             (self.needs_sort, self.next_sort_at) = (false, context.now + SORT_INTERVAL);
         }
@@ -217,41 +231,54 @@ impl Puller {
 
     /// Returns false if no fragment is left to request, or the scheduler grants no turn yet.
     fn start_next_turn(&mut self, context: &mut Context) -> bool {
-        let preferred = context.presence.airtime.find_preferred_sender(context.now);
-        let preferred = preferred.filter(|&holder| self.can_continue(holder));
-        let Some(holder) = preferred.or_else(|| self.select_holder(context)) else { return false };
-        let request = context.presence.create_turn_request(holder, self.urgency);
-        let Some(max_bytes) = context.request_turn(request) else { return false };
-        let max_bytes = max_bytes.min(context.presence.link_costs.get_turn_limit(holder));
-        let ranges = self.take_ranges(context, holder, max_bytes);
-        let sender = self.requests.get_sender_mut(holder);
-        if ranges.is_empty() {
-            sender.consecutive_bytes = MAX_CONSECUTIVE_BYTES;
-            return preferred.is_some();
+        let preferred = context
+            .presence
+            .airtime
+            .find_preferred_sender(context.now)
+            .filter(|&holder| self.sum_unrequested_bytes(holder, MIN_QUOTA_BYTES) >= MIN_QUOTA_BYTES);
+        let is_selection_new = self.next_sender.is_none();
+        self.next_sender = self.next_sender.or_else(|| self.select_sender(context));
+        for (holder, max_bytes) in preferred.zip(Some(u64::MAX)).into_iter().chain(self.next_sender) {
+            let request =
+                TurnRequest { reports_progress: true, ..context.presence.create_turn_request(holder, self.urgency) };
+            let Some(granted_bytes) = context.request_turn(request) else { return false };
+            self.next_sender.take_if(|(other, _)| *other == holder);
+            let ranges = self.take_ranges(context, holder, granted_bytes.min(max_bytes));
+            if !ranges.is_empty() {
+                self.requests.start_turn(context, request, ranges);
+                return true;
+            }
         }
-        if preferred.is_none() {
-            sender.consecutive_bytes = 0;
-        }
-        self.requests.start_turn(context, request, ranges);
-        true
+        !is_selection_new
     }
 
-    fn can_continue(&self, holder: HolderId) -> bool {
-        self.requests.get_sender(holder).consecutive_bytes < MAX_CONSECUTIVE_BYTES.min(self.received_bytes / 32)
-            && self.open.iter().map(|open| open.transfer.sum_unrequested_bytes(holder)).sum::<u64>()
-                >= MIN_CONSECUTIVE_TURN_BYTES
+    /// Stops counting at `max_bytes`.
+    fn sum_unrequested_bytes(&self, holder: HolderId, max_bytes: u64) -> u64 {
+        let mut byte_counts = self.open.iter().map(|open| open.transfer.sum_unrequested_bytes(holder));
+        byte_counts
+            .try_fold(0, |sum, byte_count| Some(sum + byte_count).filter(|&sum| sum < max_bytes))
+            .unwrap_or(max_bytes)
     }
 
-    /// Returns, of the holders that the oldest unfinished stripe can use, the one that has uploaded the least. A holder
-    /// whose turn is unfinished may have left or be slow, so it gets no other.
-    fn select_holder(&self, context: &Context) -> Option<HolderId> {
-        self.open.iter().find_map(|open| {
-            let holders =
-                open.transfer.list_candidates(context, &self.requests).into_iter().map(|location| location.holder);
-            holders
-                .filter(|&holder| !self.requests.has_turn(holder))
-                .min_by_key(|&holder| (self.requests.get_sender(holder).requested_bytes, holder))
-        })
+    /// Returns, of the holders that the oldest unfinished stripe can use, the one that can have the longest turn, and the
+    /// rest of its quota. A holder whose turn is unfinished may have left or be slow, so it gets no other.
+    fn select_sender(&self, context: &Context) -> Option<(HolderId, u64)> {
+        let candidates = self.open.iter().find_map(|open| {
+            let mut candidates = open.transfer.list_candidates(context, &self.requests);
+            candidates.retain(|location| !self.requests.has_turn(location.holder));
+            (!candidates.is_empty()).then_some(candidates)
+        })?;
+        let online_count = context.presence.iter().filter(|(_, device)| device.is_online()).count();
+        let quota = MIN_QUOTA_BYTES.max((self.added_bytes as f64 * QUOTA_MULTIPLE) as u64 / online_count as u64);
+        let ranks = candidates.into_iter().map(|FragmentLocation { holder, .. }| {
+            let requested_bytes = self.requests.get_sender(holder).requested_bytes;
+            let quota_count = (requested_bytes + quota / 3) / quota + 1;
+            let max_bytes = quota * quota_count - requested_bytes;
+            let is_confirmed = context.presence.airtime.is_rate_confirmed(holder);
+            let turn_bytes = self.sum_unrequested_bytes(holder, max_bytes) / if is_confirmed { 1 } else { 2 };
+            (quota_count, Reverse(turn_bytes), holder, max_bytes)
+        });
+        ranks.min().map(|(.., holder, max_bytes)| (holder, max_bytes))
     }
 
     /// Takes about `max_bytes` of the fragments of `holder`, oldest stripe first.

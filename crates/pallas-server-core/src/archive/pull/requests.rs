@@ -26,8 +26,6 @@ pub(super) struct Request {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sender {
     pub requested_bytes: u64,
-    /// The part of `requested_bytes` since the sender last had to wait for others.
-    pub consecutive_bytes: u64,
     /// Set for a device that sent a bad fragment. It is asked only if no other holder can be.
     pub is_avoided: bool,
 }
@@ -65,9 +63,7 @@ impl RequestTable {
             end_offset += u64::from(length);
             self.requests.insert(request_id, Request { request_id, holder, id, range, turn: Some(turn), end_offset });
         }
-        let sender = self.get_sender_mut(holder);
-        sender.requested_bytes += byte_count;
-        sender.consecutive_bytes += byte_count;
+        self.get_sender_mut(holder).requested_bytes += byte_count;
         if context.presence.link_costs.is_slow(holder) {
             context.presence.link_costs.slow_pull_time = Some(context.now);
         }

@@ -248,18 +248,21 @@ impl Presence {
     pub fn record_link_cost(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
         let previous_cost = self.link_costs.get_cost(holder);
         self.link_costs.record_sample(now, holder, sample);
-        let is_measured =
-            !self.link_costs.needs_long_sample(holder) && self.link_costs.get_measurement_time(holder).is_some();
-        if sample.kind != SampleKind::Short && self.link_costs.get_cost(holder).get_ratio(previous_cost) > OUTLIER_RATIO
-        {
+        if self.link_costs.get_cost(holder).get_ratio(previous_cost) > OUTLIER_RATIO {
             self.airtime.record_slow_sender(holder);
-        } else if is_measured {
-            self.airtime.confirm_rate(holder);
+        } else if sample.kind == SampleKind::Long && sample.cost.get_ratio(previous_cost) <= OUTLIER_RATIO {
+            self.airtime.confirm_rate(holder, self.link_costs.is_slow(holder));
         }
     }
 
     pub fn create_turn_request(&self, holder: HolderId, urgency: Urgency) -> TurnRequest {
-        TurnRequest { holder, cost: self.link_costs.get_cost(holder), urgency }
+        TurnRequest {
+            holder,
+            cost: self.link_costs.get_cost(holder),
+            sample_bytes: self.link_costs.get_sample_bytes(holder),
+            reports_progress: false,
+            urgency,
+        }
     }
 
     pub fn set_free_bytes(&mut self, holder: HolderId, free_bytes: u64) {
