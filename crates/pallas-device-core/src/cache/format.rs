@@ -11,19 +11,21 @@ use super::subscription::{Phase, Progress};
 use crate::rows::load_row_with;
 use crate::storage::{Storage, StorageError, Table};
 
-pub(super) const FORMAT: Format = Format::new("a row of the device's cache", 2);
+pub(super) const FORMAT: Format = Format::new("a row of the device's cache", 3);
 
 pub(super) fn load_entry_row(
     storage: &dyn Storage,
     table: Table,
     key: &[u8],
 ) -> Result<Option<CacheEntry>, StorageError> {
-    load_row_with(storage, table, key, |encoded| FORMAT.decode_migrating(encoded, &[migrate::<CacheEntryV1, _>]))
+    load_row_with(storage, table, key, |encoded| {
+        FORMAT.decode_migrating(encoded, &[migrate::<CacheEntryV1, _>, migrate::<CacheEntry, _>])
+    })
 }
 
 pub(super) fn load_progress_row(storage: &dyn Storage, key: &[u8]) -> Result<Option<Progress>, StorageError> {
     load_row_with(storage, Table::Subscribed, key, |encoded| {
-        FORMAT.decode_migrating(encoded, &[migrate::<ProgressV1, _>])
+        FORMAT.decode_migrating(encoded, &[migrate::<ProgressV1, _>, migrate::<ProgressV2, _>])
     })
 }
 
@@ -64,5 +66,15 @@ impl From<ProgressV1> for Progress {
             SelectorV1::Index { definition, terms } => Selector::Index { definition, matcher: terms.into() },
         };
         Self { selector, index_version: None, phase }
+    }
+}
+
+#[derive(Deserialize)]
+struct ProgressV2(Progress);
+
+/// Text matching has changed again.
+impl From<ProgressV2> for Progress {
+    fn from(ProgressV2(progress): ProgressV2) -> Self {
+        Self { index_version: None, ..progress }
     }
 }

@@ -2,6 +2,7 @@
 
 use pallas_codec::entry::RecordKey;
 use pallas_codec::hash::Hash;
+use pallas_wire::record::INDEX_COLLECTION;
 
 use super::format::{FORMAT, load_entry_row};
 use super::{Cache, CacheEntry};
@@ -148,7 +149,9 @@ impl Cache {
         for row_key in row_keys.into_iter().filter(|row_key| row_key != start_key) {
             sample.push((load_entry_row(storage, Table::Cache, &row_key)?, row_key));
         }
-        sample.sort_by_key(|(entry, _)| entry.as_ref().map(|entry| entry.snapshot.position));
+        // An index definition goes last, because no cached record can be found by its index without it.
+        let get_priority = |entry: &CacheEntry| (entry.key.collection == INDEX_COLLECTION, entry.snapshot.position);
+        sample.sort_by_key(|(entry, _)| entry.as_ref().map(get_priority));
         let eviction_count = sample.len().div_ceil(2);
         for (entry, row_key) in sample.into_iter().take(eviction_count) {
             storage.delete(Table::Cache, &row_key)?;

@@ -254,7 +254,9 @@ impl Client {
         // Storing or reconciling one record may have evicted the newer state of another.
         overtaken_keys.extend(self.find_overtaken_keys(storage, &observation)?);
         let entering = entering.into_iter().filter(|_| read.consistency != Consistency::Confirmed);
-        let missing_keys = outdated.into_iter().chain(overtaken_keys).chain(entering).unique().collect_vec();
+        let definition_key = self.find_missing_definition(storage, &read.query, &observation)?;
+        let missing_keys =
+            outdated.into_iter().chain(overtaken_keys).chain(entering).chain(definition_key).unique().collect_vec();
         if !missing_keys.is_empty() {
             return Ok(Transition::fetch_keys(observation, missing_keys));
         }

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey};
+use pallas_wire::index::IndexDefinition;
 use pallas_wire::query::{Conflict, Page, Query, QueryResult};
-use pallas_wire::record::apply_operations;
+use pallas_wire::record::{INDEX_COLLECTION, apply_operations};
 use pallas_wire::simulation::Mutation;
 
 use super::Client;
@@ -48,6 +49,23 @@ impl Client {
             }
         }
         Ok(keys)
+    }
+
+    /// Returns the key of the index of `query` if the cache lacks the definition that `observation` was computed with.
+    /// The same query needs it offline.
+    pub(super) fn find_missing_definition(
+        &mut self,
+        storage: &mut dyn Storage,
+        query: &Query,
+        observation: &Observation,
+    ) -> Result<Option<RecordKey>, StorageError> {
+        let (Query::Index { name, .. }, QueryResult::Matches(_, definition)) = (query, &observation.result) else {
+            return Ok(None);
+        };
+        let key = RecordKey { collection: INDEX_COLLECTION.into(), id: name.clone() };
+        let entry = self.cache.load_entry(storage, &key)?;
+        let cached = entry.state.value().and_then(|value| IndexDefinition::parse(value).ok());
+        Ok((cached.as_ref() != Some(definition) && !observation.entries.contains_key(&key)).then_some(key))
     }
 
     /// Stores the records that `observation` contains.

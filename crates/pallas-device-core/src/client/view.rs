@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_wire::index::{IndexCursor, IndexDefinition};
-use pallas_wire::query::{Page, Query, Selection, SortOrder};
+use pallas_wire::query::{Page, Query, QueryError, Selection, SortOrder};
 use pallas_wire::record::INDEX_COLLECTION;
 use pallas_wire::simulation::Mutation;
 
@@ -89,8 +89,17 @@ impl Client {
         }
         self.access.check(|_| true)?;
         let Some(query) = PageQuery::from_query(query) else { return Ok(None) };
-        let Ok(range) = ClientError::split_storage_error(self.resolve_range(storage, &query))? else { return Ok(None) };
-        self.view_local_page(storage, &range, query.limit, None, allows_partial)
+        match ClientError::split_storage_error(self.resolve_range(storage, &query))? {
+            Ok(range) => self.view_local_page(storage, &range, query.limit, None, allows_partial),
+            // Without the definition, the device knows of no record in the index.
+            Err(ClientError::Query(QueryError::UnknownIndex(_))) if allows_partial => Ok(Some(ReadOutput {
+                value: ReadValue::Records(Page { items: Vec::new(), next: None }),
+                source: Source::Local,
+                position: WritePosition::default(),
+                is_complete: false,
+            })),
+            Err(_) => Ok(None),
+        }
     }
 
     pub(super) fn query_subscription(

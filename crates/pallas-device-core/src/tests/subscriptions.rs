@@ -10,9 +10,9 @@ use pallas_wire::write::Change;
 use rand::Rng;
 use serde_json::{Value, json};
 
-use super::fixture::{COLLECTION, Fixture, create_change};
-use crate::ClientError;
+use super::fixture::{COLLECTION, Fixture, convert_to_json, create_change};
 use crate::storage::{Storage, Table};
+use crate::{ClientError, PartialPages, Read};
 
 pub fn subscribe_to_prefix(fixture: &mut Fixture, prefix: &str) {
     let selection = Selection::Prefix { collection: COLLECTION.into(), prefix: prefix.into() };
@@ -182,6 +182,11 @@ fn create_ward_subscriber(record_count: usize) -> Fixture {
     fixture
 }
 
+fn create_ward_query() -> Query {
+    let condition = IndexCondition::Prefix("x".into());
+    Query::Index { name: "ward".into(), condition, after: None, limit: 999, order: Default::default() }
+}
+
 /// Saves and seals a patch that moves a record into ward "x", and requires that no offline page omits it unnoticed.
 fn assert_moved_record_is_not_omitted(mut fixture: Fixture, delayed_replies: Vec<ClientReply>) {
     fixture.submit_write("moved", Patch, json!({"ward": "x"}));
@@ -190,9 +195,7 @@ fn assert_moved_record_is_not_omitted(mut fixture: Fixture, delayed_replies: Vec
     fixture.take_requests();
     delayed_replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
     fixture.restart();
-    let condition = IndexCondition::Prefix("x".into());
-    let query = Query::Index { name: "ward".into(), condition, after: None, limit: 999, order: Default::default() };
-    let read_id = fixture.start_read(query, Default::default());
+    let read_id = fixture.start_read(create_ward_query(), Default::default());
     assert_ne!(fixture.find_result(read_id).unwrap().map(|output| output.is_complete), Ok(true));
 }
 
@@ -217,4 +220,39 @@ fn an_edit_that_is_sealed_during_the_first_load_is_not_omitted() {
     fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
     let last_page = fixture.take_replies();
     assert_moved_record_is_not_omitted(fixture, last_page);
+}
+
+#[test]
+fn a_partial_index_query_needs_no_subscription() {
+    let mut fixture = Fixture::create_offline();
+    fixture.server = create_ward_subscriber(1).server;
+    let read_offline = |fixture: &mut Fixture| {
+        fixture.restart();
+        let read = Read { partial_pages: PartialPages::Allowed, ..Read::new(create_ward_query(), Default::default()) };
+        let read_id = fixture.client.start_read(fixture.now, &mut fixture.storage, read).unwrap();
+        fixture.find_result(read_id).unwrap().map(|output| (output.is_complete, convert_to_json(output)))
+    };
+    assert_eq!(read_offline(&mut fixture), Ok((false, json!([]))));
+    fixture.connect();
+    fixture.run_query(create_ward_query()).unwrap();
+    fixture.submit_write("new", Put, json!({"ward": "x"}));
+    assert_eq!(read_offline(&mut fixture), Ok((false, json!([["0", {"ward": "x"}], ["new", {"ward": "x"}]]))));
+}
+
+#[test]
+fn an_index_subscription_of_format_2_answers_offline_and_is_loaded_again_online() {
+    let mut fixture = create_ward_subscriber(1);
+    fixture.exchange_messages();
+    for (_, row) in fixture.storage.entries.iter_mut().filter(|((table, _), _)| *table == Table::Subscribed) {
+        *row = [&[2], &row[1..]].concat().into();
+    }
+    // The record stands for one that only the new text matching selects, so no update reports it.
+    fixture.server.log[1].value = r#"{"ward":"x"}"#.into();
+    fixture.restart();
+    assert_eq!(fixture.run_query(create_ward_query()), Ok(json!([["0", {"ward": "x"}]])));
+    fixture.server.save_change(create_change("other", Put, json!({})));
+    fixture.connect();
+    fixture.exchange_messages();
+    fixture.restart();
+    assert_eq!(fixture.run_query(create_ward_query()), Ok(json!([["0", {"ward": "x"}], ["moved", {"ward": "x"}]])));
 }

@@ -1,10 +1,12 @@
 //! A condition, resolved for one index.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::TermRange;
 use super::term::IndexTerm;
-use super::text::{split_parts, split_words};
+use super::words::{list_compounds, split_tokens, split_words};
 
 /// Decides which records satisfy a condition, and under which term a query lists each.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +15,16 @@ pub struct TermMatcher {
     ranges: Vec<TermRange>,
     /// The tokens of a word search, all of which a record must have.
     tokens: Vec<SearchToken>,
+    /// Not stored, because a device resolves the conditions of its subscriptions again when it loads them.
+    #[serde(skip)]
+    variants: Vec<Variant>,
+}
+
+/// Another spelling of some adjacent tokens, as one word. A record that has it needs none of those tokens.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Variant {
+    token_indexes: Range<usize>,
+    word: TermRange,
 }
 
 /// The text between two spaces of a word search. It matches without its punctuation, or else part by part.
@@ -26,32 +38,54 @@ struct SearchToken {
 
 impl From<TermRange> for TermMatcher {
     fn from(range: TermRange) -> Self {
-        Self { ranges: vec![range], tokens: Vec::new() }
+        Self { ranges: vec![range], tokens: Vec::new(), variants: Vec::new() }
     }
 }
 
 impl TermMatcher {
     /// Matches the records that have all words of the folded `text`, in any order. `None` if `text` has no word.
-    pub(super) fn from_words(text: &str, is_prefix: bool) -> Option<Self> {
+    /// `expanded_text` is another spelling of `text`, token by token.
+    pub(super) fn from_words(text: &str, expanded_text: Option<&str>, is_prefix: bool) -> Option<Self> {
         let create_range = |word: &str| match IndexTerm::from_folded(word) {
             term if is_prefix => term.into_prefix_range(),
             term => term.clone()..term.into_successor(),
         };
-        let create_token = |parts: Vec<&str>| SearchToken {
+        let create_token = |parts: &Vec<&str>| SearchToken {
             joined: create_range(&parts.concat()),
             words: parts.iter().flat_map(|part| split_words(part)).map(create_range).collect(),
-            phrases: parts.into_iter().filter(|part| split_words(part).len() > 1).map(str::to_owned).collect(),
+            phrases: parts.iter().copied().filter(|part| split_words(part).len() > 1).map(str::to_owned).collect(),
         };
-        let tokens =
-            Vec::from_iter(text.split(' ').map(split_parts).filter(|parts| !parts.is_empty()).map(create_token));
-        // The longest word probably has the fewest candidates. Ties are broken so that word order does not matter.
-        let words = tokens.iter().flat_map(|token| token.words.iter().map(move |word| (word, &token.joined)));
-        let (word, joined) = words.max_by_key(|(word, _)| (word.start.0.len(), &word.start))?;
-        let mut ranges = vec![word.clone()];
-        if !word.contains(&joined.start) {
-            ranges.insert(usize::from(word.start < joined.start), joined.clone());
+        let token_parts = split_tokens(text);
+        let mut variants = Vec::from_iter(list_compounds(&token_parts));
+        let spellings = split_tokens(expanded_text.unwrap_or_default()).into_iter().zip(&token_parts).enumerate();
+        for (index, (expanded, parts)) in spellings {
+            variants.extend((expanded != *parts).then(|| (index..index + 1, expanded.concat())));
         }
-        Some(Self { ranges, tokens })
+        let variants =
+            variants.into_iter().map(|(token_indexes, word)| Variant { token_indexes, word: create_range(&word) });
+        let tokens = token_parts.iter().map(create_token).collect();
+        let matcher = Self { ranges: Vec::new(), tokens, variants: variants.collect() };
+
+        let (token_index, scanned_words) = matcher.choose_scanned_words()?;
+        let mut ranges = Vec::from_iter(scanned_words.into_iter().chain(matcher.list_variants(token_index)).cloned());
+        // Two of these ranges are either disjoint or nested.
+        ranges.sort_by(|left, right| left.start.cmp(&right.start));
+        ranges.dedup_by(|inner, outer| outer.contains(&inner.start));
+        Some(Self { ranges, ..matcher })
+    }
+
+    /// Returns the index of the token with the longest word, which probably has the fewest candidates, and that word
+    /// alone and joined with the rest of its token. Ties are broken so that word order does not matter.
+    fn choose_scanned_words(&self) -> Option<(usize, [&TermRange; 2])> {
+        let tokens = self.tokens.iter().enumerate();
+        let words =
+            tokens.flat_map(|(index, token)| token.words.iter().map(move |word| (index, [word, &token.joined])));
+        words.max_by_key(|(_, [word, _])| (word.start.0.len(), &word.start))
+    }
+
+    fn list_variants(&self, token_index: usize) -> impl Iterator<Item = &TermRange> {
+        let variants = self.variants.iter().filter(move |variant| variant.token_indexes.contains(&token_index));
+        variants.map(|variant| &variant.word)
     }
 
     /// Returns the parts of the index that a query scans, in ascending order.
@@ -69,22 +103,38 @@ impl TermMatcher {
         let has_token = |token: &SearchToken| {
             has_term(&token.joined) || (token.words.iter().all(has_term) && token.phrases.iter().all(has_phrase))
         };
-        self.tokens.iter().all(has_token).then_some(())?;
-        terms.into_iter().find(|term| self.ranges.iter().any(|range| range.contains(term)))
+        // `is_matched[count]` says whether the record has the first `count` tokens.
+        let mut is_matched = vec![true];
+        for (index, token) in self.tokens.iter().enumerate() {
+            let is_completed_by = |Variant { token_indexes, word }: &Variant| {
+                token_indexes.end == index + 1 && is_matched[token_indexes.start] && has_term(word)
+            };
+            is_matched.push((is_matched[index] && has_token(token)) || self.variants.iter().any(is_completed_by));
+        }
+        is_matched[self.tokens.len()].then_some(())?;
+        // A variant lists only the records that lack the word as it was typed.
+        let typed_words = self.choose_scanned_words().map(|(_, words)| words);
+        let scanned_terms = terms.into_iter().filter(|term| self.ranges.iter().any(|range| range.contains(term)));
+        scanned_terms.min_by_key(|term| !typed_words.iter().flatten().any(|word| word.contains(term)))
     }
 
     /// Returns true only if every record that matches `other` matches this too.
     pub fn covers_matcher(&self, other: &Self) -> bool {
         let covers = |outer: &TermRange, inner: &TermRange| outer.start <= inner.start && inner.end <= outer.end;
         let is_range_implied = |range: &TermRange| {
-            let implies_range = |token: &SearchToken| {
-                covers(range, &token.joined) && token.words.iter().any(|word| covers(range, word))
+            let implies_range = |(index, token): (usize, &SearchToken)| {
+                other.list_variants(index).chain([&token.joined]).all(|word| covers(range, word))
+                    && token.words.iter().any(|word| covers(range, word))
             };
-            other.ranges.iter().all(|inner| covers(range, inner)) || other.tokens.iter().any(implies_range)
+            other.ranges.iter().all(|inner| covers(range, inner)) || other.tokens.iter().enumerate().any(implies_range)
+        };
+        let is_required = |token: &SearchToken| {
+            let mut other_tokens = other.tokens.iter().enumerate();
+            other_tokens.any(|(index, other_token)| other_token == token && other.list_variants(index).next().is_none())
         };
         match &self.tokens[..] {
             [] => self.ranges.iter().any(is_range_implied),
-            tokens => tokens.iter().all(|token| other.tokens.contains(token) || is_range_implied(&token.joined)),
+            tokens => self == other || tokens.iter().all(|token| is_required(token) || is_range_implied(&token.joined)),
         }
     }
 }

@@ -8,6 +8,7 @@ mod term;
 #[cfg(test)]
 mod tests;
 mod text;
+mod words;
 
 use pallas_codec::entry::Operation;
 use serde::{Deserialize, Serialize};
@@ -109,7 +110,10 @@ impl IndexDefinition {
             if self.text == TextMatching::Words
                 && let Some(text) = term.as_text()
             {
-                text::visit_words(text, |word| terms.push(IndexTerm::from_folded(word)));
+                let expanded = serde_json::from_str::<String>(scalar.get()).ok().and_then(|raw| fold_expanded(&raw));
+                for spelling in [text].into_iter().chain(expanded.as_deref()) {
+                    words::visit_words(spelling, |word| terms.push(IndexTerm::from_folded(word)));
+                }
             }
             terms.push(term);
         }
@@ -134,12 +138,18 @@ impl IndexDefinition {
 
     pub fn resolve_condition(&self, condition: &IndexCondition) -> Result<TermMatcher, InvalidOperand> {
         let range = self.resolve_range(condition)?;
-        let is_search = self.text == TextMatching::Words && !matches!(condition, IndexCondition::Range { .. });
-        let search = range.start.as_text().filter(|_| is_search).unwrap_or_default();
+        let raw_search = match condition {
+            _ if self.text != TextMatching::Words => None,
+            IndexCondition::Prefix(text) => Some(text.clone()),
+            IndexCondition::Equal(json) => serde_json::from_str(json).ok(),
+            IndexCondition::Range { .. } => None,
+        };
+        let Some((raw_search, search)) = raw_search.zip(range.start.as_text()) else { return Ok(range.into()) };
         if search.len() > MAX_SEARCH_BYTES {
             return Err(InvalidOperand::SearchTooLong);
         }
-        Ok(TermMatcher::from_words(search, matches!(condition, IndexCondition::Prefix(_))).unwrap_or(range.into()))
+        let is_prefix = matches!(condition, IndexCondition::Prefix(_));
+        Ok(TermMatcher::from_words(search, fold_expanded(&raw_search).as_deref(), is_prefix).unwrap_or(range.into()))
     }
 
     fn resolve_range(&self, condition: &IndexCondition) -> Result<TermRange, InvalidOperand> {
@@ -160,4 +170,11 @@ impl IndexDefinition {
             (None, None) => IndexTerm::default().into_prefix_range(),
         })
     }
+}
+
+/// Returns the other spelling of `raw_text`, folded for a `words` index, if it has one.
+fn fold_expanded(raw_text: &str) -> Option<String> {
+    let mut folded = String::new();
+    text::append_folded(&text::expand_spelling(raw_text)?, true, &mut folded);
+    Some(folded)
 }

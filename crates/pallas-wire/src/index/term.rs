@@ -28,7 +28,7 @@ impl IndexTerm {
         encoded.push(char::from(STRING_TAG));
         match matching {
             TextMatching::Exact => encoded.push_str(text),
-            TextMatching::Folded | TextMatching::Words => append_folded(text, &mut encoded),
+            _ => append_folded(text, matching == TextMatching::Words, &mut encoded),
         }
         Self(encoded.into_bytes())
     }
