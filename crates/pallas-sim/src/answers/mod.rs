@@ -6,10 +6,10 @@
 mod oracle;
 mod workload;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
 use pallas_codec::signing::SigningKey;
 use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_device_core::{Client, ClientError, Event, Read, ReadId, ReadOutput, ReadValue, WriteRequest};
@@ -17,7 +17,7 @@ use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRe
 use pallas_wire::execution::{QuerySource, answer_from_log};
 use pallas_wire::identity::{Access, Peer, Role};
 use pallas_wire::ids::Epoch;
-use pallas_wire::query::Page;
+use pallas_wire::query::{Page, Query};
 use pallas_wire::record::{LogReader, append_writes};
 use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, Change, Receipt, Write};
@@ -38,6 +38,7 @@ struct Simulation {
     rng: ChaCha8Rng,
     now: Instant,
     is_tracing: bool,
+    max_page_items: u32,
     client: Client,
     storage: MemoryStorage,
     oracle: Oracle,
@@ -49,7 +50,13 @@ struct Simulation {
     reads: BTreeMap<ReadId, (Read, BTreeMap<String, usize>)>,
 }
 
+/// Runs `seed` twice. In the second run the server's pages are short, so that a subscription loads in several steps.
 pub(crate) fn check_answers(seed: u64, is_tracing: bool) -> Result<(), Violation> {
+    run_simulation(seed, u32::MAX, is_tracing)?;
+    run_simulation(seed, 1 + (seed % 3) as u32, is_tracing)
+}
+
+fn run_simulation(seed: u64, max_page_items: u32, is_tracing: bool) -> Result<(), Violation> {
     let (mut rng, mut storage) = (ChaCha8Rng::seed_from_u64(seed), MemoryStorage::default());
     storage.cache_capacity_bytes = choose_value(&mut rng, &[None, None, Some(150), Some(300)]);
     let mut simulation = Simulation {
@@ -57,6 +64,7 @@ pub(crate) fn check_answers(seed: u64, is_tracing: bool) -> Result<(), Violation
         rng,
         now: Instant::default(),
         is_tracing,
+        max_page_items,
         storage,
         oracle: Oracle::default(),
         sealed_position: WritePosition(0),
@@ -167,6 +175,9 @@ impl Simulation {
                 Ok(())
             };
         };
+        if matches!(output.value, ReadValue::Records(_)) {
+            self.oracle.local_keys = self.list_local_keys()?;
+        }
         self.oracle
             .check_answer(&read, &start_lengths, &output)
             .map_err(|reason| format!("{reason}: {output:?} for {read:?}"))?;
@@ -175,6 +186,25 @@ impl Simulation {
             ReadValue::Records(Page { next: Some(next), .. }) => self.start_read(workload::continue_read(read, next)?),
             _ => Ok(()),
         }
+    }
+
+    /// Returns the keys for which a copy of the device's store answers a `Get` offline.
+    fn list_local_keys(&self) -> Result<BTreeSet<RecordKey>, Failure> {
+        let (mut storage, mut local_keys) = (self.storage.clone(), BTreeSet::new());
+        storage.cache_capacity_bytes = None;
+        let mut client = load_client(&mut storage, &mut self.rng.clone());
+        for key in workload::IDS.map(workload::create_key).into_iter().chain([workload::create_index_definition().key])
+        {
+            client.start_read(
+                self.now,
+                &mut storage,
+                Read::new(Query::Get { key: key.clone() }, Default::default()),
+            )?;
+            if let Some(Event::ReadFinished { result: Ok(_), .. }) = client.events.pop_back() {
+                local_keys.insert(key);
+            }
+        }
+        Ok(local_keys)
     }
 
     fn change_connection(&mut self) -> Result<(), Failure> {
@@ -226,7 +256,12 @@ impl Simulation {
             ClientRequest::Read(request) if self.rng.random_bool(0.03) => {
                 ClientReply::Read { read_id: request.read_id, result: Err(ReadRefusal::Overloaded) }
             }
-            ClientRequest::Read(request) => {
+            ClientRequest::Read(mut request) => {
+                if let Query::List { limit, .. } | Query::Index { limit, .. } | Query::Updates { limit, .. } =
+                    &mut request.query
+                {
+                    *limit = self.max_page_items.min(*limit);
+                }
                 let answer = answer_from_log(&self.oracle.log, &request.query, &request.producers, &Access::default());
                 ClientReply::Read { read_id: request.read_id, result: Ok(ReadAnswer { answer, is_confirmed: true }) }
             }

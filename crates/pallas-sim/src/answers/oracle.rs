@@ -3,11 +3,14 @@
 //! Every answer says something about some records: a value, or that the record is not in a page. For each of them, that
 //! must be true of the log up to some position with the device's later writes on top. The position is at least the one
 //! that the answer states, and never lower than any earlier answer needed for that record.
+//!
+//! An omission is judged less strictly only if the device has no copy of the record. A partial page may then omit it,
+//! and a complete one need not be as new as other omissions, or as answers that were concurrent with it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use pallas_codec::entry::{LogEntry, WriteId};
+use pallas_codec::entry::{LogEntry, RecordKey, WriteId};
 use pallas_device_core::{Consistency, PartialPages, Read, ReadOutput, ReadValue, RecordView, Source};
 use pallas_wire::index::{IndexCondition, IndexCursor};
 use pallas_wire::query::{Page, Query, Selection, SortOrder};
@@ -15,7 +18,7 @@ use pallas_wire::record::{OperationConflict, apply_operation};
 use pallas_wire::write::Change;
 use serde_json::Value;
 
-use super::workload::{IDS, get_selection};
+use super::workload::{IDS, create_index_definition, create_key, get_selection};
 
 /// The ward under which an index lists a record, which is empty in a list by id, and its id.
 type Row = (String, String);
@@ -32,6 +35,10 @@ pub struct Oracle {
     pub has_evictions: bool,
     /// The records that the device has shown, and cannot have evicted.
     cached_ids: BTreeSet<String>,
+    /// Whether a server has answered an index query, whose definition the device cannot have evicted.
+    has_cached_definition: bool,
+    /// The records that the device can get offline, at the time of the page that is being checked.
+    pub local_keys: BTreeSet<RecordKey>,
 }
 
 impl Oracle {
@@ -120,7 +127,15 @@ impl Oracle {
         if !output.is_complete && output.source != Source::Local {
             return Err("a server's page is incomplete".into());
         }
+        if matches!(selection, Selection::Index { .. }) {
+            self.has_cached_definition |= output.source != Source::Local && !self.has_evictions;
+            let has_definition = self.has_cached_definition || self.local_keys.contains(&create_index_definition().key);
+            if !has_definition && !output.is_complete && page.items.is_empty() {
+                return Ok(());
+            }
+        }
         for id in IDS {
+            let has_copy = self.cached_ids.contains(id) || self.local_keys.contains(&create_key(id));
             // Only a record that the device edited into an index subscription can be missing from it.
             let is_entering = |change: &Change| {
                 change.key.id == id && find_row(scope.as_ref().unwrap_or(&selection), id, &change.value).is_some()
@@ -131,11 +146,17 @@ impl Oracle {
                 .flat_map(|(_, changes)| changes)
                 .any(is_entering);
             // A server's page cannot contain a record that a concurrent answer showed for the first time.
-            let known_lengths = if output.source == Source::Local { &self.known_lengths } else { start_lengths };
+            let known_lengths = match output.source {
+                _ if has_copy => &self.min_lengths,
+                Source::Local => &self.known_lengths,
+                _ => start_lengths,
+            };
             let known_length = known_lengths.get(id).copied().unwrap_or(0);
             match page.items.iter().find(|item| item.id == id) {
                 Some(item) => self.check_record(read, output, id, None, |value| value == Some(&item.value))?,
-                None if !output.is_complete && (read.partial_pages == PartialPages::Allowed || has_entered) => {}
+                None if !has_copy
+                    && !output.is_complete
+                    && (read.partial_pages == PartialPages::Allowed || has_entered) => {}
                 None => self.check_record(read, output, id, Some(known_length), |value| {
                     value.is_none_or(|value| find_page_row(id, value).is_none())
                 })?,
