@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
-use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
+use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::status::{DrillReport, HolderStatus, ReadinessReport};
 use pallas_wire::erasure::ErasureOrder;
@@ -88,11 +88,6 @@ impl AdminClient {
     /// Answers `query` from the saved state. Before [`Self::begin_export`], it fails unless the server is serving.
     pub fn run_query(&mut self, query: Query) -> Result<QueryAnswer> {
         self.send_request(&AdminRequest::RunQuery(query))
-    }
-
-    /// Returns the hash of each record's saved value, or `None` for a missing record.
-    pub fn hash_records(&mut self, keys: Vec<RecordKey>) -> Result<Vec<Option<Hash>>> {
-        self.send_request(&AdminRequest::HashRecords(keys))
     }
 
     /// Asks the connected devices for their fragments, and evaluates whether they could rebuild the site.

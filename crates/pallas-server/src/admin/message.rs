@@ -10,7 +10,7 @@ use pallas_wire::erasure::ErasureOrder;
 use pallas_wire::forced_recovery::OrderWithRevocations;
 use pallas_wire::identity::Revocation;
 use pallas_wire::query::{ChangeFilter, Query};
-use pallas_wire::write::AdmittedWrite;
+use pallas_wire::write::{AdmittedWrite, Change};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,7 @@ pub(super) enum AdminRequest {
     RaiseFormatLevel,
     CommitStagedWrites(SegmentLayout),
     RunQuery(Query),
-    HashRecords(Vec<RecordKey>),
+    SummarizeRecords(Vec<RecordKey>),
     GetStatus,
     CreateRecoveryRequest,
     ForceRecovery(Box<OrderWithRevocations>),
@@ -38,7 +38,8 @@ pub(super) enum AdminRequest {
     BeginExport,
     StartHistoryScan { filter: ChangeFilter, after: WritePosition, last_position: WritePosition },
     ReadHistoryPage,
-    SummarizeHistories(Vec<RecordKey>),
+    ListFingerprints(Vec<RecordKey>),
+    CompareChanges(Vec<Change>),
     TakeCopySnapshot { damaged_stripes: BTreeSet<Hash> },
 }
 

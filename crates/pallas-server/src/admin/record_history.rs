@@ -1,9 +1,15 @@
 //! What an import must know of a record's history, so that it neither repeats a write nor reverts an edit.
 
-use pallas_codec::entry::{LogEntry, Operation, ProducerId, RecordKey, WritePosition};
+use std::collections::BTreeMap;
+
+use pallas_codec::entry::{Operation, RecordKey, WritePosition};
+use pallas_codec::hash::Hash;
 use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryResult};
+use pallas_wire::record::apply_operation;
+use pallas_wire::write::Change;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::AdminClient;
@@ -13,13 +19,6 @@ use crate::store::{RecordStore, StoreError};
 
 /// The device name of imported records. The writes of an imported history keep their own.
 pub const IMPORT_DEVICE_NAME: &str = "import";
-
-/// Starts the producer id of every imported write.
-const IMPORT_PRODUCER_PREFIX: &[u8] = b"impt";
-
-pub fn create_import_producer(seed: [u8; 32]) -> ProducerId {
-    ProducerId(std::array::from_fn(|index| IMPORT_PRODUCER_PREFIX.get(index).copied().unwrap_or(seed[index])))
-}
 
 /// Identifies a write to a given record in any site, whatever its position and write id are there.
 pub fn compute_fingerprint(device: &str, time_ms: i64, operation: Operation, value: &[u8]) -> u128 {
@@ -31,48 +30,82 @@ pub fn compute_fingerprint(device: &str, time_ms: i64, operation: Operation, val
     hasher.digest128()
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct HistorySummary {
-    /// One for each effective write.
-    pub fingerprints: Vec<u128>,
-    /// Whether the record's state depends on a device's write, in this site or in an imported history.
-    pub is_edited: bool,
-    /// Whether it depends on a write that no import made.
-    pub is_edited_locally: bool,
-}
-
-impl HistorySummary {
-    fn add_entry(&mut self, entry: &LogEntry) {
-        self.fingerprints.push(compute_fingerprint(&entry.device, entry.time_ms, entry.operation, &entry.value));
-        let keeps_state = !matches!(entry.operation, Operation::Put | Operation::Delete);
-        let is_edit = &*entry.device != IMPORT_DEVICE_NAME;
-        let is_local_edit = is_edit && !entry.write_id.producer.0.starts_with(IMPORT_PRODUCER_PREFIX);
-        self.is_edited = is_edit || (keeps_state && self.is_edited);
-        self.is_edited_locally = is_local_edit || (keeps_state && self.is_edited_locally);
-    }
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RecordSummary {
+    /// `None` for a missing or deleted record.
+    pub value_hash: Option<Hash>,
+    /// The position of the last effective write, or 0 if the record never existed.
+    pub version: WritePosition,
 }
 
 impl AdminClient {
-    pub fn summarize_histories(&mut self, keys: Vec<RecordKey>) -> Result<Vec<HistorySummary>> {
-        self.send_request(&AdminRequest::SummarizeHistories(keys))
+    pub fn summarize_records(&mut self, keys: Vec<RecordKey>) -> Result<Vec<RecordSummary>> {
+        self.send_request(&AdminRequest::SummarizeRecords(keys))
+    }
+
+    /// Returns the fingerprints of each record's effective writes, oldest first.
+    pub fn list_fingerprints(&mut self, keys: Vec<RecordKey>) -> Result<Vec<Vec<u128>>> {
+        self.send_request(&AdminRequest::ListFingerprints(keys))
+    }
+
+    /// Returns for each of `changes` whether its record exists, and would keep an equal JSON value.
+    pub fn compare_changes(&mut self, changes: Vec<Change>) -> Result<Vec<bool>> {
+        self.send_request(&AdminRequest::CompareChanges(changes))
     }
 }
 
-pub(super) fn summarize_histories(
-    store: &RecordStore,
-    keys: &[RecordKey],
-) -> std::result::Result<Vec<HistorySummary>, StoreError> {
-    let summarize_history = |key: &RecordKey| {
-        let (mut summary, mut cursor) = (HistorySummary::default(), Some(WritePosition(0)));
+type StoreResult<T> = std::result::Result<T, StoreError>;
+
+pub(super) fn summarize_records(store: &RecordStore, keys: &[RecordKey]) -> StoreResult<Vec<RecordSummary>> {
+    store.map_key_states(&Vec::from_iter(keys), |_, state| RecordSummary {
+        value_hash: state.to_record().map(|record| Hash::compute(&record.value)),
+        version: state.get_version(),
+    })
+}
+
+pub(super) fn list_fingerprints(store: &RecordStore, keys: &[RecordKey]) -> StoreResult<Vec<Vec<u128>>> {
+    let read_history = |key: &RecordKey| {
+        let (mut fingerprints, mut cursor) = (Vec::new(), Some(WritePosition(0)));
         while let Some(after) = cursor {
             let query = Query::History { key: key.clone(), after, limit: MAX_PAGE_ITEMS };
             let Ok(QueryResult::Entries(page)) = store.run_query(&query, &[])?.result else {
                 unreachable!("a history query yields entries");
             };
-            page.items.iter().filter(|entry| entry.outcome.is_effective()).for_each(|entry| summary.add_entry(entry));
+            for entry in page.items.iter().filter(|entry| entry.outcome.is_effective()) {
+                fingerprints.push(compute_fingerprint(&entry.device, entry.time_ms, entry.operation, &entry.value));
+            }
             cursor = page.next;
         }
-        Ok(summary)
+        Ok(fingerprints)
     };
-    keys.par_iter().map(summarize_history).collect()
+    keys.par_iter().map(read_history).collect()
+}
+
+pub(super) fn compare_changes(store: &RecordStore, changes: &[Change]) -> StoreResult<Vec<bool>> {
+    store.map_key_states(&Vec::from_iter(changes.iter().map(|change| &change.key)), |index, state| {
+        let compare_values = || {
+            let before = state.to_record()?.value;
+            let after = apply_operation(Some(&before), changes[index].operation, &changes[index].value).ok()??;
+            Some(is_equal_json(serde_json::from_slice(&before).ok()?, serde_json::from_slice(&after).ok()?))
+        };
+        compare_values().unwrap_or(false)
+    })
+}
+
+/// Ignores white space, escapes and the order of members. Numbers are compared as text, because no float holds them all.
+fn is_equal_json(left: &RawValue, right: &RawValue) -> bool {
+    fn parse_pair<'a, T: Deserialize<'a>>(left: &'a RawValue, right: &'a RawValue) -> Option<(T, T)> {
+        serde_json::from_str(left.get()).ok().zip(serde_json::from_str(right.get()).ok())
+    }
+    let are_equal = |(left, right): (&RawValue, &RawValue)| is_equal_json(left, right);
+    match left.get().as_bytes()[0] {
+        _ if left.get() == right.get() => true,
+        b'{' => parse_pair::<BTreeMap<String, &RawValue>>(left, right).is_some_and(|(left, right)| {
+            left.keys().eq(right.keys()) && left.into_values().zip(right.into_values()).all(are_equal)
+        }),
+        b'[' => parse_pair::<Vec<&RawValue>>(left, right)
+            .is_some_and(|(left, right)| left.len() == right.len() && left.into_iter().zip(right).all(are_equal)),
+        b'"' => parse_pair::<String>(left, right).is_some_and(|(left, right)| left == right),
+        _ => false,
+    }
 }

@@ -15,7 +15,7 @@ use super::format_level::raise_format_level;
 use super::import::{IDLE_TIMEOUT, Importer};
 use super::message::{AdminRequest, read_message, write_message};
 use super::reads::StoreReader;
-use super::record_history::summarize_histories;
+use super::record_history::{compare_changes, list_fingerprints, summarize_records};
 use super::revocation;
 use super::socket::bind_socket;
 use crate::archive::ArchiveExecutor;
@@ -100,11 +100,14 @@ impl AdminService {
                 AdminRequest::RunQuery(query) => {
                     send_response(stream, self.reader.read_store(|store| store.run_query(&query, &[])))
                 }
-                AdminRequest::HashRecords(keys) => {
-                    send_response(stream, self.reader.read_store(|store| store.hash_records(&keys)))
+                AdminRequest::SummarizeRecords(keys) => {
+                    send_response(stream, self.reader.read_store(|store| summarize_records(store, &keys)))
                 }
-                AdminRequest::SummarizeHistories(keys) => {
-                    send_response(stream, self.reader.read_store(|store| summarize_histories(store, &keys)))
+                AdminRequest::ListFingerprints(keys) => {
+                    send_response(stream, self.reader.read_store(|store| list_fingerprints(store, &keys)))
+                }
+                AdminRequest::CompareChanges(changes) => {
+                    send_response(stream, self.reader.read_store(|store| compare_changes(store, &changes)))
                 }
                 AdminRequest::StartHistoryScan { filter, after, last_position } => {
                     history_scan = HistoryScan::new(filter, after, last_position);

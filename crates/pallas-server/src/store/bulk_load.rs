@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use pallas_codec::entry::RecordKey;
-use pallas_codec::hash::Hash;
 use pallas_server_core::merge_policy::MergePolicy;
+use pallas_wire::record::KeyState;
 use pallas_wire::write::AdmittedWrite;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -58,16 +58,20 @@ impl RecordStore {
         })
     }
 
-    /// Returns the hash of each record's saved value, or `None` for a missing record.
-    pub fn hash_records(&self, keys: &[RecordKey]) -> Result<Vec<Option<Hash>>> {
+    /// Returns the result of `convert_state` for the index and the saved state of each of `keys`.
+    pub fn map_key_states<T: Send>(
+        &self,
+        keys: &[&RecordKey],
+        convert_state: impl Fn(usize, KeyState) -> T + Sync,
+    ) -> Result<Vec<T>> {
         let view = self.shared.get_view();
-        let hash_record =
-            |&index: &usize| Ok((index, view.read_state(&keys[index])?.map(|state| Hash::compute(&state.value))));
+        let read_key =
+            |&index: &usize| Ok((index, convert_state(index, view.read_key_state(keys[index], view.get_position())?)));
         // In key order, each page is decoded once.
         let mut indexes = Vec::from_iter(0..keys.len());
-        indexes.par_sort_unstable_by_key(|&index| &keys[index]);
-        let hashes: BTreeMap<_, _> = self.shared.run_with_repair(|| indexes.par_iter().map(hash_record).collect())?;
-        Ok(hashes.into_values().collect())
+        indexes.par_sort_unstable_by_key(|&index| keys[index]);
+        let results: BTreeMap<_, _> = self.shared.run_with_repair(|| indexes.par_iter().map(read_key).collect())?;
+        Ok(results.into_values().collect())
     }
 
     /// Forgets the staged writes that are not sealed.

@@ -27,7 +27,12 @@ pub struct KeyState {
 impl KeyState {
     /// Returns `None` for a missing or deleted record.
     pub fn to_record(&self) -> Option<RecordState> {
-        Some(RecordState { value: self.value.clone()?, version: self.provenance.writes.last_position })
+        Some(RecordState { value: self.value.clone()?, version: self.get_version() })
+    }
+
+    /// Returns the position of the last effective write, which may be a deletion, or 0.
+    pub fn get_version(&self) -> WritePosition {
+        self.provenance.writes.last_position
     }
 
     pub(super) fn get_value_size(&self) -> usize {

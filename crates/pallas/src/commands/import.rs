@@ -14,11 +14,13 @@ use pallas_server::admin::{AdminClient, SegmentLayout};
 
 use crate::export::Format;
 use crate::import::checker::RowChecker;
+use crate::import::comparison::{Comparison, ExistingRecords};
+use crate::import::generated_ids::adopt_existing_ids;
 use crate::import::input::{Input, open_file};
-use crate::import::loader::{ImportSummary, Loader};
-use crate::import::selection::{ExistingRecords, SkippedRows};
+use crate::import::loader::{Destination, Loader};
+use crate::import::summary::ImportSummary;
 use crate::import::trace::TraceSource;
-use crate::import::{RowOptions, Source};
+use crate::import::{Row, RowOptions, Source};
 
 /// How many chunks of a trace are parsed ahead of the one that the server is staging.
 const PARSED_CHUNK_COUNT: usize = 16;
@@ -48,23 +50,26 @@ pub struct ImportCommand {
     /// [default: by each file's extension, or else its first character]
     #[arg(long)]
     format: Option<InputFormat>,
-    /// Check the files, and print the records as NDJSON instead of importing them
+    /// Print the writes as NDJSON instead of making them. With --data-dir, also list the records that differ
     #[arg(long)]
     dry_run: bool,
     /// Report the bad rows and import the others. Without this, a bad row prevents the whole import
     #[arg(long)]
     skip_bad_rows: bool,
-    /// Write only the records that do not exist, deleted ones included
-    #[arg(long)]
+    /// Also restore deleted records. By default, an import creates records and changes no existing or deleted one
+    #[arg(long, group = "existing")]
     only_missing: bool,
-    /// Also replace the records that a device has edited, and restore those that one has deleted
-    #[arg(long, conflicts_with = "only_missing")]
+    /// Set the file's columns in the existing records, and keep their other members. An empty cell changes nothing
+    #[arg(long, group = "existing")]
+    update_columns: bool,
+    /// Replace the existing records that differ, and restore deleted ones
+    #[arg(long, group = "existing")]
     overwrite: bool,
-    /// Size of the rows that are committed together. Live writes wait during each commit. Resume with the same size
+    /// Size of the rows that are committed together. Live writes wait during each commit
     #[arg(long, value_name = "SIZE", default_value = "192MB")]
     chunk_size: ByteSize,
-    /// Print the summary as JSON
-    #[arg(long, conflicts_with = "dry_run")]
+    /// Print only the summary, as JSON
+    #[arg(long, requires = "data_dir")]
     json: bool,
     #[command(flatten)]
     rows: RowOptions,
@@ -75,9 +80,11 @@ pub struct ImportCommand {
 
 impl ImportCommand {
     pub fn run(self) -> Result<()> {
-        let client = self.data_dir.as_deref().filter(|_| !self.dry_run).map(AdminClient::connect).transpose()?;
+        let mut client = self.data_dir.as_deref().map(AdminClient::connect).transpose()?;
         let format = match self.format {
-            Some(InputFormat::Trace) => return self.import_trace(client.context("a trace has no --dry-run")?),
+            Some(InputFormat::Trace) => {
+                return self.import_trace(client.filter(|_| !self.dry_run).context("a trace has no --dry-run")?);
+            }
             Some(InputFormat::Ndjson) => Some(Format::Ndjson),
             Some(InputFormat::Csv) => Some(Format::Csv),
             None => None,
@@ -85,23 +92,49 @@ impl ImportCommand {
         let open_source = |path: PathBuf| {
             Source::open(Input::open(&path)?, format, &self.rows).with_context(|| path.display().to_string())
         };
-        let sources: Vec<_> = self.list_files()?.into_iter().map(open_source).collect::<Result<_>>()?;
-        let bad_rows = self.check_sources(&sources)?;
-        let Some(client) = client else { return print_rows(&sources) };
+        let mut sources: Vec<_> = self.list_files()?.into_iter().map(open_source).collect::<Result<_>>()?;
+        if let Some(client) = client.as_mut().filter(|_| self.rows.generate_ids) {
+            adopt_existing_ids(client, &mut sources, &self.rows)?;
+        }
+        match client {
+            Some(client) => self.import_sources(client, &sources),
+            None => self.check_sources(&sources, |_| Ok(())).and_then(|_| print_rows(&sources)),
+        }
+    }
 
-        let existing_records = match (self.only_missing, self.overwrite) {
-            (true, _) => ExistingRecords::Keep,
-            (_, true) => ExistingRecords::Replace,
-            _ => ExistingRecords::KeepEdited,
+    fn import_sources(&self, mut client: AdminClient, sources: &[Source<'_>]) -> Result<()> {
+        let existing_records = match self {
+            Self { only_missing: true, .. } => ExistingRecords::RestoreDeleted,
+            Self { update_columns: true, .. } => ExistingRecords::UpdateColumns,
+            Self { overwrite: true, .. } => ExistingRecords::Replace,
+            _ => ExistingRecords::Keep,
         };
-        let mut loader = Loader::new(client, existing_records, self.chunk_size.0 as usize);
-        let result = visit_sources("importing", &sources, |source, checker, progress| {
+        let mut comparison = Comparison::new(&mut client, existing_records)?;
+        let bad_row_count = self.check_sources(sources, |row| comparison.add_row(row))?;
+        let plan = comparison.create_plan()?;
+
+        let destination = match (self.dry_run, self.json) {
+            (false, _) => Destination::Site(client),
+            (true, false) => Destination::StandardOutput,
+            (true, true) => Destination::Discard,
+        };
+        let summary = ImportSummary::new(self.dry_run, bad_row_count);
+        let mut loader = Loader::new(destination, plan, self.chunk_size.0 as usize, summary);
+        let result = visit_sources("importing", sources, |source, checker, progress| {
             let is_skipped = |row: &Result<Result<_, _>>| self.skip_bad_rows && matches!(row, Ok(Err(_)));
-            loader.load_rows(source.read_rows(checker, progress)?.filter(|row| !is_skipped(row)).map(|row| Ok(row??)))
+            source
+                .read_rows(checker, progress)?
+                .filter(|row| !is_skipped(row))
+                .try_for_each(|row| loader.add_row(row??))
         });
         let summary = result.and_then(|()| loader.finish());
         let summary = summary.context("the import stopped; the same command resumes it without duplicates")?;
-        self.print_summary(&ImportSummary { bad_rows, ..summary })
+        match (self.json, self.dry_run) {
+            (true, _) => println!("{}", serde_json::to_string(&summary)?),
+            (false, true) => eprintln!("{summary}"),
+            (false, false) => println!("{summary}"),
+        }
+        Ok(())
     }
 
     fn list_files(&self) -> Result<Vec<PathBuf>> {
@@ -122,8 +155,8 @@ impl ImportCommand {
         Ok(files)
     }
 
-    /// Reports the bad rows, and returns their count.
-    fn check_sources(&self, sources: &[Source<'_>]) -> Result<u64> {
+    /// Passes the good rows to `visit_row`, reports the bad ones, and returns their count.
+    fn check_sources(&self, sources: &[Source<'_>], mut visit_row: impl FnMut(Row) -> Result<()>) -> Result<u64> {
         let mut bad_row_count = 0;
         visit_sources("checking", sources, |source, checker, progress| {
             let print_message =
@@ -136,9 +169,12 @@ impl ImportCommand {
                 if bad_row_count == MAX_BAD_ROW_COUNT && !self.skip_bad_rows {
                     break;
                 }
-                if let Err(bad_row) = row? {
-                    print_message(bad_row.to_string());
-                    bad_row_count += 1;
+                match row? {
+                    Ok(row) => visit_row(row)?,
+                    Err(bad_row) => {
+                        print_message(bad_row.to_string());
+                        bad_row_count += 1;
+                    }
                 }
             }
             Ok(())
@@ -148,24 +184,6 @@ impl ImportCommand {
             "nothing was imported; correct the rows above, or pass --skip-bad-rows to import the others"
         );
         Ok(bad_row_count)
-    }
-
-    fn print_summary(&self, summary: &ImportSummary) -> Result<()> {
-        if self.json {
-            println!("{}", serde_json::to_string(summary)?);
-            return Ok(());
-        }
-        let ImportSummary { written, skipped: SkippedRows { unchanged, kept, kept_keys }, bad_rows, .. } = summary;
-        println!("Imported {written} rows. {unchanged} were already in the site, and {bad_rows} were bad.");
-        match kept {
-            0 => {}
-            _ if self.only_missing => println!("{kept} records exist with another value, and keep it."),
-            _ => println!(
-                "{kept} rows were skipped, because their records were edited or deleted in the site; --overwrite writes \
-                 them too. The first are {kept_keys:?}."
-            ),
-        }
-        Ok(())
     }
 
     fn import_trace(&self, mut client: AdminClient) -> Result<()> {

@@ -12,6 +12,9 @@ use crate::spreadsheet::SpreadsheetReader;
 /// In order of preference: next to a column "device name", a column "name" is likely to hold a person's name.
 const NAME_COLUMNS: &[&str] = &["device name", "name", "device"];
 const ROLE_COLUMNS: &[&str] = &["role", "device role", "roles"];
+/// A column whose name has one of these words probably restricts access, and must not be ignored.
+const ROLE_WORDS: &str = "role roles rôle rôles rol job function fonction función funcion função position poste puesto \
+    cargo cadre designation profession occupation profile profil perfil access permission permissions rights";
 /// More than the devices of a whole fleet.
 const MAX_DEVICES: usize = 20_000;
 
@@ -60,6 +63,19 @@ pub fn read_device_list(
         role_index.is_none() || !roles.0.is_empty(),
         "the file has a role column, but no role is defined; pass --roles FILE, or delete the column"
     );
+    if role_index.is_none() && *default_access == Access::default() {
+        let mut other_columns = reader.columns().to_vec();
+        other_columns.remove(name_index);
+        other_columns.retain(|name| !name.is_empty());
+        if let Some(name) = other_columns.iter().find(|name| has_role_word(name)) {
+            bail!("column {name:?} looks like roles; rename it to \"role\" and pass --roles FILE, or delete it");
+        }
+        if !other_columns.is_empty() {
+            eprintln!(
+                "warning: the columns {other_columns:?} are ignored, and each device may read and write everything"
+            );
+        }
+    }
     let (mut devices, mut lines_by_name) = (Vec::new(), HashMap::new());
     for row in reader {
         let row = row?;
@@ -76,6 +92,11 @@ pub fn read_device_list(
     }
     ensure!(!devices.is_empty(), "the file lists no device below its header");
     Ok(devices)
+}
+
+fn has_role_word(column_name: &str) -> bool {
+    let is_role_word = |word: &str| word.ends_with("role") || ROLE_WORDS.split(' ').any(|known| known == word);
+    column_name.to_lowercase().split(|character: char| !character.is_alphabetic()).any(is_role_word)
 }
 
 /// Removes what is invisible in a spreadsheet, so that a name can later be typed as it is printed.
@@ -101,8 +122,11 @@ mod tests {
 
     #[test]
     fn role_column_without_definitions_asks_for_the_roles_file() {
-        let result = read_device_list("name,role\na,Nurse\n".as_bytes(), &Roles::default(), &Access::default());
-        assert!(result.unwrap_err().to_string().contains("pass --roles FILE"));
+        for column in ["role", "Job role", "Rôle", "UserRole", "Fonction"] {
+            let csv = format!("name,{column}\na,Nurse\n");
+            let result = read_device_list(csv.as_bytes(), &Roles::default(), &Access::default());
+            assert!(result.unwrap_err().to_string().contains("pass --roles FILE"), "{column}");
+        }
     }
 
     #[test]

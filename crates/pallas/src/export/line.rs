@@ -21,9 +21,9 @@ pub struct ExportLine<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<WritePosition>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    position: Option<WritePosition>,
+    pub position: Option<WritePosition>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    write_id: Option<String>,
+    pub write_id: Option<String>,
     /// A name, or a number in a trace.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub device: Option<Value>,

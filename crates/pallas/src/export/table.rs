@@ -100,9 +100,11 @@ pub fn format_history_row(entry: &LogEntry) -> [String; 9] {
 
 /// The inverse of [`format_history_row`].
 pub fn parse_history_row(cells: &StringRecord) -> Result<ExportLine<'_>> {
-    let [_, _, device, time_ms, collection, id, operation, outcome, value] =
+    let [position, write_id, device, time_ms, collection, id, operation, outcome, value] =
         std::array::from_fn(|index| unguard_text(&cells[index]));
     let mut line = ExportLine::from_value(collection, id, value.as_bytes());
+    line.position = position.parse().ok().map(pallas_codec::entry::WritePosition);
+    line.write_id = Some(write_id.to_owned()).filter(|write_id| !write_id.is_empty());
     line.device = Some(device.into());
     line.time_ms = Some(time_ms.parse().with_context(|| format!("time_ms {time_ms:?} is not an integer"))?);
     (line.op, line.outcome) = (from_value(operation.into())?, from_value(outcome.into())?);

@@ -1,89 +1,145 @@
-//! The checks and the generated ids that all formats share. They span all files of one command.
+//! The checks that all formats share. They span all files of one command.
 
-use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Result, bail};
+use pallas_codec::entry::WritePosition;
+use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
 use pallas_wire::record::validate_change;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::generated_ids::{IdAssignment, IdGenerator};
 use super::input::Input;
 use super::{Row, RowOptions, hash_key};
 
-const GENERATED_ID_BITS: u32 = 80;
-
+/// The last accepted row of a record.
 #[derive(Clone, Copy)]
-struct FirstRow {
-    file_index: usize,
+struct PreviousRow {
+    file_index: u32,
     line: u64,
     value_hash: u64,
+    exported_position: WritePosition,
+    is_history: bool,
+    /// The last file whose history of the record does not continue the accepted one.
+    rejected_file_index: Option<u32>,
 }
 
 /// The state of one pass over the files.
 #[derive(Default)]
 pub struct RowChecker {
     paths: Vec<PathBuf>,
-    file_name_hash: u64,
     /// By the hash of the key.
-    first_rows: HashMap<u128, FirstRow>,
-    ids: IdGenerator,
-    former_ids: IdGenerator,
+    previous_rows: HashMap<u128, PreviousRow>,
+    ids: Arc<IdAssignment>,
+    id_generator: IdGenerator,
+    history: HistoryTracker,
 }
 
-/// Counts the rows with each hash, so that equal rows stay distinct records.
+/// Recognizes the parts of one site's history, which may overlap.
 #[derive(Default)]
-struct IdGenerator(HashMap<u128, u64>);
+struct HistoryTracker {
+    write_hashes: HashSet<u64>,
+    /// The index of the first file with each producer, by the hash of its id.
+    producer_files: HashMap<u64, u32>,
+    last_position: WritePosition,
+    /// Whether the current file has shown that it is from the site of an earlier one.
+    is_same_site: bool,
+    has_write_in_file: bool,
+}
 
-impl IdGenerator {
-    fn generate_id(&mut self, hash: u128) -> String {
-        let hash = hash >> (u128::BITS - GENERATED_ID_BITS);
-        match self.0.entry(hash).and_modify(|count| *count += 1).or_insert(1) {
-            1 => format!("{hash:020x}"),
-            count => format!("{hash:020x}-{count}"),
-        }
+impl HistoryTracker {
+    /// Returns whether the write of `row` has occurred before.
+    fn record_write(&mut self, file_index: u32, row: &Row) -> bool {
+        let Some((device, time_ms)) = &row.origin else { return false };
+        let Some((write_id, position)) = row.exported_write_id.as_ref().zip(row.exported_position) else {
+            // No site has exported this history.
+            self.is_same_site = true;
+            return false;
+        };
+        let seed = xxh3_64_with_seed(&time_ms.to_le_bytes(), position.0);
+        let is_repeated = !self.write_hashes.insert(xxh3_64_with_seed(write_id.as_bytes(), seed));
+        let producer = write_id.trim_end_matches(|character: char| character.is_ascii_digit());
+        // Release 0.2.0 derived the producer of an import from its rows, so two sites may share it.
+        let has_known_producer = &**device != IMPORT_DEVICE_NAME
+            && *self.producer_files.entry(xxh3_64(producer.as_bytes())).or_insert(file_index) != file_index;
+        let is_adjacent = !self.has_write_in_file && position.0.checked_sub(1) == Some(self.last_position.0);
+        self.is_same_site |= is_repeated || has_known_producer || (is_adjacent && position.0 > 1);
+        (self.last_position, self.has_write_in_file) = (position, true);
+        is_repeated
     }
 }
 
 impl RowChecker {
-    pub(super) fn start_file(&mut self, input: &Input) {
+    pub(super) fn start_file(&mut self, input: &Input, ids: Arc<IdAssignment>) {
         self.paths.push(input.path.clone());
-        self.file_name_hash = xxh3_64(input.get_stem().unwrap_or_default().to_lowercase().as_bytes());
-        self.former_ids = IdGenerator::default();
+        self.ids = ids;
+        (self.history.is_same_site, self.history.has_write_in_file) = (false, false);
     }
 
-    pub(super) fn complete_row(&mut self, line: u64, mut row: Row, options: &RowOptions) -> Result<Row> {
+    /// Returns `None` for a write that an overlapping part of the same history has already supplied.
+    pub(super) fn complete_row(&mut self, line: u64, mut row: Row, options: &RowOptions) -> Result<Option<Row>> {
         if let Some(content_hash) = row.content_hash {
-            row.change.key.id =
-                self.ids.generate_id(xxh3_128_with_seed(&content_hash.to_le_bytes(), self.file_name_hash));
-            row.former_id = Some(self.former_ids.generate_id(xxh3_128(&row.change.value)));
+            row.change.key.id = self.ids.generate_id(&mut self.id_generator, content_hash);
         }
         validate_change(&row.change.key, row.change.operation, &row.change.value)?;
-        if row.origin.is_none() && row.content_hash.is_none() && !options.allow_repeated_ids {
-            self.check_repetition(line, &row)?;
-        }
-        Ok(row)
+        let is_new = row.content_hash.is_some() || self.check_repetition(line, &row, options.allow_repeated_ids)?;
+        Ok(is_new.then_some(row))
     }
 
-    fn check_repetition(&mut self, line: u64, row: &Row) -> Result<()> {
-        let key = &row.change.key;
-        let current = FirstRow { file_index: self.paths.len() - 1, line, value_hash: xxh3_64(&row.change.value) };
-        let first = *self.first_rows.entry(hash_key(key)).or_insert(current);
-        if first.value_hash == current.value_hash {
-            Ok(())
-        } else if first.file_index == current.file_index {
+    /// Fails if `row` may belong to another record than the earlier rows with its key. Returns whether it is new.
+    fn check_repetition(&mut self, line: u64, row: &Row, allows_repeated_ids: bool) -> Result<bool> {
+        let (key, file_index) = (&row.change.key, self.paths.len() as u32 - 1);
+        let is_repeated_write = self.history.record_write(file_index, row);
+        let current = PreviousRow {
+            file_index,
+            line,
+            value_hash: xxh3_64(&row.change.value),
+            exported_position: row.exported_position.unwrap_or_default(),
+            is_history: row.origin.is_some(),
+            rejected_file_index: None,
+        };
+        let previous = match self.previous_rows.entry(hash_key(key)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(current);
+                return Ok(true);
+            }
+        };
+        let is_in_order = row.exported_position.is_none_or(|position| position > previous.exported_position);
+        let (is_same_file, has_history) =
+            (previous.file_index == file_index, previous.is_history || current.is_history);
+        let is_same_record = match has_history {
+            true if !is_in_order || previous.rejected_file_index == Some(file_index) => false,
+            true => is_same_file || row.is_edit() || (previous.is_history && self.history.is_same_site),
+            false => previous.value_hash == current.value_hash,
+        };
+        let is_duplicate = is_repeated_write && !is_in_order;
+        if is_same_record || (allows_repeated_ids && !is_duplicate) {
+            if has_history {
+                *previous = current;
+            }
+            return Ok(true);
+        }
+        if is_duplicate {
+            return Ok(false);
+        }
+        previous.rejected_file_index = Some(file_index);
+        let (id, collection, line, path) =
+            (&key.id, &key.collection, previous.line, self.paths[previous.file_index as usize].display());
+        if has_history {
             bail!(
-                "id {:?} is also that of line {}; choose a unique --id, or pass --allow-repeated-ids",
-                key.id,
-                first.line
+                "this history of id {id:?} in collection {collection:?} does not continue that of line {line} of {path}; \
+                 import each site's files with a command of their own, and join the parts of one history in their order"
             )
+        } else if is_same_file {
+            bail!("id {id:?} is also that of line {line}; choose a unique --id, or pass --allow-repeated-ids")
         } else {
             bail!(
-                "id {:?} in collection {:?} is also that of line {} of {}; import the files into different collections, \
-                 or pass --allow-repeated-ids",
-                key.id,
-                key.collection,
-                first.line,
-                self.paths[first.file_index].display()
+                "id {id:?} in collection {collection:?} is also that of line {line} of {path}; import the files into \
+                 different collections, or pass --allow-repeated-ids"
             )
         }
     }

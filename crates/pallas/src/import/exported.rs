@@ -36,7 +36,8 @@ pub fn convert_export_line(line: ExportLine<'_>, input: &Input, options: &RowOpt
         // Without a time, only the file's name distinguishes the write from an equal one of another file.
         None => (format!("{device} ({})", input.get_stem().unwrap_or("-")).into(), 0),
     });
-    Ok(Some(Row { exported_version: line.version.unwrap_or_default().0, origin, ..Row::new(change) }))
+    let (exported_position, exported_write_id) = (line.position.or(line.version), line.write_id);
+    Ok(Some(Row { exported_position, exported_write_id, origin, ..Row::new(change) }))
 }
 
 /// Moves a record, or a part of one of its attachments, to `collection`.

@@ -1,151 +1,120 @@
-//! Commits rows in chunks.
+//! Commits the rows that a plan selects, in chunks.
 //!
-//! A chunk lies in one segment, so it is in the log as a whole or not at all. Its producer id is a hash of the file's rows
-//! up to its end. The log itself therefore tells which chunks an earlier run committed, even after a rebuild.
+//! A chunk lies in one segment, so it is in the log as a whole or not at all. A repeated import finds the rows of the
+//! committed chunks in the site, even after a rebuild, and so resumes after them.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
+use std::io::{BufWriter, Write as _};
 use std::sync::Arc;
 
 use anyhow::Result;
-use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
-use pallas_codec::hash::Hash;
-use pallas_server::admin::record_history::{IMPORT_DEVICE_NAME, create_import_producer};
+use pallas_codec::entry::{ProducerId, WriteId};
+use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
 use pallas_server::admin::{AdminClient, SegmentLayout};
-use pallas_wire::query::{Query, QueryResult};
+use pallas_wire::record::ATTACHMENT_COLLECTION;
 use pallas_wire::write::{AdmittedWrite, Write};
-use rayon::prelude::*;
-use serde::Serialize;
 
-use super::Row;
-use super::selection::{ExistingRecords, QueuedRow, RowSelector, SkippedRows};
+use super::lookup::request_for_keys;
+use super::plan::Plan;
+use super::summary::ImportSummary;
+use super::{Row, hash_key};
+use crate::export::line::ExportLine;
 
 const MESSAGE_BYTES: usize = 8 << 20;
 
-/// The memory of a row besides its key and value.
-const ROW_OVERHEAD_BYTES: usize = 256;
-
-#[derive(Debug, Default, Serialize)]
-pub struct ImportSummary {
-    pub written: u64,
-    #[serde(flatten)]
-    pub skipped: SkippedRows,
-    pub bad_rows: u64,
-    /// The position of the last imported write.
-    pub position: Option<WritePosition>,
+/// Where the selected rows go.
+pub enum Destination {
+    Site(AdminClient),
+    StandardOutput,
+    Discard,
 }
 
 pub struct Loader {
-    client: AdminClient,
-    selector: RowSelector,
+    destination: Destination,
+    plan: Plan,
     chunk_bytes: usize,
-    /// Whole chunks. Those of small files share a commit, which takes over a second on a lossy link.
-    queue: Vec<QueuedRow>,
+    /// Small files share a chunk, because a commit takes over a second on a lossy link.
+    chunk: Vec<Row>,
     queued_bytes: usize,
-    file_count: usize,
+    /// An export has the descriptors of attachments before their records. They wait, because a device may still create
+    /// another record under the same id.
+    descriptors: Vec<Row>,
     summary: ImportSummary,
 }
 
 impl Loader {
-    pub fn new(client: AdminClient, existing_records: ExistingRecords, chunk_bytes: usize) -> Self {
-        let (queue, queued_bytes, file_count, summary) = Default::default();
-        Self {
-            client,
-            selector: RowSelector::new(existing_records),
-            chunk_bytes: chunk_bytes.max(1),
-            queue,
-            queued_bytes,
-            file_count,
-            summary,
-        }
+    pub fn new(destination: Destination, plan: Plan, chunk_bytes: usize, summary: ImportSummary) -> Self {
+        Self { destination, plan, chunk_bytes, chunk: Vec::new(), queued_bytes: 0, descriptors: Vec::new(), summary }
     }
 
-    /// Loads the `rows` of one file. Its last chunk may wait for [`Self::finish`].
-    pub fn load_rows(&mut self, mut rows: impl Iterator<Item = Result<Row>>) -> Result<()> {
-        let file_index = self.file_count;
-        self.file_count += 1;
-        let mut digest = Hash([0; 32]);
-        loop {
-            let measure_result = |row: &Result<Row>| row.as_ref().map_or(0, measure_row);
-            let chunk: Vec<Row> = take_bytes(&mut rows, self.chunk_bytes, measure_result).collect::<Result<_>>()?;
-            if chunk.is_empty() {
-                return Ok(());
-            }
-            digest = extend_digest(digest, &chunk);
-            let producer = create_import_producer(digest.0);
-            self.queued_bytes += chunk.iter().map(measure_row).sum::<usize>();
-            self.queue.extend(chunk.into_iter().map(|row| QueuedRow { row, producer, file_index }));
-            if self.queued_bytes >= self.chunk_bytes {
-                self.commit_queue()?;
-            }
+    pub fn add_row(&mut self, row: Row) -> Result<()> {
+        if row.change.key.collection == ATTACHMENT_COLLECTION && row.origin.is_none() {
+            self.descriptors.push(row);
+            return Ok(());
         }
+        if row.change.key.collection == ATTACHMENT_COLLECTION {
+            // A history may continue an export, whose descriptors must then precede it.
+            self.chunk.append(&mut self.descriptors);
+        }
+        self.queued_bytes += row.measure_bytes();
+        self.chunk.push(row);
+        if self.queued_bytes >= self.chunk_bytes { self.commit_chunk() } else { Ok(()) }
     }
 
     pub fn finish(mut self) -> Result<ImportSummary> {
-        self.commit_queue().map(|()| ImportSummary { skipped: self.selector.skipped, ..self.summary })
+        self.chunk.append(&mut self.descriptors);
+        self.commit_chunk().map(|()| self.summary)
     }
 
-    fn commit_queue(&mut self) -> Result<()> {
-        let queue = std::mem::take(&mut self.queue);
+    fn commit_chunk(&mut self) -> Result<()> {
+        let (mut rows, plan, mut key_hashes) = (std::mem::take(&mut self.chunk), &mut self.plan, HashSet::new());
         self.queued_bytes = 0;
-        // No live write is saved from here to the commit, so what is read below stays true.
-        self.client.stage_writes(Vec::new())?;
-        let mut last_writes = HashMap::new();
-        for chunk in queue.chunk_by(|left, right| left.producer == right.producer) {
-            last_writes.insert(chunk[0].producer, self.choose_last_write(chunk[0].producer)?);
+        let keys = rows.iter().map(|row| &row.change.key);
+        let keys =
+            Vec::from_iter(keys.filter(|key| plan.get_action(key).is_write() && key_hashes.insert(hash_key(key))));
+        if let (Destination::Site(client), [_, ..]) = (&mut self.destination, &keys[..]) {
+            // No live write is saved from here to the commit, so the versions stay current.
+            client.stage_writes(Vec::new())?;
+            let summaries = request_for_keys(keys.iter().copied().cloned(), |keys| client.summarize_records(keys))?;
+            keys.iter().zip(summaries).for_each(|(key, summary)| plan.check_version(key, summary.version));
         }
-        let mut rows = self
-            .selector
-            .select_rows(&mut self.client, queue, |producer| last_writes[&producer].producer != producer)?
-            .into_iter();
-        let row_count = rows.len() as u64;
-
-        let default_origin = (Arc::from(IMPORT_DEVICE_NAME), jiff::Timestamp::now().as_millisecond());
-        let mut create_write = |QueuedRow { row, producer, .. }| {
-            let id = last_writes.get_mut(&producer).expect("every queued producer was inserted");
-            id.sequence += 1;
-            let (device, time_ms) = row.origin.unwrap_or_else(|| default_origin.clone());
-            let write = Write { id: *id, previous_producer_write: None, time_ms, changes: vec![row.change] };
-            AdmittedWrite::new(write, device)
-        };
-        while rows.len() > 0 {
-            let message_rows = take_bytes(&mut rows, MESSAGE_BYTES, |queued| measure_row(&queued.row));
-            self.client.stage_writes(message_rows.map(&mut create_write).collect())?;
+        rows.retain_mut(|row| {
+            let action = plan.select_row(row);
+            self.summary.add_row(&row.change, action);
+            action.is_write()
+        });
+        match &mut self.destination {
+            Destination::Site(client) if !key_hashes.is_empty() => {
+                let has_rows = !rows.is_empty();
+                stage_rows(client, rows)?;
+                let position = client.commit_staged_writes(SegmentLayout::Single)?;
+                key_hashes.into_iter().for_each(|key_hash| plan.record_commit(key_hash, position));
+                self.summary.position = has_rows.then_some(position).or(self.summary.position);
+            }
+            Destination::StandardOutput => {
+                let mut output = BufWriter::new(std::io::stdout().lock());
+                rows.iter().try_for_each(|row| ExportLine::from_change(&row.change).write_to(&mut output))?;
+                output.flush()?;
+            }
+            Destination::Site(_) | Destination::Discard => {}
         }
-        let position = self.client.commit_staged_writes(SegmentLayout::Single)?;
-        self.summary.written += row_count;
-        self.summary.position = (row_count > 0).then_some(position).or(self.summary.position);
         Ok(())
     }
+}
 
-    /// Returns the id before a chunk's first write. It has a random producer if an earlier run committed the chunk.
-    fn choose_last_write(&mut self, producer: ProducerId) -> Result<WriteId> {
-        let receipt = self.client.run_query(Query::Receipt(WriteId { producer, sequence: 1 }))?.result?;
-        let is_repeated = receipt != QueryResult::Receipt(None);
-        Ok(WriteId {
-            producer: if is_repeated { create_import_producer(rand::random()) } else { producer },
-            sequence: 0,
-        })
+fn stage_rows(client: &mut AdminClient, rows: Vec<Row>) -> Result<()> {
+    let default_origin = (Arc::from(IMPORT_DEVICE_NAME), jiff::Timestamp::now().as_millisecond());
+    let (producer, mut writes, mut byte_count) = (ProducerId(rand::random()), Vec::new(), 0);
+    for (row, sequence) in rows.into_iter().zip(1..) {
+        byte_count += row.measure_bytes();
+        let (id, (device, time_ms)) =
+            (WriteId { producer, sequence }, row.origin.unwrap_or_else(|| default_origin.clone()));
+        let write = Write { id, previous_producer_write: None, time_ms, changes: vec![row.change] };
+        writes.push(AdmittedWrite::new(write, device));
+        if byte_count >= MESSAGE_BYTES {
+            client.stage_writes(std::mem::take(&mut writes))?;
+            byte_count = 0;
+        }
     }
-}
-
-fn measure_row(row: &Row) -> usize {
-    ROW_OVERHEAD_BYTES + row.change.key.collection.len() + row.change.key.id.len() + row.change.value.len()
-}
-
-/// Yields `items` until their sizes add up to `limit_bytes`.
-fn take_bytes<T>(
-    items: &mut impl Iterator<Item = T>,
-    limit_bytes: usize,
-    measure_item: impl Fn(&T) -> usize,
-) -> impl Iterator<Item = T> {
-    let mut total_bytes = 0;
-    std::iter::from_fn(move || {
-        (total_bytes < limit_bytes).then(|| items.next())?.inspect(|item| total_bytes += measure_item(item))
-    })
-}
-
-fn extend_digest(digest: Hash, rows: &[Row]) -> Hash {
-    let hash_row = |row: &Row| Hash::compute(&postcard::to_stdvec(row).expect("postcard supports rows")).0;
-    let hashes: Vec<_> = rows.par_iter().map(hash_row).chain([digest.0]).collect();
-    Hash::compute(hashes.as_flattened())
+    Ok(client.stage_writes(writes)?)
 }

@@ -1,12 +1,16 @@
 //! Reads the files that `pallas import` accepts, and loads their rows. docs/operations.md describes the rules.
 
 pub mod checker;
+pub mod comparison;
 pub mod csv;
 mod exported;
+pub mod generated_ids;
 pub mod input;
 mod json;
 pub mod loader;
-pub mod selection;
+mod lookup;
+pub mod plan;
+pub mod summary;
 pub mod trace;
 
 #[cfg(test)]
@@ -17,13 +21,14 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use clap::Args;
 use indicatif::ProgressBar;
-use pallas_codec::entry::{Operation, RecordKey};
+use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_wire::record::{is_reserved_collection, validate_collection};
 use pallas_wire::write::Change;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use self::checker::RowChecker;
 use self::csv::{CsvOptions, Table};
+use self::generated_ids::IdAssignment;
 use self::input::Input;
 use crate::export::Format;
 
@@ -36,9 +41,15 @@ pub struct RowOptions {
     /// Column or member that holds the record id. Repeat it to join several with ":" [default: id or _id]
     #[arg(long = "id", value_name = "NAME", aliases = ["id-column", "id-field"])]
     pub id_fields: Vec<String>,
-    /// Derive each id from the content of its row and the file's name
+    /// Derive each id from the content of its row, after a prefix that identifies the file
     #[arg(long, conflicts_with = "id_fields")]
     pub generate_ids: bool,
+    /// Prefix of the generated ids [default: that of an imported edition of the file, or a hash of its name]
+    #[arg(long, value_name = "TEXT", requires = "generate_ids", value_parser = generated_ids::parse_prefix)]
+    pub id_prefix: Option<String>,
+    /// Member of a JSON document that holds the array of rows. Join nested members with "."
+    #[arg(long, value_name = "PATH")]
+    pub rows_member: Option<String>,
     /// Let a later row replace an earlier one with the same id
     #[arg(long)]
     pub allow_repeated_ids: bool,
@@ -60,26 +71,36 @@ fn parse_collection(name: &str) -> Result<String> {
 }
 
 /// One write that a file asks for.
-#[derive(Debug, PartialEq, serde::Serialize)]
+#[derive(Debug)]
 pub struct Row {
     pub change: Change,
-    /// The record's version in the site that exported it, or 0.
-    pub exported_version: u64,
+    /// The position of the write, or the version of the record, in the site that exported it.
+    exported_position: Option<WritePosition>,
+    exported_write_id: Option<String>,
     /// The device and time of a write from an exported history.
     pub origin: Option<(Arc<str>, i64)>,
     /// With --generate-ids, a hash of the row that depends on no other row.
     content_hash: Option<u128>,
-    /// The id that release 0.1.0 generated for the row.
-    former_id: Option<String>,
 }
 
 impl Row {
     fn new(change: Change) -> Self {
-        Self { change, exported_version: 0, origin: None, content_hash: None, former_id: None }
+        Self { change, exported_position: None, exported_write_id: None, origin: None, content_hash: None }
     }
 
     fn create_put(key: RecordKey, value: impl Into<bytes::Bytes>) -> Self {
         Self::new(Change::new(key, Operation::Put, value))
+    }
+
+    /// Returns whether the row's result depends on the previous state of its record.
+    fn is_edit(&self) -> bool {
+        matches!(self.change.operation, Operation::Patch | Operation::Increment)
+    }
+
+    /// Returns the approximate memory of the row.
+    fn measure_bytes(&self) -> usize {
+        const OVERHEAD_BYTES: usize = 256;
+        OVERHEAD_BYTES + self.change.key.collection.len() + self.change.key.id.len() + self.change.value.len()
     }
 }
 
@@ -107,6 +128,7 @@ pub struct Source<'a> {
     options: &'a RowOptions,
     /// `None` for JSON.
     pub table: Option<Table>,
+    ids: Arc<IdAssignment>,
 }
 
 impl<'a> Source<'a> {
@@ -114,7 +136,7 @@ impl<'a> Source<'a> {
     pub fn open(input: Input, format: Option<Format>, options: &'a RowOptions) -> Result<Self> {
         let format = format.map_or_else(|| input.detect_format(), Ok)?;
         let table = (format == Format::Csv).then(|| Table::analyze(&input, options)).transpose()?;
-        Ok(Self { input, options, table })
+        Ok(Self { ids: IdAssignment::new(&input, options).into(), input, options, table })
     }
 
     pub fn read_rows(
@@ -126,9 +148,9 @@ impl<'a> Source<'a> {
             Some(table) => table.read_rows(self.input.open_text(progress)?, &self.input, self.options)?,
             None => json::read_rows(&self.input, self.options, progress)?,
         };
-        checker.start_file(&self.input);
+        checker.start_file(&self.input, self.ids.clone());
         let mut complete_row =
             move |(line, row)| checker.complete_row(line, row, self.options).map_err(|error| BadRow::new(line, error));
-        Ok(rows.map(move |row| Ok(row?.and_then(&mut complete_row))))
+        Ok(rows.filter_map(move |row| row.map(|row| row.and_then(&mut complete_row).transpose()).transpose()))
     }
 }

@@ -242,3 +242,59 @@ fn every_layout_of_json_gives_the_same_records() {
     let sample = r#"{"id":"s1","collection":"venous","value":11.2}"#;
     assert_eq!(read_records("t.json", sample, ""), [format!("t/s1 {sample}")]);
 }
+
+#[test]
+fn a_full_width_title_above_text_is_not_the_header() {
+    for file in [
+        "Patient list,North clinic,March\nname,village,note\nAna,North,new\nOmar,South,call\n",
+        "Ward,Maternity\nName,Village\nAna,North\nOmar,North\n",
+        "Orodha ya wagonjwa,Kaskazini\njina,kijiji\nAna,Mto\nOmar,Mlima\n",
+    ] {
+        let message = read_changes("t.csv", file, "--generate-ids").unwrap_err().to_string();
+        assert!(message.contains("--header-line"), "{file:?}: {message}");
+        let expected = read_records("t.csv", file.split_once('\n').unwrap().1, "--generate-ids");
+        assert_eq!(read_records("t.csv", file, "--generate-ids --header-line 2"), expected);
+    }
+}
+
+#[test]
+fn a_point_before_three_digits_is_ambiguous_unless_the_file_has_decimal_points() {
+    for file in [
+        "id,n,price\na,1.500,\"2,5\"\n",
+        "id,n,price\na,1.500,\"2,5 €\"\n",
+        "id,n,day\na,1.500,31.01.2026\n",
+        "id\tn\na\t1.500\n",
+    ] {
+        assert!(read_changes("t.csv", file, "").unwrap_err().to_string().contains("--decimal-separator"), "{file:?}");
+        assert!(read_records("t.csv", file, "--decimal-separator comma")[0].contains(r#""n":1500"#), "{file:?}");
+    }
+    assert!(read_records("t.csv", "id,n,name\na,1.500,\"Ruiz, Ana\"\n", "")[0].contains(r#""n":1.500"#));
+}
+
+#[test]
+fn an_envelope_is_never_one_record() {
+    let expected = [r#"t/a {"id":"a"}"#, r#"t/b {"id":"b"}"#];
+    let insert_rows = |envelope: &str| envelope.replace("ROWS", r#"[{"id":"a"},{"id":"b"}]"#);
+    for envelope in [
+        r#"{"count":2,"next":null,"previous":null,"results":ROWS}"#,
+        r#"{"@odata.context":"x","value":ROWS}"#,
+        r#"{"trackedEntities":ROWS,"pager":{"page":1}}"#,
+    ] {
+        assert_eq!(read_records("t.json", insert_rows(envelope), ""), expected, "{envelope}");
+    }
+    for (envelope, path) in [
+        (r#"{"took":-1.5e3,"data":{"items":ROWS,"n":2},"ok":true}"#, "data.items"),
+        (r#"{"id":1,"records":ROWS}"#, "records"),
+    ] {
+        let message = read_changes("t.json", insert_rows(envelope), "--generate-ids").unwrap_err().to_string();
+        assert!(message.contains(&format!("--rows-member {path:?}")), "{message}");
+        assert_eq!(read_records("t.json", insert_rows(envelope), &format!("--rows-member {path}")), expected);
+    }
+    assert!(read_changes("t.json", r#"{"a":{"name":"Ana"},"b":{"name":"Omar"}}"#, "--generate-ids").is_err());
+    assert_eq!(read_records("t.json", insert_rows(r#"{"id":"p","visits":ROWS}"#), "").len(), 1);
+
+    let patient = r#"{"resourceType":"Patient","id":"p"}"#;
+    let bundle =
+        format!(r#"{{"resourceType":"Bundle","id":"b","type":"searchset","entry":[{{"resource":{patient}}}]}}"#);
+    assert_eq!(read_records("t.json", bundle, ""), [format!("Patient/p {patient}")]);
+}

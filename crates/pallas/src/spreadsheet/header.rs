@@ -11,6 +11,11 @@ const SEPARATORS: &[u8] = b"\x1f,;\t|";
 pub const HEADER_SEARCH_ROWS: usize = 50;
 /// What people type into a column of numbers or dates that has no value.
 const PLACEHOLDERS: [&str; 10] = ["n/a", "#n/a", "na", "n.a.", "nan", "nil", "none", "null", "tbd", "unknown"];
+/// Common names of columns, which tell a header from a title where no column has numbers or dates.
+const COLUMN_NAMES: &str = "address age allergies allergy amount batch bed category city code comment comments country \
+    date description diagnosis district drug email firstname fullname gender item language lastname location lot name \
+    note notes patient patientname phone price product quantity region role sex status supplier surname type unit \
+    village ward adresse nom prénom produit sexe apellido dirección nombre producto sexo";
 
 #[derive(Clone, Copy)]
 pub struct Dialect {
@@ -91,6 +96,28 @@ impl SampleRow {
         !self.has_values() && (0..self.cells.len()).any(names_values)
     }
 
+    fn count_common_names(&self) -> usize {
+        let is_common = |name: &String| COLUMN_NAMES.split(' ').any(|common| common == name);
+        self.iter_filled_cells().map(normalize_name).filter(is_common).count()
+    }
+
+    /// Returns whether nothing shows that this row is the header, and not a title of the same width above `next`.
+    fn may_be_title_above(&self, next: &Self, later_rows: &[&Self]) -> bool {
+        let recurs_below = |index: usize| {
+            let cell = next.get_filled_cell(index);
+            cell.is_some() && later_rows.iter().any(|row| row.get_filled_cell(index) == cell && row.cells != next.cells)
+        };
+        let is_next_data = later_rows.is_empty()
+            || next.has_values()
+            || next.count_filled_cells() < self.count_filled_cells()
+            || next.iter_filled_cells().any(|cell| cell.starts_with('#'))
+            || (0..next.cells.len()).any(recurs_below);
+        let is_identifier = |cell: &str| cell.starts_with(char::is_lowercase) && !cell.contains(' ');
+        let (own_count, next_count) = (self.count_common_names(), next.count_common_names());
+        let has_names = own_count > next_count || (next_count == 0 && self.iter_filled_cells().all(is_identifier));
+        !(is_next_data || has_names)
+    }
+
     /// Classifies a row that only titles precede.
     fn classify(&self, later_rows: &[Self], key_column_names: &[&str]) -> RowKind {
         let is_tabular = |row: &&Self| row.count_filled_cells() > 1 && !row.has_labels() && row.cells != self.cells;
@@ -118,6 +145,7 @@ impl SampleRow {
             }
             (true, true) if is_next_header && !next_has_key => RowKind::Ambiguous,
             _ if is_next_header => RowKind::Title,
+            (true, true) if self.may_be_title_above(next, rest) => RowKind::Ambiguous,
             (true, true) => RowKind::Header,
             (false, true) if next.has_values() => RowKind::Header,
             _ if self.has_labels() && !next.has_values() => RowKind::Title,
@@ -174,8 +202,11 @@ pub fn find_header_by_shape(
     }
 }
 
+fn normalize_name(name: &str) -> String {
+    name.to_lowercase().replace([' ', '\u{a0}', '-', '_'], "")
+}
+
 pub fn find_column(columns: &[String], names: &[&str]) -> Option<usize> {
-    let normalize_name = |name: &str| name.to_lowercase().replace([' ', '\u{a0}', '-', '_'], "");
     names.iter().find_map(|name| {
         let exact_index = columns.iter().position(|column| column == name);
         exact_index.or_else(|| columns.iter().position(|column| normalize_name(column) == normalize_name(name)))

@@ -13,6 +13,8 @@ pub struct TypeInference {
     ambiguous_cell: Option<(u64, String)>,
     has_value: bool,
     has_comma: bool,
+    /// Whether a cell, such as `2,5` or `31.01.2026`, is from a locale that groups thousands with a point.
+    pub suggests_decimal_comma: bool,
 }
 
 impl TypeInference {
@@ -25,10 +27,18 @@ impl TypeInference {
         if is_text || is_reference_name(&name) {
             candidates.clear();
         }
-        Self { name, candidates, ambiguous_cell: None, has_value: false, has_comma: false }
+        Self {
+            name,
+            candidates,
+            ambiguous_cell: None,
+            has_value: false,
+            has_comma: false,
+            suggests_decimal_comma: false,
+        }
     }
 
     pub fn add_cell(&mut self, line: u64, cell: &str) {
+        self.suggests_decimal_comma = self.suggests_decimal_comma || suggests_decimal_comma(cell);
         if self.candidates.is_empty() || cell.trim().is_empty() {
             return;
         }
@@ -45,10 +55,9 @@ impl TypeInference {
         });
     }
 
-    /// Returns the column's name and type. `cell_separator` is that of the file.
-    pub fn choose_type(mut self, cell_separator: u8) -> Result<(String, CellType)> {
-        // A spreadsheet that groups thousands with a point separates its cells with semicolons.
-        if !self.has_comma && cell_separator != b';' && self.candidates.len() > 1 {
+    /// Returns the column's name and type. Unless the file `may_have_decimal_commas`, `1.500` is a fraction.
+    pub fn choose_type(mut self, may_have_decimal_commas: bool) -> Result<(String, CellType)> {
+        if !self.has_comma && !may_have_decimal_commas && self.candidates.len() > 1 {
             self.candidates.retain(|candidate| *candidate != CellType::Number(DecimalSeparator::Comma));
         }
         if let ([candidate, _, ..], Some((line, cell))) = (&self.candidates[..], self.ambiguous_cell) {
@@ -60,6 +69,15 @@ impl TypeInference {
         }
         Ok((self.name, self.candidates.first().copied().filter(|_| self.has_value).unwrap_or(CellType::Text)))
     }
+}
+
+fn suggests_decimal_comma(cell: &str) -> bool {
+    let value = cell.trim_matches(|character: char| !character.is_ascii_digit());
+    let has_type = |cell_type: CellType| cell_type.convert_cell(value).is_some();
+    (value.contains(',') || value.matches('.').nth(1).is_some())
+        && !value.contains(char::is_alphabetic)
+        && !has_type(CellType::Number(DecimalSeparator::Point))
+        && (has_type(CellType::Number(DecimalSeparator::Comma)) || has_type(CellType::Date(DateOrder::Dmy)))
 }
 
 /// A column such as `patient_id` or `patientId` refers to records, whose ids are text.

@@ -82,8 +82,13 @@ impl Table {
         for row in reader.take_while(|row| !matches!(row, Err(SpreadsheetError::Io(_)))).flatten() {
             inferences.iter_mut().zip(&row.cells).for_each(|(inference, cell)| inference.add_cell(row.line, cell));
         }
-        let columns =
-            inferences.into_iter().map(|inference| inference.choose_type(separator)).collect::<Result<_>>()?;
+        // A spreadsheet with decimal commas rarely separates its cells with commas.
+        let may_have_decimal_commas =
+            b";\t|".contains(&separator) || inferences.iter().any(|inference| inference.suggests_decimal_comma);
+        let columns = inferences
+            .into_iter()
+            .map(|inference| inference.choose_type(may_have_decimal_commas))
+            .collect::<Result<_>>()?;
         Ok(Self::Spreadsheet { collection, id_indexes, columns })
     }
 

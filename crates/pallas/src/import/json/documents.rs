@@ -1,67 +1,21 @@
-//! Streams JSON that has not one object per line: arrays, indented documents, and the responses of CouchDB.
+//! Streams JSON that has not one object per line: arrays, indented documents, and rows inside an envelope.
 
 use std::io::{self, BufRead, Read};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use indexmap::IndexMap;
-use indicatif::ProgressBar;
-use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::value::RawValue;
 
 use super::MAX_LINE_BYTES;
-use crate::import::input::{Input, Text};
-
-/// The members that CouchDB puts beside its array of rows or documents.
-const COUCH_METADATA: [&str; 7] =
-    ["total_rows", "offset", "update_seq", "new_edits", "bookmark", "warning", "execution_stats"];
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Layout {
-    /// Objects, or arrays of objects, one after the other.
-    Documents,
-    /// `_all_docs`: an object with the array `rows`.
-    CouchRows,
-    /// `_find` and `_bulk_docs`: an object with the array `docs`.
-    CouchDocuments,
-}
-
-impl Layout {
-    /// Goes by the first value of `input`. Returns `None` for one object per line.
-    pub fn detect(input: &Input) -> Result<Option<Self>> {
-        let mut reader = DocumentReader::new(input.open_text(&ProgressBar::hidden())?, Self::Documents);
-        match reader.peek_byte()? {
-            Some(b'[') => return Ok(Some(Self::Documents)),
-            Some(b'{') => {}
-            _ => return Ok(None),
-        }
-        let first_line = reader.text.fill_buf()?.split(|&byte| byte == b'\n').next().unwrap_or_default();
-        let (is_indented, start_line) = (matches!(first_line.trim_ascii().last(), Some(b'{' | b'[')), reader.line);
-        let mut deserializer = serde_json::Deserializer::from_reader(&mut reader);
-        let Ok(mut members) = IndexMap::<String, IgnoredAny>::deserialize(&mut deserializer) else {
-            return Ok(is_indented.then_some(Self::Documents));
-        };
-        members.retain(|name, _| !COUCH_METADATA.contains(&name.as_str()));
-        let is_only_member = |layout: &Self| members.keys().map(String::as_str).eq(layout.get_array_name());
-        let couch_layout = [Self::CouchRows, Self::CouchDocuments].into_iter().find(is_only_member);
-        Ok(couch_layout.or((reader.line > start_line).then_some(Self::Documents)))
-    }
-
-    fn get_array_name(self) -> Option<&'static str> {
-        match self {
-            Self::Documents => None,
-            Self::CouchRows => Some("rows"),
-            Self::CouchDocuments => Some("docs"),
-        }
-    }
-}
+use crate::import::input::Text;
 
 /// Reads the punctuation around the documents, and leaves each of them to `serde_json`.
 pub struct DocumentReader {
     text: Text,
     /// The line of the next byte.
-    line: u64,
-    layout: Layout,
+    pub line: u64,
+    /// The members that lead to the array of documents in each top-level value. Empty without an envelope.
+    array_path: Vec<String>,
     /// The number of elements read from the current array, or `None` outside an array.
     element_count: Option<u64>,
 }
@@ -75,8 +29,8 @@ impl Read for DocumentReader {
 }
 
 impl DocumentReader {
-    pub fn new(text: Text, layout: Layout) -> Self {
-        Self { text, line: 1, layout, element_count: None }
+    pub fn new(text: Text, array_path: Vec<String>) -> Self {
+        Self { text, line: 1, array_path, element_count: None }
     }
 
     /// Returns the first line of the next document, and its text without white space.
@@ -84,7 +38,7 @@ impl DocumentReader {
         loop {
             match (self.element_count, self.peek_byte()?) {
                 (None, None) => return Ok(None),
-                (None, Some(byte)) if byte != b'[' && self.layout == Layout::Documents => break,
+                (None, Some(byte)) if byte != b'[' && self.array_path.is_empty() => break,
                 (None, Some(_)) => self.enter_array()?,
                 (Some(_), Some(b']')) => self.leave_array()?,
                 (Some(count), _) => {
@@ -101,10 +55,11 @@ impl DocumentReader {
     }
 
     fn enter_array(&mut self) -> Result<()> {
-        if let Some(array_name) = self.layout.get_array_name() {
+        for name in self.array_path.clone() {
             self.expect_byte(b'{')?;
-            while self.read_member_name()? != array_name {
+            while self.read_member_name()? != name {
                 self.skip_value()?;
+                ensure!(self.peek_byte()? != Some(b'}'), "line {}: the object has no member {name:?}", self.line);
                 self.expect_byte(b',')?;
             }
         }
@@ -115,7 +70,7 @@ impl DocumentReader {
     fn leave_array(&mut self) -> Result<()> {
         self.element_count = None;
         self.expect_byte(b']')?;
-        if self.layout != Layout::Documents {
+        for _ in 0..self.array_path.len() {
             while self.peek_byte()? == Some(b',') {
                 self.expect_byte(b',')?;
                 self.read_member_name()?;
@@ -132,12 +87,11 @@ impl DocumentReader {
     }
 
     fn skip_value(&mut self) -> Result<()> {
-        let is_digit = |byte: Option<u8>| byte.is_some_and(|byte| byte.is_ascii_digit());
-        if !is_digit(self.peek_byte()?) {
+        if !matches!(self.peek_byte()?, Some(b'0'..=b'9' | b'-')) {
             return self.read_value::<IgnoredAny>().map(drop);
         }
         // `serde_json` would consume the byte after a number too.
-        while is_digit(self.peek_byte()?) {
+        while matches!(self.peek_byte()?, Some(b'0'..=b'9' | b'-' | b'+' | b'.' | b'e' | b'E')) {
             self.text.consume(1);
         }
         Ok(())
@@ -162,7 +116,7 @@ impl DocumentReader {
     }
 
     /// Skips white space.
-    fn peek_byte(&mut self) -> io::Result<Option<u8>> {
+    pub fn peek_byte(&mut self) -> io::Result<Option<u8>> {
         loop {
             match self.text.fill_buf()?.first().copied() {
                 Some(byte) if byte.is_ascii_whitespace() => self.read_exact(&mut [0])?,

@@ -1,6 +1,7 @@
 //! JSON: plain objects, FHIR resources, CouchDB's documents, and the lines of an export or a trace.
 
 mod documents;
+mod layout;
 
 use std::io::{BufRead, Read};
 
@@ -12,7 +13,8 @@ use pallas_wire::write::MAX_WRITE_BYTES;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_128;
 
-use self::documents::{DocumentReader, Layout, remove_white_space};
+use self::documents::{DocumentReader, remove_white_space};
+use self::layout::{Layout, RowKind};
 use super::exported::convert_export_line;
 use super::input::{Input, Text};
 use super::{BadRow, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions, parse_collection};
@@ -24,16 +26,17 @@ const MAX_LINE_BYTES: usize = 2 * MAX_WRITE_BYTES;
 type Members<'a> = IndexMap<String, &'a RawValue>;
 
 pub fn read_rows<'a>(input: &'a Input, options: &'a RowOptions, progress: &ProgressBar) -> Result<NumberedRows<'a>> {
-    let Some(layout) = Layout::detect(input)? else {
+    let Some(Layout { array_path, row_kind }) = Layout::detect(input, options)? else {
         return Ok(read_lines(input.open_text(progress)?, input, options));
     };
-    let mut reader = DocumentReader::new(input.open_text(progress)?, layout);
+    let mut reader = DocumentReader::new(input.open_text(progress)?, array_path);
     let mut read_row = move || {
         while let Some((line, text)) = reader.read_document()? {
-            let result = match layout {
-                Layout::Documents => parse_object(&text, &DEFAULT_ID_FIELDS, input, options),
-                Layout::CouchRows => parse_couch_row(&text, input, options),
-                Layout::CouchDocuments => parse_couch_document(&text, input, options),
+            let result = match row_kind {
+                RowKind::Record => parse_object(&text, &DEFAULT_ID_FIELDS, input, options),
+                RowKind::CouchRow => parse_couch_row(&text, input, options),
+                RowKind::BundleEntry => parse_bundle_entry(&text, input, options),
+                RowKind::CouchDocument => parse_couch_document(&text, input, options),
             };
             if let Some(result) = result.transpose() {
                 return Ok(Some(result.map(|row| (line, row)).map_err(|error| BadRow::new(line, error))));
@@ -75,6 +78,12 @@ fn parse_line(bytes: &[u8], input: &Input, options: &RowOptions) -> Result<Optio
 fn parse_members(text: &str) -> Result<Members<'_>> {
     ensure!(text.starts_with('{'), "expected a JSON object");
     serde_json::from_str(text).map_err(describe_json_error)
+}
+
+/// The entry of a deletion has no resource.
+fn parse_bundle_entry(text: &str, input: &Input, options: &RowOptions) -> Result<Option<Row>> {
+    let resource = parse_members(text)?.get("resource").copied().context("the entry has no member \"resource\"")?;
+    parse_object(resource.get(), &DEFAULT_ID_FIELDS, input, options)
 }
 
 fn parse_couch_row(text: &str, input: &Input, options: &RowOptions) -> Result<Option<Row>> {

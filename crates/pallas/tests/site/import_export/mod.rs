@@ -1,5 +1,8 @@
 //! `pallas import` and `pallas export` against a running site.
 
+mod generated_ids;
+mod merges;
+
 use std::io::Write;
 use std::process::Stdio;
 
@@ -124,22 +127,14 @@ fn a_later_edition_of_a_file_reverts_no_edit_and_doubles_no_row() {
     devices[0].save_write("PATCH", "patients/p1", &json!({"allergy": "penicillin"}));
     devices[0].save_write("DELETE", "patients/p2", &Value::Null);
     write_file(&site, "patients.csv", "id,allergy\np1,none\np2,none\np3,latex\np4,none\n");
-    assert_eq!(run_import(&site, "--data-dir primary patients.csv"), [2, 0, 2]);
+    assert_eq!(run_import(&site, "--data-dir primary patients.csv"), [1, 0, 3]);
     let allergies =
         ["p1", "p2", "p3"].map(|id| devices[1].read_confirmed(&format!("patients/{id}"))["allergy"].clone());
-    assert_eq!(json!(allergies), json!(["penicillin", null, "latex"]));
+    assert_eq!(json!(allergies), json!(["penicillin", null, "none"]));
 
     write_file(&site, "other.csv", "id,allergy\np4,nuts\n");
     let arguments = "import --data-dir primary --collection patients patients.csv other.csv";
     site.assert_command_fails(arguments, "also that of line 5 of patients.csv");
-
-    // Release 0.1.0 generated the first 80 bits of the value's hash.
-    let former_id = xxhash_rust::xxh3::xxh3_128(br#"{"item":"ors"}"#) >> 48;
-    let line = json!({"collection": "ledger", "id": format!("{former_id:020x}"), "value": {"item": "ors"}});
-    write_file(&site, "former.ndjson", line.to_string());
-    write_file(&site, "ledger.csv", "item\nors\n");
-    assert_eq!(run_import(&site, "--data-dir primary former.ndjson"), [1, 0, 0]);
-    assert_eq!(run_import(&site, "--data-dir primary --generate-ids ledger.csv"), [0, 1, 0]);
 }
 
 #[test]

@@ -1,0 +1,195 @@
+//! Compares all rows with the site before anything is written, and applies the rule of imports to each record.
+
+use std::collections::{BTreeSet, HashMap};
+
+use anyhow::Result;
+use pallas_codec::entry::{Operation, RecordKey, WritePosition};
+use pallas_codec::hash::Hash;
+use pallas_server::admin::AdminClient;
+use pallas_server::admin::record_history::{RecordSummary, compute_fingerprint};
+use pallas_wire::query::Query;
+use pallas_wire::record::is_reserved_collection;
+use pallas_wire::write::Change;
+use rayon::prelude::*;
+
+use super::lookup::{KEYS_PER_MESSAGE, request_for_keys};
+use super::plan::{Action, Plan, parse_descriptor};
+use super::{Row, hash_key};
+
+const MAX_BATCH_BYTES: usize = 64 << 20;
+
+/// What an import may do to a record that exists or was deleted, and differs from the files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExistingRecords {
+    Keep,
+    RestoreDeleted,
+    UpdateColumns,
+    Replace,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SiteState {
+    NeverExisted,
+    Deleted,
+    Present,
+}
+
+struct RecordComparison {
+    site_state: SiteState,
+    /// The rows lack the record's creation, so they do not determine its value.
+    starts_with_edit: bool,
+    /// Whether the rows are written as patches.
+    updates_columns: bool,
+    /// Whether the rows leave the value as it is. Not computed for a history.
+    is_equal: bool,
+    /// `None` unless both the site and the files have a history of the record.
+    histories: Option<Box<Histories>>,
+}
+
+/// The fingerprints of a record's writes.
+struct Histories {
+    site: Vec<u128>,
+    files: Vec<u128>,
+}
+
+impl RecordComparison {
+    /// Returns the action, and the number of the record's first rows that the site already has.
+    fn decide_action(&self, existing_records: ExistingRecords) -> (Action, usize) {
+        let is_deleted = self.site_state == SiteState::Deleted;
+        let may_replace = existing_records == ExistingRecords::Replace
+            || (existing_records == ExistingRecords::RestoreDeleted && is_deleted);
+        match self.histories.as_deref() {
+            Some(Histories { site, files }) if site == files => (Action::Unchanged, 0),
+            Some(Histories { site, files }) if files.starts_with(site) => (Action::Extend, site.len()),
+            _ if self.starts_with_edit && self.site_state != SiteState::Present => (Action::Incomplete, 0),
+            // Two equal writes are indistinguishable, so a part that seems to overlap could lose or repeat one.
+            Some(Histories { site, files }) if self.starts_with_edit => {
+                let is_new = BTreeSet::from_iter(site).is_disjoint(&BTreeSet::from_iter(files));
+                (if may_replace && is_new { Action::Extend } else { Action::Incomplete }, 0)
+            }
+            Some(Histories { site, files }) if site.ends_with(files) => (Action::Unchanged, 0),
+            // An interrupted replacement continues.
+            Some(Histories { site, files }) if may_replace => {
+                let mut suffixes = (0..site.len()).map(|start| &site[start..]);
+                (Action::Replace, suffixes.find(|suffix| files.starts_with(suffix)).map_or(0, <[_]>::len))
+            }
+            None if self.site_state == SiteState::NeverExisted => (Action::Create, 0),
+            None if self.is_equal => (Action::Unchanged, 0),
+            None if may_replace => (Action::Replace, 0),
+            None if self.updates_columns && !is_deleted => (Action::Update, 0),
+            _ => (Action::Keep, 0),
+        }
+    }
+}
+
+pub struct Comparison<'a> {
+    client: &'a mut AdminClient,
+    existing_records: ExistingRecords,
+    /// The site's position before the first lookup.
+    start_position: WritePosition,
+    batch: Vec<Row>,
+    batch_bytes: usize,
+    /// By the hash of the key.
+    records: HashMap<u128, RecordComparison>,
+    /// The records that have attachments in the files.
+    owner_keys: BTreeSet<RecordKey>,
+    plan: Plan,
+}
+
+impl<'a> Comparison<'a> {
+    pub fn new(client: &'a mut AdminClient, existing_records: ExistingRecords) -> Result<Self> {
+        let start_position = client.run_query(Query::Position)?.position;
+        let (batch, batch_bytes, records, owner_keys, plan) = Default::default();
+        Ok(Self { client, existing_records, start_position, batch, batch_bytes, records, owner_keys, plan })
+    }
+
+    pub fn add_row(&mut self, row: Row) -> Result<()> {
+        if let Some(attachment) = parse_descriptor(&row.change) {
+            self.owner_keys.insert(self.plan.add_attachment(&row.change.key, attachment));
+        }
+        self.batch_bytes += row.measure_bytes();
+        self.batch.push(row);
+        if self.batch_bytes >= MAX_BATCH_BYTES || self.batch.len() >= KEYS_PER_MESSAGE {
+            self.compare_batch()?;
+        }
+        Ok(())
+    }
+
+    pub fn create_plan(mut self) -> Result<Plan> {
+        self.compare_batch()?;
+        // Nothing shows that a record of the site is the owner of an attachment that comes without its record.
+        self.owner_keys.retain(|key| !self.records.contains_key(&hash_key(key)));
+        let summaries = request_for_keys(self.owner_keys.iter().cloned(), |keys| self.client.summarize_records(keys))?;
+        for (key, _) in self.owner_keys.iter().zip(summaries).filter(|(_, summary)| summary.version.0 > 0) {
+            self.plan.add_record(hash_key(key), Action::Keep, 0, self.start_position);
+        }
+        for (key_hash, record) in self.records {
+            let (action, skipped_count) = record.decide_action(self.existing_records);
+            self.plan.add_record(key_hash, action, skipped_count, self.start_position);
+        }
+        Ok(self.plan)
+    }
+
+    fn updates_columns(&self, row: &Row) -> bool {
+        self.existing_records == ExistingRecords::UpdateColumns && !is_reserved_collection(&row.change.key.collection)
+    }
+
+    fn compare_batch(&mut self) -> Result<()> {
+        let rows = std::mem::take(&mut self.batch);
+        self.batch_bytes = 0;
+        let summaries = self.client.summarize_records(rows.iter().map(|row| row.change.key.clone()).collect())?;
+        let equalities = self.compare_values(&rows, &summaries)?;
+        let mut site_histories = self.read_new_histories(&rows, &summaries)?;
+        for ((row, summary), is_equal) in rows.iter().zip(summaries).zip(equalities) {
+            let (key_hash, updates_columns) = (hash_key(&row.change.key), self.updates_columns(row));
+            let record = self.records.entry(key_hash).or_insert(RecordComparison {
+                site_state: match summary {
+                    RecordSummary { value_hash: Some(_), .. } => SiteState::Present,
+                    RecordSummary { version: WritePosition(0), .. } => SiteState::NeverExisted,
+                    _ => SiteState::Deleted,
+                },
+                starts_with_edit: row.is_edit(),
+                updates_columns,
+                is_equal,
+                histories: None,
+            });
+            // Only the last of several puts decides the value.
+            record.is_equal = is_equal && (record.is_equal || !updates_columns);
+            let Some((device, time_ms)) = &row.origin else { continue };
+            if let Some(site) = site_histories.remove(&key_hash) {
+                record.histories = Some(Histories { site, files: Vec::new() }.into());
+            }
+            if let Some(histories) = &mut record.histories {
+                histories.files.push(compute_fingerprint(device, *time_ms, row.change.operation, &row.change.value));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns for each of `rows` whether it leaves the value of an existing record as it is.
+    fn compare_values(&mut self, rows: &[Row], summaries: &[RecordSummary]) -> Result<Vec<bool>> {
+        let compare_hashes = |(row, summary): (&Row, &RecordSummary)| {
+            summary.value_hash.filter(|_| row.origin.is_none()).map(|hash| hash == Hash::compute(&row.change.value))
+        };
+        let hash_equalities: Vec<_> = rows.par_iter().zip(summaries).map(compare_hashes).collect();
+        let differing_rows = rows.iter().zip(&hash_equalities).filter(|(_, is_equal)| **is_equal == Some(false));
+        let changes = Vec::from_iter(differing_rows.map(|(row, _)| Change {
+            operation: if self.updates_columns(row) { Operation::Patch } else { Operation::Put },
+            ..row.change.clone()
+        }));
+        let mut json_equalities = self.client.compare_changes(changes)?.into_iter();
+        let is_equal =
+            |is_equal: Option<bool>| is_equal.is_some_and(|is_equal| is_equal || json_equalities.next() == Some(true));
+        Ok(hash_equalities.into_iter().map(is_equal).collect())
+    }
+
+    /// Returns the site's history of each record whose history in the files starts among `rows`, by the hash of the key.
+    fn read_new_histories(&mut self, rows: &[Row], summaries: &[RecordSummary]) -> Result<HashMap<u128, Vec<u128>>> {
+        let writes = rows.iter().zip(summaries).filter(|(row, summary)| row.origin.is_some() && summary.version.0 > 0);
+        // In key order, the server decodes each page once.
+        let mut keys = BTreeSet::from_iter(writes.map(|(row, _)| &row.change.key));
+        keys.retain(|key| self.records.get(&hash_key(key)).is_none_or(|record| record.histories.is_none()));
+        let histories = self.client.list_fingerprints(keys.iter().copied().cloned().collect())?;
+        Ok(keys.into_iter().map(hash_key).zip(histories).collect())
+    }
+}

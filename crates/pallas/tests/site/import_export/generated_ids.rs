@@ -1,0 +1,44 @@
+//! `--generate-ids` doubles no row of a file, and merges no rows of two files.
+
+use super::*;
+
+#[test]
+fn a_renamed_file_is_recognized_by_its_rows() {
+    let (site, _primary, devices) = Site::start(7);
+    let prepare_import = |name: &str, rows: &str| {
+        write_file(&site, name, format!("item,quantity\n{rows}"));
+        format!("--data-dir primary --generate-ids --collection ledger {name}")
+    };
+    assert_eq!(run_import(&site, &prepare_import("january.csv", "ors,5\nors,5\nzinc,7\nsoap,1\n")), [4, 0, 0]);
+    let records = export_members(&site, "--data-dir primary", &["id", "value"]);
+    let id = records.iter().find(|record| record[1]["item"] == "soap").unwrap()[0].as_str().unwrap();
+    devices[0].save_write("DELETE", &format!("ledger/{id}"), &Value::Null);
+    let renamed = prepare_import("january(1).csv", "ors,5\nors,5\nzinc,7\nsoap,1\ngauze,2\n");
+    assert_eq!(run_import(&site, &renamed), [1, 3, 1]);
+    assert_eq!(run_import(&site, &renamed), [0, 4, 1]);
+    assert_eq!(run_import(&site, &prepare_import("february.csv", "ors,5\nsoap,9\n")), [2, 0, 0]);
+
+    let similar = prepare_import("march.csv", "ors,5\nors,5\nzinc,7\ngauze,3\n");
+    site.assert_command_fails(&format!("import {similar}"), "if this is an edition of that file");
+    assert_eq!(run_import(&site, &format!("{similar} --id-prefix march")), [4, 0, 0]);
+}
+
+#[test]
+fn the_ids_of_earlier_releases_are_kept() {
+    let (site, _primary, _devices) = Site::start(7);
+    // Release 0.1.0 generated the first 80 bits of the value's hash.
+    let former_id = xxhash_rust::xxh3::xxh3_128(br#"{"item":"ors"}"#) >> 48;
+    let line = json!({"collection": "ledger", "id": format!("{former_id:020x}"), "value": {"item": "ors"}});
+    write_file(&site, "former.ndjson", line.to_string());
+    write_file(&site, "ledger.csv", "item\nors\n");
+    assert_eq!(run_import(&site, "--data-dir primary former.ndjson"), [1, 0, 0]);
+    assert_eq!(run_import(&site, "--data-dir primary --generate-ids ledger.csv"), [0, 1, 0]);
+
+    // Release 0.2.0 generated this id for the first row of stock.csv.
+    let line = json!({"collection": "stock", "id": "321621b0e897e2aacda3", "value": {"item": "ors"}});
+    write_file(&site, "former.ndjson", line.to_string());
+    write_file(&site, "stock.csv", "item\nors\nzinc\nsoap\n");
+    assert_eq!(run_import(&site, "--data-dir primary former.ndjson"), [1, 0, 0]);
+    assert_eq!(run_import(&site, "--data-dir primary --generate-ids stock.csv"), [2, 1, 0]);
+    assert_eq!(run_import(&site, "--data-dir primary --generate-ids stock.csv"), [0, 3, 0]);
+}

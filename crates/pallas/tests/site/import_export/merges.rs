@@ -1,0 +1,106 @@
+//! An import changes an existing record only if an option, or the record's own history, allows it.
+
+use super::*;
+
+fn save_export(source: &Site, arguments: &str, destination: &Site, name: &str) {
+    write_file(destination, name, source.run_command(&format!("export --data-dir primary {arguments}")));
+}
+
+#[test]
+fn another_sites_export_changes_no_record_and_adds_no_attachment_to_one() {
+    let (source, _source_primary, source_devices) = Site::start(7);
+    let author = &source_devices[0];
+    author.save_write("PUT", "stock/ors", &json!({"count": 1000}));
+    author.save_write("POST", "stock/ors/increment", &json!({"count": -900}));
+    for id in ["1", "2", "3"] {
+        author.save_write("PUT", &format!("patients/{id}"), &json!({"name": "Lee"}));
+        author.save_attachment(&format!("patients/{id}/attachments/xray"), id.into());
+    }
+    author.save_write("DELETE", "patients/2", &Value::Null);
+    let (site, _primary, devices) = Site::start(7);
+    let device = &devices[0];
+    device.save_write("PUT", "stock/ors", &json!({"count": 50}));
+    write_file(&site, "patients.csv", "id,name\n1,Ana\n2,Omar\n");
+    run_import(&site, "--data-dir primary patients.csv");
+    save_export(&source, "", &site, "records.ndjson");
+    save_export(&source, "--history", &site, "history.ndjson");
+    save_export(&site, "--history", &site, "own.ndjson");
+    site.assert_command_fails("import --dry-run own.ndjson history.ndjson", "does not continue that of line");
+
+    let before = site.run_command("export --data-dir primary");
+    let preview = site.run_command("import --data-dir primary --dry-run --json history.ndjson");
+    let kept_keys = serde_json::from_str::<Value>(&preview).unwrap()["records"]["keep"]["keys"].take();
+    let expected =
+        ["stock/ors", "patients/1", "patients/1/attachments/xray", "patients/2", "patients/2/attachments/xray"];
+    assert_eq!(kept_keys, json!(expected));
+    assert_eq!(site.run_command("import --data-dir primary --dry-run records.ndjson").lines().count(), 3);
+    assert_eq!(site.run_command("export --data-dir primary"), before);
+
+    for name in ["history", "records"] {
+        let report = site.run_command(&format!("import --data-dir primary --chunk-size 1kB {name}.ndjson"));
+        assert!(report.contains("  patients/1\n") && report.contains("  stock/ors\n"), "{report}");
+        assert_eq!(device.read_confirmed("stock/ors"), json!({"count": 50}));
+        for (id, name, xray) in [("1", "Ana", None), ("2", "Omar", None), ("3", "Lee", Some(b"3".to_vec()))] {
+            assert_eq!(device.read_confirmed(&format!("patients/{id}"))["name"], name);
+            assert_eq!(device.read_attachment(&format!("patients/{id}/attachments/xray")), xray);
+        }
+    }
+    let chunks = export_members(&site, "--data-dir primary --history", &["value_base64"]);
+    assert!(chunks.contains(&json!(["Mw=="])) && !chunks.contains(&json!(["MQ=="])), "{chunks:?}");
+
+    run_import(&site, "--data-dir primary --overwrite history.ndjson");
+    assert_eq!(run_import(&site, "--data-dir primary --overwrite history.ndjson")[0], 0);
+    assert_eq!(device.read_confirmed("stock/ors"), json!({"count": 100}));
+    assert_eq!(device.read_attachment("patients/1/attachments/xray"), Some(b"1".to_vec()));
+}
+
+#[test]
+fn a_file_with_fewer_columns_keeps_the_other_members() {
+    let (site, _primary, devices) = Site::start(7);
+    write_file(&site, "patients.csv", "id,name,allergy\np1,Ana,penicillin\np2,Omar,none\n");
+    run_import(&site, "--data-dir primary patients.csv");
+    write_file(&site, "patients.csv", "allergy,id,name\npenicillin,p1,Ana\n");
+    assert_eq!(run_import(&site, "--data-dir primary patients.csv"), [0, 1, 0]);
+    save_export(&site, "", &site, "before.ndjson");
+    devices[0].save_write("DELETE", "patients/p2", &Value::Null);
+
+    write_file(&site, "patients.csv", "id,ward,allergy\np1,maternity,\np2,surgery,\np3,surgery,\n");
+    assert_eq!(run_import(&site, "--data-dir primary --dry-run --update-columns patients.csv"), [2, 0, 1]);
+    assert_eq!(run_import(&site, "--data-dir primary patients.csv"), [1, 0, 2]);
+    assert_eq!(run_import(&site, "--data-dir primary --update-columns patients.csv"), [1, 1, 1]);
+    assert_eq!(run_import(&site, "--data-dir primary --update-columns patients.csv"), [0, 2, 1]);
+    let expected = json!({"id": "p1", "name": "Ana", "allergy": "penicillin", "ward": "maternity"});
+    assert_eq!(devices[0].read_confirmed("patients/p1"), expected);
+
+    // A restored record is kept like any other.
+    assert_eq!(run_import(&site, "--data-dir primary --only-missing before.ndjson"), [1, 0, 1]);
+    assert_eq!(run_import(&site, "--data-dir primary patients.csv"), [0, 1, 2]);
+}
+
+#[test]
+fn a_history_that_is_split_between_equal_writes_loses_none() {
+    let (site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "stock/ors", &json!({"count": 0}));
+    let increment = json!({"collection": "stock", "id": "ors", "op": "increment", "value": {"count": 1}});
+    let batch = json!({"writes": [increment, increment, increment]});
+    assert_eq!(devices[0].send_request("POST", "/v1/batch?wait=saved&timeout_ms=120000", &batch).0, 200);
+    save_export(&site, "--history --as-of 2", &site, "first.ndjson");
+    save_export(&site, "--history --after 2", &site, "second.ndjson");
+    save_export(&site, "--history --after 1 --format csv", &site, "overlapping.csv");
+
+    for (arguments, expected) in [
+        ("a first.ndjson second.ndjson", [4, 0, 0]),
+        ("b first.ndjson overlapping.csv", [4, 0, 0]),
+        ("c second.ndjson", [0, 0, 2]),
+        ("c first.ndjson", [2, 0, 0]),
+        ("c second.ndjson", [0, 0, 2]),
+        ("c second.ndjson --overwrite", [0, 0, 2]),
+        ("c first.ndjson second.ndjson", [2, 2, 0]),
+    ] {
+        assert_eq!(run_import(&site, &format!("--data-dir primary --collection {arguments}")), expected, "{arguments}");
+    }
+    for collection in ["a", "b", "c"] {
+        assert_eq!(devices[0].read_confirmed(&format!("{collection}/ors")), json!({"count": 3}));
+    }
+    site.assert_command_fails("import --dry-run second.ndjson first.ndjson", "in their order");
+}
