@@ -1,14 +1,22 @@
 // Keeps the status line and the lists current, also while the site or the device itself is down.
 
 import { conflictList } from "./conflicts.js";
-import { sendRequest } from "./device.js";
+import { listItems, sendRequest } from "./device.js";
 import { describeError, getElement } from "./forms.js";
 import { patientList } from "./patients.js";
 import { stockList } from "./stock.js";
+import { guardTaps } from "./taps.js";
 
 // The records come from the device's subscriptions and cause no Wi-Fi traffic. The conflicts come from the server.
 const RECORD_INTERVAL_MS = 1000;
 const CONFLICT_INTERVAL_MS = 5000;
+
+const INDEXES = {
+  "patient-names": { collection: "patients", field: "name", text: "words" },
+  "patient-registrations": { collection: "patients", field: "registered" },
+};
+
+let isDeviceConfigured = false;
 
 /** @param {import("./device.js").DeviceStatus} status */
 function describeStatus({ state, has_quorum, pending_writes, restore }) {
@@ -19,19 +27,22 @@ function describeStatus({ state, has_quorum, pending_writes, restore }) {
   return `Restoring, about ${Math.ceil(restore.remaining_seconds / 60)} min left. ${pending}`;
 }
 
-/** The device keeps subscriptions across restarts, so only the first run adds them. It works offline. */
-async function addSubscriptions() {
-  /** @type {{items: {name: string}[]}} */
-  const subscriptions = await sendRequest("GET", "/subscriptions");
-  if (subscriptions.items.some(({ name }) => name === "stock")) return;
-  await sendRequest("PUT", "/indexes/patient-names", { collection: "patients", field: "name", text: "words" });
-  await sendRequest("PUT", "/subscriptions/patients", { collection: "patients" });
-  await sendRequest("PUT", "/subscriptions/stock", { collection: "stock" });
+/** Adds the missing indexes and subscriptions. It works offline. */
+async function configureDevice() {
+  if (isDeviceConfigured) return;
+  /** @type {{items: {id: string}[]}} */
+  const { items } = await listItems("/indexes", {}, Infinity).catch(() => ({ items: [] }));
+  for (const [name, definition] of Object.entries(INDEXES)) {
+    if (!items.some(({ id }) => id === name)) await sendRequest("PUT", `/indexes/${name}`, definition);
+  }
+  for (const collection of ["patients", "stock"])
+    await sendRequest("PUT", `/subscriptions/${collection}`, { collection });
+  isDeviceConfigured = true;
 }
 
 async function refreshRecords() {
   try {
-    await addSubscriptions();
+    await configureDevice();
     await Promise.all([patientList.refreshRows(), stockList.refreshRows()]);
     getElement("status").textContent = describeStatus(await sendRequest("GET", "/status"));
   } catch (error) {
@@ -48,6 +59,7 @@ async function repeatRefresh(refresh, intervalMs) {
   setTimeout(repeatRefresh, intervalMs, refresh, intervalMs);
 }
 
+guardTaps();
 document.addEventListener("refresh", refreshRecords);
 repeatRefresh(refreshRecords, RECORD_INTERVAL_MS);
 repeatRefresh(() => conflictList.refreshRows(), CONFLICT_INTERVAL_MS);

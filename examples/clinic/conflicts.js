@@ -1,38 +1,104 @@
 // The site's writes that were rejected, or that replaced a value which their author had not seen.
 
-import { listItems, sendRequest } from "./device.js";
+import { AccessError, deviceUrl, listItems, sendRequest } from "./device.js";
+import { getElement } from "./forms.js";
 import { ListView } from "./list.js";
 
 /**
  * @typedef {object} Conflict
  * @property {number} position
  * @property {string} device
+ * @property {string} collection
  * @property {string} id
  * @property {string} outcome
  * @property {Record<string, unknown> | null} [value] Absent for a deletion.
- * @property {{value: Record<string, unknown>} | null} previous
+ * @property {{value: Record<string, unknown>} | null} [previous] Absent if the values were not stored.
  */
 
+const STORAGE_KEY = `conflicts of ${deviceUrl}`;
+
+/** Their resolutions may still be pending. @type {Set<number>} */
+const reviewedPositions = new Set();
+
+/** @param {Conflict[]} conflicts */
+const excludeReviewed = (conflicts) => conflicts.filter(({ position }) => !reviewedPositions.has(position));
+
+/**
+ * Only the server lists conflicts, so the page stores the last list for an outage. The browser's storage is not
+ * encrypted, so the values last only as long as the tab.
+ * @param {Conflict[]} conflicts
+ */
+function storeConflicts(conflicts) {
+  localStorage.setItem(STORAGE_KEY, JSON.stringify(conflicts, ["position", "device", "collection", "id", "outcome"]));
+  try {
+    sessionStorage.setItem(STORAGE_KEY, JSON.stringify(conflicts));
+  } catch {
+    // The values exceed the quota.
+    sessionStorage.removeItem(STORAGE_KEY);
+  }
+}
+
+function loadStoredConflicts() {
+  return excludeReviewed(JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? localStorage.getItem(STORAGE_KEY) ?? "[]"));
+}
+
+/** @param {number} limit */
+async function listConflicts(limit) {
+  try {
+    /** @type {Awaited<ReturnType<typeof listItems<Conflict>>>} */
+    const result = await listItems("/conflicts", {}, limit);
+    const items = excludeReviewed(result.items);
+    storeConflicts(items);
+    return { ...result, items };
+  } catch (error) {
+    if (!(error instanceof AccessError)) return { items: loadStoredConflicts(), hasMore: false, isComplete: false };
+    storeConflicts([]);
+    throw error;
+  }
+}
+
 /** @param {Conflict} conflict */
-function describeConflict({ position, device, id, outcome, value, previous }) {
+async function resolveConflict({ position }) {
+  if (reviewedPositions.has(position)) return;
+  reviewedPositions.add(position);
+  try {
+    /** @type {{outcome?: string}} */
+    const { outcome } = await sendRequest("POST", `/conflicts/${position}/resolve?wait=saved&timeout_ms=1000`);
+    if (outcome === "refused") throw new Error("This device may not review that change.");
+  } catch (error) {
+    reviewedPositions.delete(position);
+    throw error;
+  }
+  storeConflicts(loadStoredConflicts());
+  conflictList.renderRows(loadStoredConflicts());
+}
+
+/** @param {Conflict} conflict */
+function describeConflict({ position, device, collection, id, outcome, value, previous }) {
+  const key = String(position);
+  const mark = outcome === "overwrote" ? "overwrote" : "rejected";
+  if (previous === undefined) return { key, label: `${collection}/${id}: a change by ${device}`, mark };
+  if (collection === "stock" && outcome === "conflict" && value?.name && previous) {
+    const label = `${value.name}: ${device} added it too. Both counts are included; check that no stock was counted twice`;
+    return { key, label, mark: "merged" };
+  }
   const fields = Object.keys(value ?? previous?.value ?? {});
   /** @param {Record<string, unknown>} record */
   const formatFields = (record) => fields.map((field) => `${field} ${JSON.stringify(record[field] ?? "")}`).join(", ");
   const write = `${previous?.value.name ?? value?.name ?? id}: ${device} ${value ? `wrote ${formatFields(value)}` : "deleted it"}`;
-  const key = String(position);
-  if (outcome !== "overwrote") return { key, label: `${write}, with no effect`, mark: "rejected" };
-  return { key, label: `${write}, replacing ${formatFields(previous?.value ?? {})}`, mark: "overwrote" };
+  if (outcome !== "overwrote") return { key, label: `${write}, with no effect`, mark };
+  return { key, label: `${write}, replacing ${formatFields(previous?.value ?? {})}`, mark };
 }
 
 /** @type {ListView<Conflict>} */
 export const conflictList = new ListView({
   id: "conflicts",
-  loadItems: (limit) => listItems("/conflicts", {}, limit),
+  loadItems: listConflicts,
   describeItem: describeConflict,
-  actions: {
-    async Reviewed({ position }) {
-      await sendRequest("POST", `/conflicts/${position}/resolve?wait=saved&timeout_ms=2000`);
-      await conflictList.refreshRows();
-    },
-  },
+  partialNote: "This is the last list from the server. There may be more.",
+  actions: { Reviewed: resolveConflict },
 });
+conflictList.renderRows(loadStoredConflicts());
+
+// A link to the heading would replace the fragment of the URL, which holds the token.
+getElement("show-review").onclick = () => getElement("review").scrollIntoView();

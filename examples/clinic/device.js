@@ -17,7 +17,10 @@ const REQUEST_TIMEOUT_MS = 30_000;
 
 // The fragment of a URL is never sent to a web server.
 const settings = new URLSearchParams(location.hash.slice(1));
-const deviceUrl = `http://127.0.0.1:${Number(settings.get("port") ?? 7481)}/v1`;
+export const deviceUrl = `http://127.0.0.1:${Number(settings.get("port") ?? 7481)}/v1`;
+
+/** The token is wrong, or the device may not read or write the data. The page must then stop showing it. */
+export class AccessError extends Error {}
 
 /**
  * Returns the JSON response, or throws the device's error message.
@@ -32,10 +35,15 @@ export async function sendRequest(method, path, body, idempotencyKey) {
   const headers = new Headers({ Authorization: `Bearer ${settings.get("token")}` });
   if (idempotencyKey) headers.set("Idempotency-Key", idempotencyKey);
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  const response = await fetch(deviceUrl + path, { method, headers, body: JSON.stringify(body), signal }).catch(() => {
-    throw new Error("The device does not answer.");
-  });
-  const result = await response.json();
+  const reportNoAnswer = () => {
+    const advice = idempotencyKey ? " It may have stored this entry. Sending it again unchanged is safe." : "";
+    throw new Error(`The device does not answer.${advice}`);
+  };
+  const response = await fetch(deviceUrl + path, { method, headers, body: JSON.stringify(body), signal }).catch(
+    reportNoAnswer,
+  );
+  const result = await response.json().catch(reportNoAnswer);
+  if ([401, 403].includes(response.status)) throw new AccessError(result.message);
   if (!response.ok) throw new Error(result.message);
   return result;
 }
@@ -68,12 +76,12 @@ export async function listItems(path, parameters, limit) {
  * @template Item
  * @param {string} subscription
  * @param {string} path
- * @param {string} prefix
+ * @param {Record<string, string>} parameters
  * @param {number} limit
  * @returns {ReturnType<typeof listItems<Item>>}
  */
-export async function listRecords(subscription, path, prefix, limit) {
+export async function listRecords(subscription, path, parameters, limit) {
   /** @type {{complete: boolean}} */
   const { complete } = await sendRequest("GET", `/subscriptions/${subscription}`);
-  return listItems(path, complete ? { prefix, subscription } : { prefix, partial: "true" }, limit);
+  return listItems(path, complete ? { ...parameters, subscription } : { ...parameters, partial: "true" }, limit);
 }

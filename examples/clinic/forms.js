@@ -28,26 +28,37 @@ export function openDialog(form) {
   showError("");
 }
 
+/** @param {HTMLFormElement} form */
+export function readInput(form) {
+  return Object.fromEntries([...new FormData(form)].map(([name, text]) => [name, String(text).trim()]));
+}
+
+/** @typedef {{id: string, time: string}} Submission */
+
 /**
- * Runs `saveInput` once for each filling of `form`, and keeps the input after a failure.
+ * Runs `saveInput` when `form` is submitted, and keeps the input after a failure. A retry of the same input gets the
+ * same `submission`, because the failed attempt may have taken effect. Other input gets a new one.
  * @param {HTMLFormElement} form
- * @param {(inputId: string, action: string) => Promise<unknown>} saveInput `inputId` is unchanged in a retry.
+ * @param {(submission: Submission, action: string) => Promise<unknown>} saveInput
  */
 export function handleSubmit(form, saveInput) {
   const dialog = form.closest("dialog");
-  let inputId = crypto.randomUUID();
+  /** @type {Map<string, Submission>} */
+  const submissions = new Map();
   let isSaving = false;
-  form.onreset = () => {
-    inputId = crypto.randomUUID();
-  };
+  form.onreset = () => submissions.clear();
   form.querySelector(".cancel")?.addEventListener("click", () => dialog?.close());
   form.onsubmit = async (event) => {
     event.preventDefault();
     if (isSaving) return;
     isSaving = true;
     showError("");
+    const action = event.submitter?.getAttribute("value") ?? "";
+    const content = JSON.stringify([readInput(form), action]);
+    const submission = submissions.get(content) ?? { id: crypto.randomUUID(), time: new Date().toISOString() };
+    submissions.set(content, submission);
     try {
-      await saveInput(inputId, event.submitter?.getAttribute("value") ?? "");
+      await saveInput(submission, action);
       form.reset();
       dialog?.close();
       requestRefresh();

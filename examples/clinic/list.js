@@ -1,5 +1,6 @@
 // A paged list whose rows keep their elements, so that a refresh takes no click or focus from them.
 
+import { AccessError } from "./device.js";
 import { describeError, getElement, requestRefresh, showError } from "./forms.js";
 
 const PAGE_ROW_COUNT = 100;
@@ -9,7 +10,8 @@ const PAGE_ROW_COUNT = 100;
  * @typedef {object} ListOptions
  * @property {string} id The id of the list element. Its note and its button have the suffixes `-note` and `-more`.
  * @property {(limit: number) => Promise<{items: Item[], hasMore: boolean, isComplete: boolean}>} loadItems
- * @property {(item: Item) => {key: string, label: string, mark: string}} describeItem
+ * @property {(item: Item) => {key: string, label: string, mark: string, details?: string}} describeItem
+ * @property {string} [partialNote] Shown above an incomplete list.
  * @property {Record<string, (item: Item) => unknown>} actions
  */
 
@@ -32,23 +34,28 @@ export class ListView {
   }
 
   async refreshRows() {
-    const { id, loadItems } = this.#options;
+    const {
+      id,
+      loadItems,
+      partialNote = "Only the entries on this device are shown. There may be more.",
+    } = this.#options;
     const refreshNumber = ++this.#startedRefreshCount;
-    const result = await loadItems(this.#rowLimit).catch(describeError);
+    const result = await loadItems(this.#rowLimit).catch((/** @type {unknown} */ error) => ({ error }));
     if (refreshNumber < this.#renderedRefreshNumber) return;
     this.#renderedRefreshNumber = refreshNumber;
     const note = getElement(`${id}-note`);
-    if (typeof result === "string") {
-      note.textContent = `This list cannot be updated now: ${result}`;
+    if ("error" in result) {
+      note.textContent = `This list cannot be updated now: ${describeError(result.error)}`;
+      if (result.error instanceof AccessError) this.renderRows([]);
       return;
     }
-    note.textContent = result.isComplete ? "" : "Only the entries on this device are shown. There may be more.";
+    note.textContent = result.isComplete ? "" : partialNote;
     getElement(`${id}-more`).hidden = !result.hasMore;
-    this.#renderRows(result.items);
+    this.renderRows(result.items);
   }
 
   /** @param {Item[]} items */
-  #renderRows(items) {
+  renderRows(items) {
     const { id, describeItem } = this.#options;
     const list = getElement(id);
     const keys = new Set(items.map((item) => describeItem(item).key));
@@ -59,10 +66,11 @@ export class ListView {
     }
     let nextElement = list.firstElementChild;
     for (const item of items) {
-      const { key, label, mark } = describeItem(item);
+      const { key, label, mark, details = "" } = describeItem(item);
       const row = this.#rows.get(key) ?? this.#createRow(item);
       this.#rows.set(key, Object.assign(row, { item }));
-      const [labelElement, markElement] = row.element.children;
+      const [labelElement, markElement, detailsElement] = row.element.children;
+      if (detailsElement.textContent !== details) detailsElement.textContent = details;
       if (labelElement.textContent !== label) labelElement.textContent = label;
       if (markElement.className !== mark) Object.assign(markElement, { className: mark, textContent: mark });
       if (row.element === nextElement) nextElement = nextElement.nextElementSibling;
@@ -73,12 +81,15 @@ export class ListView {
   /** @param {Item} item */
   #createRow(item) {
     const row = { element: document.createElement("li"), item };
-    const label = Object.assign(document.createElement("span"), { className: "label" });
+    const label = Object.assign(document.createElement("span"), { className: "label", dir: "auto" });
     const buttons = Object.entries(this.#options.actions).map(([textContent, runAction]) => {
-      const onclick = () => Promise.resolve(row.item).then(runAction).then(requestRefresh, showError);
+      const onclick = () => {
+        showError("");
+        Promise.resolve(row.item).then(runAction).then(requestRefresh, showError);
+      };
       return Object.assign(document.createElement("button"), { textContent, onclick });
     });
-    row.element.append(label, document.createElement("span"), ...buttons);
+    row.element.append(label, document.createElement("span"), document.createElement("small"), ...buttons);
     return row;
   }
 }

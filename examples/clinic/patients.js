@@ -1,12 +1,12 @@
 // Patient cards.
 
 import { listRecords, sendRequest } from "./device.js";
-import { getElement, getForm, handleSubmit, openDialog } from "./forms.js";
+import { getElement, getForm, handleSubmit, openDialog, readInput } from "./forms.js";
 import { describeRecord, ListView } from "./list.js";
 
 /** @typedef {import("./device.js").StoredRecord<Partial<Record<string, string>>>} Patient */
 
-const FIELDS = ["name", "note"];
+const FIELDS = ["name", "born", "village", "note"];
 
 const searchInput = /** @type {HTMLInputElement} */ (getElement("search"));
 const newForm = getForm("new-patient");
@@ -15,18 +15,55 @@ const editForm = getForm("edit-patient");
 /** The card as the edit form first showed it. @type {{id: string, version: number, input: Record<string, unknown>}} */
 let openedCard;
 
-/** @param {HTMLFormElement} form */
-const readInput = (form) => Object.fromEntries(new FormData(form));
+/** The start of a generated id, or a whole imported one. @param {string} id */
+const formatCardNumber = (id) => id.replace(/^([\da-f]{8})-[\da-f-]{27}$/, "$1");
+
+/** The details tell namesakes apart. @param {Patient} patient */
+function describePatient(patient) {
+  const { name, born, village, note, registered } = patient.value;
+  const time = registered && new Date(registered).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+  const details = [`Card ${formatCardNumber(patient.id)}`, born && `born ${born}`, village, time && `added ${time}`];
+  return {
+    ...describeRecord(patient, [name, note].filter(Boolean).join(": ")),
+    details: details.filter(Boolean).join(" · "),
+  };
+}
+
+/**
+ * Lists the matches of the search, or else the newest cards first and then those without a registration time.
+ * @param {number} limit
+ */
+async function listPatients(limit) {
+  /** @type {(path: string, parameters: Record<string, string>) => ReturnType<typeof listRecords<Patient>>} */
+  const runQuery = (path, parameters) => listRecords("patients", path, parameters, limit);
+  const prefix = searchInput.value.trim();
+  if (prefix) return runQuery("/indexes/patient-names/records", { prefix });
+  const newest = await runQuery("/indexes/patient-registrations/records", { order: "descending" });
+  if (newest.hasMore) return newest;
+  const all = await runQuery("/records/patients", {});
+  const items = [...new Map([...newest.items, ...all.items].map((patient) => [patient.id, patient])).values()];
+  return { ...all, items: items.slice(0, limit), hasMore: all.hasMore || items.length > limit };
+}
 
 /** @param {Patient} patient */
-function openCard({ id, value, version }) {
+function openCard(patient) {
+  const { id, value, version } = patient;
   openDialog(editForm);
-  for (const field of FIELDS) editForm[field].value = value[field] ?? "";
+  getElement("edited-card").textContent = describePatient(patient).details;
+  for (const field of FIELDS) {
+    const text = String(value[field] ?? "");
+    // An <input> would drop a line break, and join the words around it.
+    editForm[field].value = editForm[field] instanceof HTMLInputElement ? text.replace(/[\r\n]+/g, " ") : text;
+  }
   openedCard = { id, version: version ?? 0, input: readInput(editForm) };
 }
 
-// The id belongs to the form's input, so a retry writes the same record.
-handleSubmit(newForm, (inputId) => sendRequest("PUT", `/records/patients/${inputId}`, readInput(newForm)));
+handleSubmit(newForm, async ({ id, time }) => {
+  const input = readInput(newForm);
+  await sendRequest("PUT", `/records/patients/${id}`, { ...input, registered: time }, id);
+  getElement("added-card").textContent = `Added card ${formatCardNumber(id)}.`;
+  searchInput.value = "";
+});
 
 // Sending only the changed fields merges with edits of other fields. With `read_version`, an edit of the same field
 // that this form did not show is listed as a conflict.
@@ -41,12 +78,8 @@ handleSubmit(editForm, async () => {
 /** @type {ListView<Patient>} */
 export const patientList = new ListView({
   id: "patients",
-  loadItems(limit) {
-    const prefix = searchInput.value.trim();
-    const path = prefix ? "/indexes/patient-names/records" : "/records/patients";
-    return listRecords("patients", path, prefix, limit);
-  },
-  describeItem: (patient) => describeRecord(patient, FIELDS.flatMap((field) => patient.value[field] || []).join(": ")),
+  loadItems: listPatients,
+  describeItem: describePatient,
   actions: { Edit: openCard },
 });
 

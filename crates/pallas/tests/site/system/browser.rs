@@ -56,6 +56,28 @@ impl Browser {
         });
     }
 
+    pub fn reload_page(&self) {
+        self.send_command("POST", "/refresh", &json!({}));
+    }
+
+    /// Touches the screen at `point`, which has the members `x` and `y`. The event has the Unix time `time_s`, so that
+    /// the interval of a double tap does not depend on the machine's load.
+    pub fn tap_point(&self, point: &Value, time_s: f64) {
+        for (event_type, touch_points) in [("touchStart", json!([point])), ("touchEnd", json!([]))] {
+            let params = json!({"type": event_type, "touchPoints": touch_points, "timestamp": time_s});
+            self.send_command(
+                "POST",
+                "/goog/cdp/execute",
+                &json!({"cmd": "Input.dispatchTouchEvent", "params": params}),
+            );
+        }
+    }
+
+    pub fn press_enter(&self) {
+        let actions = ["keyDown", "keyUp"].map(|action_type| json!({"type": action_type, "value": "\u{e007}"}));
+        self.send_command("POST", "/actions", &json!({"actions": [{"type": "key", "id": "keys", "actions": actions}]}));
+    }
+
     pub fn take_screenshot(&self) -> Vec<u8> {
         BASE64_STANDARD.decode(self.send_command("GET", "/screenshot", &Value::Null).as_str().unwrap()).unwrap()
     }

@@ -1,78 +1,12 @@
 //! The web app in examples/clinic.
 
-use std::process::{Command, Stdio};
+mod input;
+mod tablet;
 
-use serde_json::{Value, json};
+use serde_json::json;
 
-use super::browser::Browser;
-use crate::harness::{Node, Site, wait_until};
-
-/// A device, and a browser that shows the app on it.
-struct Tablet {
-    browser: Browser,
-    device: Node,
-    url: String,
-    _web_server: Node,
-}
-
-impl Tablet {
-    fn start(site: &mut Site) -> Self {
-        let mut web_server = site.create_device("web-server", "");
-        let mut command = Command::new("python3");
-        command.args(["-m", "http.server", "--bind", "127.0.0.1", &web_server.http_address.port().to_string()]);
-        command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/clinic"));
-        web_server.process = Some(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
-        wait_until("the web server answers", || web_server.build_request("GET", "/").send().is_ok());
-        let origin = format!("http://{}", web_server.http_address);
-        let device = site.start_device(&format!("--allow-origin {origin}"));
-        let token = std::fs::read_to_string(device.data_directory.join("http-token")).unwrap();
-        let url = format!("{origin}/#port={}&token={}", device.http_address.port(), token.trim());
-        let browser = Browser::start(site);
-        browser.open_url(&url);
-        Self { browser, device, url, _web_server: web_server }
-    }
-
-    fn reload_page(&self) {
-        self.browser.open_url("about:blank");
-        self.browser.open_url(&self.url);
-    }
-
-    fn evaluate_on_element(&self, selector: &str, expression: &str) -> Value {
-        self.browser
-            .evaluate_expression(&format!("(element => ({expression}))(document.querySelector({}))", json!(selector)))
-    }
-
-    fn fill_input(&self, selector: &str, text: &str) {
-        self.evaluate_on_element(
-            selector,
-            &format!("element.value = {}, element.dispatchEvent(new Event('input'))", json!(text)),
-        );
-    }
-
-    fn click_element(&self, selector: &str) {
-        self.evaluate_on_element(selector, "element.click()");
-    }
-
-    /// Fills the form, and taps its first button twice.
-    fn submit_form(&self, id: &str, inputs: &[(&str, &str)]) {
-        inputs.iter().for_each(|(name, text)| self.fill_input(&format!("#{id} [name={name}]"), text));
-        self.evaluate_on_element(&format!("#{id} button"), "element.click(), element.click()");
-    }
-
-    fn is_on_screen(&self, selector: &str) -> bool {
-        let expression = "(({top, bottom, right}) => top >= 0 && top < bottom && bottom <= innerHeight && right <= innerWidth)(element.getBoundingClientRect())";
-        self.evaluate_on_element(selector, expression) == true
-    }
-
-    #[track_caller]
-    fn wait_for_rows(&self, list: &str, expected: &[&str]) {
-        let rows =
-            "[...element.children].map(({children}) => `${children[0].textContent} (${children[1].textContent})`)";
-        wait_until(&format!("{list} has the rows {expected:?}"), || {
-            self.evaluate_on_element(list, rows) == json!(expected)
-        });
-    }
-}
+use self::tablet::Tablet;
+use crate::harness::{Site, wait_until};
 
 #[test]
 #[ignore = "needs Python, chromium and chromedriver"]
@@ -92,7 +26,7 @@ fn offline_work_of_two_tablets_is_pending_until_a_spare_has_rebuilt_the_site() {
     first.submit_form("count-item", &[("quantity", "200")]);
     first.wait_for_rows("#stock", &["ORS 1/2 l: 209 (pending)"]);
     assert_eq!(first.browser.evaluate_expression("window.firstButton.isConnected"), true);
-    first.reload_page();
+    first.browser.reload_page();
     first.wait_for_rows("#patients", &["<b>Ana</b> Ríos: fever (saved)"]);
     first.fill_input("#search", "nobody");
     first.wait_for_rows("#patients", &[]);
@@ -102,7 +36,7 @@ fn offline_work_of_two_tablets_is_pending_until_a_spare_has_rebuilt_the_site() {
     // This tablet has never reached a server, and its page first loads while its device is down.
     let mut second = Tablet::start(&mut site);
     second.device.kill();
-    second.reload_page();
+    second.browser.reload_page();
     second.browser.wait_for_text("The device does not answer.");
     second.device.start();
     second.submit_form("new-patient", &[("name", "Bo")]);
@@ -142,7 +76,7 @@ fn concurrent_edits_merge_or_are_listed_with_both_values() {
     let overwritten = r#"Ana Ríos: device-8 wrote note "none", replacing note "penicillin" (overwrote)"#;
     first.wait_for_rows("#conflicts", &[overwritten]);
 
-    second.submit_form("new-item", &[("product", "ORS"), ("count", "9")]);
+    second.device.enqueue_write("PUT", "stock/ORS?if_version=0", &json!({"count": 9}));
     first.click_element("#conflicts button");
     second.wait_for_rows("#conflicts", &["ORS: device-8 wrote count 9, with no effect (rejected)"]);
 }
@@ -166,6 +100,9 @@ fn a_long_list_is_paged_and_keeps_forms_and_errors_on_screen() {
     tablet.submit_form("new-patient", &[("name", "Newcomer")]);
     tablet.browser.wait_for_text("Newcomer");
     assert_eq!(tablet.evaluate_on_element("#patients", "element.children.length"), 151);
+    tablet.browser.reload_page();
+    tablet.browser.wait_for_text("Show more");
+    assert_eq!(tablet.evaluate_on_element("#patients .label", "element.textContent"), "Newcomer");
 
     tablet.device.kill();
     tablet.submit_form("new-item", &[("product", "ORS")]);
