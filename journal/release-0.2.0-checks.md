@@ -21,6 +21,6 @@ Of the first 200 random runs, two failed: a damaged store on a full disk reporte
 
 The same review left these findings open:
 
-- `answers/oracle.rs` permits some stale omissions from a page.
+- `answers/oracle.rs` permits some stale omissions from a page. Closed since; see [one-rule-for-answers.md](one-rule-for-answers.md#omissions).
 - `checks/status.rs` skips the stall check while a large write is unsaved. Closed since; see [space-ledger.md](space-ledger.md).
 - `random.toml` never draws `damage_file`.
