@@ -59,6 +59,11 @@ pub enum Phase {
         snapshot: Snapshot,
         after: WritePosition,
     },
+    /// All pages of an index are loaded, but a record that moved between two of them is only in the updates.
+    CatchingUp {
+        first_page: Snapshot,
+        after: WritePosition,
+    },
 }
 
 #[derive(Debug)]
@@ -101,9 +106,9 @@ impl Subscription {
         let Progress { selector, phase, .. } = self.progress.as_ref()?;
         match *phase {
             Phase::Starting => None,
-            Phase::Loading { first_page: snapshot, .. } | Phase::Following { snapshot, .. } => {
-                Some((selector, snapshot))
-            }
+            Phase::Loading { first_page: snapshot, .. }
+            | Phase::CatchingUp { first_page: snapshot, .. }
+            | Phase::Following { snapshot, .. } => Some((selector, snapshot)),
         }
     }
 
@@ -118,7 +123,7 @@ impl Subscription {
         let position = match phase {
             Phase::Starting => return false,
             Phase::Loading { first_page, .. } => first_page.position,
-            Phase::Following { after, .. } => *after,
+            Phase::CatchingUp { after, .. } | Phase::Following { after, .. } => *after,
         };
         (slot.is_in_mask(entry.subscription_mask) || entry.snapshot.position >= position)
             && selector.find_row(entry).is_some()
@@ -166,7 +171,7 @@ impl Subscription {
         let after = match self.progress.as_ref().map(|progress| &progress.phase) {
             None | Some(Phase::Starting) => None,
             Some(Phase::Loading { after, .. }) => Some(after.clone()),
-            Some(&Phase::Following { after, .. }) => {
+            Some(&Phase::CatchingUp { after, .. } | &Phase::Following { after, .. }) => {
                 return Query::Updates { selection: self.selection.clone(), after, limit };
             }
         };

@@ -248,10 +248,10 @@ impl Cache {
 /// Moves `phase` past the page in `result`, and returns the number of its items.
 fn advance_phase(phase: &mut Phase, result: &QueryResult, page_snapshot: Snapshot) -> usize {
     let (item_count, next) = match (result, &mut *phase) {
-        (QueryResult::Updates(page, _), Phase::Following { snapshot, after }) => {
-            *after = page.next.unwrap_or(page_snapshot.position);
-            if page.next.is_none() {
-                *snapshot = page_snapshot;
+        (QueryResult::Updates(page, _), Phase::CatchingUp { after, .. } | Phase::Following { after, .. }) => {
+            match page.next {
+                Some(next) => *after = next,
+                None => *phase = Phase::Following { snapshot: page_snapshot, after: page_snapshot.position },
             }
             return page.items.len();
         }
@@ -262,6 +262,9 @@ fn advance_phase(phase: &mut Phase, result: &QueryResult, page_snapshot: Snapsho
     let first_page = if let Phase::Loading { first_page, .. } = *phase { first_page } else { page_snapshot };
     *phase = match next {
         Some(after) => Phase::Loading { first_page, after },
+        None if matches!(result, QueryResult::Matches(..)) && first_page.position != page_snapshot.position => {
+            Phase::CatchingUp { first_page, after: first_page.position }
+        }
         None => Phase::Following { snapshot: first_page, after: first_page.position },
     };
     item_count

@@ -223,6 +223,19 @@ fn an_edit_that_is_sealed_during_the_first_load_is_not_omitted() {
 }
 
 #[test]
+fn a_record_that_moves_between_two_pages_of_the_first_load_is_not_omitted() {
+    let mut fixture = create_ward_subscriber(300);
+    fixture.server.save_change(create_change("0", Patch, json!({"ward": "x2"})));
+    fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    fixture.server.save_change(create_change("0", Patch, json!({"ward": "x"})));
+    while fixture.client.list_subscriptions()[0].position.is_none() {
+        fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    }
+    fixture.restart();
+    assert_eq!(fixture.run_query(create_ward_query()).unwrap().as_array().unwrap().len(), 300);
+}
+
+#[test]
 fn a_partial_index_query_needs_no_subscription() {
     let mut fixture = Fixture::create_offline();
     fixture.server = create_ward_subscriber(1).server;

@@ -176,6 +176,8 @@ impl Simulation {
             };
         };
         if matches!(output.value, ReadValue::Records(_)) {
+            // This ends the transaction, without which the store may lack its latest evictions.
+            self.requests.extend(self.client.collect_requests(self.now, &mut self.storage)?);
             self.oracle.local_keys = self.list_local_keys()?;
         }
         self.oracle
