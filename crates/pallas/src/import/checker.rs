@@ -82,7 +82,7 @@ impl RowChecker {
     /// Returns `None` for a write that an overlapping part of the same history has already supplied.
     pub(super) fn complete_row(&mut self, line: u64, mut row: Row, options: &RowOptions) -> Result<Option<Row>> {
         if let Some(content_hash) = row.content_hash {
-            row.change.key.id = self.ids.generate_id(&mut self.id_generator, content_hash);
+            row.change.key.id = self.ids.generate_id(&mut self.id_generator, content_hash.current);
         }
         validate_change(&row.change.key, row.change.operation, &row.change.value)?;
         let is_new = row.content_hash.is_some() || self.check_repetition(line, &row, options.allow_repeated_ids)?;

@@ -108,9 +108,9 @@ fn read_row_ids(client: &mut AdminClient, sources: &[&mut Source<'_>], name_hash
             }
             let former_ids = [
                 generator_0_1.generate_suffix(0, xxh3_128(&change.value)),
-                generator_0_2.generate_suffix(0, xxh3_128_with_seed(&content_hash.to_le_bytes(), name_hash)),
+                generator_0_2.generate_suffix(0, xxh3_128_with_seed(&content_hash.former.to_le_bytes(), name_hash)),
             ];
-            let suffix = generator.generate_suffix(0, content_hash);
+            let suffix = generator.generate_suffix(0, content_hash.current);
             rows.push(RowIds { collection: change.key.collection, suffix, former_ids });
         }
     }

@@ -79,8 +79,16 @@ pub struct Row {
     exported_write_id: Option<String>,
     /// The device and time of a write from an exported history.
     pub origin: Option<(Arc<str>, i64)>,
-    /// With --generate-ids, a hash of the row that depends on no other row.
-    content_hash: Option<u128>,
+    /// Present with --generate-ids.
+    content_hash: Option<ContentHash>,
+}
+
+/// A hash of a row that depends on no other row.
+#[derive(Clone, Copy, Debug, Default)]
+struct ContentHash {
+    current: u128,
+    /// As release 0.2.0 computed it.
+    former: u128,
 }
 
 impl Row {

@@ -298,3 +298,16 @@ fn an_envelope_is_never_one_record() {
         format!(r#"{{"resourceType":"Bundle","id":"b","type":"searchset","entry":[{{"resource":{patient}}}]}}"#);
     assert_eq!(read_records("t.json", bundle, ""), [format!("Patient/p {patient}")]);
 }
+
+#[test]
+fn a_generated_id_survives_another_programs_encoding() {
+    let read_id = |text| read_changes("t", text, "--generate-ids").unwrap().remove(0).key.id;
+    assert_eq!(read_id("name,n\nAna Ríos,12\n"), read_id("name,n\nAna\u{a0}Ri\u{301}os,١٢\n"));
+    assert_eq!(read_id(r#"{"name":"Ríos","n":1}"#), read_id(r#"{"n": 1, "name": "R\u00edos"}"#));
+}
+
+#[test]
+fn reads_the_digits_of_any_script() {
+    let records = read_records("t.csv", "id,a,b,c,d\n1,６１.５,١٢,२०२६-०१-३१,10²\n", "");
+    assert_eq!(records, [r#"t/1 {"id":"1","a":61.5,"b":12,"c":"2026-01-31","d":"10²"}"#]);
+}

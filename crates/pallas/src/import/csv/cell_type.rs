@@ -3,7 +3,10 @@
 use std::borrow::Cow;
 
 use clap::ValueEnum;
+use icu_properties::CodePointMapData;
+use icu_properties::props::GeneralCategory;
 use jiff::civil::Date;
+use unicode_normalization::UnicodeNormalization;
 
 use crate::export::table::{is_json, quote_string};
 
@@ -56,10 +59,26 @@ impl CellType {
             Self::Boolean => {
                 ["true", "false"].into_iter().find(|text| cell.trim().eq_ignore_ascii_case(text)).map(Cow::from)
             }
-            Self::Number(separator) => convert_number(cell.trim(), separator).map(Cow::from),
-            Self::Date(order) => Some(format!("\"{}\"", parse_date(cell.trim(), order)?).into()),
+            Self::Number(separator) => convert_number(&convert_digits(cell.trim()), separator).map(Cow::from),
+            Self::Date(order) => Some(format!("\"{}\"", parse_date(&convert_digits(cell.trim()), order)?).into()),
         }
     }
+}
+
+/// Replaces the decimal digits of every script with those of ASCII.
+fn convert_digits(cell: &str) -> Cow<'_, str> {
+    let convert_digit = |character: char| match CodePointMapData::<GeneralCategory>::new().get(character) {
+        GeneralCategory::DecimalNumber => any_ascii::any_ascii_char(character).parse().unwrap_or(character),
+        _ => character,
+    };
+    if cell.is_ascii() { cell.into() } else { cell.chars().map(convert_digit).collect() }
+}
+
+/// Removes the differences of encoding that another program leaves when it saves the same text.
+pub fn normalize_text(cell: &str) -> Cow<'_, str> {
+    // A no-break space within a number groups its thousands.
+    let has_words = || cell.contains(char::is_alphabetic);
+    if !cell.is_ascii() && has_words() { convert_digits(cell).nfkc().collect() } else { convert_digits(cell) }
 }
 
 /// Returns one text for the spellings of a value that need no other cell to be understood, such as `1,50` and `1.5`.

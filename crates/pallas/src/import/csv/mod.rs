@@ -10,11 +10,11 @@ use pallas_codec::entry::RecordKey;
 use pallas_wire::record::ATTACHMENT_COLLECTION;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use self::cell_type::{CellType, DateOrder, DecimalSeparator, is_scientific_notation, normalize_cell};
+use self::cell_type::{CellType, DateOrder, DecimalSeparator, is_scientific_notation, normalize_cell, normalize_text};
 use self::inference::TypeInference;
 use super::exported::convert_export_line;
 use super::input::{Input, Text};
-use super::{BadRow, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions};
+use super::{BadRow, ContentHash, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions};
 use crate::export::table::{HISTORY_COLUMNS, is_export_header, join_members, parse_export_row, parse_history_row};
 use crate::spreadsheet::{SpreadsheetError, SpreadsheetReader};
 
@@ -149,11 +149,15 @@ impl Table {
         let id = id_indexes.iter().map(read_id_part).collect::<Result<Vec<_>>>()?.join(ID_SEPARATOR);
         let filled_cells = columns.iter().zip(cells.iter().map(str::trim)).filter(|(_, cell)| !cell.is_empty());
         // The sum depends neither on the order of the columns nor on their types, which other rows decide.
-        let hash_cell = |((name, _), cell): (&(String, _), &str)| {
-            xxh3_128_with_seed(normalize_cell(cell).as_bytes(), xxh3_64(name.to_lowercase().as_bytes()))
+        let add_cell = |sum: ContentHash, ((name, _), cell): (&(String, _), &str)| {
+            let hash_cell = |name: &str, cell: &str| {
+                xxh3_128_with_seed(normalize_cell(cell).as_bytes(), xxh3_64(name.to_lowercase().as_bytes()))
+            };
+            let (former, is_ascii) = (hash_cell(name, cell), name.is_ascii() && cell.is_ascii());
+            let current = if is_ascii { former } else { hash_cell(&normalize_text(name), &normalize_text(cell)) };
+            ContentHash { current: sum.current.wrapping_add(current), former: sum.former.wrapping_add(former) }
         };
-        let content_hash =
-            options.generate_ids.then(|| filled_cells.clone().map(hash_cell).fold(0, u128::wrapping_add));
+        let content_hash = options.generate_ids.then(|| filled_cells.clone().fold(ContentHash::default(), add_cell));
         let members = filled_cells.map(|((name, cell_type), cell)| Some((&**name, cell_type.convert_cell(cell)?)));
         let members: Vec<_> = members.collect::<Option<_>>().context("the file changed while it was read")?;
         let key = RecordKey { collection: collection.clone(), id };

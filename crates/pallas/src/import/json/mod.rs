@@ -11,13 +11,13 @@ use indicatif::ProgressBar;
 use pallas_codec::entry::RecordKey;
 use pallas_wire::write::MAX_WRITE_BYTES;
 use serde_json::value::RawValue;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
 use self::documents::{DocumentReader, remove_white_space};
 use self::layout::{Layout, RowKind};
 use super::exported::convert_export_line;
 use super::input::{Input, Text};
-use super::{BadRow, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions, parse_collection};
+use super::{BadRow, ContentHash, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions, parse_collection};
 use crate::export::line::ExportLine;
 
 /// Twice the largest write, so that a file without line breaks is refused quickly.
@@ -115,8 +115,19 @@ fn parse_object(text: &str, default_id_fields: &[&str], input: &Input, options: 
         (None, None) => input.derive_collection()?,
     };
     let key = RecordKey { collection, id: read_id(&members, default_id_fields, options)? };
-    let content_hash = options.generate_ids.then(|| xxh3_128(remove_white_space(text).as_bytes()));
+    let content_hash = options.generate_ids.then(|| hash_object(text, &members));
     Ok(Some(Row { content_hash, ..Row::create_put(key, text.to_owned()) }))
+}
+
+/// The current hash depends neither on the order of `members` nor on the escapes in their strings.
+fn hash_object(text: &str, members: &Members<'_>) -> ContentHash {
+    let hash_member = |(name, json): (&String, &&RawValue)| {
+        let string = json.get().starts_with('"').then(|| serde_json::from_str::<String>(json.get()).ok()).flatten();
+        let content = string.map_or_else(|| remove_white_space(json.get()), |string| format!("\"{string}"));
+        xxh3_128_with_seed(content.as_bytes(), xxh3_64(name.as_bytes()))
+    };
+    let current = members.iter().map(hash_member).fold(0, u128::wrapping_add);
+    ContentHash { current, former: xxh3_128(remove_white_space(text).as_bytes()) }
 }
 
 /// The parser sees one line at a time, so its own line number is always 1.
