@@ -85,11 +85,15 @@ impl Cache {
         snapshots.max_by_key(|snapshot| snapshot.position)
     }
 
-    /// Returns whether a subscription may select the record of `entry` after it.
-    pub fn may_hold_after(&self, LogEntry { key, operation, value, .. }: &LogEntry) -> bool {
+    /// Returns whether a subscription may select the record of `entry` after its write. Unless `has_whole_write`, that
+    /// write may have further, unknown changes of the record.
+    pub fn may_hold_after(&self, LogEntry { key, operation, value, .. }: &LogEntry, has_whole_write: bool) -> bool {
         let mut selectors =
             self.subscriptions.values().filter_map(|subscription| Some(&subscription.progress.as_ref()?.selector));
-        selectors.any(|selector| selector.covers_key(key) || selector.may_select_after(key, *operation, value))
+        selectors.any(|selector| match selector.index() {
+            Some(definition) if !has_whole_write => definition.collection == key.collection,
+            _ => selector.covers_key(key) || selector.may_select_after(key, *operation, value),
+        })
     }
 
     pub fn get_subscription_mut(&mut self, slot: Slot) -> &mut Subscription {

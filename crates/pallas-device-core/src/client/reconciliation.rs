@@ -159,8 +159,15 @@ impl Client {
         storage: &mut dyn Storage,
         log_entries: impl Iterator<Item = &'a LogEntry>,
         gapless_query: Option<&Query>,
-        &Observation { snapshot, ref entries, .. }: &Observation,
+        &Observation { snapshot, ref entries, ref result, .. }: &Observation,
     ) -> Result<UnresolvedKeys, StorageError> {
+        // A page may end within a batch, and a list of conflicts omits the applied changes of one.
+        let has_whole_write = |log_entry: &LogEntry| match result {
+            QueryResult::Entries(Page { items, next }) => {
+                next.is_none() || items.last().is_some_and(|last| last.write_id != log_entry.write_id)
+            }
+            _ => !log_entry.outcome.is_effective(),
+        };
         let log_entries = log_entries
             .filter(|entry| !entries.contains_key(&entry.key))
             .sorted_by_key(|entry| &entry.key)
@@ -170,7 +177,9 @@ impl Client {
             let entry = self.cache.load_entry(storage, &record_entries[0].key)?;
             let has_local_answer = !entry.is_empty()
                 || self.outbox.keys.find_by_key(&entry.key, 0).next().is_some()
-                || record_entries.iter().any(|log_entry| self.cache.may_hold_after(log_entry));
+                || record_entries
+                    .iter()
+                    .any(|log_entry| self.cache.may_hold_after(log_entry, has_whole_write(log_entry)));
             if !has_local_answer || record_entries.iter().all(|log_entry| log_entry.position <= entry.snapshot.position)
             {
                 continue;

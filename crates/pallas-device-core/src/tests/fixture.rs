@@ -177,6 +177,10 @@ impl Fixture {
         self.client.handle_reply(self.now, &mut self.storage, reply).unwrap();
     }
 
+    pub fn run_round_trip(&mut self) {
+        self.take_replies().into_iter().for_each(|reply| self.deliver_reply(reply));
+    }
+
     /// Runs until the client has neither a request nor a deadline, or has sent nothing for an hour.
     pub fn exchange_messages(&mut self) {
         const MAX_IDLE_TIME: Duration = Duration::from_secs(3600);

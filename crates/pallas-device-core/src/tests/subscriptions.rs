@@ -1,12 +1,12 @@
 use std::time::Duration;
 
 use pallas_codec::entry::Operation::{Delete, Patch, Put};
-use pallas_codec::entry::{Outcome, RecordKey};
+use pallas_codec::entry::{Outcome, RecordKey, WriteId};
 use pallas_wire::client_message::{ClientReply, ReadRefusal};
 use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{Query, Selection};
 use pallas_wire::record::INDEX_COLLECTION;
-use pallas_wire::write::Change;
+use pallas_wire::write::{Change, Write};
 use rand::Rng;
 use serde_json::{Value, json};
 
@@ -112,7 +112,7 @@ fn a_first_sync_finishes_after_the_link_is_cut_at_any_round_trip() {
         subscribe_to_prefix(&mut fixture, "");
         fixture.connect();
         for _ in 0..round_trip_count {
-            fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+            fixture.run_round_trip();
         }
         let lost_replies = fixture.take_replies();
         if lost_replies.is_empty() {
@@ -190,7 +190,7 @@ fn create_ward_query() -> Query {
 /// Saves and seals a patch that moves a record into ward "x", and requires that no offline page omits it unnoticed.
 fn assert_moved_record_is_not_omitted(mut fixture: Fixture, delayed_replies: Vec<ClientReply>) {
     fixture.submit_write("moved", Patch, json!({"ward": "x"}));
-    fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    fixture.run_round_trip();
     fixture.announce_seal();
     fixture.take_requests();
     delayed_replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
@@ -217,7 +217,7 @@ fn a_subscription_with_a_permanent_error_is_not_complete() {
 #[test]
 fn an_edit_that_is_sealed_during_the_first_load_is_not_omitted() {
     let mut fixture = create_ward_subscriber(300);
-    fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    fixture.run_round_trip();
     let last_page = fixture.take_replies();
     assert_moved_record_is_not_omitted(fixture, last_page);
 }
@@ -226,13 +226,29 @@ fn an_edit_that_is_sealed_during_the_first_load_is_not_omitted() {
 fn a_record_that_moves_between_two_pages_of_the_first_load_is_not_omitted() {
     let mut fixture = create_ward_subscriber(300);
     fixture.server.save_change(create_change("0", Patch, json!({"ward": "x2"})));
-    fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    fixture.run_round_trip();
     fixture.server.save_change(create_change("0", Patch, json!({"ward": "x"})));
     while fixture.client.list_subscriptions()[0].position.is_none() {
-        fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+        fixture.run_round_trip();
     }
     fixture.restart();
     assert_eq!(fixture.run_query(create_ward_query()).unwrap().as_array().unwrap().len(), 300);
+}
+
+#[test]
+fn a_page_that_ends_within_a_batch_updates_the_subscription_with_all_of_it() {
+    let mut fixture = create_ward_subscriber(0);
+    fixture.exchange_messages();
+    let (after, id) = (fixture.server.get_position(), WriteId { producer: Default::default(), sequence: 3 });
+    let changes = vec![create_change("moved", Delete, Value::Null), create_change("moved", Put, json!({"ward": "x"}))];
+    fixture.server.save_write(Write { id, previous_producer_write: None, time_ms: 0, changes }, "other");
+    let read_id =
+        fixture.start_read(Query::Changes { filter: Default::default(), after, limit: 1 }, Default::default());
+    while fixture.find_result(read_id).is_none() {
+        fixture.run_round_trip();
+    }
+    fixture.restart();
+    assert_eq!(fixture.run_query(create_ward_query()), Ok(json!([["moved", {"ward": "x"}]])));
 }
 
 #[test]
