@@ -1,8 +1,9 @@
 //! One subscription: which records it selects, and how far it has got.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pallas_codec::entry::WritePosition;
+use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_wire::index::IndexCursor;
 use pallas_wire::query::{Query, Selection, SortOrder};
 use pallas_wire::time::Instant;
@@ -80,6 +81,8 @@ pub struct Subscription {
     pub(super) insufficient_bytes: Option<u64>,
     /// The number of consecutive loads that did not fit.
     pub(super) failed_load_count: u32,
+    /// The copies that the current page has omitted: the version of each, and the snapshot of that answer.
+    pub(super) omitted_copies: BTreeMap<RecordKey, (Option<WritePosition>, Snapshot)>,
 }
 
 impl Subscription {
@@ -94,6 +97,7 @@ impl Subscription {
             poll_interval: Duration::ZERO,
             insufficient_bytes: None,
             failed_load_count: 0,
+            omitted_copies: BTreeMap::new(),
         }
     }
 
@@ -146,6 +150,19 @@ impl Subscription {
         } else if entry.subscription_mask == 0 && selector.covers_key(&entry.key) {
             (entry.state, entry.snapshot) = (CachedState::Missing, snapshot);
         }
+    }
+
+    /// Notes that a page at `snapshot` omits `entry`, and returns whether to fetch it. That is useless once a fetch has
+    /// shown that an earlier answer omitted this very state: the server's release then matches text differently.
+    pub fn record_omission(&mut self, entry: &CacheEntry, snapshot: Snapshot) -> bool {
+        let is_confirmed = self.omitted_copies.get(&entry.key).is_some_and(|(version, earlier)| {
+            (*version, earlier.outbox_end_index) == (entry.state.version(), entry.snapshot.outbox_end_index)
+                && earlier.position <= entry.snapshot.position
+        });
+        if !is_confirmed {
+            self.omitted_copies.insert(entry.key.clone(), (entry.state.version(), snapshot));
+        }
+        !is_confirmed
     }
 
     /// Returns whether a read is due at [`Self::next_poll_time`].

@@ -130,6 +130,7 @@ impl Cache {
         let Some(progress) = &mut subscription.progress else { return };
         let item_count = advance_phase(&mut progress.phase, result, snapshot);
         subscription.error = None;
+        subscription.omitted_copies.clear();
         if subscription.get_complete_state().is_some_and(|(_, complete)| complete == snapshot) {
             subscription.schedule_poll(now, item_count > 0);
         }

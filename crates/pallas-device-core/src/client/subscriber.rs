@@ -102,8 +102,13 @@ impl Client {
         observation: &Observation,
     ) -> Result<(), StorageError> {
         // The page is requested again once the copies that it outdates are fetched.
-        let mut last_fetch_id = None;
-        let outdated_keys = self.reconcile_cache(storage, query, observation)?.outdated;
+        let (mut last_fetch_id, mut outdated_keys) = (None, Vec::new());
+        for key in self.reconcile_cache(storage, query, observation)?.outdated {
+            let entry = self.cache.load_entry(storage, &key)?;
+            if self.cache.get_subscription_mut(slot).record_omission(&entry, observation.snapshot) {
+                outdated_keys.push(key);
+            }
+        }
         for key in outdated_keys.into_iter().take(self.reads.count_free_fetches(0)) {
             last_fetch_id = Some(self.send_read(Query::Get { key }, Purpose::Subscription));
         }

@@ -4,7 +4,7 @@ use pallas_codec::entry::Operation::{Delete, Patch, Put};
 use pallas_codec::entry::{Outcome, RecordKey, WriteId};
 use pallas_wire::client_message::{ClientReply, ReadRefusal};
 use pallas_wire::index::IndexCondition;
-use pallas_wire::query::{Query, Selection};
+use pallas_wire::query::{Query, QueryResult, Selection};
 use pallas_wire::record::INDEX_COLLECTION;
 use pallas_wire::write::{Change, Write};
 use rand::Rng;
@@ -284,4 +284,25 @@ fn an_index_subscription_of_format_2_answers_offline_and_is_loaded_again_online(
     fixture.exchange_messages();
     fixture.restart();
     assert_eq!(fixture.run_query(create_ward_query()), Ok(json!([["0", {"ward": "x"}], ["moved", {"ward": "x"}]])));
+}
+
+#[test]
+fn a_subscription_loads_from_a_busy_server_that_matches_text_differently() {
+    let mut fixture = create_ward_subscriber(1);
+    let selection = fixture.client.list_subscriptions().remove(0).selection;
+    subscribe_to_prefix(&mut fixture, "0");
+    fixture.exchange_messages();
+    fixture.client.set_subscription(&mut fixture.storage, "ward", Some(selection)).unwrap();
+    for _ in 0..10 {
+        fixture.server.save_change(create_change("other", Put, json!({})));
+        for mut reply in fixture.take_replies() {
+            if let ClientReply::Read { result: Ok(read), .. } = &mut reply
+                && let Ok(QueryResult::Matches(page, _)) = &mut read.answer.result
+            {
+                page.items.clear();
+            }
+            fixture.deliver_reply(reply);
+        }
+    }
+    assert!(fixture.client.list_subscriptions()[0].position.is_some());
 }
