@@ -110,8 +110,9 @@ impl ImportCommand {
             _ => ExistingRecords::Keep,
         };
         let mut comparison = Comparison::new(&mut client, existing_records)?;
-        let bad_row_count = self.check_sources(sources, |row| comparison.add_row(row))?;
-        let plan = comparison.create_plan()?;
+        let (bad_row_count, checker) = self.check_sources(sources, |row| comparison.add_row(row))?;
+        let plan = comparison.create_plan(&checker)?;
+        drop(checker);
 
         let destination = match (self.dry_run, self.json) {
             (false, _) => Destination::Site(client),
@@ -127,7 +128,7 @@ impl ImportCommand {
                 .filter(|row| !is_skipped(row))
                 .try_for_each(|row| loader.add_row(row??))
         });
-        let summary = result.and_then(|()| loader.finish());
+        let summary = result.and_then(|_| loader.finish());
         let summary = summary.context("the import stopped; the same command resumes it without duplicates")?;
         match (self.json, self.dry_run) {
             (true, _) => println!("{}", serde_json::to_string(&summary)?),
@@ -156,9 +157,13 @@ impl ImportCommand {
     }
 
     /// Passes the good rows to `visit_row`, reports the bad ones, and returns their count.
-    fn check_sources(&self, sources: &[Source<'_>], mut visit_row: impl FnMut(Row) -> Result<()>) -> Result<u64> {
+    fn check_sources(
+        &self,
+        sources: &[Source<'_>],
+        mut visit_row: impl FnMut(Row) -> Result<()>,
+    ) -> Result<(u64, RowChecker)> {
         let mut bad_row_count = 0;
-        visit_sources("checking", sources, |source, checker, progress| {
+        let checker = visit_sources("checking", sources, |source, checker, progress| {
             let print_message =
                 |message: String| progress.suspend(|| eprintln!("{}: {message}", source.input.path.display()));
             let conversions = source.table.as_ref().map(|table| table.describe_conversions()).unwrap_or_default();
@@ -183,7 +188,7 @@ impl ImportCommand {
             bad_row_count == 0 || self.skip_bad_rows,
             "nothing was imported; correct the rows above, or pass --skip-bad-rows to import the others"
         );
-        Ok(bad_row_count)
+        Ok((bad_row_count, checker))
     }
 
     fn import_trace(&self, mut client: AdminClient) -> Result<()> {
@@ -207,7 +212,7 @@ fn visit_sources(
     label: &'static str,
     sources: &[Source<'_>],
     mut visit_source: impl FnMut(&Source<'_>, &mut RowChecker, &ProgressBar) -> Result<()>,
-) -> Result<()> {
+) -> Result<RowChecker> {
     let progress = ProgressBar::new(sources.iter().map(|source| source.input.size_bytes).sum())
         .with_style(ProgressStyle::with_template("{msg} {wide_bar} {percent}% of {decimal_total_bytes}, {eta} left")?)
         .with_message(label)
@@ -216,7 +221,8 @@ fn visit_sources(
     let mut checker = RowChecker::default();
     sources.iter().try_for_each(|source| {
         visit_source(source, &mut checker, &progress).context(source.input.path.display().to_string())
-    })
+    })?;
+    Ok(checker)
 }
 
 fn print_rows(sources: &[Source<'_>]) -> Result<()> {

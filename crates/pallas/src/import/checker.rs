@@ -6,13 +6,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use pallas_codec::entry::WritePosition;
+use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
+use pallas_wire::attachment::AttachmentKey;
 use pallas_wire::record::validate_change;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::generated_ids::{IdAssignment, IdGenerator};
 use super::input::Input;
+use super::plan::parse_descriptor;
 use super::{Row, RowOptions, hash_key};
 
 /// The last accepted row of a record.
@@ -23,9 +25,10 @@ struct PreviousRow {
     value_hash: u64,
     exported_position: WritePosition,
     is_history: bool,
-    /// The last file whose history of the record does not continue the accepted one.
-    rejected_file_index: Option<u32>,
 }
+
+/// The hash of a record's key, and the index of a file.
+type FileRecord = (u128, u32);
 
 /// The state of one pass over the files.
 #[derive(Default)]
@@ -36,6 +39,10 @@ pub struct RowChecker {
     ids: Arc<IdAssignment>,
     id_generator: IdGenerator,
     history: HistoryTracker,
+    /// The records that have the key of a different, earlier one.
+    rejected_records: HashSet<FileRecord>,
+    /// The hash of the key of each attachment's descriptor, and its record.
+    descriptors: Vec<(u128, FileRecord)>,
 }
 
 /// Recognizes the parts of one site's history, which may overlap.
@@ -79,6 +86,14 @@ impl RowChecker {
         (self.history.is_same_site, self.history.has_write_in_file) = (false, false);
     }
 
+    /// Yields the key hashes of the descriptors whose records were bad rows because of their ids.
+    pub(super) fn list_rejected_descriptors(&self) -> impl Iterator<Item = u128> {
+        self.descriptors
+            .iter()
+            .filter(|(_, owner)| self.rejected_records.contains(owner))
+            .map(|(key_hash, _)| *key_hash)
+    }
+
     /// Returns `None` for a write that an overlapping part of the same history has already supplied.
     pub(super) fn complete_row(&mut self, line: u64, mut row: Row, options: &RowOptions) -> Result<Option<Row>> {
         if let Some(content_hash) = row.content_hash {
@@ -99,9 +114,14 @@ impl RowChecker {
             value_hash: xxh3_64(&row.change.value),
             exported_position: row.exported_position.unwrap_or_default(),
             is_history: row.origin.is_some(),
-            rejected_file_index: None,
         };
-        let previous = match self.previous_rows.entry(hash_key(key)) {
+        let key_hash = hash_key(key);
+        if let Some(AttachmentKey { collection, id, .. }) =
+            parse_descriptor(&row.change).map(|descriptor| descriptor.key)
+        {
+            self.descriptors.push((key_hash, (hash_key(&RecordKey { collection, id }), file_index)));
+        }
+        let previous = match self.previous_rows.entry(key_hash) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 entry.insert(current);
@@ -112,7 +132,7 @@ impl RowChecker {
         let (is_same_file, has_history) =
             (previous.file_index == file_index, previous.is_history || current.is_history);
         let is_same_record = match has_history {
-            true if !is_in_order || previous.rejected_file_index == Some(file_index) => false,
+            true if !is_in_order || self.rejected_records.contains(&(key_hash, file_index)) => false,
             true => is_same_file || row.is_edit() || (previous.is_history && self.history.is_same_site),
             false => previous.value_hash == current.value_hash,
         };
@@ -126,7 +146,7 @@ impl RowChecker {
         if is_duplicate {
             return Ok(false);
         }
-        previous.rejected_file_index = Some(file_index);
+        self.rejected_records.insert((key_hash, file_index));
         let (id, collection, line, path) =
             (&key.id, &key.collection, previous.line, self.paths[previous.file_index as usize].display());
         if has_history {

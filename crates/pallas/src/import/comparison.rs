@@ -2,21 +2,27 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_server::admin::AdminClient;
 use pallas_server::admin::record_history::{RecordSummary, compute_fingerprint};
-use pallas_wire::query::Query;
+use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::record::is_reserved_collection;
 use pallas_wire::write::Change;
 use rayon::prelude::*;
+use serde::de::IgnoredAny;
 
+use super::checker::RowChecker;
 use super::lookup::{KEYS_PER_MESSAGE, request_for_keys};
 use super::plan::{Action, Plan, parse_descriptor};
 use super::{Row, hash_key};
+use crate::spreadsheet::find_column;
 
 const MAX_BATCH_BYTES: usize = 64 << 20;
+
+/// The number of records of each batch with whose members the names of updated columns are compared.
+const NAME_SAMPLE_COUNT: usize = 100;
 
 /// What an import may do to a record that exists or was deleted, and differs from the files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,7 +121,8 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    pub fn create_plan(mut self) -> Result<Plan> {
+    /// `checker` has read all files.
+    pub fn create_plan(mut self, checker: &RowChecker) -> Result<Plan> {
         self.compare_batch()?;
         // Nothing shows that a record of the site is the owner of an attachment that comes without its record.
         self.owner_keys.retain(|key| !self.records.contains_key(&hash_key(key)));
@@ -127,17 +134,27 @@ impl<'a> Comparison<'a> {
             let (action, skipped_count) = record.decide_action(self.existing_records);
             self.plan.add_record(key_hash, action, skipped_count, self.start_position);
         }
+        for key_hash in checker.list_rejected_descriptors() {
+            self.plan.add_record(key_hash, Action::Keep, 0, self.start_position);
+        }
         Ok(self.plan)
     }
 
     fn updates_columns(&self, row: &Row) -> bool {
-        self.existing_records == ExistingRecords::UpdateColumns && !is_reserved_collection(&row.change.key.collection)
+        self.existing_records == ExistingRecords::UpdateColumns
+            && row.origin.is_none()
+            && !is_reserved_collection(&row.change.key.collection)
     }
 
     fn compare_batch(&mut self) -> Result<()> {
         let rows = std::mem::take(&mut self.batch);
         self.batch_bytes = 0;
         let summaries = self.client.summarize_records(rows.iter().map(|row| row.change.key.clone()).collect())?;
+        let existing_rows = rows.iter().zip(&summaries).filter(|(_, summary)| summary.value_hash.is_some());
+        let updates = Vec::from_iter(existing_rows.map(|(row, _)| row).filter(|row| self.updates_columns(row)));
+        for row in updates.iter().step_by(updates.len() / NAME_SAMPLE_COUNT + 1) {
+            self.check_column_names(&row.change)?;
+        }
         let equalities = self.compare_values(&rows, &summaries)?;
         let mut site_histories = self.read_new_histories(&rows, &summaries)?;
         for ((row, summary), is_equal) in rows.iter().zip(summaries).zip(equalities) {
@@ -161,6 +178,21 @@ impl<'a> Comparison<'a> {
             }
             if let Some(histories) = &mut record.histories {
                 histories.files.push(compute_fingerprint(device, *time_ms, row.change.operation, &row.change.value));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a column of `change` would be added beside a member that differs only in spelling, which stayed outdated.
+    fn check_column_names(&mut self, Change { key, value, .. }: &Change) -> Result<()> {
+        let QueryResult::Record(Some(record)) = self.client.run_query(Query::Get { key: key.clone() })?.result? else {
+            return Ok(());
+        };
+        let parse_members = serde_json::from_slice::<HashMap<String, IgnoredAny>>;
+        let members = Vec::from_iter(parse_members(&record.value)?.into_keys());
+        for column in parse_members(value)?.keys().filter(|column| !members.contains(column)) {
+            if let Some(member) = find_column(&members, &[column]).map(|index| &members[index]) {
+                bail!("column {column:?} is spelled {member:?} in record {:?}; rename the column", key.id);
             }
         }
         Ok(())

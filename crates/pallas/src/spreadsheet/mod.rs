@@ -12,7 +12,8 @@ use std::io::{self, Cursor, Read};
 use csv::{ByteRecord, StringRecord};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
-use self::header::{Dialect, HEADER_SEARCH_ROWS, find_column, find_header_by_key, find_header_by_shape};
+pub use self::header::find_column;
+use self::header::{Dialect, HEADER_SEARCH_ROWS, find_header_by_key, find_header_by_shape};
 use self::hxl::is_tag_row;
 
 const HEADER_SEARCH_BYTES: u64 = 1 << 20;

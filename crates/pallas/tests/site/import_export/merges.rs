@@ -26,6 +26,8 @@ fn another_sites_export_changes_no_record_and_adds_no_attachment_to_one() {
     save_export(&source, "--history", &site, "history.ndjson");
     save_export(&site, "--history", &site, "own.ndjson");
     site.assert_command_fails("import --dry-run own.ndjson history.ndjson", "does not continue that of line");
+    let arguments = "import --data-dir primary --dry-run --skip-bad-rows patients.csv records.ndjson";
+    assert!(!site.run_command(arguments).contains("MQ=="), "the attachment of a bad row is imported");
 
     let before = site.run_command("export --data-dir primary");
     let preview = site.run_command("import --data-dir primary --dry-run --json history.ndjson");
@@ -71,6 +73,9 @@ fn a_file_with_fewer_columns_keeps_the_other_members() {
     assert_eq!(run_import(&site, "--data-dir primary --update-columns patients.csv"), [0, 2, 1]);
     let expected = json!({"id": "p1", "name": "Ana", "allergy": "penicillin", "ward": "maternity"});
     assert_eq!(devices[0].read_confirmed("patients/p1"), expected);
+
+    write_file(&site, "patients.2.csv", "id,Allergy\np1,latex\n");
+    site.assert_command_fails("import --data-dir primary --update-columns patients.2.csv", "is spelled \"allergy\"");
 
     // A restored record is kept like any other.
     assert_eq!(run_import(&site, "--data-dir primary --only-missing before.ndjson"), [1, 0, 1]);
