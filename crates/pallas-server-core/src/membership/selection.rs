@@ -60,6 +60,8 @@ struct Candidate<'a> {
 /// The fields are in the order of their importance.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct CandidateClass {
+    /// False if the device lacks the space for a waiting write, and enough others have it. Voters need none.
+    has_required_space: bool,
     is_healthy: bool,
     is_awake: bool,
     /// The logarithm of the space for batches, up to [`AMPLE_TAIL_BYTES`]. Voters need none.
@@ -146,6 +148,7 @@ impl SetSelector<'_> {
         let size = self.choose_size(rules, current, &candidates);
         let is_change_due = current.is_empty()
             || self.has_members_to_replace(rules, current)
+            || lacks_required_space(current, &candidates)
             || candidates
                 .iter()
                 .any(|candidate| candidate.class.is_member && candidate.device.session.is_in_background)
@@ -165,6 +168,7 @@ impl SetSelector<'_> {
 
     fn list_candidates(&self, rules: &SetRules, current: &[Member]) -> Vec<Candidate<'_>> {
         let eligible = self.presence.iter().filter(|(_, device)| device.is_eligible());
+        let required_bytes = self.get_required_tail_bytes();
         let candidates = eligible.map(|(holder, device)| {
             let (is_member, is_charging) = (current.contains(&device.member), device.session.is_charging);
             let is_fast = !self.presence.link_costs.is_slow(holder);
@@ -172,6 +176,7 @@ impl SetSelector<'_> {
             let rank = rules.ranking.map(|ranking| ranking.get_rank(device.member, is_member, is_charging, is_stable));
             let tail_bytes = device.session.tail_free_bytes.filter(|_| rules.ranking.is_some()).unwrap_or(u64::MAX);
             let class = CandidateClass {
+                has_required_space: tail_bytes >= required_bytes,
                 is_healthy: !device.has_failed(self.now),
                 is_awake: !device.is_transient(self.now),
                 tail_space_class: tail_bytes.clamp(1, AMPLE_TAIL_BYTES).ilog2(),
@@ -192,12 +197,21 @@ impl SetSelector<'_> {
         candidates.collect()
     }
 
+    /// Returns 0 unless some ensemble could take the waiting write.
+    fn get_required_tail_bytes(&self) -> u64 {
+        let (required_bytes, expires_at) = self.presence.tail_requirement;
+        let mut sufficient = (self.presence.devices.values())
+            .filter(|device| device.is_eligible() && device.session.tail_free_bytes >= Some(required_bytes));
+        if self.now < expires_at && sufficient.nth(MIN_ENSEMBLE_SIZE - 1).is_some() { required_bytes } else { 0 }
+    }
+
     fn choose_size(&self, rules: &SetRules, current: &[Member], candidates: &[Candidate]) -> usize {
         let preferred = candidates.iter().filter(|candidate| candidate.is_preferred());
         let stable_count = preferred.clone().filter(|candidate| candidate.class.is_stable).count();
         let ideal_size = if stable_count >= MIN_STABLE_COUNT { stable_count } else { preferred.count() };
         let max_size = if self.has_statistics || current.is_empty() { rules.max_size } else { current.len() };
-        ideal_size.max(PADDED_SIZE).min(max_size).min(candidates.len())
+        let sufficient_count = candidates.iter().filter(|candidate| candidate.class.has_required_space).count();
+        ideal_size.min(sufficient_count).max(PADDED_SIZE).min(max_size).min(candidates.len())
     }
 
     /// Returns whether a member has failed or been absent for long, or half of the set's margin is gone.
@@ -245,6 +259,13 @@ impl SetSelector<'_> {
         absent.truncate(min_size.saturating_sub(selected.len()));
         selected.append(&mut absent);
     }
+}
+
+/// Returns whether members without the space for a waiting write leave the ensemble short of its write quorum.
+fn lacks_required_space(current: &[Member], candidates: &[Candidate]) -> bool {
+    let members = candidates.iter().filter(|candidate| candidate.class.is_member);
+    let sufficient_count = members.clone().filter(|member| member.class.has_required_space).count();
+    sufficient_count < members.count().min(get_write_quorum(current.len()))
 }
 
 /// Returns whether the set could grow by enough to be worth a change, or shed a member that is not stable.

@@ -70,3 +70,18 @@ fn slow_members_are_replaced_by_devices_that_are_known_to_be_fast() {
     }
     assert_eq!(select_after_survey(&mut presence, &members[..12], 0).unwrap(), members[3..15]);
 }
+
+#[test]
+fn five_devices_with_space_form_the_write_quorum_even_after_a_failure() {
+    let (mut presence, members) = connect_devices();
+    for (index, &member) in members.iter().enumerate() {
+        presence.set_tail_free_bytes(member.into(), if index < 5 { 1_000_000 } else { 200_000 });
+    }
+    presence.record_failure(NOW, members[0].into());
+    presence.tail_requirement = (500_000, NOW + 2 * SURVEY_DURATION);
+
+    let selected = select_after_survey(&mut presence, &members[48..], 0).unwrap();
+
+    assert!(selected.len() == 7 && members[..5].iter().all(|member| selected.contains(member)));
+    assert_eq!(select_after_survey(&mut presence, &selected, 0), None);
+}

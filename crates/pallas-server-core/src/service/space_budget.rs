@@ -13,7 +13,7 @@ use pallas_wire::write::MAX_WRITE_BYTES;
 
 use super::allowance::{Allowance, Demand};
 use super::growth::GrowthMeter;
-use super::tail_space::{measure_tail_free_bytes, replace_full_members};
+use super::tail_space::{get_required_member_bytes, measure_tail_free_bytes};
 use crate::archive::status::{Shortage, SpaceStatus};
 use crate::archive::{Balances, SpaceUse};
 use crate::context::Context;
@@ -29,6 +29,9 @@ const TYPICAL_ATTACHMENT_BYTES: u64 = 1 << 20;
 
 /// A small write that has waited for this long is not just waiting for a report or a quick seal.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// An ensemble that was chosen for its space is kept for this long, so that the waiting write is saved on it.
+const REQUIREMENT_DURATION: Duration = Duration::from_secs(120);
 
 /// Devices learn the free space in these steps and up to this size, so that it seldom changes.
 const ANNOUNCED_STEP_BYTES: u64 = 16 << 10;
@@ -103,7 +106,8 @@ impl SpaceBudget {
     ) {
         let allowance = self.compute_allowance(context, replicator);
         let unsaved_bytes = replicator.sum_unsaved_bytes() as u64;
-        let lacks_tail_space = measure_tail_free_bytes(&context.presence, replicator) < unsaved_bytes;
+        let tail_free_bytes = measure_tail_free_bytes(&context.presence, replicator);
+        let lacks_tail_space = tail_free_bytes < unsaved_bytes;
         let mut records = waiting.iter().filter(|demand| !demand.is_bulk()).peekable();
         let is_record_waiting = lacks_tail_space
             || !context.archive.can_seal_admitted_writes(&context.presence, |_| 0)
@@ -135,8 +139,13 @@ impl SpaceBudget {
             let next_record = Demand { batch_bytes: unsaved_bytes.max(TYPICAL_RECORD.batch_bytes), ..TYPICAL_RECORD };
             let smallest =
                 waiting.iter().copied().min_by_key(|demand| demand.batch_bytes).filter(|_| !lacks_tail_space);
-            if let Some(demand) = smallest.or((status.shortage == Some(Shortage::Records)).then_some(next_record)) {
-                replace_full_members(context, replicator, demand, self.unsealed_bytes.saturating_sub(unsaved_bytes));
+            // A seal frees the space of the saved batches.
+            let tail_bytes = tail_free_bytes + self.unsealed_bytes.saturating_sub(unsaved_bytes);
+            if let Some(demand) = smallest.or((status.shortage == Some(Shortage::Records)).then_some(next_record))
+                && demand.get_required_tail_bytes() > tail_bytes
+            {
+                context.presence.tail_requirement =
+                    (get_required_member_bytes(demand), context.now + REQUIREMENT_DURATION);
             }
         }
     }

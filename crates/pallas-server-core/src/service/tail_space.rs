@@ -2,9 +2,7 @@
 
 use super::allowance::Demand;
 use crate::archive::MAX_DEVICE_BYTES;
-use crate::context::Context;
 use crate::membership::presence::Presence;
-use crate::membership::selection::MIN_ENSEMBLE_SIZE;
 use crate::tail::Replicator;
 
 /// What a batch takes on a member besides its writes.
@@ -24,28 +22,7 @@ fn get_usable_bytes(reported_bytes: u64) -> u64 {
     (reported_bytes.min(MAX_DEVICE_BYTES) / 5 * 4).saturating_sub(BATCH_OVERHEAD_BYTES)
 }
 
-/// Has the members replaced that lack the space for `demand` even after a seal has freed `sealable_bytes`, if enough
-/// devices have it.
-pub fn replace_full_members(context: &mut Context, replicator: &Replicator, demand: Demand, sealable_bytes: u64) {
-    let (presence, required_bytes) = (&mut context.presence, demand.get_required_tail_bytes());
-    let has_space =
-        |presence: &Presence, holder| get_usable_bytes(presence.get_tail_free_bytes(holder)) >= required_bytes;
-    let candidates = presence.iter().filter(|&(holder, device)| device.is_eligible() && has_space(presence, holder));
-    if measure_tail_free_bytes(presence, replicator) + sealable_bytes >= required_bytes
-        || candidates.count() < MIN_ENSEMBLE_SIZE
-    {
-        return;
-    }
-    let members = &replicator.extent().ensemble.members;
-    let mut holders: Vec<_> = members.iter().map(|&member| presence.get_holder_id(member)).collect();
-    if !demand.is_bulk() {
-        // Otherwise one device without space for a record would replace another, again and again.
-        let eligible = presence.iter().filter(|(holder, device)| device.is_eligible() && !holders.contains(holder));
-        holders.extend(Vec::from_iter(eligible.map(|(holder, _)| holder)));
-    }
-    for holder in holders {
-        if !has_space(presence, holder) {
-            presence.record_failure(context.now, holder);
-        }
-    }
+/// Returns the space that each member of any ensemble must report so that it can take `demand`.
+pub fn get_required_member_bytes(demand: Demand) -> u64 {
+    (demand.get_required_tail_bytes() + BATCH_OVERHEAD_BYTES).div_ceil(4) * 5
 }

@@ -21,6 +21,8 @@ pub(crate) struct SpaceMonitor {
     /// The epoch of the last admission, and the space that each device has lost since then to anything but a fragment.
     /// `None` once a device has left: the reservation may have been on it.
     losses: Option<(Epoch, BTreeMap<HolderId, u64>)>,
+    /// Set while a fault strikes between two effects. A batch among the later effects was admitted before that fault.
+    pub is_step_interrupted: bool,
 }
 
 impl SpaceMonitor {
@@ -47,7 +49,7 @@ impl SpaceMonitor {
     }
 
     pub fn observe_batch(&mut self, EncryptedBatch { batch, .. }: &EncryptedBatch) {
-        if !batch.writes.is_empty() {
+        if !batch.writes.is_empty() && !self.is_step_interrupted {
             self.losses = Some((batch.epoch, BTreeMap::new()));
         }
     }

@@ -24,10 +24,10 @@ const METADATA_BYTES: u64 = 1_400;
 
 #[derive(Default)]
 pub(super) struct ReportedShortage {
-    /// When the current state began, and the number of confirmed reads of the log until then.
+    /// When the server began to report it, and the number of confirmed reads of the log until then.
     start: Option<(Duration, u64)>,
-    /// Whether the stores had the space that the status denies.
-    has_space: bool,
+    /// The last time at which the stores really lacked the space.
+    confirmed_at: Duration,
 }
 
 impl Scenario<'_> {
@@ -40,15 +40,17 @@ impl Scenario<'_> {
         let clients = self.list_clients(&self.list_reachable_devices());
         let device_count = self.count_devices_with_space(&clients, shortage, unsealed_bytes);
         let has_space = device_count >= REQUIRED_DEVICE_COUNT;
-        if std::mem::replace(&mut reported.has_space, has_space) != has_space {
-            reported.start = None;
+        if !has_space {
+            reported.confirmed_at = self.world.environment.now;
         }
         let read_count = self.world.devices.iter().map(|node| node.app.log_read_count).sum();
         let (start_time, start_read_count) = *reported.start.get_or_insert((self.world.environment.now, read_count));
         if read_count == start_read_count {
             return clients.first().into_iter().for_each(|&reader| self.world.read_log(reader));
         }
-        if self.world.environment.now < start_time + SHORTAGE_TIMEOUT {
+        if self.world.environment.now
+            < (if has_space { start_time.max(reported.confirmed_at) } else { start_time }) + SHORTAGE_TIMEOUT
+        {
             return;
         }
         let description =

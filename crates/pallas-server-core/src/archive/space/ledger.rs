@@ -1,6 +1,6 @@
 //! The reservations of admitted writes and of running jobs.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use pallas_codec::hash::Hash;
 use pallas_wire::ids::{BatchPosition, LogPoint};
@@ -28,11 +28,11 @@ struct JobAccount {
     stored_bytes: FxHashMap<HolderId, u64>,
 }
 
-/// A built seal. The sizes of its stripes replace the upper bounds of its batches.
+/// A built seal. Each of its stripes counts by its fragments instead, once those are planned.
 struct BuiltSeal {
     job: JobId,
-    segment_bytes: u64,
-    unplanned_stripe_bytes: BTreeMap<Hash, u64>,
+    unplanned_stripes: BTreeSet<Hash>,
+    planned_bytes: u64,
 }
 
 /// What the unfinished jobs take on one device.
@@ -77,9 +77,7 @@ impl SpaceLedger {
     /// Returns the most that the admitted writes still have to place, before erasure coding.
     pub fn sum_unsealed_bytes(&self) -> u64 {
         let bound = self.batch_segment_bytes + self.large_write_segment_bytes;
-        self.built_seal.as_ref().map_or(bound, |seal| {
-            bound.saturating_sub(seal.segment_bytes) + seal.unplanned_stripe_bytes.values().sum::<u64>()
-        })
+        bound.saturating_sub(self.built_seal.as_ref().map_or(0, |seal| seal.planned_bytes))
     }
 
     /// Returns the end of a seal with about half the bytes of one up to `end`, or `None` if none has fewer writes.
@@ -98,16 +96,24 @@ impl SpaceLedger {
         self.batches.iter().take_while(|batch| batch.end.batch <= end.batch).map(|batch| batch.segment_bytes).sum()
     }
 
-    /// Records that `job` seals the batches up to `end` as `stripes`.
+    /// Records that `job` seals the batches up to `end` as `stripes`, whose size replaces their upper bounds.
     pub fn record_built_seal(&mut self, job: JobId, end: LogPoint, stripes: &[Stripe]) {
-        let unplanned_stripe_bytes = stripes.iter().map(|stripe| (stripe.hash(), stripe.content.size.into())).collect();
-        self.built_seal = Some(BuiltSeal { job, segment_bytes: self.sum_segment_bytes(end), unplanned_stripe_bytes });
+        let bound = u128::from(self.sum_segment_bytes(end).max(1));
+        let actual_bytes: u128 = stripes.iter().map(|stripe| u128::from(stripe.content.size)).sum();
+        for batch in self.batches.iter_mut().take_while(|batch| batch.end.batch <= end.batch) {
+            batch.segment_bytes = (u128::from(batch.segment_bytes) * actual_bytes).div_ceil(bound) as u64;
+        }
+        self.batch_segment_bytes = self.batches.iter().map(|batch| batch.segment_bytes).sum();
+        let unplanned_stripes = stripes.iter().map(Stripe::hash).collect();
+        self.built_seal = Some(BuiltSeal { job, unplanned_stripes, planned_bytes: 0 });
     }
 
     /// Makes `locations` the fragments of `stripe` that `job` is about to send, in place of those of its last round.
     pub fn reserve_fragments(&mut self, job: JobId, kind: JobKind, stripe: &Stripe, locations: &[FragmentLocation]) {
-        if let Some(seal) = self.built_seal.as_mut().filter(|seal| seal.job == job) {
-            seal.unplanned_stripe_bytes.remove(&stripe.hash());
+        if let Some(seal) = self.built_seal.as_mut().filter(|seal| seal.job == job)
+            && seal.unplanned_stripes.remove(&stripe.hash())
+        {
+            seal.planned_bytes += u64::from(stripe.content.size);
         }
         let holders = locations.iter().map(|location| location.holder).collect();
         let create_account = || JobAccount { kind, planned: BTreeMap::new(), stored_bytes: FxHashMap::default() };

@@ -120,6 +120,8 @@ pub struct PresenceSnapshot {
 pub struct Presence {
     pub ensemble_ranking: ensemble_rank::EnsembleRanking,
     pub link_costs: LinkCosts,
+    /// The space for batches that a waiting write needs on each member of the ensemble, and until when.
+    pub(crate) tail_requirement: (u64, Instant),
     slot_seconds: u16,
     site_second: u64,
     /// The instant that corresponds to `site_second`.
@@ -144,6 +146,7 @@ impl Presence {
         Self {
             ensemble_ranking: Default::default(),
             link_costs: LinkCosts::default(),
+            tail_requirement: Default::default(),
             slot_seconds: slot_duration.as_secs().clamp(1, u16::MAX.into()) as u16,
             site_second: 0,
             updated_at: Instant::default(),

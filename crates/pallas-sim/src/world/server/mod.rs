@@ -173,8 +173,16 @@ impl World {
             }
             self.start_effect(index, effect);
             if let Some((_, fault)) = fault.filter(|_| self.environment.is_faulty) {
+                self.set_step_interrupted(index, true);
                 self.inject_fault(fault);
+                self.set_step_interrupted(index, false);
             }
+        }
+    }
+
+    fn set_step_interrupted(&mut self, index: usize, is_interrupted: bool) {
+        if let Some(process) = &mut self.servers[index].process {
+            process.space_monitor.is_step_interrupted = is_interrupted;
         }
     }
 
