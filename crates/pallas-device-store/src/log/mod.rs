@@ -171,9 +171,10 @@ impl<D: Disk> Log<D> {
             match self.read_copy(location, row_key, entry.commit_number, entry.value_length) {
                 Ok(Some(copy)) => value = Some(copy),
                 Ok(None) => corrupt_location = Some(location),
-                Err(error) => {
-                    read_error = Some(error).filter(|error| error.kind() != BAD_SECTOR || is_mirrored(row_key))
+                Err(error) if error.kind() == BAD_SECTOR => {
+                    (corrupt_location, read_error) = (Some(location), is_mirrored(row_key).then_some(error))
                 }
+                Err(error) => read_error = Some(error),
             }
         }
         if let (None, Some(error)) = (&value, read_error) {

@@ -1,7 +1,9 @@
 //! Devices that a recovery order gave up come back, with a history of their own or with stripes that were lost.
 
+use pallas_device_core::storage::{Storage, Table};
 use serde_json::{Value, json};
 
+use crate::device_damage::edit_store;
 use crate::forced_recovery::{create_order, start_connected_spare};
 use crate::harness::{Node, Site, wait_for_value, wait_until};
 
@@ -166,4 +168,45 @@ fn phone_that_saw_an_abandoned_order_rejoins_the_site() {
     phone.save_write("PATCH", "patients/later", &json!({"ward": 2}));
     assert_eq!(tablets[1].read_confirmed("patients/later"), json!({"step": 1, "ward": 2}));
     assert_eq!(primary.get_status()["forced_recoveries"], json!([]));
+}
+
+#[test]
+fn rejoined_device_reads_no_record_without_its_own_saved_write() {
+    let (mut site, mut primary, mut tablets) = Site::start_with_server_arguments(GROUP_SIZE, SERVER_ARGUMENTS);
+    let mut phones = start_phones(&mut site, GROUP_SIZE);
+    phones.iter().for_each(|phone| _ = phone.save_write("PUT", "stock/ors", &json!({"count": 1})));
+    phones[0].save_write("PUT", "patients/omar", &json!({}));
+    primary.wait_until_sealed();
+    primary.kill();
+    tablets.iter_mut().for_each(Node::kill);
+    let mut spare = start_spare_for(&mut site, &mut phones);
+    force_recovery(&site);
+    phones.iter_mut().chain([&mut spare]).for_each(Node::kill);
+
+    tablets.iter_mut().chain([&mut primary]).for_each(Node::start);
+    tablets[0].save_write("PATCH", "patients/omar", &json!({"allergy": "penicillin"}));
+    seal_and_release(&primary, &tablets[0]);
+    tablets.iter_mut().chain([&mut primary]).for_each(Node::kill);
+
+    // The author returns first, and holds no fragment of its write.
+    let mut author = tablets.remove(0);
+    edit_store(&mut author, |store| {
+        for table in [Table::Fragments, Table::Tail] {
+            store.list_keys(table, &[], usize::MAX).unwrap().iter().for_each(|key| store.set_row(table, key, None));
+        }
+    });
+    for _ in ["after the rejoin", "after a restart of all nodes"] {
+        for node in phones.iter_mut().chain([&mut spare, &mut author]) {
+            node.kill();
+            node.start();
+        }
+        assert_eq!(author.read_confirmed("stock/ors"), json!({"count": 1}));
+        for path in ["/v1/records/patients/omar", "/v1/records/patients"] {
+            let (code, body) = author.send_get(&format!("{path}?consistency=confirmed"));
+            assert_eq!(code, 503, "{path}: {body}");
+        }
+        assert_eq!(author.send_get("/v1/records/patients/omar").0, 503);
+    }
+    tablets.iter_mut().for_each(Node::start);
+    assert_eq!(author.retry_get("/v1/records/patients/omar").1["value"], json!({"allergy": "penicillin"}));
 }
