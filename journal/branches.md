@@ -91,3 +91,6 @@ A surviving patch counted as a newer value, so it turned the `put` of its own re
 | Log the later edits again as writes | Not atomic, and a ledger has any number of them |
 | Fold them into the value of the `put` | Alters the history. Used only where the write would exceed its limits |
 | **Append one `put` with the result to the same write** | Chosen. 5,000 random histories with a lost range end in the state of the original |
+
+Outboxes used to wait a fixed 20 s for the sealed writes of their branch, so in a longer salvage their edits overtook the creation of
+their records. They now wait for as long as the salvage progresses. This was found by reading, and its gain was not measured.

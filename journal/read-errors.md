@@ -36,7 +36,8 @@ The price: bad sectors in both logs keep the store closed, even if they hold dif
 Seed 70151681 damaged the sync marker and one row of the last commit, which then passed for a torn append. Without a marker, the
 intact irreplaceable rows of an incomplete commit now stay. A refused commit is therefore erased whole, not only its commit record.
 
-With an intact marker that a power loss has left behind, the same bytes can be a real torn append. Keeping its rows would let a
+A power loss may also leave an intact marker behind. If each row of the last commit is then intact in one of the logs, the commit is
+completed from both. If both copies of a row are damaged, the same bytes can be a real torn append. Keeping its rows would let a
 write survive without its idempotency key, so one power loss could duplicate a write. Syncing the marker, or the main log before the
 mirror, would tell the two apart, but puts two fsyncs in series on every local write. Neither was done.
 

@@ -348,3 +348,22 @@ fn several_flipped_bits_give_no_wrong_value_and_in_one_log_lose_no_irreplaceable
         }
     }
 }
+
+#[test]
+fn damage_to_different_rows_of_the_last_commit_in_each_log_loses_none_after_a_power_loss() {
+    let intact_disk = MemoryDisk::default();
+    let mut store = open_store(&intact_disk);
+    let (_, previous_marker) = read_files(&intact_disk).remove(0);
+    (1..=3).for_each(|index| store.put(Table::Outbox, &[0, index], &[index; 100]).unwrap());
+    store.commit().unwrap();
+    intact_disk.write_range(FileName::Marker, 0, &previous_marker).unwrap();
+    for (indexes, header_bytes) in [([1, 2], 0), ([2, 3], 30), ([3, 1], 30)] {
+        let disk = intact_disk.copy_disk();
+        for (file, contents) in read_files(&disk) {
+            let FileName::Segment(id) = file else { continue };
+            let offset = contents.windows(100).position(|window| window == [indexes[id.side() as usize]; 100]).unwrap();
+            disk.damage_file(file, Damage::Overwrite { offset: offset - header_bytes, length: 60 });
+        }
+        assert!(read_rows(&open_store(&disk)) == read_rows(&store), "rows {indexes:?}");
+    }
+}

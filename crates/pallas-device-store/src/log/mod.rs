@@ -3,6 +3,7 @@
 mod checksum;
 mod compaction;
 mod index;
+mod last_commit;
 mod read_errors;
 mod record;
 mod recovery;

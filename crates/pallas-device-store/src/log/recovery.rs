@@ -9,7 +9,8 @@ use itertools::Itertools;
 use pallas_device_core::storage::Table;
 
 use super::index::Index;
-use super::record::{SyncedCommits, decode_synced_commits, measure_row};
+use super::last_commit::PartialCommit;
+use super::record::{RecordBuffer, SyncedCommits, decode_synced_commits, measure_row};
 use super::scan::ScannedFile;
 use super::segments::{MIN_SPARE_COUNT, SEGMENT_LIST_FORMAT, SegmentList, Segments};
 use super::{Changes, Log, LogConfig};
@@ -24,6 +25,7 @@ struct Integrity {
     is_mirror_intact: bool,
     unsynced_tails: Vec<UnsyncedTail>,
     unlisted_files: Vec<ScannedFile>,
+    merged_commit: Option<RecordBuffer>,
 }
 
 /// The part of a segment after its last commit that is known to be synced.
@@ -57,7 +59,8 @@ impl<D: Disk> Log<D> {
         };
         let marker = log.scan_block(FileName::Marker, 0, 0, size_of::<SyncedCommits>());
         let marker = marker.as_deref().and_then(decode_synced_commits);
-        let files = log.scan_files(marker)?;
+        let (files, partial_commits) = log.scan_files(marker)?;
+        let merged_commit = log.merge_partial_commits(&partial_commits);
         let list = log.find_segment_list(&files)?;
         let is_new = log.synced_commits == [0; 2] && files.iter().all(|file| file.records.is_empty());
         let [is_main_intact, is_mirror_intact] =
@@ -66,12 +69,29 @@ impl<D: Disk> Log<D> {
         let (unsynced_tails, unlisted_files) =
             log.load_files(files, list.filter(|_| is_main_intact || is_mirror_intact));
         log.verify_bad_sectors([is_main_intact, is_mirror_intact])?;
-        Ok((log, Integrity { marker, is_new, is_main_intact, is_mirror_intact, unsynced_tails, unlisted_files }))
+        Ok((
+            log,
+            Integrity {
+                marker,
+                is_new,
+                is_main_intact,
+                is_mirror_intact,
+                unsynced_tails,
+                unlisted_files,
+                merged_commit,
+            },
+        ))
     }
 
     pub fn open(disk: D, config: LogConfig) -> io::Result<Self> {
-        let (mut log, integrity) = Self::read_files(disk, config, false)?;
-        let Integrity { marker, is_new, is_main_intact, is_mirror_intact, unsynced_tails, unlisted_files } = integrity;
+        let (mut log, mut integrity) = Self::read_files(disk, config, false)?;
+        if let Some(commit) = integrity.merged_commit {
+            log.disk.write_range(commit.segment.into(), commit.offset, &commit.bytes)?;
+            log.sync_rewritten_files()?;
+            (log, integrity) = Self::read_files(log.disk, config, false)?;
+        }
+        let Integrity { marker, is_new, is_main_intact, is_mirror_intact, unsynced_tails, unlisted_files, .. } =
+            integrity;
         unsynced_tails.iter().try_for_each(|tail| log.persist_tail(tail))?;
         log.release_unlisted_files(unlisted_files)?;
         if is_new {
@@ -107,7 +127,7 @@ impl<D: Disk> Log<D> {
     }
 
     /// Returns the segment files without their torn commits, and learns which commits are known to have been synced.
-    fn scan_files(&mut self, marker: Option<SyncedCommits>) -> io::Result<Vec<ScannedFile>> {
+    fn scan_files(&mut self, marker: Option<SyncedCommits>) -> io::Result<(Vec<ScannedFile>, Vec<PartialCommit>)> {
         let mut files = Vec::new();
         for (name, file_bytes) in self.disk.list_files()?.into_iter().sorted() {
             if let FileName::Segment(id) = name {
@@ -121,10 +141,10 @@ impl<D: Disk> Log<D> {
         }
         let commit_numbers = files.iter().flat_map(|file| &file.records).map(|record| record.header.commit_number);
         self.commit_number = commit_numbers.chain(self.synced_commits).max().unwrap_or(0);
-        for file in &mut files {
-            self.discard_torn_commits(file, self.synced_commits[file.id.side() as usize], marker.is_some());
-        }
-        Ok(files)
+        let partial_commits = Vec::from_iter(files.iter_mut().filter_map(|file| {
+            self.discard_torn_commits(file, self.synced_commits[file.id.side() as usize], marker.is_some())
+        }));
+        Ok((files, partial_commits))
     }
 
     /// Returns `None` if the newest list is unreadable, or if a file shows that there was a newer one.

@@ -5,6 +5,7 @@ use pallas_device_core::storage::Table;
 use super::Log;
 use super::checksum::{CHECKSUM_BYTES, compute_syndrome};
 use super::index::Location;
+use super::last_commit::PartialCommit;
 use super::record::{HEADER_BYTES, Header, Record, RecordKind};
 use crate::disk::{Disk, FileName, SegmentId};
 use crate::row_key::get_table;
@@ -121,11 +122,16 @@ impl<D: Disk> Log<D> {
         self.scan_block(id.into(), offset, record.header.commit_number, record.header.value_length as usize)
     }
 
-    /// Of the commits after `synced_commit_number`, keeps those before the first that is incomplete.
+    /// Of the commits after `synced_commit_number`, keeps those before the first that is incomplete, and returns that one.
     ///
     /// Without the marker, an incomplete commit may be a synced one that was damaged, so its intact irreplaceable rows
     /// stay too.
-    pub(super) fn discard_torn_commits(&self, file: &mut ScannedFile, synced_commit_number: u64, has_marker: bool) {
+    pub(super) fn discard_torn_commits(
+        &self,
+        file: &mut ScannedFile,
+        synced_commit_number: u64,
+        has_marker: bool,
+    ) -> Option<PartialCommit> {
         let mut kept_count = file.count_records_through(synced_commit_number);
         for (index, record) in file.records.iter().enumerate().skip(kept_count) {
             match record.header.kind {
@@ -136,11 +142,15 @@ impl<D: Disk> Log<D> {
             }
         }
         let incomplete = file.records.split_off(kept_count);
+        let mut commits = incomplete.chunk_by(|left, right| left.header.commit_number == right.header.commit_number);
+        let (segment, start_offset) = (file.id, file.get_end_offset(kept_count));
+        let partial = commits.next().map(|records| PartialCommit { segment, start_offset, records: records.into() });
         file.records.extend(incomplete.into_iter().filter(|record| {
             !has_marker
                 && record.header.kind == RecordKind::Put
                 && get_table(&record.key).is_some_and(Table::is_irreplaceable)
                 && self.scan_record_value(file.id, record).is_some()
         }));
+        partial
     }
 }

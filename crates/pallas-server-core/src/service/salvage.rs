@@ -21,10 +21,7 @@ use crate::effect::{Effect, Source};
 use crate::roster::Roster;
 use crate::tail::{ExtentReader, LogBuilder, decrypt_batches, insert_local_batches};
 
-/// Sealed writes go first for at most this long: they precede what the outboxes of their authors still hold.
-const SEALED_PRIORITY_PERIOD: Duration = Duration::from_secs(20);
-
-/// The salvage of sealed writes counts as stalled this long after it last found a branch or logged a write.
+/// The salvage of sealed writes counts as stalled this long after it last found a branch, pulled a stripe or logged a write.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Surviving authors go before batches: their outboxes have no gaps, so their writes keep their order.
@@ -45,7 +42,7 @@ struct TailSource {
 pub struct Salvage {
     /// The source of a loss report has the report's epoch and the counter 0, which no value has.
     sources: BTreeMap<Version, TailSource>,
-    sealed_priority_end: Instant,
+    has_unfinished_fork: bool,
     branch_found_at: Instant,
     current_plan: Option<u64>,
     /// The number of writes decoded from each extent.
@@ -106,8 +103,12 @@ impl Salvage {
     }
 
     pub fn on_branch_found(&mut self, now: Instant) {
-        self.sealed_priority_end = now + SEALED_PRIORITY_PERIOD;
-        self.branch_found_at = now;
+        (self.has_unfinished_fork, self.branch_found_at) = (true, now);
+    }
+
+    /// Sealed writes go first while their salvage progresses: they precede what the outboxes of their authors still hold.
+    fn defers_outboxes(&self, context: &Context) -> bool {
+        self.has_unfinished_fork && !self.is_stalled(context)
     }
 
     pub fn is_stalled(&self, context: &Context) -> bool {
@@ -130,7 +131,7 @@ impl Salvage {
             self.sources.insert(version, previous_sources.remove(&version).unwrap_or_else(start_source));
         }
         if value.branches.iter().all(|branch| branch.is_base() || branch.missing_ranges.is_empty()) {
-            self.sealed_priority_end = context.now;
+            self.has_unfinished_fork = false;
         }
         update_salvager(context, |salvager| salvager.set_branches(&value.branches));
     }
@@ -162,7 +163,7 @@ impl Salvage {
         if self.sources.is_empty() {
             return;
         }
-        admission.allow_gaps(context.now < self.sealed_priority_end);
+        admission.allow_gaps(self.defers_outboxes(context));
         self.iter_readers().for_each(|reader| reader.request_fragments(context, roster));
         for (&version, source) in &mut self.sources {
             if context.now >= source.start_time && !Mutation::NoTailSalvage.is_enabled() {
@@ -187,7 +188,7 @@ impl Salvage {
             admission.forget_applied_deletions();
         }
         if context.archive.salvager().has_planned_writes() {
-            admission.allow_gaps(context.now < self.sealed_priority_end);
+            admission.allow_gaps(self.defers_outboxes(context));
             admission.push_recovered(Source::Salvage, update_salvager(context, Salvager::take_planned_writes));
         }
     }

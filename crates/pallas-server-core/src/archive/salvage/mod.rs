@@ -55,7 +55,7 @@ pub struct Salvager {
     unapplied_writes: BTreeSet<WriteId>,
     /// What this epoch has salvaged from each source, beyond the counts in the register.
     counts: BTreeMap<Version, SalvageCounts>,
-    /// When a write was last salvaged, or a source finished.
+    /// When a stripe was last pulled, a write salvaged, or a source finished.
     pub last_progress_at: Option<Instant>,
 }
 
@@ -143,6 +143,9 @@ impl Salvager {
     }
 
     pub(super) fn on_finished(&mut self, context: &mut Context, job: JobId, result: Result<WorkOutput, WorkError>) {
+        if matches!(result, Ok(WorkOutput::Decoded(_))) {
+            self.last_progress_at = Some(context.now);
+        }
         if self.job.take_if(|own| *own == job).is_some() {
             if let Err(error) = result.and_then(|output| self.handle_output(output)) {
                 context.record_error("salvaging", error);
