@@ -361,8 +361,12 @@ fn create_records(storage: &mut dyn Storage, store_id: StoreId) -> Result<(), St
         OriginalStoreId(former_record.store_id).store(storage)?;
     }
     let store_id = if Mutation::ConstantStoreId.is_enabled() { StoreId::default() } else { store_id };
-    PromiseRecord { store_id, certified: Claim::default(), ..former_record.unwrap_or_default() }.store(storage)?;
+    let (record, membership) =
+        (former_record.unwrap_or_default(), MembershipRecord::load_if_intact(storage)?.flatten());
+    // A device without a membership gets one from the certificate, so it must see that again.
+    let certified = if membership.is_some() { record.certified } else { Claim::default() };
+    PromiseRecord { store_id, certified, ..record }.store(storage)?;
     ValueRecord::load_if_intact(storage)?.flatten().store(storage)?;
-    MembershipRecord::load_if_intact(storage)?.flatten().store(storage)?;
+    membership.store(storage)?;
     TailStore::rebuild_index(storage)?.store(storage)
 }

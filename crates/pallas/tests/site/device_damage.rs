@@ -93,3 +93,12 @@ fn devices_that_are_damaged_one_after_another_vote_again_and_rebuild_a_spare() {
     let _spare = site.start_spare("spare");
     assert_eq!(devices[6].read_confirmed("stock/ors"), json!({"count": 9}));
 }
+
+#[test]
+fn a_damaged_device_keeps_its_epoch_without_a_server() {
+    let (_site, mut primary, mut devices) = Site::start(7);
+    primary.kill();
+    let expected = devices[0].get_status()["epoch"].take();
+    damage_main_log(&mut devices[0]);
+    assert!(expected != 0 && devices[0].get_status()["epoch"] == expected);
+}
