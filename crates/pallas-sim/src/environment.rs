@@ -44,6 +44,8 @@ pub enum Situation {
     SealReservationVerified,
     RebuiltAfterTwoLosses,
     RebuiltAfterFlood,
+    BackupFoundDamagedStripe,
+    RecoveredFromBackup,
     BlockedBeyondFaultBound,
     MessageFuzzed,
     StoredRowFuzzed,

@@ -21,7 +21,7 @@ pub struct Options {
     pub is_tracing: bool,
     /// Ignores violations of internal invariants, which shows whether a bug reaches the clients.
     pub is_promises_only: bool,
-    /// Gives every seed a forced recovery, which otherwise one in twelve has.
+    /// Gives every seed a forced recovery, which otherwise one in nine has.
     pub is_flood_forced: bool,
 }
 
@@ -92,6 +92,8 @@ pub(crate) struct Settings {
     pub destructible_devices: Vec<usize>,
     /// Whether the last rebuild follows the loss of all voters and the ensemble, instead of f devices.
     pub ends_with_flood: bool,
+    /// Whether that rebuild starts from a backup.
+    pub has_backup: bool,
 }
 
 impl Settings {
@@ -100,7 +102,8 @@ impl Settings {
     }
 
     pub fn generate(rng: &mut impl Rng, options: Options) -> Self {
-        let ends_with_flood = rng.random_bool(0.08) || options.is_flood_forced;
+        let has_backup = rng.random_bool(if options.is_flood_forced { 0.3 } else { 0.04 });
+        let ends_with_flood = rng.random_bool(0.08) || has_backup || options.is_flood_forced;
         // Only a stripe with about 20 holders is wide enough to be narrowed.
         let is_storage_scarce = rng.random_bool(0.02);
         let device_count = if ends_with_flood || is_storage_scarce {
@@ -157,6 +160,7 @@ impl Settings {
             forgetful_devices: index::sample(rng, device_count, FAULT_BOUND).into_vec(),
             destructible_devices: index::sample(rng, device_count, destructible_count).into_vec(),
             ends_with_flood,
+            has_backup,
         }
     }
 }

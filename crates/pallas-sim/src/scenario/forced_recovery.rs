@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use pallas_wire::forced_recovery::OrderWithRevocations;
 use pallas_wire::ids::BranchId;
 use pallas_wire::register::RegisterValue;
 use rand::Rng;
@@ -84,7 +85,7 @@ impl Scenario<'_> {
     }
 
     /// Brings all devices back at once, and requires every write that they hold of any branch.
-    fn rejoin_devices(&mut self) -> StageResult {
+    pub(super) fn rejoin_devices(&mut self) -> StageResult {
         self.world.environment.print_trace(format_args!("stage: rejoining"));
         let devices = self.assess_stores().list_surviving_devices();
         devices.iter().for_each(|&index| self.world.start_device(index));
@@ -119,7 +120,7 @@ impl Scenario<'_> {
     }
 
     /// Lists the devices that are neither voters nor in the ensemble.
-    fn list_non_members(&self) -> Vec<usize> {
+    pub(super) fn list_non_members(&self) -> Vec<usize> {
         let value = self.world.monitor.register.get_committed_value().expect("the site has served");
         let ensemble = value.extents.last().into_iter().flat_map(|extent| extent.ensemble.members.iter().copied());
         let members = Vec::from_iter(value.membership.iter_voters().chain(ensemble));
@@ -135,6 +136,7 @@ impl Scenario<'_> {
     }
 
     fn sign_order(&mut self, spare: usize, base: &RegisterValue) -> Option<()> {
+        let revocations = self.list_signed_revocations();
         let machine = &mut self.world.servers[spare].process.as_mut()?.machine;
         let request = machine.create_recovery_request().ok()?.select_unused_generation(&self.signed_generations)?;
         self.signed_generations.push(request.generation);
@@ -142,7 +144,7 @@ impl Scenario<'_> {
         let outbox_writes = Vec::from_iter(surviving_nodes.flat_map(|node| node.storage.list_outbox()));
         self.world.history.start_branch(request.generation as BranchId, base, &outbox_writes);
         machine
-            .force_recovery(request.sign(&self.world.fleet_key))
+            .force_recovery(OrderWithRevocations { order: request.sign(&self.world.fleet_key), revocations })
             .expect("a spare accepts the order that it requested");
         Some(())
     }
@@ -154,7 +156,8 @@ impl Scenario<'_> {
             if self.world.count_serving_servers() > 0 {
                 return Ok(());
             }
-            let base = self.assess_stores().find_forced_base(devices).ok_or(Interruption::Blocked)?;
+            let base = self.find_backup_base(devices).or_else(|| self.assess_stores().find_forced_base(devices));
+            let base = base.ok_or(Interruption::Blocked)?;
             self.sign_order(spare, &base).ok_or(Interruption::Blocked)?;
             if self.world.environment.rng.random() {
                 self.world.add_fatal_phase();

@@ -6,6 +6,7 @@
 //! 4. All servers and some devices are destroyed. An empty spare must rebuild the site. After a flood, that takes
 //!    a forced recovery, and the stages 1 to 3 are repeated in the new generation.
 
+mod backup;
 mod blocked_restore;
 mod forced_recovery;
 mod readiness;
@@ -75,7 +76,11 @@ impl Scenario<'_> {
         self.verify_readiness()?;
         self.world.has_workload = true;
         let situation = if self.world.environment.settings.ends_with_flood {
-            self.flood_site()?;
+            if self.world.environment.settings.has_backup {
+                self.recover_from_backup()?
+            } else {
+                self.flood_site()?
+            }
             self.world.environment.is_faulty = true;
             self.world.inject_faults()?;
             self.world.end_faults();

@@ -61,7 +61,7 @@ impl<'a> Recoverability<'a> {
         write_ids
     }
 
-    fn can_form_ensemble(&self, devices: &[usize]) -> bool {
+    pub(super) fn can_form_ensemble(&self, devices: &[usize]) -> bool {
         let eligible = devices.iter().map(|&index| &self.devices[index]).filter(|node| !node.is_revoked);
         BTreeSet::from_iter(eligible.map(|node| node.member.device_key)).len() >= MIN_WRITABLE_DEVICE_COUNT
     }

@@ -23,7 +23,7 @@ use self::faults::FaultPlan;
 pub(crate) use self::network::{Cut, Network, NetworkAction, Side};
 use self::releases::ReleasePlan;
 pub use self::server::Phase;
-pub(crate) use self::server::{ServerDisk, ServerNode, ServerTask};
+pub(crate) use self::server::{ServerDisk, ServerNode, ServerTask, SiteBackup};
 pub(crate) use self::trace::Summary;
 pub(crate) use self::workload::LARGE_WRITE_COMPRESSED_BYTES;
 use crate::checks::{Check, History, Monitor, Violation};
@@ -78,6 +78,9 @@ pub(crate) struct World {
     pub site: Site,
     pub fault_plan: FaultPlan,
     release_plan: ReleasePlan,
+    pub backup: Option<SiteBackup>,
+    /// Whether servers start with `backup` as their seed directory.
+    pub is_backup_seed: bool,
     pub has_workload: bool,
     pub step_count: u64,
     /// A digest of all messages and their times, by which two runs of one seed are compared.
@@ -106,6 +109,8 @@ impl World {
             fleet_key,
             fault_plan: FaultPlan::default(),
             release_plan,
+            backup: None,
+            is_backup_seed: false,
             has_workload: true,
             step_count: 0,
             fingerprint: 0,

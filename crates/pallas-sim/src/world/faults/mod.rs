@@ -31,6 +31,9 @@ pub enum Fault {
     ServerFileDamage,
     /// The server restarts on an earlier copy of its disk.
     OldServerDisk,
+    Backup,
+    /// The server dies, and servers start to use the last backup as their seed directory, or stop doing so.
+    SeedDirectory,
     ClockJump,
     Partition,
     OneWayPartition,
@@ -92,7 +95,7 @@ impl World {
     }
 
     pub fn end_faults(&mut self) {
-        self.environment.is_faulty = false;
+        (self.environment.is_faulty, self.is_backup_seed) = (false, false);
         // Deaths still strike in the phases that only a healed site reaches.
         self.fault_plan.phase_faults.retain(|&(_, fault)| fault == Fault::ServerCrash);
         for node in &mut self.servers {
@@ -136,6 +139,12 @@ impl World {
             Fault::ServerDiskFailure => self.servers[server?].disk_failure_end = now + duration / 4,
             Fault::ServerFileDamage => self.servers[server?].disk.damage_files(rng),
             Fault::OldServerDisk => self.restore_old_disk(server?)?,
+            Fault::Backup => self.back_up_server(server?)?,
+            Fault::SeedDirectory => {
+                self.backup.as_ref()?;
+                self.is_backup_seed ^= true;
+                self.replace_server(server?);
+            }
             Fault::ClockJump => {
                 self.devices[devices[0]].process.as_mut()?.clock.jump_forward(duration * 4);
                 self.servers[server?].process.as_mut()?.clock.jump_forward(duration * 4);

@@ -26,18 +26,18 @@ use crate::world::{DATA_KEY, World};
 const FAILURE_MESSAGE: &str = "the disk is full or an fsync failed";
 
 #[derive(Clone)]
-struct StoredBatch {
+pub(super) struct StoredBatch {
     position: BatchPosition,
     hash: Hash,
-    ciphertext: Bytes,
-    is_synced: bool,
+    pub ciphertext: Bytes,
+    pub is_synced: bool,
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct ServerDisk {
     pub(super) genesis: GenesisState,
-    batches: Vec<StoredBatch>,
-    files: MemoryFiles,
+    pub(super) batches: Vec<StoredBatch>,
+    pub(super) files: MemoryFiles,
     pub(super) values: Vec<LocalValue>,
 }
 

@@ -1,6 +1,7 @@
 //! The driver of a simulated server.
 
 mod administration;
+mod backup;
 mod disk;
 mod phase;
 
@@ -12,6 +13,7 @@ use pallas_server_core::{Effect, EncryptedBatch, Event, GenesisState, Server, Se
 use pallas_wire::identity::Role;
 use rand::Rng;
 
+pub(crate) use self::backup::SiteBackup;
 pub(crate) use self::disk::ServerDisk;
 use self::disk::Workers;
 pub use self::phase::Phase;
@@ -98,6 +100,10 @@ impl World {
         let clock = ProcessClock::start(environment);
         let mut machine = Server::new(clock.get_local_time(environment.now), config);
         node.disk.values.iter().for_each(|local| machine.add_local_value(local.clone()));
+        if let Some(backup) = self.backup.as_ref().filter(|_| self.is_backup_seed) {
+            backup.seed_disk(&mut node.disk);
+            machine.add_local_value(backup.value.clone());
+        }
         let workers = Workers::new(environment.settings.entries_per_stripe);
         node.process = Some(ServerProcess {
             machine,
