@@ -182,7 +182,11 @@ fn describe_state(status: &ServerStatus) -> Finding {
                 return Finding::describe_outage("The rebuild is waiting for more devices.");
             }
             let remaining_seconds = restore.remaining_seconds.filter(|_| !is_blocked);
-            Finding::describe_rebuild(restore.fetched_bytes, restore.total_bytes, remaining_seconds)
+            Finding::describe_rebuild(
+                restore.fetched_bytes + restore.transferred_tail_bytes,
+                restore.total_bytes + restore.tail_bytes,
+                remaining_seconds,
+            )
         }
     }
 }

@@ -48,6 +48,7 @@ pub use self::effect::*;
 use self::maintenance::Maintenance;
 pub use self::manifest::{Manifest, Segment};
 pub use self::prefetch::Prefetcher;
+pub(crate) use self::progress::ProgressMeter;
 pub(crate) use self::readiness::list_quorum_needs;
 pub(crate) use self::replay::UNMATCHED_VERSION;
 pub use self::replay::{QueryFailure, Replay, SalvagedWrite};
@@ -142,6 +143,11 @@ impl Archive {
             Phase::Restoring(restore) => restore.is_complete(),
             Phase::Serving(_) => true,
         }
+    }
+
+    /// Returns the bytes of fragments that the running restore has pulled.
+    pub(crate) fn get_received_bytes(&self) -> Option<u64> {
+        if let Phase::Restoring(restore) = &self.phase { Some(restore.puller.received_bytes()) } else { None }
     }
 
     /// Returns the last error, once this epoch's restore has failed too often to try again.

@@ -8,11 +8,11 @@ use pallas_wire::time::Instant;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// A rate is measured over at least the first, and at most the second, of these.
 const MIN_WINDOW: Duration = Duration::from_millis(1_500);
-const MAX_WINDOW: Duration = Duration::from_secs(20);
+const MAX_WINDOW: Duration = Duration::from_secs(10);
 
 /// The recent values of one byte counter.
 #[derive(Default)]
-pub(super) struct ProgressMeter {
+pub(crate) struct ProgressMeter {
     samples: VecDeque<(Instant, u64)>,
 }
 

@@ -266,6 +266,9 @@ impl Restore {
             } else {
                 0
             },
+            unpulled_bytes,
+            tail_bytes: 0,
+            transferred_tail_bytes: 0,
             remaining_seconds: remaining_seconds.filter(|_| is_manifest_read && shortfalls.is_empty()),
             blocked_stripe_count: shortfalls.len(),
             blocked_stripes: shortfalls.keys().take(MAX_NAMED_STRIPES).map(Hash::to_string).collect(),

@@ -93,6 +93,14 @@ pub struct RestoreStatus {
     pub received_bytes: u64,
     /// The part of `total_bytes` that has arrived, or was found intact on the disk. It is 0 until the manifest is read.
     pub fetched_bytes: u64,
+    /// The part of `total_bytes` that the devices have yet to send.
+    #[serde(default)]
+    pub unpulled_bytes: u64,
+    /// An estimate of the traffic that recovers the unsealed batches. It is not part of `total_bytes`.
+    #[serde(default)]
+    pub tail_bytes: u64,
+    #[serde(default)]
+    pub transferred_tail_bytes: u64,
     /// `None` while the restore is blocked, and until its rate has been measured.
     pub remaining_seconds: Option<u64>,
     /// The number of stripes of which the online devices hold too few fragments.

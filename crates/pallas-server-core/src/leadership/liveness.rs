@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_wire::acceptor_message::{AcceptorRequest, DeviceReport};
-use pallas_wire::client_message::{RestoreProgress, SiteState};
+use pallas_wire::client_message::SiteState;
 use pallas_wire::ids::{ConnectionId, Member};
 use pallas_wire::message::ServerBody;
 use pallas_wire::quorum::QUORUM_CONTACT_TIMEOUT;
@@ -99,6 +99,7 @@ impl Leadership {
         let now = context.now;
         self.roster.expire_pings(context);
         self.check_restore_blocked(context);
+        self.record_progress(context);
         self.send_heartbeats(context);
         self.check_ensemble(context);
         self.survey_round_trips(context);
@@ -194,7 +195,7 @@ impl Leadership {
             _ if !self.roster.has_quorum => SiteState::NoQuorum,
             Phase::Serving(_) if has_ensemble => SiteState::Serving,
             Phase::Serving(_) => SiteState::NoQuorum,
-            _ => SiteState::Restoring(get_restore_progress(context)),
+            _ => SiteState::Restoring(self.get_restore_progress(context)),
         };
         self.set_site_state(context, state);
     }
@@ -240,15 +241,4 @@ impl Leadership {
         let members = list_member_statuses(extent.iter_named_members(), |member| self.is_online(member));
         NeededDevices::find_shortfall(members, extent.ensemble.write_quorum)
     }
-}
-
-fn get_restore_progress(context: &Context) -> RestoreProgress {
-    context.archive.get_status(context.now, &context.presence).restore.map_or_else(
-        RestoreProgress::default,
-        |restore| RestoreProgress {
-            verified_bytes: restore.verified_bytes,
-            total_bytes: restore.total_bytes,
-            remaining_seconds: restore.remaining_seconds.and_then(|seconds| seconds.try_into().ok()),
-        },
-    )
 }

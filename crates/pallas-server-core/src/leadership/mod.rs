@@ -8,6 +8,7 @@ mod link_advice;
 mod link_probes;
 mod liveness;
 mod notices;
+mod progress;
 mod proposer;
 mod reconfiguration;
 mod releases;
@@ -38,6 +39,7 @@ use self::notices::Notices;
 use self::proposer::Proposer;
 use self::reconfiguration::Reconfiguration;
 use crate::StoreEvent;
+use crate::archive::ProgressMeter;
 use crate::context::Context;
 use crate::roster::Roster;
 use crate::service::Service;
@@ -81,6 +83,8 @@ pub(crate) struct Leadership {
     value_requests: BTreeMap<ConnectionId, bool>,
     /// For each connection of a device that has rejoined from another branch, that branch.
     previous_branches: BTreeMap<ConnectionId, BranchId>,
+    /// Measures all traffic of the rebuild.
+    link_meter: ProgressMeter,
     started_at: Instant,
     /// The last time at which the restore did not wait for absent devices.
     unblocked_at: Instant,
@@ -118,6 +122,7 @@ impl Leadership {
             retry_times: BTreeMap::new(),
             value_requests: BTreeMap::new(),
             previous_branches: BTreeMap::new(),
+            link_meter: ProgressMeter::default(),
             started_at: context.now,
             unblocked_at: context.now,
             ensemble_available_at: context.now,

@@ -174,6 +174,7 @@ impl Server {
         if let Some(leadership) = &self.leadership {
             (status.saved_position, status.sealed_position) = leadership.get_positions();
             status.needed_devices = status.needed_devices.or_else(|| leadership.find_needed_devices(&self.context));
+            status.archive.restore.iter_mut().for_each(|restore| leadership.add_tail_progress(now, restore));
             status.standbys = leadership.list_standbys(&self.context);
             status.write_stall_seconds = leadership.find_write_stall(now).map(|stall| stall.as_secs());
         }

@@ -70,9 +70,13 @@ pub struct ExtentReader {
     /// The verified fragments, by index, of the batches that are not complete yet.
     fragments: BTreeMap<BatchPosition, BTreeMap<usize, Bytes>>,
     completed: PositionSet,
+    completed_count: u64,
     /// The completed batches that have not been taken.
     batches: BTreeMap<BatchPosition, EncryptedBatch>,
     request_count: u64,
+    /// The number and size of all fragments that have arrived.
+    pub received_count: u64,
+    pub received_bytes: u64,
 }
 
 impl ExtentReader {
@@ -83,7 +87,10 @@ impl ExtentReader {
             fragments: BTreeMap::new(),
             completed: PositionSet::default(),
             batches: BTreeMap::new(),
+            completed_count: 0,
             request_count: 0,
+            received_count: 0,
+            received_bytes: 0,
         }
     }
 
@@ -114,6 +121,17 @@ impl ExtentReader {
         self.iter_answers(position).filter(|(_, answer)| *answer == expected).count()
     }
 
+    /// Counts the fragments that the batches which any member lists still lack.
+    pub fn count_missing_fragments(&self) -> u64 {
+        let last = self.members.iter().filter_map(|state| state.inventory.as_ref()?.present.last()).max();
+        let last = last.unwrap_or_default().min(self.extent.end.map_or(BatchPosition(u64::MAX), |end| end.batch));
+        // A damaged inventory can list any position.
+        let listed_count = last.0.saturating_add(1).saturating_sub(self.extent.start.0).min(u32::MAX.into());
+        let partial_count: usize = self.fragments.values().map(BTreeMap::len).sum();
+        let incomplete_count = listed_count.saturating_sub(self.completed_count);
+        (incomplete_count * self.extent.ensemble.data_count as u64).saturating_sub(partial_count as u64)
+    }
+
     pub fn take_batch(&mut self, position: BatchPosition) -> Option<EncryptedBatch> {
         self.batches.remove(&position)
     }
@@ -135,6 +153,7 @@ impl ExtentReader {
         }
         self.fragments.remove(&position);
         self.completed.insert(position);
+        self.completed_count += 1;
         self.batches.insert(position, batch);
     }
 
@@ -176,6 +195,8 @@ impl ExtentReader {
 
     fn insert_fragment(&mut self, data_key: &DataKey, index: usize, fragment: &TailFragment) {
         let TailFragment { position, batch_hash, ref data } = *fragment;
+        self.received_count += 1;
+        self.received_bytes += (data.len() + size_of_val(&batch_hash)) as u64;
         if self.completed.contains(position) || !self.extent.contains(position) {
             return;
         }

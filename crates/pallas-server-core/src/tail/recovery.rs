@@ -36,6 +36,8 @@ pub struct RecoveredTail {
     pub needs_seal: bool,
     /// The parts of extents that a forced recovery gave up.
     pub abandoned_extents: Vec<Extent>,
+    /// The bytes of fragments that the members have sent.
+    pub received_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -137,7 +139,14 @@ impl TailRecovery {
         if needs_seal {
             RareState::SavedBatchLeftInExtent.record();
         }
-        Some(RecoveredTail { batches, restore_point: self.log.end(), placed_end, needs_seal, abandoned_extents })
+        Some(RecoveredTail {
+            batches,
+            restore_point: self.log.end(),
+            placed_end,
+            needs_seal,
+            abandoned_extents,
+            received_bytes: self.measure_transfer().0,
+        })
     }
 
     fn keep_next_batch(&mut self, context: &mut Context) -> Option<()> {
@@ -203,6 +212,14 @@ impl TailRecovery {
             self.count_holders(position)
                 >= if was_saved { ensemble.data_count } else { ensemble.get_min_holder_count() }
         })
+    }
+
+    /// Returns the bytes of fragments that have arrived, and an estimate of the missing ones from their average size.
+    pub fn measure_transfer(&self) -> (u64, u64) {
+        let sum_over = |get_count: fn(&ExtentReader) -> u64| self.readers.iter().map(get_count).sum::<u64>();
+        let received_bytes = sum_over(|reader| reader.received_bytes);
+        let average_bytes = received_bytes / sum_over(|reader| reader.received_count).max(1);
+        (received_bytes, average_bytes * sum_over(ExtentReader::count_missing_fragments))
     }
 
     /// Names the offline members of the extent that blocks the recovery.

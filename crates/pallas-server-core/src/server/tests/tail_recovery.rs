@@ -128,3 +128,21 @@ fn a_restarted_server_recovers_a_batch_from_its_own_disk_when_every_fragment_is_
     cluster.wait_for_state(restarted, Serving);
     assert_eq!(cluster.get_log(restarted), [write.id]);
 }
+
+#[test]
+fn the_progress_of_a_rebuild_counts_the_unsealed_batches() {
+    let mut cluster = Cluster::start_site(7);
+    (0..40).for_each(|_| drop(cluster.save_write(0)));
+    cluster.isolate_server(0);
+    // The first request to a member covers 32 batches.
+    cluster.delay_requests(
+        |_, request| matches!(request, AcceptorRequest::FetchTail { positions, .. } if positions[0].0 > 32),
+    );
+
+    let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
+
+    cluster.wait_for_state(spare, Restoring);
+    cluster.run_for_seconds(1);
+    let restore = cluster.get_status(spare).archive.restore.unwrap();
+    assert!((78..=82).contains(&(100 * restore.transferred_tail_bytes / restore.tail_bytes)), "{restore:?}");
+}
