@@ -80,8 +80,6 @@ pub(super) struct Restore {
     next_reread_at: Instant,
     total_bytes: u64,
     verified_bytes: u64,
-    /// The size of the stripes that were passed to `puller`, less their fragments on the disk.
-    pulled_stripe_bytes: u64,
     transfer_meter: ProgressMeter,
     verification_meter: ProgressMeter,
     started_at: Instant,
@@ -113,7 +111,6 @@ impl Restore {
             next_reread_at: context.now + REREAD_INTERVAL,
             total_bytes: 0,
             verified_bytes: 0,
-            pulled_stripe_bytes: 0,
             transfer_meter: ProgressMeter::default(),
             verification_meter: ProgressMeter::default(),
             started_at: context.now,
@@ -176,8 +173,7 @@ impl Restore {
             Err(WorkError::Damaged(hash)) => {
                 let (stripe, _) = self.unverified.get(&hash).ok_or(WorkError::Damaged(hash))?;
                 self.local.stripes.remove(&hash);
-                self.pulled_stripe_bytes +=
-                    if self.rejected_stripes.insert(hash) { stripe.content.size.into() } else { 0 };
+                self.rejected_stripes.insert(hash);
                 let kept_indexes = self.local.fragments.remove(&(hash, stripe.data_count)).unwrap_or_default();
                 self.puller.add_stripe(stripe.clone(), kept_indexes);
             }
@@ -248,7 +244,7 @@ impl Restore {
         let shortfalls = self.find_blocked_stripes(presence);
         let (received_bytes, is_manifest_read) = (self.puller.received_bytes(), self.is_manifest_read());
         let unverified_bytes = self.total_bytes - self.verified_bytes;
-        let unpulled_bytes = self.pulled_stripe_bytes.saturating_sub(received_bytes).min(unverified_bytes);
+        let unpulled_bytes = self.puller.sum_missing_bytes().min(unverified_bytes);
         let local_stripes = self.unverified.iter().filter(|(hash, _)| self.local.stripes.contains(hash));
         let unread_bytes: u64 = local_stripes.map(|(_, (stripe, _))| u64::from(stripe.content.size)).sum();
         let remaining_seconds = match unpulled_bytes {
@@ -288,8 +284,6 @@ impl Restore {
             self.verify_stripe(context, hash);
         } else {
             let kept_indexes = self.local.fragments.remove(&(hash, stripe.data_count)).unwrap_or_default();
-            self.pulled_stripe_bytes +=
-                u64::from(stripe.content.size).saturating_sub(kept_indexes.len() as u64 * stripe.fragment_size());
             self.puller.add_stripe(stripe, kept_indexes);
         }
     }

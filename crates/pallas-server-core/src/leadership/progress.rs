@@ -4,14 +4,25 @@ use pallas_wire::client_message::RestoreProgress;
 use pallas_wire::time::Instant;
 
 use super::{Leadership, Phase};
-use crate::archive::RestoreStatus;
+use crate::archive::{ProgressMeter, RestoreStatus};
 use crate::context::Context;
+
+/// Measures the useful traffic of a rebuild, which excludes surplus fragments of stripes.
+#[derive(Default)]
+pub(super) struct LinkMeter {
+    meter: ProgressMeter,
+    unpulled_bytes: u64,
+    pulled_bytes: u64,
+}
 
 impl Leadership {
     pub(super) fn record_progress(&mut self, context: &Context) {
-        if let Some(received_bytes) = context.archive.get_received_bytes() {
+        if let Some(unpulled_bytes) = context.archive.sum_unpulled_bytes() {
             let (transferred_bytes, _) = self.measure_tail_transfer();
-            self.link_meter.record_total(context.now, received_bytes + transferred_bytes);
+            let link = &mut self.link_meter;
+            link.pulled_bytes +=
+                std::mem::replace(&mut link.unpulled_bytes, unpulled_bytes).saturating_sub(unpulled_bytes);
+            link.meter.record_total(context.now, link.pulled_bytes + transferred_bytes);
         }
     }
 
@@ -22,7 +33,8 @@ impl Leadership {
         let link_bytes = status.unpulled_bytes + remaining_bytes;
         // `fetched_bytes` is 0 until the manifest is read.
         if link_bytes > 0 && status.blocked_stripe_count == 0 && (status.fetched_bytes > 0 || status.total_bytes == 0) {
-            let seconds = self.link_meter.estimate_seconds(now, status.received_bytes + transferred_bytes, link_bytes);
+            let LinkMeter { meter, pulled_bytes, .. } = &self.link_meter;
+            let seconds = meter.estimate_seconds(now, pulled_bytes + transferred_bytes, link_bytes);
             status.remaining_seconds = seconds.max(status.remaining_seconds.filter(|_| status.unpulled_bytes == 0));
         }
     }

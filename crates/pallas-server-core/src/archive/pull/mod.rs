@@ -169,6 +169,11 @@ impl Puller {
         self.blocked.len()
     }
 
+    pub fn sum_missing_bytes(&self) -> u64 {
+        let open = self.open.iter().map(|open| &open.transfer);
+        self.queued.iter().chain(open).chain(&self.blocked).map(Transfer::sum_missing_bytes).sum()
+    }
+
     /// Returns whether stripes are left, and all of them wait for holders.
     pub fn is_blocked(&self) -> bool {
         !self.blocked.is_empty() && self.queued.is_empty() && self.open.is_empty() && self.submitted.is_empty()

@@ -77,6 +77,14 @@ impl Transfer {
         usize::from(self.stripe.data_count).saturating_sub(self.kept_indexes.len()).max(1)
     }
 
+    /// Returns what the required fragments that are nearest to completion still lack.
+    pub fn sum_missing_bytes(&self) -> u64 {
+        let mut sizes = Vec::from_iter(self.buffers.iter().map(|buffer| buffer.missing_bytes as u64));
+        sizes.sort_unstable();
+        sizes.truncate(self.required_count());
+        (self.required_count() - sizes.len()) as u64 * self.stripe.fragment_size() + sizes.iter().sum::<u64>()
+    }
+
     /// Iterates over the fragments that could still be useful, whether or not their holders are online.
     pub fn iter_sources(&self) -> impl Iterator<Item = FragmentLocation> {
         let is_useful = |index| !self.kept_indexes.contains(&index) && !self.tried_indexes.contains(&index);
