@@ -69,6 +69,20 @@ fn an_unmounted_disk_is_reported_and_two_disks_can_be_swapped() {
 }
 
 #[test]
+fn checkpoints_outlast_a_restart_of_the_server() {
+    let (site, mut primary, devices) = start_site_with_photo("--backup-dir backup");
+    wait_until_exported(&site, "backup", "Amina");
+    let checkpoints = pallas_net::files::list_directory(&site.get_path("backup/values")).unwrap();
+    devices[0].save_write("PUT", "patients/2", &json!({"name": "Omar"}));
+    primary.wait_until_sealed();
+    primary.kill();
+    drop(devices);
+    primary.start();
+    wait_until_exported(&site, "backup", "Omar");
+    assert!(checkpoints.iter().all(|path| path.exists()));
+}
+
+#[test]
 fn an_update_replaces_a_damaged_stripe_of_the_backup() {
     let (site, _primary, _devices) = start_site_with_photo("--backup-dir backup");
     let path = find_photo_stripe(&site, "backup");

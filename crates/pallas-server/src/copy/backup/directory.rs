@@ -63,11 +63,7 @@ impl<'a> BackupDirectory<'a> {
     /// of bytes written.
     pub fn commit_state(&mut self, snapshot: &CopySnapshot, lost_stripes: &BTreeSet<Hash>) -> Result<u64, CopyError> {
         let stored_digest = BackupLabel::read(self.path).ok().and_then(|label| label.erasure_digest);
-        // A server that cannot read its log has completed no erasure for as long as its manifest is unchanged.
-        let has_same_manifest = (self.values.values.last().zip(snapshot.values.last()))
-            .is_some_and(|(stored, newest)| stored.summary.stripes.required == newest.summary.stripes.required);
-        let digest = snapshot.erasure_digest.or(stored_digest.filter(|_| has_same_manifest));
-
+        let digest = snapshot.erasure_digest;
         let mut written_bytes = 0;
         for file in &snapshot.values {
             written_bytes += self.values.write_value(file.clone(), false)?;

@@ -21,6 +21,8 @@ const MIN_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_INTERVAL: Duration = Duration::from_secs(300);
 /// The interval grows with the size of the last update to keep this average, which spares a flash drive.
 const TARGET_BYTES_PER_SECOND: u64 = 20_000;
+/// A server without an epoch cannot read its erasures. The checkpoints outlast a restart or an election of this duration.
+const MAX_UNKNOWN_ERASURES_DURATION: Duration = Duration::from_secs(10 * 60);
 const NOTES_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_CLOCK_STEP_SECONDS: u64 = 600;
 
@@ -87,8 +89,18 @@ impl BackupSchedule {
 
 fn run_backups(source: &BackupSource, directory: &Path, status: &Weak<Mutex<BackupStatus>>) {
     let mut writer = BackupWriter::new(&source.copy.data_directory, directory, Trigger::Schedule);
+    let mut erasures_known_at = Instant::now();
+    let mut take_snapshot = |damaged_stripes| {
+        let mut snapshot = source.take_snapshot(damaged_stripes)?;
+        if snapshot.erasure_digest.is_some() {
+            erasures_known_at = Instant::now();
+        } else if erasures_known_at.elapsed() < MAX_UNKNOWN_ERASURES_DURATION {
+            snapshot.erasure_digest = BackupLabel::read(directory).ok().and_then(|label| label.erasure_digest);
+        }
+        Ok(snapshot)
+    };
     while let Some(status) = status.upgrade() {
-        let (written_bytes, error) = match writer.copy_running_server(|damaged| source.take_snapshot(damaged)) {
+        let (written_bytes, error) = match writer.copy_running_server(&mut take_snapshot) {
             Ok(summary) => {
                 status.lock().is_on_server_disk = summary.is_on_server_disk;
                 (summary.written_bytes, None)

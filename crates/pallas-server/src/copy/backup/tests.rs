@@ -134,9 +134,7 @@ fn an_erasure_or_an_unknown_log_removes_the_checkpoints() {
     for digest in [Some(Hash([1; 32])), None] {
         let mut fixture = Fixture::new();
         [1, 2].into_iter().for_each(|number| fixture.seal_and_back_up([number]));
-        fixture.erasure_digest = None;
-        fixture.update_backup().unwrap();
-        assert_eq!(list_stripes(&fixture.backup).unwrap().len(), 2, "the manifest is unchanged");
+        assert_eq!(list_stripes(&fixture.backup).unwrap().len(), 2);
         fixture.erasure_digest = digest;
         fixture.seal_and_back_up([3]);
         assert_eq!(list_stripes(&fixture.backup).unwrap(), fixture.value.summary.stripes.required);
