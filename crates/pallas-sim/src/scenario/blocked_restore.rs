@@ -7,7 +7,7 @@ use rand::Rng;
 use super::{Scenario, StageResult};
 use crate::world::DeviceNode;
 
-/// With this multiple of the largest tail free, a device has room for a copy at any k.
+/// With this multiple of the largest tail free, a device has space for a copy at any k.
 const FREE_SPACE_FACTOR: u64 = 32;
 
 impl Scenario<'_> {
@@ -39,9 +39,9 @@ impl Scenario<'_> {
     fn can_copy_tail(&self) -> bool {
         let (stores, devices) = (self.assess_stores(), &self.world.devices);
         let tail_bytes = devices.iter().map(|node| node.storage.get_usage().tail_bytes).max().unwrap_or(0);
-        let has_room = |DeviceNode { storage, .. }: &DeviceNode| {
+        let has_space = |DeviceNode { storage, .. }: &DeviceNode| {
             storage.available_bytes(Table::Tail) >= storage.recovery_reserve_bytes() + FREE_SPACE_FACTOR * tail_bytes
         };
-        devices.iter().all(has_room) && stores.can_rebuild(&stores.list_surviving_devices())
+        devices.iter().all(has_space) && stores.can_rebuild(&stores.list_surviving_devices())
     }
 }

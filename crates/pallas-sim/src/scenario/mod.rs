@@ -265,7 +265,12 @@ impl Scenario<'_> {
 
     /// Within the bound, the site must recover without an order, whatever `can_rebuild` says.
     fn is_within_fault_bound(&self) -> bool {
+        // A flood may need no order, and still leave so few devices that later revocations rule out any ensemble.
+        let survivors = self.assess_stores().list_surviving_devices();
+        let has_enough_devices = survivors.len() + FAULT_BOUND >= self.world.devices.len()
+            || self.assess_stores().can_form_ensemble(&survivors);
         (self.world.environment.settings.destructible_devices.len() <= FAULT_BOUND
+            && has_enough_devices
             && self.signed_generations.is_empty())
             || self.world.monitor.register.get_committed_value().is_none()
     }

@@ -236,7 +236,8 @@ impl Puller {
         };
         for OpenTransfer { mut transfer, .. } in self.open.extract_if(.., is_finished).collect::<Vec<_>>() {
             let fragments = transfer.take_fragments();
-            if fragments.is_empty() {
+            // The kept fragments may suffice, if the stripe file that was decoded from them is damaged.
+            if fragments.is_empty() && transfer.kept_indexes.len() < transfer.stripe.data_count.into() {
                 self.blocked.push(transfer);
                 continue;
             }

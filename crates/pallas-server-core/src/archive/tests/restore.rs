@@ -105,3 +105,21 @@ fn presence_statistics_survive_a_rebuild() {
     site.rebuild_from_devices();
     assert_eq!(site.archive.list_holders(&site.presence).iter().filter(|holder| holder.is_stable).count(), 8);
 }
+
+#[test]
+fn kept_fragments_are_decoded_without_any_holder() {
+    let mut site = Site::start(7);
+    site.seal_stripes(1);
+    let mut files = site.live.files.clone();
+    let stripe = site.manifest().get_stripe(site.manifest().segments[0].stripes[0]).unwrap();
+    let content = files.stripes.remove(&stripe.hash()).unwrap();
+    let indexes = Vec::from_iter(0..stripe.data_count);
+    let coder = crate::archive::coding::StripeCoder::new(&DATA_KEY, stripe.hash(), stripe.data_count);
+    let ids = indexes.iter().map(|&index| stripe.get_fragment_id(index));
+    files.fragments.extend(ids.zip(coder.encode_fragments(&content, &indexes).unwrap()));
+
+    site.disconnect(0..7);
+    site.start_server(files);
+
+    site.finish_restore();
+}

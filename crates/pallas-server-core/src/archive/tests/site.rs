@@ -27,7 +27,7 @@ pub const ENTRY_BYTES: usize = 4096;
 pub const ENTRIES_PER_STRIPE: usize = 50;
 pub const LINK_BYTES_PER_SECOND: f64 = 6_250_000.0;
 const ONE_WAY_DELAY: Duration = Duration::from_millis(10);
-const DATA_KEY: DataKey = DataKey([5; 32]);
+pub const DATA_KEY: DataKey = DataKey([5; 32]);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Behavior {
