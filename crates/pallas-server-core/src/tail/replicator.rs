@@ -51,8 +51,12 @@ pub struct Replicator {
     unsaved: VecDeque<UnsavedBatch>,
     saved: LogPoint,
     rounds: Rounds,
-    /// The last batch that may use the recovery reserves of the members (rule B1).
+    /// The last batch that an earlier epoch created.
     recovered_end: BatchPosition,
+    /// The last batch of this epoch that may use the recovery reserves in this extent (rule B1).
+    reserve_end: BatchPosition,
+    /// What a member may have taken from its reserve, in any extent, since the ensemble last had space for a batch.
+    used_reserve_bytes: usize,
     /// Set from the proposal of another extent until its commit (rule T3).
     is_suspended: bool,
 }
@@ -68,6 +72,8 @@ impl Replicator {
             saved,
             rounds: Rounds::default(),
             recovered_end: BatchPosition::default(),
+            reserve_end: BatchPosition::default(),
+            used_reserve_bytes: 0,
             is_suspended: false,
         }
     }
@@ -107,6 +113,7 @@ impl Replicator {
     }
 
     pub fn push_batch(&mut self, context: &Context, batch: LoggedBatch, is_recovered: bool) {
+        self.used_reserve_bytes = 0;
         if is_recovered {
             self.recovered_end = batch.end.batch;
         }
@@ -117,10 +124,11 @@ impl Replicator {
     /// Lets the unsaved batches, whose members have lost the space for them, use the recovery reserves. Nothing can be
     /// sealed or admitted past them. Half of the smallest reserve stays free for the copies of a successor.
     pub fn allow_recovery_reserve(&mut self) {
-        if let Some(last) = self.unsaved.back()
-            && self.sum_unsaved_bytes() / self.extent.ensemble.data_count <= MAX_RESERVE_BYTES
+        let used_bytes = self.used_reserve_bytes + self.sum_unsaved_bytes() / self.extent.ensemble.data_count;
+        if let Some(last) = self.unsaved.back().filter(|last| last.batch.end.batch > self.reserve_end)
+            && used_bytes <= MAX_RESERVE_BYTES
         {
-            self.recovered_end = last.batch.end.batch;
+            (self.reserve_end, self.used_reserve_bytes) = (last.batch.end.batch, used_bytes);
         }
     }
 
@@ -165,7 +173,7 @@ impl Replicator {
             progress.last_sent_position = fragment.position;
             progress.unacknowledged.insert(fragment.position);
         }
-        let is_recovery = self.saved.batch < self.recovered_end;
+        let is_recovery = self.saved.batch < self.recovered_end.max(self.reserve_end);
         roster.send_request(
             context,
             member,
@@ -229,6 +237,7 @@ impl Replicator {
         self.progress = vec![MemberProgress::default(); extent.ensemble.members.len()];
         self.extent = extent;
         self.is_suspended = false;
+        self.reserve_end = BatchPosition::default();
         self.rounds.queue_delay.reset_base();
         self.start_round(context, roster);
     }
