@@ -109,10 +109,8 @@ impl Merger {
 
     /// Returns the edits that drop the staged segments. Each is a second copy, whose space the writes need more.
     pub fn drop_staged_segments(&mut self, context: &Context, manifest: &Manifest) -> Vec<Edit> {
-        if !manifest.staged_segments.is_empty() {
-            self.paused_until = context.now + context.config.presence_slot;
-            self.staged_at.clear();
-        }
+        self.paused_until = context.now + context.config.presence_slot;
+        self.staged_at.clear();
         manifest.staged_segments.iter().map(|staged| Edit::Unstage(staged.positions.clone())).collect()
     }
 
@@ -169,7 +167,7 @@ pub(super) fn choose_merge_data_count(
     let min_online_count = (holder_count / 2).max(usize::from(data_count) + 2 * FAULT_BOUND);
     let stored_bytes = sum_rewritten_bytes(manifest, inputs);
     let balances = context.compute_balances(manifest);
-    let has_space = stored_bytes <= balances.compute_max_bytes(SpaceUse::Bulk);
+    let has_space = stored_bytes <= balances.compute_max_bytes(SpaceUse::Surplus);
     (has_space && balances.count_writable_devices(SpaceUse::Bulk) >= min_online_count).then_some(data_count)
 }
 

@@ -387,7 +387,11 @@ impl Maintenance {
     /// Audits delete the fragments of earlier epochs only under a deletion floor of this one.
     fn reclaim_space(&mut self, context: &mut Context) {
         self.garbage.on_shortage(context);
-        if context.state.space.is_some_and(|space| space.is_blocking_writes()) && !self.publisher.has_staging_edits() {
+        let is_space_needed = || {
+            context.state.space.is_some_and(|space| space.is_blocking_writes())
+                || context.compute_balances(&self.manifest).redundancy.is_scarce()
+        };
+        if !self.manifest.staged_segments.is_empty() && !self.publisher.has_staging_edits() && is_space_needed() {
             self.publisher.queue_edits(None, self.merger.drop_staged_segments(context, &self.manifest));
         }
         if self.root.deletion_floor.epoch != self.epoch {

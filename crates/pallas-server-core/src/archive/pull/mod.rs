@@ -216,6 +216,12 @@ impl Puller {
         }
         if self.needs_sort && context.is_due(self.next_sort_at) {
             self.queued.extend(self.blocked.drain(..));
+            // The kept fragments may suffice, if the stripe file that was decoded from them is damaged.
+            while let Some(index) = self.queued.iter().position(|transfer| transfer.required_count() == 0) {
+                let opened_at_request_id = context.allocate_request_id();
+                self.open
+                    .extend(self.queued.remove(index).map(|transfer| OpenTransfer { transfer, opened_at_request_id }));
+            }
             self.queued.make_contiguous().sort_by_cached_key(|transfer| {
                 let rank = self.ranks.get(&transfer.stripe.hash()).copied().unwrap_or(usize::MAX);
                 (rank, transfer.count_online_sources(context.presence) as isize - transfer.required_count() as isize)
@@ -236,8 +242,7 @@ impl Puller {
         };
         for OpenTransfer { mut transfer, .. } in self.open.extract_if(.., is_finished).collect::<Vec<_>>() {
             let fragments = transfer.take_fragments();
-            // The kept fragments may suffice, if the stripe file that was decoded from them is damaged.
-            if fragments.is_empty() && transfer.kept_indexes.len() < transfer.stripe.data_count.into() {
+            if fragments.is_empty() && transfer.required_count() > 0 {
                 self.blocked.push(transfer);
                 continue;
             }

@@ -72,9 +72,9 @@ impl Transfer {
         Self { stripe, kept_indexes, tried_indexes: Vec::new(), buffers: Vec::new() }
     }
 
-    /// The number of fragments still to be handed to the driver. It is at least one, which makes the driver decode.
+    /// The number of fragments still to be handed to the driver.
     pub fn required_count(&self) -> usize {
-        usize::from(self.stripe.data_count).saturating_sub(self.kept_indexes.len()).max(1)
+        usize::from(self.stripe.data_count).saturating_sub(self.kept_indexes.len())
     }
 
     /// Returns what the required fragments that are nearest to completion still lack.
