@@ -1,8 +1,9 @@
 //! One subscription: which records it selects, and how far it has got.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pallas_codec::entry::WritePosition;
+use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_wire::index::IndexCursor;
 use pallas_wire::query::{Query, Selection, SortOrder};
 use pallas_wire::time::Instant;
@@ -59,6 +60,11 @@ pub enum Phase {
         snapshot: Snapshot,
         after: WritePosition,
     },
+    /// All pages of an index are loaded, but a record that moved between two of them is only in the updates.
+    CatchingUp {
+        first_page: Snapshot,
+        after: WritePosition,
+    },
 }
 
 #[derive(Debug)]
@@ -75,6 +81,8 @@ pub struct Subscription {
     pub(super) insufficient_bytes: Option<u64>,
     /// The number of consecutive loads that did not fit.
     pub(super) failed_load_count: u32,
+    /// The copies that the current page has omitted: the version of each, and the snapshot of that answer.
+    pub(super) omitted_copies: BTreeMap<RecordKey, (Option<WritePosition>, Snapshot)>,
 }
 
 impl Subscription {
@@ -89,6 +97,7 @@ impl Subscription {
             poll_interval: Duration::ZERO,
             insufficient_bytes: None,
             failed_load_count: 0,
+            omitted_copies: BTreeMap::new(),
         }
     }
 
@@ -101,9 +110,9 @@ impl Subscription {
         let Progress { selector, phase, .. } = self.progress.as_ref()?;
         match *phase {
             Phase::Starting => None,
-            Phase::Loading { first_page: snapshot, .. } | Phase::Following { snapshot, .. } => {
-                Some((selector, snapshot))
-            }
+            Phase::Loading { first_page: snapshot, .. }
+            | Phase::CatchingUp { first_page: snapshot, .. }
+            | Phase::Following { snapshot, .. } => Some((selector, snapshot)),
         }
     }
 
@@ -118,7 +127,7 @@ impl Subscription {
         let position = match phase {
             Phase::Starting => return false,
             Phase::Loading { first_page, .. } => first_page.position,
-            Phase::Following { after, .. } => *after,
+            Phase::CatchingUp { after, .. } | Phase::Following { after, .. } => *after,
         };
         (slot.is_in_mask(entry.subscription_mask) || entry.snapshot.position >= position)
             && selector.find_row(entry).is_some()
@@ -141,6 +150,19 @@ impl Subscription {
         } else if entry.subscription_mask == 0 && selector.covers_key(&entry.key) {
             (entry.state, entry.snapshot) = (CachedState::Missing, snapshot);
         }
+    }
+
+    /// Notes that a page at `snapshot` omits `entry`, and returns whether to fetch it. That is useless once a fetch has
+    /// shown that an earlier answer omitted this very state: the server's release then matches text differently.
+    pub fn record_omission(&mut self, entry: &CacheEntry, snapshot: Snapshot) -> bool {
+        let is_confirmed = self.omitted_copies.get(&entry.key).is_some_and(|(version, earlier)| {
+            (*version, earlier.outbox_end_index) == (entry.state.version(), entry.snapshot.outbox_end_index)
+                && earlier.position <= entry.snapshot.position
+        });
+        if !is_confirmed {
+            self.omitted_copies.insert(entry.key.clone(), (entry.state.version(), snapshot));
+        }
+        !is_confirmed
     }
 
     /// Returns whether a read is due at [`Self::next_poll_time`].
@@ -166,7 +188,7 @@ impl Subscription {
         let after = match self.progress.as_ref().map(|progress| &progress.phase) {
             None | Some(Phase::Starting) => None,
             Some(Phase::Loading { after, .. }) => Some(after.clone()),
-            Some(&Phase::Following { after, .. }) => {
+            Some(&Phase::CatchingUp { after, .. } | &Phase::Following { after, .. }) => {
                 return Query::Updates { selection: self.selection.clone(), after, limit };
             }
         };

@@ -85,11 +85,15 @@ impl Cache {
         snapshots.max_by_key(|snapshot| snapshot.position)
     }
 
-    /// Returns whether a subscription may select the record of `entry` after it.
-    pub fn may_hold_after(&self, LogEntry { key, operation, value, .. }: &LogEntry) -> bool {
+    /// Returns whether a subscription may select the record of `entry` after its write. Unless `has_whole_write`, that
+    /// write may have further, unknown changes of the record.
+    pub fn may_hold_after(&self, LogEntry { key, operation, value, .. }: &LogEntry, has_whole_write: bool) -> bool {
         let mut selectors =
             self.subscriptions.values().filter_map(|subscription| Some(&subscription.progress.as_ref()?.selector));
-        selectors.any(|selector| selector.covers_key(key) || selector.may_select_after(key, *operation, value))
+        selectors.any(|selector| match selector.index() {
+            Some(definition) if !has_whole_write => definition.collection == key.collection,
+            _ => selector.covers_key(key) || selector.may_select_after(key, *operation, value),
+        })
     }
 
     pub fn get_subscription_mut(&mut self, slot: Slot) -> &mut Subscription {
@@ -126,6 +130,7 @@ impl Cache {
         let Some(progress) = &mut subscription.progress else { return };
         let item_count = advance_phase(&mut progress.phase, result, snapshot);
         subscription.error = None;
+        subscription.omitted_copies.clear();
         if subscription.get_complete_state().is_some_and(|(_, complete)| complete == snapshot) {
             subscription.schedule_poll(now, item_count > 0);
         }
@@ -248,10 +253,10 @@ impl Cache {
 /// Moves `phase` past the page in `result`, and returns the number of its items.
 fn advance_phase(phase: &mut Phase, result: &QueryResult, page_snapshot: Snapshot) -> usize {
     let (item_count, next) = match (result, &mut *phase) {
-        (QueryResult::Updates(page, _), Phase::Following { snapshot, after }) => {
-            *after = page.next.unwrap_or(page_snapshot.position);
-            if page.next.is_none() {
-                *snapshot = page_snapshot;
+        (QueryResult::Updates(page, _), Phase::CatchingUp { after, .. } | Phase::Following { after, .. }) => {
+            match page.next {
+                Some(next) => *after = next,
+                None => *phase = Phase::Following { snapshot: page_snapshot, after: page_snapshot.position },
             }
             return page.items.len();
         }
@@ -262,6 +267,9 @@ fn advance_phase(phase: &mut Phase, result: &QueryResult, page_snapshot: Snapsho
     let first_page = if let Phase::Loading { first_page, .. } = *phase { first_page } else { page_snapshot };
     *phase = match next {
         Some(after) => Phase::Loading { first_page, after },
+        None if matches!(result, QueryResult::Matches(..)) && first_page.position != page_snapshot.position => {
+            Phase::CatchingUp { first_page, after: first_page.position }
+        }
         None => Phase::Following { snapshot: first_page, after: first_page.position },
     };
     item_count

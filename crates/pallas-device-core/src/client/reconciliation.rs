@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey};
+use pallas_wire::index::IndexDefinition;
 use pallas_wire::query::{Conflict, Page, Query, QueryResult};
-use pallas_wire::record::apply_operations;
+use pallas_wire::record::{INDEX_COLLECTION, apply_operations};
 use pallas_wire::simulation::Mutation;
 
 use super::Client;
@@ -48,6 +49,23 @@ impl Client {
             }
         }
         Ok(keys)
+    }
+
+    /// Returns the key of the index of `query` if the cache lacks the definition that `observation` was computed with.
+    /// The same query needs it offline.
+    pub(super) fn find_missing_definition(
+        &mut self,
+        storage: &mut dyn Storage,
+        query: &Query,
+        observation: &Observation,
+    ) -> Result<Option<RecordKey>, StorageError> {
+        let (Query::Index { name, .. }, QueryResult::Matches(_, definition)) = (query, &observation.result) else {
+            return Ok(None);
+        };
+        let key = RecordKey { collection: INDEX_COLLECTION.into(), id: name.clone() };
+        let entry = self.cache.load_entry(storage, &key)?;
+        let cached = entry.state.value().and_then(|value| IndexDefinition::parse(value).ok());
+        Ok((cached.as_ref() != Some(definition) && !observation.entries.contains_key(&key)).then_some(key))
     }
 
     /// Stores the records that `observation` contains.
@@ -141,8 +159,15 @@ impl Client {
         storage: &mut dyn Storage,
         log_entries: impl Iterator<Item = &'a LogEntry>,
         gapless_query: Option<&Query>,
-        &Observation { snapshot, ref entries, .. }: &Observation,
+        &Observation { snapshot, ref entries, ref result, .. }: &Observation,
     ) -> Result<UnresolvedKeys, StorageError> {
+        // A page may end within a batch, and a list of conflicts omits the applied changes of one.
+        let has_whole_write = |log_entry: &LogEntry| match result {
+            QueryResult::Entries(Page { items, next }) => {
+                next.is_none() || items.last().is_some_and(|last| last.write_id != log_entry.write_id)
+            }
+            _ => !log_entry.outcome.is_effective(),
+        };
         let log_entries = log_entries
             .filter(|entry| !entries.contains_key(&entry.key))
             .sorted_by_key(|entry| &entry.key)
@@ -152,7 +177,9 @@ impl Client {
             let entry = self.cache.load_entry(storage, &record_entries[0].key)?;
             let has_local_answer = !entry.is_empty()
                 || self.outbox.keys.find_by_key(&entry.key, 0).next().is_some()
-                || record_entries.iter().any(|log_entry| self.cache.may_hold_after(log_entry));
+                || record_entries
+                    .iter()
+                    .any(|log_entry| self.cache.may_hold_after(log_entry, has_whole_write(log_entry)));
             if !has_local_answer || record_entries.iter().all(|log_entry| log_entry.position <= entry.snapshot.position)
             {
                 continue;

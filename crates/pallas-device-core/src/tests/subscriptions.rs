@@ -1,18 +1,18 @@
 use std::time::Duration;
 
 use pallas_codec::entry::Operation::{Delete, Patch, Put};
-use pallas_codec::entry::{Outcome, RecordKey};
+use pallas_codec::entry::{Outcome, RecordKey, WriteId};
 use pallas_wire::client_message::{ClientReply, ReadRefusal};
 use pallas_wire::index::IndexCondition;
-use pallas_wire::query::{Query, Selection};
+use pallas_wire::query::{Query, QueryResult, Selection};
 use pallas_wire::record::INDEX_COLLECTION;
-use pallas_wire::write::Change;
+use pallas_wire::write::{Change, Write};
 use rand::Rng;
 use serde_json::{Value, json};
 
-use super::fixture::{COLLECTION, Fixture, create_change};
-use crate::ClientError;
+use super::fixture::{COLLECTION, Fixture, convert_to_json, create_change};
 use crate::storage::{Storage, Table};
+use crate::{ClientError, PartialPages, Read};
 
 pub fn subscribe_to_prefix(fixture: &mut Fixture, prefix: &str) {
     let selection = Selection::Prefix { collection: COLLECTION.into(), prefix: prefix.into() };
@@ -112,7 +112,7 @@ fn a_first_sync_finishes_after_the_link_is_cut_at_any_round_trip() {
         subscribe_to_prefix(&mut fixture, "");
         fixture.connect();
         for _ in 0..round_trip_count {
-            fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+            fixture.run_round_trip();
         }
         let lost_replies = fixture.take_replies();
         if lost_replies.is_empty() {
@@ -182,17 +182,20 @@ fn create_ward_subscriber(record_count: usize) -> Fixture {
     fixture
 }
 
+fn create_ward_query() -> Query {
+    let condition = IndexCondition::Prefix("x".into());
+    Query::Index { name: "ward".into(), condition, after: None, limit: 999, order: Default::default() }
+}
+
 /// Saves and seals a patch that moves a record into ward "x", and requires that no offline page omits it unnoticed.
 fn assert_moved_record_is_not_omitted(mut fixture: Fixture, delayed_replies: Vec<ClientReply>) {
     fixture.submit_write("moved", Patch, json!({"ward": "x"}));
-    fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    fixture.run_round_trip();
     fixture.announce_seal();
     fixture.take_requests();
     delayed_replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
     fixture.restart();
-    let condition = IndexCondition::Prefix("x".into());
-    let query = Query::Index { name: "ward".into(), condition, after: None, limit: 999, order: Default::default() };
-    let read_id = fixture.start_read(query, Default::default());
+    let read_id = fixture.start_read(create_ward_query(), Default::default());
     assert_ne!(fixture.find_result(read_id).unwrap().map(|output| output.is_complete), Ok(true));
 }
 
@@ -214,7 +217,92 @@ fn a_subscription_with_a_permanent_error_is_not_complete() {
 #[test]
 fn an_edit_that_is_sealed_during_the_first_load_is_not_omitted() {
     let mut fixture = create_ward_subscriber(300);
-    fixture.take_replies().into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    fixture.run_round_trip();
     let last_page = fixture.take_replies();
     assert_moved_record_is_not_omitted(fixture, last_page);
+}
+
+#[test]
+fn a_record_that_moves_between_two_pages_of_the_first_load_is_not_omitted() {
+    let mut fixture = create_ward_subscriber(300);
+    fixture.server.save_change(create_change("0", Patch, json!({"ward": "x2"})));
+    fixture.run_round_trip();
+    fixture.server.save_change(create_change("0", Patch, json!({"ward": "x"})));
+    while fixture.client.list_subscriptions()[0].position.is_none() {
+        fixture.run_round_trip();
+    }
+    fixture.restart();
+    assert_eq!(fixture.run_query(create_ward_query()).unwrap().as_array().unwrap().len(), 300);
+}
+
+#[test]
+fn a_page_that_ends_within_a_batch_updates_the_subscription_with_all_of_it() {
+    let mut fixture = create_ward_subscriber(0);
+    fixture.exchange_messages();
+    let (after, id) = (fixture.server.get_position(), WriteId { producer: Default::default(), sequence: 3 });
+    let changes = vec![create_change("moved", Delete, Value::Null), create_change("moved", Put, json!({"ward": "x"}))];
+    fixture.server.save_write(Write { id, previous_producer_write: None, time_ms: 0, changes }, "other");
+    let read_id =
+        fixture.start_read(Query::Changes { filter: Default::default(), after, limit: 1 }, Default::default());
+    while fixture.find_result(read_id).is_none() {
+        fixture.run_round_trip();
+    }
+    fixture.restart();
+    assert_eq!(fixture.run_query(create_ward_query()), Ok(json!([["moved", {"ward": "x"}]])));
+}
+
+#[test]
+fn a_partial_index_query_needs_no_subscription() {
+    let mut fixture = Fixture::create_offline();
+    fixture.server = create_ward_subscriber(1).server;
+    let read_offline = |fixture: &mut Fixture| {
+        fixture.restart();
+        let read = Read { partial_pages: PartialPages::Allowed, ..Read::new(create_ward_query(), Default::default()) };
+        let read_id = fixture.client.start_read(fixture.now, &mut fixture.storage, read).unwrap();
+        fixture.find_result(read_id).unwrap().map(|output| (output.is_complete, convert_to_json(output)))
+    };
+    assert_eq!(read_offline(&mut fixture), Ok((false, json!([]))));
+    fixture.connect();
+    fixture.run_query(create_ward_query()).unwrap();
+    fixture.submit_write("new", Put, json!({"ward": "x"}));
+    assert_eq!(read_offline(&mut fixture), Ok((false, json!([["0", {"ward": "x"}], ["new", {"ward": "x"}]]))));
+}
+
+#[test]
+fn an_index_subscription_of_format_2_answers_offline_and_is_loaded_again_online() {
+    let mut fixture = create_ward_subscriber(1);
+    fixture.exchange_messages();
+    for (_, row) in fixture.storage.entries.iter_mut().filter(|((table, _), _)| *table == Table::Subscribed) {
+        *row = [&[2], &row[1..]].concat().into();
+    }
+    // The record stands for one that only the new text matching selects, so no update reports it.
+    fixture.server.log[1].value = r#"{"ward":"x"}"#.into();
+    fixture.restart();
+    assert_eq!(fixture.run_query(create_ward_query()), Ok(json!([["0", {"ward": "x"}]])));
+    fixture.server.save_change(create_change("other", Put, json!({})));
+    fixture.connect();
+    fixture.exchange_messages();
+    fixture.restart();
+    assert_eq!(fixture.run_query(create_ward_query()), Ok(json!([["0", {"ward": "x"}], ["moved", {"ward": "x"}]])));
+}
+
+#[test]
+fn a_subscription_loads_from_a_busy_server_that_matches_text_differently() {
+    let mut fixture = create_ward_subscriber(1);
+    let selection = fixture.client.list_subscriptions().remove(0).selection;
+    subscribe_to_prefix(&mut fixture, "0");
+    fixture.exchange_messages();
+    fixture.client.set_subscription(&mut fixture.storage, "ward", Some(selection)).unwrap();
+    for _ in 0..10 {
+        fixture.server.save_change(create_change("other", Put, json!({})));
+        for mut reply in fixture.take_replies() {
+            if let ClientReply::Read { result: Ok(read), .. } = &mut reply
+                && let Ok(QueryResult::Matches(page, _)) = &mut read.answer.result
+            {
+                page.items.clear();
+            }
+            fixture.deliver_reply(reply);
+        }
+    }
+    assert!(fixture.client.list_subscriptions()[0].position.is_some());
 }

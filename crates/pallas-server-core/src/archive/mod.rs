@@ -47,6 +47,7 @@ pub use self::effect::*;
 use self::maintenance::Maintenance;
 pub use self::manifest::{Manifest, Segment};
 pub use self::prefetch::Prefetcher;
+pub(crate) use self::progress::ProgressMeter;
 pub(crate) use self::readiness::list_quorum_needs;
 pub(crate) use self::replay::UNMATCHED_VERSION;
 pub use self::replay::{QueryFailure, Replay, SalvagedWrite};
@@ -141,6 +142,11 @@ impl Archive {
             Phase::Restoring(restore) => restore.is_complete(),
             Phase::Serving(_) => true,
         }
+    }
+
+    /// Returns the bytes of fragments that the running restore still lacks.
+    pub(crate) fn sum_unpulled_bytes(&self) -> Option<u64> {
+        if let Phase::Restoring(restore) = &self.phase { Some(restore.puller.sum_missing_bytes()) } else { None }
     }
 
     /// Returns the last error, once this epoch's restore has failed too often to try again.

@@ -8,6 +8,7 @@ mod link_advice;
 mod link_probes;
 mod liveness;
 mod notices;
+mod progress;
 mod proposer;
 mod reconfiguration;
 mod releases;
@@ -35,6 +36,7 @@ use pallas_wire::write::AdmittedWrite;
 use self::link_advice::LinkAdvisor;
 use self::link_probes::LinkProber;
 use self::notices::Notices;
+use self::progress::LinkMeter;
 use self::proposer::Proposer;
 use self::reconfiguration::Reconfiguration;
 use crate::StoreEvent;
@@ -81,6 +83,7 @@ pub(crate) struct Leadership {
     value_requests: BTreeMap<ConnectionId, bool>,
     /// For each connection of a device that has rejoined from another branch, that branch.
     previous_branches: BTreeMap<ConnectionId, BranchId>,
+    link_meter: LinkMeter,
     started_at: Instant,
     /// The last time at which the restore did not wait for absent devices.
     unblocked_at: Instant,
@@ -118,6 +121,7 @@ impl Leadership {
             retry_times: BTreeMap::new(),
             value_requests: BTreeMap::new(),
             previous_branches: BTreeMap::new(),
+            link_meter: LinkMeter::default(),
             started_at: context.now,
             unblocked_at: context.now,
             ensemble_available_at: context.now,

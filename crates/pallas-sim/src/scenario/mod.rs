@@ -6,6 +6,7 @@
 //! 4. All servers and some devices are destroyed. An empty spare must rebuild the site. After a flood, that takes
 //!    a forced recovery, and the stages 1 to 3 are repeated in the new generation.
 
+mod backup;
 mod blocked_restore;
 mod forced_recovery;
 mod readiness;
@@ -75,7 +76,11 @@ impl Scenario<'_> {
         self.verify_readiness()?;
         self.world.has_workload = true;
         let situation = if self.world.environment.settings.ends_with_flood {
-            self.flood_site()?;
+            if self.world.environment.settings.has_backup {
+                self.recover_from_backup()?
+            } else {
+                self.flood_site()?
+            }
             self.world.environment.is_faulty = true;
             self.world.inject_faults()?;
             self.world.end_faults();
@@ -260,7 +265,12 @@ impl Scenario<'_> {
 
     /// Within the bound, the site must recover without an order, whatever `can_rebuild` says.
     fn is_within_fault_bound(&self) -> bool {
+        // A flood may need no order, and still leave so few devices that later revocations rule out any ensemble.
+        let survivors = self.assess_stores().list_surviving_devices();
+        let has_enough_devices = survivors.len() + FAULT_BOUND >= self.world.devices.len()
+            || self.assess_stores().can_form_ensemble(&survivors);
         (self.world.environment.settings.destructible_devices.len() <= FAULT_BOUND
+            && has_enough_devices
             && self.signed_generations.is_empty())
             || self.world.monitor.register.get_committed_value().is_none()
     }

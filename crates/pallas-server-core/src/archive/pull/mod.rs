@@ -176,6 +176,11 @@ impl Puller {
         self.blocked.len()
     }
 
+    pub fn sum_missing_bytes(&self) -> u64 {
+        let open = self.open.iter().map(|open| &open.transfer);
+        self.queued.iter().chain(open).chain(&self.blocked).map(Transfer::sum_missing_bytes).sum()
+    }
+
     /// Returns whether stripes are left, and all of them wait for holders.
     pub fn is_blocked(&self) -> bool {
         !self.blocked.is_empty() && self.queued.is_empty() && self.open.is_empty() && self.submitted.is_empty()
@@ -219,6 +224,12 @@ impl Puller {
         }
         if self.needs_sort && context.is_due(self.next_sort_at) {
             self.queued.extend(self.blocked.drain(..));
+            // The kept fragments may suffice, if the stripe file that was decoded from them is damaged.
+            while let Some(index) = self.queued.iter().position(|transfer| transfer.required_count() == 0) {
+                let opened_at_request_id = context.allocate_request_id();
+                self.open
+                    .extend(self.queued.remove(index).map(|transfer| OpenTransfer { transfer, opened_at_request_id }));
+            }
             self.queued.make_contiguous().sort_by_cached_key(|transfer| {
                 let rank = self.ranks.get(&transfer.stripe.hash()).copied().unwrap_or(usize::MAX);
                 let spare_count =
@@ -316,7 +327,7 @@ impl Puller {
         };
         for OpenTransfer { mut transfer, .. } in self.open.extract_if(.., is_finished).collect::<Vec<_>>() {
             let fragments = transfer.take_fragments();
-            if fragments.is_empty() {
+            if fragments.is_empty() && transfer.required_count() > 0 {
                 self.blocked.push(transfer);
                 continue;
             }

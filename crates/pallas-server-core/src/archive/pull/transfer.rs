@@ -71,9 +71,17 @@ impl Transfer {
         Self { stripe, kept_indexes, tried_indexes: Vec::new(), buffers: Vec::new() }
     }
 
-    /// The number of fragments still to be handed to the driver. It is at least one, which makes the driver decode.
+    /// The number of fragments still to be handed to the driver.
     pub fn required_count(&self) -> usize {
-        usize::from(self.stripe.data_count).saturating_sub(self.kept_indexes.len()).max(1)
+        usize::from(self.stripe.data_count).saturating_sub(self.kept_indexes.len())
+    }
+
+    /// Returns what the required fragments that are nearest to completion still lack.
+    pub fn sum_missing_bytes(&self) -> u64 {
+        let mut sizes = Vec::from_iter(self.buffers.iter().map(|buffer| buffer.missing_bytes as u64));
+        sizes.sort_unstable();
+        sizes.truncate(self.required_count());
+        (self.required_count() - sizes.len()) as u64 * self.stripe.fragment_size() + sizes.iter().sum::<u64>()
     }
 
     /// Iterates over the fragments that could still be useful, whether or not their holders are online.

@@ -1,6 +1,7 @@
 //! JSON: plain objects, FHIR resources, CouchDB's documents, and the lines of an export or a trace.
 
 mod documents;
+mod layout;
 
 use std::io::{BufRead, Read};
 
@@ -10,12 +11,13 @@ use indicatif::ProgressBar;
 use pallas_codec::entry::RecordKey;
 use pallas_wire::write::MAX_WRITE_BYTES;
 use serde_json::value::RawValue;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
-use self::documents::{DocumentReader, Layout, remove_white_space};
+use self::documents::{DocumentReader, remove_white_space};
+use self::layout::{Layout, RowKind};
 use super::exported::convert_export_line;
 use super::input::{Input, Text};
-use super::{BadRow, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions, parse_collection};
+use super::{BadRow, ContentHash, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions, parse_collection};
 use crate::export::line::ExportLine;
 
 /// Twice the largest write, so that a file without line breaks is refused quickly.
@@ -24,16 +26,17 @@ const MAX_LINE_BYTES: usize = 2 * MAX_WRITE_BYTES;
 type Members<'a> = IndexMap<String, &'a RawValue>;
 
 pub fn read_rows<'a>(input: &'a Input, options: &'a RowOptions, progress: &ProgressBar) -> Result<NumberedRows<'a>> {
-    let Some(layout) = Layout::detect(input)? else {
+    let Some(Layout { array_path, row_kind }) = Layout::detect(input, options)? else {
         return Ok(read_lines(input.open_text(progress)?, input, options));
     };
-    let mut reader = DocumentReader::new(input.open_text(progress)?, layout);
+    let mut reader = DocumentReader::new(input.open_text(progress)?, array_path);
     let mut read_row = move || {
         while let Some((line, text)) = reader.read_document()? {
-            let result = match layout {
-                Layout::Documents => parse_object(&text, &DEFAULT_ID_FIELDS, input, options),
-                Layout::CouchRows => parse_couch_row(&text, input, options),
-                Layout::CouchDocuments => parse_couch_document(&text, input, options),
+            let result = match row_kind {
+                RowKind::Record => parse_object(&text, &DEFAULT_ID_FIELDS, input, options),
+                RowKind::CouchRow => parse_couch_row(&text, input, options),
+                RowKind::BundleEntry => parse_bundle_entry(&text, input, options),
+                RowKind::CouchDocument => parse_couch_document(&text, input, options),
             };
             if let Some(result) = result.transpose() {
                 return Ok(Some(result.map(|row| (line, row)).map_err(|error| BadRow::new(line, error))));
@@ -77,6 +80,12 @@ fn parse_members(text: &str) -> Result<Members<'_>> {
     serde_json::from_str(text).map_err(describe_json_error)
 }
 
+/// The entry of a deletion has no resource.
+fn parse_bundle_entry(text: &str, input: &Input, options: &RowOptions) -> Result<Option<Row>> {
+    let resource = parse_members(text)?.get("resource").copied().context("the entry has no member \"resource\"")?;
+    parse_object(resource.get(), &DEFAULT_ID_FIELDS, input, options)
+}
+
 fn parse_couch_row(text: &str, input: &Input, options: &RowOptions) -> Result<Option<Row>> {
     match parse_members(text)?.get("doc").map(|document| document.get()) {
         None => bail!("the row has no member \"doc\"; request _all_docs with include_docs=true"),
@@ -106,8 +115,19 @@ fn parse_object(text: &str, default_id_fields: &[&str], input: &Input, options: 
         (None, None) => input.derive_collection()?,
     };
     let key = RecordKey { collection, id: read_id(&members, default_id_fields, options)? };
-    let content_hash = options.generate_ids.then(|| xxh3_128(remove_white_space(text).as_bytes()));
+    let content_hash = options.generate_ids.then(|| hash_object(text, &members));
     Ok(Some(Row { content_hash, ..Row::create_put(key, text.to_owned()) }))
+}
+
+/// The current hash depends neither on the order of `members` nor on the escapes in their strings.
+fn hash_object(text: &str, members: &Members<'_>) -> ContentHash {
+    let hash_member = |(name, json): (&String, &&RawValue)| {
+        let string = json.get().starts_with('"').then(|| serde_json::from_str::<String>(json.get()).ok()).flatten();
+        let content = string.map_or_else(|| remove_white_space(json.get()), |string| format!("\"{string}"));
+        xxh3_128_with_seed(content.as_bytes(), xxh3_64(name.as_bytes()))
+    };
+    let current = members.iter().map(hash_member).fold(0, u128::wrapping_add);
+    ContentHash { current, former: xxh3_128(remove_white_space(text).as_bytes()) }
 }
 
 /// The parser sees one line at a time, so its own line number is always 1.
