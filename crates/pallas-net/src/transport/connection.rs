@@ -12,8 +12,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use super::congestion::BurstAllowance;
 use super::dispersion::DispersionMeter;
+use super::duplicate_filter::DuplicateFilter;
 use super::exchange::ExchangeFailure;
-use super::hedging::{DuplicateFilter, HedgePolicy, MAX_HEDGED_BYTES};
 
 /// The limit, for each direction of a connection, on the bytes of messages that are not yet delivered.
 pub const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
@@ -99,40 +99,31 @@ impl SendQueue {
 
 impl Transmitter {
     /// Transmits until the [`SendQueue`] is dropped and the peer has acknowledged every queued message.
-    pub async fn transmit_messages(
-        self,
-        connection: &Connection,
-        policy: &HedgePolicy,
-    ) -> Result<(), ConnectionFailure> {
+    pub async fn transmit_messages(self, connection: &Connection) -> Result<(), ConnectionFailure> {
         let queues = PRIORITIES.into_iter().zip(self.0);
-        future::try_join_all(queues.map(|(priority, queue)| transmit_queue(connection, policy, priority, queue)))
-            .await?;
+        future::try_join_all(queues.map(|(priority, queue)| transmit_queue(connection, priority, queue))).await?;
         Ok(())
     }
 }
 
 async fn transmit_queue(
     connection: &Connection,
-    policy: &HedgePolicy,
     priority: Priority,
     mut queue: mpsc::UnboundedReceiver<QueuedMessage>,
 ) -> std::io::Result<()> {
     stream::poll_fn(|context| queue.poll_recv(context).map(|message| message.map(Ok)))
-        .try_for_each_concurrent(MAX_STREAMS_PER_PRIORITY, |message| {
-            transmit_message(connection, policy, priority, message)
-        })
+        .try_for_each_concurrent(MAX_STREAMS_PER_PRIORITY, |message| transmit_message(connection, priority, message))
         .await
 }
 
 async fn transmit_message(
     connection: &Connection,
-    policy: &HedgePolicy,
     priority: Priority,
     mut message: QueuedMessage,
 ) -> std::io::Result<()> {
     let is_burst = matches!(priority, Priority::Granted | Priority::Cancellable);
     let _allowance = is_burst.then(|| BurstAllowance::add(connection, message.bytes.len() as u64));
-    let mut stream = write_stream(connection, priority, &message.bytes, None).await?;
+    let mut stream = write_stream(connection, priority, &message.bytes).await?;
     let acknowledgement = stream.stopped();
     if priority == Priority::Cancellable {
         tokio::select! {
@@ -142,30 +133,7 @@ async fn transmit_message(
         }
         return Ok(());
     }
-    if priority > Priority::Write || message.bytes.len() > MAX_HEDGED_BYTES {
-        return Ok(acknowledgement.await.map(drop)?);
-    }
-    let (sent_at, delay) = (Instant::now(), policy.get_delay(connection.min_rtt()));
-    let hedge = async {
-        tokio::time::sleep(delay).await;
-        if let Some(hedge) = policy.record_late_message() {
-            if hedge.sends_copy {
-                write_stream(connection, priority, &message.bytes, Some(stream.id().index())).await?;
-            }
-            for _ in 0..hedge.probe_count {
-                tokio::time::sleep(hedge.probe_interval).await;
-                send_keep_alive(connection);
-            }
-        }
-        future::pending::<std::io::Result<()>>().await
-    };
-    tokio::select! {
-        biased;
-        result = acknowledgement => drop(result?),
-        result = hedge => result?,
-    }
-    policy.record_acknowledgement(sent_at.elapsed(), delay);
-    Ok(())
+    Ok(acknowledgement.await.map(drop)?)
 }
 
 /// An empty datagram is the smallest packet that the peer must acknowledge.
@@ -174,17 +142,10 @@ pub fn send_keep_alive(connection: &Connection) {
     let _ = connection.send_datagram(Bytes::new());
 }
 
-async fn write_stream(
-    connection: &Connection,
-    priority: Priority,
-    bytes: &Bytes,
-    original_index: Option<u64>,
-) -> std::io::Result<SendStream> {
+async fn write_stream(connection: &Connection, priority: Priority, bytes: &Bytes) -> std::io::Result<SendStream> {
     let mut stream = connection.open_uni().await?;
-    let distance = original_index.map_or(0, |original_index| stream.id().index() - original_index);
-    let trailer = Trailer::try_from(distance).map_err(std::io::Error::other)?.to_le_bytes();
     stream.set_priority(-(priority as i32))?;
-    stream.write_all_chunks(&mut [bytes.clone(), Bytes::copy_from_slice(&trailer)]).await?;
+    stream.write_all_chunks(&mut [bytes.clone(), Bytes::from_static(&[0; size_of::<Trailer>()])]).await?;
     stream.finish()?;
     Ok(stream)
 }

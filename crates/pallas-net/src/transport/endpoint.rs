@@ -24,7 +24,6 @@ use super::Refusal;
 use super::congestion::MAX_WINDOW_BYTES;
 use super::connection::{self, ConnectionFailure, MAX_QUEUED_BYTES, SendQueue, send_keep_alive};
 use super::exchange::{Exchange, ExchangeQueue};
-use super::hedging::HedgePolicy;
 use super::liveness::{self, Liveness, PacketCounts, Verdict};
 use super::status_query::{self, StatusQuery};
 use crate::discovery::socket::SharedSocket;
@@ -68,7 +67,6 @@ struct OpenConnection {
     connection: Connection,
     queue: SendQueue,
     exchange_queue: Option<Arc<ExchangeQueue>>,
-    hedge_policy: Arc<HedgePolicy>,
     /// The newest sample that has not been taken.
     cost_sample: Option<CostSample>,
     /// Dropping it tells the connection's task to close.
@@ -110,8 +108,6 @@ impl ConnectionTable {
             opened => opened.flatten(),
         };
         let (queue, transmitter) = connection::create_send_queue();
-        let hedge_policy = Arc::new(HedgePolicy::default());
-        hedge_policy.apply_advice(self.get_link_advice());
         let (_close_guard, close_request) = oneshot::channel();
         self.connections.lock().insert(
             id,
@@ -119,7 +115,7 @@ impl ConnectionTable {
                 connection: connection.clone(),
                 queue,
                 exchange_queue: exchange.as_ref().map(|exchange| exchange.queue.clone()),
-                hedge_policy: hedge_policy.clone(),
+
                 cost_sample: None,
                 _close_guard,
             },
@@ -129,7 +125,7 @@ impl ConnectionTable {
         self.emit_event(Event::Connected { id, peer: Box::new(peer), address }).await;
 
         let result = tokio::select! {
-            result = transmitter.transmit_messages(&connection, &hedge_policy) => result,
+            result = transmitter.transmit_messages(&connection) => result,
             result = self.deliver_messages(id, &connection, close_request) => result,
             result = self.run_exchange(id, exchange) => result,
             result = status_query::answer_queries(&connection, || self.status_handler.lock().clone()) => result,
@@ -324,16 +320,9 @@ impl Endpoint {
         in_flight.sum::<u64>() > SATURATION_BYTES
     }
 
-    /// On a device, applies `advice` to all present and future connections.
+    /// On a device, keeps `advice` for the next handshake.
     pub fn set_link_advice(&self, advice: LinkAdvice) {
-        if std::mem::replace(&mut *self.0.table.link_advice.lock(), advice) != advice {
-            self.0.table.connections.lock().values().for_each(|open| open.hedge_policy.apply_advice(advice));
-        }
-    }
-
-    /// On a server, applies the `advice` that the device on connection `id` holds.
-    pub fn set_peer_advice(&self, id: ConnectionId, advice: LinkAdvice) {
-        self.0.table.connections.lock().entry(id).and_modify(|open| open.hedge_policy.apply_advice(advice));
+        *self.0.table.link_advice.lock() = advice;
     }
 
     /// Returns the link cost that the last message of several packets has shown, once.

@@ -3,9 +3,9 @@
 mod congestion;
 mod connection;
 mod dispersion;
+mod duplicate_filter;
 mod endpoint;
 mod exchange;
-mod hedging;
 mod liveness;
 pub mod quic;
 mod refusal;

@@ -11,7 +11,6 @@ use ring::hmac;
 
 use super::congestion::LossTolerantCubicFactory;
 use super::connection::{MAX_QUEUED_BYTES, MAX_STREAMS};
-use super::hedging::MAX_ACK_DELAY;
 use super::{liveness, status_query, tls};
 use crate::Credential;
 
@@ -26,6 +25,7 @@ const INITIAL_RTT: Duration = Duration::from_millis(80);
 /// The receiver acknowledges at once when more than this many packets are unacknowledged. Each acknowledgement
 /// may collide with a burst, so up to 50 Mbit/s only the timer sends one, and a gap sends none.
 const ACK_ELICITING_THRESHOLD: u32 = 120;
+const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 /// Limits the data that quinn buffers for one connection while the event channel is full.
 const RECEIVE_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_ID_BYTES: usize = 5;

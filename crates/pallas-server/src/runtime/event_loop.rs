@@ -3,8 +3,7 @@
 use anyhow::Result;
 use pallas_net::Endpoint;
 use pallas_server_core::{Effect, Event, Server, StoreEvent};
-use pallas_wire::acceptor_message::AcceptorRequest;
-use pallas_wire::message::{DeviceMessage, ServerBody, ServerMessage};
+use pallas_wire::message::DeviceMessage;
 use pallas_wire::time::Instant;
 use tokio::sync::mpsc;
 
@@ -68,9 +67,6 @@ impl EventLoop {
             pallas_net::Event::Disconnected { id } => Some(Event::Disconnected { connection: id }),
             pallas_net::Event::Message { id, bytes } => match DeviceMessage::decode(&bytes) {
                 Ok(message) => {
-                    if let DeviceMessage::Report(report) = &message {
-                        self.endpoint.set_peer_advice(id, report.link_advice);
-                    }
                     if let Some(round_trip) = self.endpoint.get_min_round_trip(id) {
                         self.server.record_round_trip(id, round_trip);
                     }
@@ -91,15 +87,7 @@ impl EventLoop {
 
     fn dispatch_effect(&mut self, effect: Effect) -> Result<()> {
         match effect {
-            Effect::Send { connection, message } => {
-                if let ServerMessage::Fenced {
-                    body: ServerBody::Acceptor(AcceptorRequest::AdviseLink(advice)), ..
-                } = message
-                {
-                    self.endpoint.set_peer_advice(connection, advice);
-                }
-                self.endpoint.send_message(connection, message.to_outgoing())
-            }
+            Effect::Send { connection, message } => self.endpoint.send_message(connection, message.to_outgoing()),
             Effect::Close(connection) => self.endpoint.close(connection),
             Effect::StoreGenesis(genesis) => {
                 self.genesis_file.store(Some(&genesis))?;
