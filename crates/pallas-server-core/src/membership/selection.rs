@@ -101,11 +101,13 @@ pub fn create_drain_ensemble(members: Vec<Member>) -> Ensemble {
 }
 
 fn get_data_count(ensemble_size: usize) -> usize {
-    (ensemble_size / 4).clamp(1, 3)
+    if ensemble_size >= 12 { 4 } else { (ensemble_size / 4).max(1) }
 }
 
+/// From 11 members on, the quorum leaves a margin of one.
 fn get_write_quorum(ensemble_size: usize) -> usize {
-    (get_data_count(ensemble_size) + 2 * FAULT_BOUND).max((2 * ensemble_size + 1) / 3)
+    (get_data_count(ensemble_size) + 2 * FAULT_BOUND + usize::from(ensemble_size >= 11))
+        .max((2 * ensemble_size + 1) / 3)
 }
 
 fn get_voter_margin(voter_count: usize) -> usize {

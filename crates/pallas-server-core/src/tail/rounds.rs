@@ -12,6 +12,9 @@ use crate::queue_delay::QueueDelay;
 const WIRELESS_ROUND_TRIP: Duration = Duration::from_millis(13);
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_INTERVAL: Duration = Duration::from_millis(25);
+/// Rounds without pause are this far apart on average, once they have used up [`BURST_CREDIT`].
+const SUSTAINED_INTERVAL: Duration = Duration::from_millis(40);
+const BURST_CREDIT: Duration = Duration::from_secs(1);
 
 /// A queue longer than the interval lengthens it by up to this multiple, which saves channel accesses on a full cell.
 const MAX_CONGESTION_MULTIPLE: u32 = 3;
@@ -27,6 +30,8 @@ const MAX_UNCONFIRMED_ROUNDS: usize = 64;
 pub struct Rounds {
     last_started: u64,
     last_start_time: Instant,
+    /// The time up to which the rounds so far have used the sustained rate.
+    budget_time: Instant,
     /// The start times of the unconfirmed rounds, oldest first.
     unconfirmed: VecDeque<Instant>,
     smoothed_round_trip: Duration,
@@ -45,14 +50,19 @@ impl Rounds {
 
     /// Returns when the next round may start, or `None` while too many are unconfirmed.
     pub fn get_next_start_time(&self, is_batch_full: bool) -> Option<Instant> {
-        let interval = MAX_INTERVAL.mul_f64(self.smoothed_round_trip.div_duration_f64(WIRELESS_ROUND_TRIP).powi(2));
+        let interval = self.scale_interval(MAX_INTERVAL);
         let (_, queue_delay) = self.queue_delay.get_measurement();
         let congestion_delay = queue_delay.saturating_sub(MAX_INTERVAL).min(MAX_CONGESTION_MULTIPLE * interval);
         let unconfirmed_span = self.get_stall_duration(self.last_start_time);
         let congestion_delay =
             congestion_delay.max(unconfirmed_span.saturating_sub(MAX_USUAL_ROUND_TRIP).min(MAX_USUAL_ROUND_TRIP));
-        let interval = if is_batch_full { MIN_INTERVAL } else { interval.max(MIN_INTERVAL) + congestion_delay };
-        (self.unconfirmed.len() < MAX_UNCONFIRMED_ROUNDS).then(|| self.last_start_time + interval)
+        let paced_time = self.budget_time.max(self.last_start_time + interval.max(MIN_INTERVAL) + congestion_delay);
+        let start_time = if is_batch_full { self.last_start_time + MIN_INTERVAL } else { paced_time };
+        (self.unconfirmed.len() < MAX_UNCONFIRMED_ROUNDS).then_some(start_time)
+    }
+
+    fn scale_interval(&self, wireless_interval: Duration) -> Duration {
+        wireless_interval.mul_f64(self.smoothed_round_trip.div_duration_f64(WIRELESS_ROUND_TRIP).powi(2))
     }
 
     /// Returns for how long the oldest unconfirmed round has been waiting.
@@ -70,6 +80,8 @@ impl Rounds {
     pub fn start_round(&mut self, now: Instant) {
         self.last_started += 1;
         self.last_start_time = now;
+        let earliest = Instant(now.0.saturating_sub(BURST_CREDIT));
+        self.budget_time = self.budget_time.clamp(earliest, now) + self.scale_interval(SUSTAINED_INTERVAL);
         self.unconfirmed.push_back(now);
     }
 

@@ -36,8 +36,8 @@ pub struct Packet {
     timestamps: Timestamps,
     /// The requests that end within this many segments need no more retries.
     released_count: u64,
-    /// Asks the receiver for an immediate answer, which repeats its unacknowledged segments.
-    is_retry: bool,
+    /// Unless it is 0, this asks the receiver for an answer that repeats its unacknowledged segments.
+    retry_count: u32,
     /// A segment, and how many were sent after it.
     segment: Option<(Segment, u8)>,
 }
@@ -146,10 +146,10 @@ impl Channel {
     fn send_segment(&mut self, now: Instant, segment: Segment) {
         self.sent_count += 1;
         self.unacknowledged.push_back(SentSegment { segment: segment.clone(), sent_at: now });
-        self.emit_packet(now, Some((segment, 0)), false);
+        self.emit_packet(now, Some((segment, 0)), 0);
     }
 
-    fn emit_packet(&mut self, now: Instant, segment: Option<(Segment, u8)>, is_retry: bool) {
+    fn emit_packet(&mut self, now: Instant, segment: Option<(Segment, u8)>, retry_count: u32) {
         self.acknowledgement_deadline = None;
         let gap_end = self.reordered_segments.keys().next().unwrap_or(&self.peer_sent_count);
         self.outgoing_packets.push(Packet {
@@ -158,7 +158,7 @@ impl Channel {
             missing_count: (gap_end - self.received_count) as u8,
             timestamps: self.timer.create_timestamps(now),
             released_count: self.released_count,
-            is_retry,
+            retry_count,
             segment,
         });
     }
@@ -190,10 +190,16 @@ impl Channel {
         } else if is_gap_new {
             self.gap_deadline = Some(now);
         }
-        if packet.is_retry {
-            self.release_requests(self.open_requests.partition_point(|&(_, arrival)| now - arrival >= MAX_REQUEST_AGE));
+        if packet.retry_count > 0 {
+            let old_count = self.open_requests.partition_point(|&(_, arrival)| now - arrival >= MAX_REQUEST_AGE);
             let missing_end = packet.received_count + u64::from(packet.missing_count);
-            self.repeat_segments(now, missing_end.saturating_sub(self.count_acknowledged()) as usize, false);
+            let missing_count = missing_end.saturating_sub(self.count_acknowledged()) as usize;
+            // A timeout is often a queue, so without a gap only the oldest segment is repeated.
+            let count = missing_count.clamp(self.has_overdue_segment(now).into(), MAX_SEGMENTS_PER_RETRY);
+            // If a first retry shows no loss, the reply is late or in flight, and will answer it.
+            if self.release_requests(old_count) || count > 0 || !messages.is_empty() || packet.retry_count > 1 {
+                self.repeat_segments(now, count, 0);
+            }
         }
         Ok(messages)
     }
@@ -243,18 +249,18 @@ impl Channel {
         messages
     }
 
-    /// Repeats the oldest `missing_count` segments. A timeout is often a queue, so without such evidence it repeats only
-    /// the oldest one, and none that may still be in flight.
-    fn repeat_segments(&mut self, now: Instant, missing_count: usize, is_retry: bool) {
-        let is_overdue =
-            self.unacknowledged.front().is_some_and(|oldest| now - oldest.sent_at >= self.timer.round_trip());
-        let count = missing_count.clamp(is_overdue.into(), MAX_SEGMENTS_PER_RETRY);
+    fn has_overdue_segment(&self, now: Instant) -> bool {
+        self.unacknowledged.front().is_some_and(|oldest| now - oldest.sent_at >= self.timer.round_trip())
+    }
+
+    /// Sends the oldest `count` unacknowledged segments, or else a packet without a segment.
+    fn repeat_segments(&mut self, now: Instant, count: usize, retry_count: u32) {
         let distances = (0..self.unacknowledged.len() as u8).rev();
         let mut segments =
             Vec::from_iter(self.unacknowledged.iter().map(|sent| sent.segment.clone()).zip(distances).take(count));
         let last = segments.pop();
-        segments.into_iter().for_each(|segment| self.emit_packet(now, Some(segment), false));
-        self.emit_packet(now, last, is_retry);
+        segments.into_iter().for_each(|segment| self.emit_packet(now, Some(segment), 0));
+        self.emit_packet(now, last, retry_count);
     }
 
     fn get_retry_time(&self) -> Option<Instant> {
@@ -269,9 +275,9 @@ impl Channel {
     pub fn handle_timeout(&mut self, now: Instant) {
         if self.get_retry_time().is_some_and(|time| time <= now) {
             self.timer.record_retry(now);
-            self.repeat_segments(now, 0, true);
+            self.repeat_segments(now, self.has_overdue_segment(now).into(), self.timer.retry_count());
         } else if self.acknowledgement_deadline.is_some_and(|deadline| deadline <= now) {
-            self.emit_packet(now, None, false);
+            self.emit_packet(now, None, 0);
         }
     }
 }
