@@ -16,7 +16,7 @@ const CONNECTION_BYTES: u64 = 9_000;
 const CONNECTION_ACCESS_AIRTIME: Duration = Duration::from_millis(5);
 /// A dial window is sent again once it has changed by this factor.
 const DIAL_WINDOW_TOLERANCE: f64 = 1.4;
-const MAX_MESSAGES_PER_TICK: usize = 160;
+const MAX_MESSAGES_PER_TICK: usize = 8;
 
 /// The advice that each device holds.
 #[derive(Debug, Default)]
@@ -45,9 +45,8 @@ impl LinkAdvisor {
             let dial_window = dial_windows[usize::from(slow_cost.is_some())];
             let window_ratio = dial_window.max(held.dial_window).div_duration_f64(dial_window.min(held.dial_window));
             let is_measured = held.is_measured || !costs.needs_long_sample(holder);
-            let has_changed = is_measured != held.is_measured
-                || slow_cost.is_some() != held.slow_cost.is_some()
-                || window_ratio > DIAL_WINDOW_TOLERANCE;
+            // Only devices of 0.2 use `is_measured`, for their own probes, so it is not worth a message.
+            let has_changed = slow_cost.is_some() != held.slow_cost.is_some() || window_ratio > DIAL_WINDOW_TOLERANCE;
             let is_too_short = dial_window > held.dial_window && window_ratio > DIAL_WINDOW_TOLERANCE;
             (is_too_short || (is_serving && has_changed))
                 .then_some((device.member, LinkAdvice { is_measured, slow_cost, dial_window }))

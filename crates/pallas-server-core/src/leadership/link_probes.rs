@@ -1,4 +1,6 @@
 //! Asks devices for a few packets of padding, so that their link costs stay known while no bulk data flows.
+//!
+//! Probes go out one by one as background turns. Simultaneous answers of hidden stations would collide without end.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,45 +11,54 @@ use pallas_wire::ids::Member;
 use pallas_wire::message::ServerBody;
 use pallas_wire::time::Instant;
 
+use crate::airtime::{TurnId, Urgency};
 use crate::context::Context;
 use crate::roster::Roster;
 
 /// The age at which the estimate of an ensemble member, a device with client requests, and any other is renewed.
 const MEMBER_LIFETIME: Duration = Duration::from_secs(10);
-const ACTIVE_LIFETIME: Duration = Duration::from_secs(120);
+const ACTIVE_LIFETIME: Duration = Duration::from_secs(300);
 const IDLE_LIFETIME: Duration = Duration::from_secs(3600);
-/// A probe that yields no conclusive sample is repeated after this long.
+/// A probe that yields no conclusive sample is repeated after this long, and from the third time on after twice as long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// An unmeasured device may be slow, so few are probed at once until many in a row have been fast.
-const MIN_PROBES_PER_TICK: usize = 6;
-const MAX_PROBES_PER_TICK: usize = 10;
+/// An unmeasured device may be slow, so it gets a short probe first, unless this many in a row have been fast.
+const FAST_COUNT_FOR_LONG_PROBES: usize = 16;
+/// On a congested link, probing pauses while this many probes of the last [`RETRY_INTERVAL`] are unanswered.
+const MAX_OUTSTANDING_PROBES: usize = 3;
+/// The channel accesses of a request, its answer and their acknowledgements.
+const ACCESS_AIRTIME: Duration = Duration::from_millis(1);
 
 /// The shares of the link's time that probes may take.
-const SERVING_SHARE: f64 = 0.12;
+const SERVING_SHARE: f64 = 0.04;
 const RESTORING_SHARE: f64 = 0.002;
 /// A restore that depends on slow devices gains much from finding one that has become fast.
 const SLOW_RESTORING_SHARE: f64 = 0.02;
-/// Devices that only pauses have made look slow may overdraw the budget, because most turn out to be cheap.
-const MAX_DOUBTFUL_DEBT: Duration = Duration::from_millis(60);
 /// The pull passes over devices from about this multiple of the base cost.
 const MIN_UNUSED_COST_RATIO: f64 = 1.25;
 const SLOW_PULL_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 struct ProbeState {
-    probed_at: Option<Instant>,
-    is_outstanding: bool,
-    /// Whether the device has sent a client request since its last probe.
+    retry_time: Instant,
+    /// The number of probes since the estimate was last conclusive.
+    attempt_count: u32,
+    /// Whether the device has sent a client request since its last long probe.
     is_active: bool,
 }
 
 #[derive(Debug, Default)]
 pub struct LinkProber {
     devices: BTreeMap<Member, ProbeState>,
-    /// The airtime of the answers that the budget has not covered yet.
-    debt: Duration,
+    /// The most urgent device is last.
+    due_devices: Vec<Member>,
+    /// The turn and the send time of each unanswered probe.
+    outstanding: BTreeMap<Member, (TurnId, Instant)>,
+    share: f64,
+    /// The send time and the expected airtime of the last probe.
+    last_probe: (Instant, Duration),
+    /// When the scheduler may grant the turn that it last refused.
+    turn_retry_time: Instant,
     consecutive_fast_count: usize,
-    last_tick_time: Instant,
 }
 
 impl LinkProber {
@@ -55,37 +66,31 @@ impl LinkProber {
         self.devices.entry(member).or_default().is_active = true;
     }
 
-    /// Ends the probe of `member`, which was answered with `byte_count` bytes or lost with its connection.
-    pub fn finish_probe(&mut self, context: &Context, member: Member, byte_count: usize) {
-        let holder = context.presence.get_holder_id(member);
-        self.devices.entry(member).and_modify(|state| state.is_outstanding = false);
-        if context.presence.link_costs.is_slow(holder) {
-            self.consecutive_fast_count = 0;
-        } else if byte_count > 0 {
-            self.consecutive_fast_count += 1;
-        }
-        self.debt += context.presence.link_costs.get_cost(holder).get_airtime(byte_count as u64);
+    pub fn finish_probe(&mut self, context: &mut Context, member: Member) {
+        let Some((turn, _)) = self.outstanding.remove(&member) else { return };
+        context.presence.airtime.finish_turn(context.now, turn);
+        self.consecutive_fast_count = if context.is_slow(member) { 0 } else { self.consecutive_fast_count + 1 };
     }
 
-    /// While the server restores, the pull measures the devices that it uses, so only the others are probed.
-    pub fn send_probes(&mut self, context: &mut Context, roster: &Roster, ensemble: &[Member], is_serving: bool) {
+    /// Forgets a probe that was lost with the former connection of `member`.
+    pub fn abandon_probe(&mut self, member: Member) {
+        self.outstanding.remove(&member);
+    }
+
+    /// While the server restores, the pull measures the devices that it uses, so only the others are due.
+    pub fn select_due_devices(&mut self, context: &Context, ensemble: &[Member], is_serving: bool) {
         let (now, costs) = (context.now, &context.presence.link_costs);
-        let share = match costs.slow_pull_time {
+        self.share = match costs.slow_pull_time {
             _ if is_serving => SERVING_SHARE,
             Some(time) if now - time < SLOW_PULL_LIFETIME => SLOW_RESTORING_SHARE,
             _ => RESTORING_SHARE,
         };
-        self.debt = self.debt.saturating_sub((now - std::mem::replace(&mut self.last_tick_time, now)).mul_f64(share));
         let mut due_devices = Vec::new();
         for (holder, device) in context.presence.iter().filter(|(_, device)| device.is_eligible()) {
             let (state, is_member) =
                 (self.devices.entry(device.member).or_default(), ensemble.contains(&device.member));
-            let measured_at = costs.get_measurement_time(holder);
-            let is_doubtful = measured_at.is_none() && costs.is_slow(holder);
-            let max_debt = if is_doubtful { MAX_DOUBTFUL_DEBT } else { Duration::ZERO };
             let lifetime = match (is_member, is_serving) {
                 (true, _) => MEMBER_LIFETIME,
-                _ if self.debt > max_debt => continue,
                 (_, true) if state.is_active => ACTIVE_LIFETIME,
                 (_, true) => IDLE_LIFETIME,
                 (_, false) if costs.get_cost(holder).get_ratio(costs.base_cost()) > MIN_UNUSED_COST_RATIO => {
@@ -93,32 +98,53 @@ impl LinkProber {
                 }
                 (_, false) => continue,
             };
-            let is_half_measured = measured_at.is_some() && costs.needs_long_sample(holder);
-            let is_due = costs.needs_long_sample(holder) || measured_at.is_none_or(|time| now - time >= lifetime);
-            if is_due && !state.is_outstanding && state.probed_at.is_none_or(|time| now - time >= RETRY_INTERVAL) {
-                due_devices.push((
-                    !is_member,
-                    !is_half_measured,
-                    lifetime,
-                    measured_at,
-                    state.probed_at,
-                    holder,
-                    device.member,
-                ));
+            let measured_at = costs.get_measurement_time(holder).filter(|_| !costs.needs_long_sample(holder));
+            if measured_at.is_some() {
+                state.attempt_count = 0;
+            }
+            let is_due = measured_at.is_none_or(|time| now - time >= lifetime);
+            if is_due && state.retry_time <= now && !self.outstanding.contains_key(&device.member) {
+                due_devices.push((!is_member, lifetime, measured_at, state.attempt_count.abs_diff(1), device.member));
             }
         }
         due_devices.sort_unstable();
-        for (.., holder, member) in
-            due_devices.into_iter().take(self.consecutive_fast_count.clamp(MIN_PROBES_PER_TICK, MAX_PROBES_PER_TICK))
-        {
-            self.devices.insert(member, ProbeState { probed_at: Some(now), is_outstanding: true, is_active: false });
-            let costs = &context.presence.link_costs;
-            let (length, is_slow) =
-                (costs.get_message_limit(holder).min(LONG_SAMPLE_BYTES) as u16, costs.is_slow(holder));
-            roster.send_body(context, member, ServerBody::Holder(HolderRequest::Pad { length }));
-            if is_slow && context.presence.link_costs.get_measurement_time(holder).is_some() {
-                break;
-            }
+        self.due_devices = due_devices.into_iter().rev().map(|(.., member)| member).collect();
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.due_devices.last()?;
+        let mut expiry_times = Vec::from_iter(self.outstanding.values().map(|&(_, sent_at)| sent_at + RETRY_INTERVAL));
+        expiry_times.sort_unstable();
+        let window_time = expiry_times.into_iter().nth_back(MAX_OUTSTANDING_PROBES - 1).unwrap_or_default();
+        let (sent_at, airtime) = self.last_probe;
+        Some(window_time.max(self.turn_retry_time).max(sent_at + airtime.div_f64(self.share)))
+    }
+
+    pub fn send_due_probe(&mut self, context: &mut Context, roster: &Roster) {
+        let (now, presence) = (context.now, &mut context.presence);
+        let is_due = self.next_deadline().is_some_and(|deadline| deadline <= now);
+        let Some(&member) = self.due_devices.last().filter(|_| is_due) else { return };
+        let holder = presence.get_holder_id(member);
+        // A pull leaves no time for background turns.
+        let urgency = if self.share < SERVING_SHARE { Urgency::Critical } else { Urgency::Background };
+        let request = presence.create_turn_request(holder, urgency);
+        if let Err(retry_time) = presence.airtime.request_turn(now, request) {
+            self.turn_retry_time = retry_time;
+            return;
         }
+        let costs = &presence.link_costs;
+        let is_probably_fast = self.consecutive_fast_count >= FAST_COUNT_FOR_LONG_PROBES && !costs.is_slow(holder);
+        let length = if is_probably_fast { u64::MAX } else { costs.get_message_limit(holder) }.min(LONG_SAMPLE_BYTES);
+        self.last_probe = (now, costs.estimate_airtime(holder, length) + ACCESS_AIRTIME);
+        self.outstanding.insert(member, (presence.airtime.start_turn(now, request, length), now));
+        self.due_devices.pop();
+        let state = self.devices.entry(member).or_default();
+        let retry_interval = RETRY_INTERVAL * 2_u32.saturating_pow(state.attempt_count.saturating_sub(1));
+        *state = ProbeState {
+            retry_time: now + retry_interval.min(ACTIVE_LIFETIME),
+            attempt_count: state.attempt_count + 1,
+            is_active: state.is_active && length < LONG_SAMPLE_BYTES,
+        };
+        roster.send_body(context, member, ServerBody::Holder(HolderRequest::Pad { length: length as u16 }));
     }
 }

@@ -164,11 +164,12 @@ impl Leadership {
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
-        match &self.phase {
+        let phase_deadline = match &self.phase {
             Phase::Serving(service) => service.next_deadline().into_iter().chain(self.notices.next_deadline()).min(),
             Phase::RecoveringTail(recovery) => recovery.next_deadline(),
             _ => None,
-        }
+        };
+        phase_deadline.into_iter().chain(self.link_prober.next_deadline()).min()
     }
 
     /// Shows the certificate on `connection`, once its device has reported (rule S4).
@@ -226,9 +227,7 @@ impl Leadership {
                 context.archive.set_outdated_servers(self.list_outdated_servers(context));
             }
             DeviceBody::Acceptor(response) => self.handle_response(context, member, response),
-            DeviceBody::Holder(HolderResponse::Padding(padding)) => {
-                self.link_prober.finish_probe(context, member, padding.len())
-            }
+            DeviceBody::Holder(HolderResponse::Padding(_)) => self.link_prober.finish_probe(context, member),
             DeviceBody::Holder(response) => {
                 context.archive.on_message(context.now, &mut context.presence, member, response)
             }
@@ -346,7 +345,7 @@ impl Leadership {
     /// Takes every step that the last event has made possible.
     pub fn run_due_work(&mut self, context: &mut Context) {
         for member in self.roster.take_arrivals() {
-            self.link_prober.finish_probe(context, member, 0);
+            self.link_prober.abandon_probe(member);
             self.resend_requests(context, member);
         }
         if let Some(change) = self.proposer.poll_commit(context.now) {
@@ -364,6 +363,7 @@ impl Leadership {
             service.run_due_work(context, &self.roster, replicator);
         }
         self.notices.continue_broadcast(context, &self.roster);
+        self.link_prober.send_due_probe(context, &self.roster);
         self.propose_next_change(context);
         while let Some((member, request)) = context.archive.poll_message() {
             self.roster.send_body(context, member, ServerBody::Holder(request));
