@@ -62,7 +62,9 @@ impl Rounds {
     }
 
     fn scale_interval(&self, wireless_interval: Duration) -> Duration {
-        wireless_interval.mul_f64(self.smoothed_round_trip.div_duration_f64(WIRELESS_ROUND_TRIP).powi(2))
+        let round_trip =
+            self.get_stall_duration(self.last_start_time).clamp(self.smoothed_round_trip, WIRELESS_ROUND_TRIP);
+        wireless_interval.mul_f64(round_trip.div_duration_f64(WIRELESS_ROUND_TRIP).powi(2))
     }
 
     /// Returns for how long the oldest unconfirmed round has been waiting.

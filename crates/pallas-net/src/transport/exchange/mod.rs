@@ -96,9 +96,11 @@ impl Exchange {
                     messages.extend(split_group(&group).ok_or(ExchangeFailure::CorruptMessage)?);
                 }
             }
-            group = queue.take_group(), if session.channel.can_send() => {
-                let byte_count = session.send_group(Instant::now(), &group);
-                statistics.lock().sent_message_bytes += byte_count as u64;
+            () = queue.wait_for_message(), if session.channel.can_send(Instant::now()) => {
+                if session.channel.can_send(Instant::now()) {
+                    let byte_count = session.send_group(Instant::now(), &queue.take_group());
+                    statistics.lock().sent_message_bytes += byte_count as u64;
+                }
             }
             () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now).into()), if deadline.is_some() => {
                 session.channel.handle_timeout(Instant::now());

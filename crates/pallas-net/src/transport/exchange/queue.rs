@@ -54,10 +54,13 @@ impl ExchangeQueue {
         Ok(())
     }
 
-    pub async fn take_group(&self) -> MessageGroup {
+    pub async fn wait_for_message(&self) {
         while self.group.lock().bytes.is_empty() {
             self.message_queued.notified().await;
         }
+    }
+
+    pub fn take_group(&self) -> MessageGroup {
         std::mem::take(&mut self.group.lock())
     }
 }

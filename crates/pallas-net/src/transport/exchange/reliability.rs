@@ -17,6 +17,8 @@ use super::retry_timer::{RetryTimer, Timestamps};
 const MAX_SEGMENT_BYTES: usize = 1_150;
 /// No further message is taken while this many segments are unacknowledged.
 const WINDOW_SEGMENTS: usize = 24;
+/// Nor while a message is unacknowledged for this long. On an overloaded cell, new messages then wait and combine.
+const STALL_TIMEOUT: Duration = Duration::from_millis(300);
 /// Exceeds the window together with the largest message.
 const MAX_SEGMENT_DISTANCE: u64 = 64;
 const MAX_SEGMENTS_PER_RETRY: usize = 4;
@@ -99,8 +101,9 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn can_send(&self) -> bool {
-        self.unacknowledged.len() < WINDOW_SEGMENTS
+    pub fn can_send(&self, now: Instant) -> bool {
+        let oldest = self.pending_messages.iter().find(|message| message.end_count > self.count_acknowledged());
+        self.unacknowledged.len() < WINDOW_SEGMENTS && oldest.is_none_or(|oldest| now - oldest.sent_at < STALL_TIMEOUT)
     }
 
     pub fn sent_count(&self) -> u64 {

@@ -71,7 +71,7 @@ impl Link {
 
     fn transmit_packets(&mut self, sender: usize) {
         let Node { session, queue, .. } = &mut self.nodes[sender];
-        while let Some(message) = queue.pop_front_if(|_| session.channel.can_send()) {
+        while let Some(message) = queue.pop_front_if(|_| session.channel.can_send(self.now)) {
             session.send_group(self.now, &message);
         }
         session.channel.handle_timeout(self.now);
