@@ -17,21 +17,27 @@ pub struct ExchangeRole {
     pub service_time: Option<Duration>,
     /// The number of the peer's requests that the message answers.
     pub answered_count: usize,
+    /// Whether the message may overtake a lost one. A member that has missed one round still counts for the next.
+    pub is_unordered: bool,
 }
 
 impl ExchangeRole {
     pub const fn for_request(service_time: Duration) -> Self {
-        Self { service_time: Some(service_time), answered_count: 0 }
+        Self { service_time: Some(service_time), answered_count: 0, is_unordered: false }
     }
 
     pub const fn for_reply(answered_count: usize) -> Self {
-        Self { service_time: None, answered_count }
+        Self { service_time: None, answered_count, is_unordered: false }
     }
 
     /// Returns the role of two messages that travel as one.
     pub fn combine(self, other: Self) -> Self {
         let service_time = self.service_time.max(other.service_time);
-        Self { service_time, answered_count: self.answered_count + other.answered_count }
+        Self {
+            service_time,
+            answered_count: self.answered_count + other.answered_count,
+            is_unordered: self.is_unordered && other.is_unordered,
+        }
     }
 }
 
@@ -39,7 +45,9 @@ impl From<&ServerMessage> for ExchangeRole {
     fn from(message: &ServerMessage) -> Self {
         let ServerMessage::Fenced { body, .. } = message else { return Self::default() };
         match body {
-            ServerBody::Acceptor(AcceptorRequest::Append { .. }) => Self::for_request(FSYNC_SERVICE_TIME),
+            ServerBody::Acceptor(AcceptorRequest::Append { .. }) => {
+                Self { is_unordered: true, ..Self::for_request(FSYNC_SERVICE_TIME) }
+            }
             ServerBody::Client(ClientReply::Saved { receipts, .. }) => Self::for_reply(receipts.len()),
             ServerBody::Client(ClientReply::Read { .. } | ClientReply::Logged { .. }) => Self::for_reply(1),
             _ => Self::default(),
@@ -54,7 +62,9 @@ impl From<&DeviceMessage> for ExchangeRole {
             DeviceBody::Client(ClientRequest::Offer { .. } | ClientRequest::Read(_) | ClientRequest::Inquire(_)) => {
                 Self::for_request(ROUND_SERVICE_TIME)
             }
-            DeviceBody::Acceptor(AcceptorResponse::Appended { .. }) => Self::for_reply(1),
+            DeviceBody::Acceptor(AcceptorResponse::Appended { .. }) => {
+                Self { is_unordered: true, ..Self::for_reply(1) }
+            }
             _ => Self::default(),
         }
     }

@@ -29,7 +29,9 @@ const MAX_OUTSTANDING_PROBES: usize = 3;
 const ACCESS_AIRTIME: Duration = Duration::from_millis(1);
 
 /// The shares of the link's time that probes may take.
-const SERVING_SHARE: f64 = 0.04;
+const SERVING_SHARE: f64 = 0.07;
+/// An undetected slow member takes as much by itself.
+const MEMBER_SHARE: f64 = 0.25;
 const RESTORING_SHARE: f64 = 0.002;
 /// A restore that depends on slow devices gains much from finding one that has become fast.
 const SLOW_RESTORING_SHARE: f64 = 0.02;
@@ -49,8 +51,8 @@ struct ProbeState {
 #[derive(Debug, Default)]
 pub struct LinkProber {
     devices: BTreeMap<Member, ProbeState>,
-    /// The most urgent device is last.
-    due_devices: Vec<Member>,
+    /// The most urgent device is last. A flag marks ensemble members.
+    due_devices: Vec<(Member, bool)>,
     /// The turn and the send time of each unanswered probe.
     outstanding: BTreeMap<Member, (TurnId, Instant)>,
     share: f64,
@@ -108,22 +110,26 @@ impl LinkProber {
             }
         }
         due_devices.sort_unstable();
-        self.due_devices = due_devices.into_iter().rev().map(|(.., member)| member).collect();
+        self.due_devices = due_devices.into_iter().rev().map(|(is_other, .., member)| (member, !is_other)).collect();
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
-        self.due_devices.last()?;
+        let &(_, is_member) = self.due_devices.last()?;
         let mut expiry_times = Vec::from_iter(self.outstanding.values().map(|&(_, sent_at)| sent_at + RETRY_INTERVAL));
         expiry_times.sort_unstable();
         let window_time = expiry_times.into_iter().nth_back(MAX_OUTSTANDING_PROBES - 1).unwrap_or_default();
         let (sent_at, airtime) = self.last_probe;
-        Some(window_time.max(self.turn_retry_time).max(sent_at + airtime.div_f64(self.share)))
+        Some(
+            window_time
+                .max(self.turn_retry_time)
+                .max(sent_at + airtime.div_f64(if is_member { MEMBER_SHARE } else { self.share })),
+        )
     }
 
     pub fn send_due_probe(&mut self, context: &mut Context, roster: &Roster) {
         let (now, presence) = (context.now, &mut context.presence);
         let is_due = self.next_deadline().is_some_and(|deadline| deadline <= now);
-        let Some(&member) = self.due_devices.last().filter(|_| is_due) else { return };
+        let Some(&(member, _)) = self.due_devices.last().filter(|_| is_due) else { return };
         let holder = presence.get_holder_id(member);
         // A pull leaves no time for background turns.
         let urgency = if self.share < SERVING_SHARE { Urgency::Critical } else { Urgency::Background };

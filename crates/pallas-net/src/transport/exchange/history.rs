@@ -64,7 +64,7 @@ pub struct History {
 }
 
 impl History {
-    /// The peer must decode the results in order.
+    /// The peer must decode compressible messages in order.
     pub fn encode_message(&mut self, message: &[u8], is_compressible: bool) -> Bytes {
         let add_header = |encoding: Encoding, body: &[u8]| {
             [&postcard::to_stdvec(&encoding).expect("postcard supports the header"), body].concat().into()

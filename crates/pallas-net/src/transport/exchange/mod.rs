@@ -55,7 +55,7 @@ struct Session {
 impl Session {
     /// Returns the size of `group` after compression.
     fn send_group(&mut self, now: Instant, group: &MessageGroup) -> usize {
-        let encoded = self.history.encode_message(&group.bytes, group.is_compressible);
+        let encoded = self.history.encode_message(&group.bytes, group.is_compressible && !group.role.is_unordered);
         self.channel.send_message(now, encoded.clone(), group.role);
         self.history.record_sent(self.channel.sent_count());
         encoded.len()

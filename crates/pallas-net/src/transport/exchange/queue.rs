@@ -47,9 +47,9 @@ impl ExchangeQueue {
         {
             return Err(message);
         }
+        group.role = if group.bytes.is_empty() { message.role } else { group.role.combine(message.role) };
         postcard::to_io(&Bytes::from(message.plain), &mut group.bytes).expect("a vector accepts every write");
         group.is_compressible |= message.is_compressible;
-        group.role = group.role.combine(message.role);
         self.message_queued.notify_one();
         Ok(())
     }

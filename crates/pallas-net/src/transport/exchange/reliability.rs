@@ -1,4 +1,4 @@
-//! Ordered, exactly-once delivery over datagrams, in which a reply is the only acknowledgement of its request.
+//! Exactly-once delivery over datagrams, in which a reply is the only acknowledgement of its request.
 //!
 //! The sender of a request retries until the peer has *released* it, which the reply does. Every packet states how many
 //! segments its sender has sent, so a requester that sees the release also knows of the reply, and retries until it
@@ -24,6 +24,8 @@ const MAX_SEGMENT_DISTANCE: u64 = 64;
 const MAX_SEGMENTS_PER_RETRY: usize = 4;
 /// How long the acknowledgement of a message that expects no reply waits for a packet to carry it.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(30);
+/// The packets of one aggregate frame are processed within this time.
+const GAP_DELAY: Duration = Duration::from_millis(2);
 /// A retry releases a request of this age, because some requests get no reply.
 const MAX_REQUEST_AGE: Duration = Duration::from_millis(500);
 
@@ -54,6 +56,8 @@ impl Packet {
 struct Segment {
     /// Present on the last segment of a message.
     expectation: Option<Expectation>,
+    /// On the last segment of a message that may overtake others, the number of its earlier segments.
+    preceding_count: Option<u8>,
     data: Bytes,
 }
 
@@ -119,9 +123,14 @@ impl Channel {
         self.gap_deadline.is_none().then(|| self.count_acknowledged())
     }
 
+    /// `data` must not be empty.
     pub fn send_message(&mut self, now: Instant, mut data: Bytes, role: ExchangeRole) {
+        let start_count = self.sent_count;
         while data.len() > MAX_SEGMENT_BYTES {
-            self.send_segment(now, Segment { expectation: None, data: data.split_to(MAX_SEGMENT_BYTES) });
+            self.send_segment(
+                now,
+                Segment { expectation: None, preceding_count: None, data: data.split_to(MAX_SEGMENT_BYTES) },
+            );
         }
         // The peer retries until it has a packet that follows this one, unless an earlier packet has satisfied it.
         let is_covered = self.release_requests(role.answered_count) || self.acknowledgement_deadline.is_some();
@@ -134,7 +143,8 @@ impl Channel {
             _ if is_covered => (Expectation::Nothing, Duration::ZERO),
             _ => (Expectation::Acknowledgement, ACKNOWLEDGEMENT_DELAY),
         };
-        self.send_segment(now, Segment { expectation: Some(expectation), data });
+        let preceding_count = role.is_unordered.then_some((self.sent_count - start_count) as u8);
+        self.send_segment(now, Segment { expectation: Some(expectation), preceding_count, data });
         if expectation != Expectation::Nothing {
             let deadline = now + self.timer.get_first_timeout(allowance);
             self.pending_messages.push(PendingMessage {
@@ -183,15 +193,20 @@ impl Channel {
         self.apply_acknowledgement(now, &packet);
         let is_gap_new = self.gap_deadline.is_none();
         self.peer_sent_count = self.peer_sent_count.max(packet.sent_count);
+        let mut messages = Vec::new();
         if let Some((segment, distance)) = packet.segment {
             let index = packet.sent_count.checked_sub(1 + u64::from(distance)).ok_or(WindowViolation)?;
-            self.reordered_segments.extend((index >= self.received_count).then_some((index, segment)));
+            if index >= self.received_count {
+                self.reordered_segments.entry(index).or_insert(segment);
+                messages.extend(self.take_unordered_message(index));
+            }
         }
-        let messages = self.assemble_messages(now);
+        messages.extend(self.assemble_messages(now));
+        messages.retain(|message| !message.is_empty());
         if self.received_count == self.peer_sent_count {
             self.gap_deadline = None;
         } else if is_gap_new {
-            self.gap_deadline = Some(now);
+            self.gap_deadline = Some(now + GAP_DELAY);
         }
         if packet.retry_count > 0 {
             let old_count = self.open_requests.partition_point(|&(_, arrival)| now - arrival >= MAX_REQUEST_AGE);
@@ -229,9 +244,21 @@ impl Channel {
         }
     }
 
+    /// Returns the unordered message that ends at `last_index`, if it is complete. Its segments stay behind without data.
+    fn take_unordered_message(&mut self, last_index: u64) -> Option<Vec<u8>> {
+        let indexes =
+            last_index.checked_sub(self.reordered_segments[&last_index].preceding_count?.into())?..=last_index;
+        indexes.clone().all(|index| self.reordered_segments.contains_key(&index)).then(|| {
+            self.reordered_segments
+                .range_mut(indexes)
+                .flat_map(|(_, segment)| std::mem::take(&mut segment.data))
+                .collect()
+        })
+    }
+
     fn assemble_messages(&mut self, now: Instant) -> Vec<Vec<u8>> {
         let mut messages = Vec::new();
-        while let Some(Segment { expectation, data }) = self.reordered_segments.remove(&self.received_count) {
+        while let Some(Segment { expectation, data, .. }) = self.reordered_segments.remove(&self.received_count) {
             self.received_count += 1;
             self.timer.record_progress();
             self.partial_message.extend_from_slice(&data);
@@ -278,6 +305,7 @@ impl Channel {
     pub fn handle_timeout(&mut self, now: Instant) {
         if self.get_retry_time().is_some_and(|time| time <= now) {
             self.timer.record_retry(now);
+            (0..self.timer.count_probes()).for_each(|_| self.emit_packet(now, None, 0));
             self.repeat_segments(now, self.has_overdue_segment(now).into(), self.timer.retry_count());
         } else if self.acknowledgement_deadline.is_some_and(|deadline| deadline <= now) {
             self.emit_packet(now, None, 0);

@@ -13,6 +13,8 @@ const BACKOFF_FACTOR: f64 = 2.0;
 const LATENCY_FACTOR: f64 = 1.5;
 /// Devices connect in crowds, so the first message of a connection expects a queue.
 const INITIAL_LATENCY: Duration = Duration::from_millis(120);
+/// On a link with less latency, a timeout is more likely a loss than a queue.
+const MAX_UNCONGESTED_LATENCY: Duration = Duration::from_millis(250);
 const MAX_INTERVAL: Duration = Duration::from_secs(2);
 /// An older timestamp is not echoed, because a suspended phone's clock may have stopped meanwhile.
 const MAX_ECHO_AGE: Duration = Duration::from_secs(2);
@@ -85,6 +87,17 @@ impl RetryTimer {
     /// The number of retries since the last progress.
     pub fn retry_count(&self) -> u32 {
         self.retry_count
+    }
+
+    /// Returns how many packets without a segment accompany the current retry. They share its channel access, and any one
+    /// that survives a burst of loss shows the peer what is missing.
+    pub fn count_probes(&self) -> usize {
+        match self.retry_count {
+            _ if self.latency > MAX_UNCONGESTED_LATENCY => 0,
+            1 => 2,
+            2 | 3 => 4,
+            _ => 0,
+        }
     }
 
     /// Returns the earliest time from `deadline` on at which a retry is allowed.

@@ -50,6 +50,7 @@ impl Link {
 
     fn queue_message(&mut self, sender: usize, bytes: &[u8], role: ExchangeRole) {
         let is_compressible = bytes.len().is_multiple_of(2);
+        let bytes = &[&[role.is_unordered.into()], bytes].concat();
         self.nodes[sender].sent.push(Bytes::copy_from_slice(bytes));
         self.nodes[sender].queue.push_back(MessageGroup { bytes: bytes.to_vec(), is_compressible, role });
     }
@@ -90,6 +91,10 @@ impl Link {
     fn assert_delivered_and_idle(&mut self) {
         self.fault_probability = 0.0;
         self.run_for_ms(60_000);
+        for messages in self.nodes.iter_mut().flat_map(|node| [&mut node.sent, &mut node.received]) {
+            // The sort is stable, so it keeps the order of the ordered messages.
+            messages.sort_by_key(|message| (message[0] == 1).then(|| message.clone()));
+        }
         for (node, peer) in self.nodes.iter().zip(self.nodes.iter().rev()) {
             assert!(node.received == peer.sent, "received {} of {} messages", node.received.len(), peer.sent.len());
             assert_eq!(node.session.channel.next_deadline(), None);
@@ -126,9 +131,10 @@ fn any_mix_of_messages_arrives_once_and_in_order_on_a_faulty_link() {
         let mut link = Link::new(seed, [0.0, 0.05, 0.3, 0.6][seed as usize % 4]);
         let (max_gap_ms, second_node_share) = ([1, 20, 300][seed as usize % 3], link.rng.random());
         for _ in 0..link.rng.random_range(1..150) {
-            let max_length = if link.rng.random_bool(0.3) { queue::MAX_QUEUED_BYTES } else { 400 };
+            let max_length = if link.rng.random_bool(0.3) { queue::MAX_QUEUED_BYTES - 1 } else { 400 };
             let (length, request_count) = (link.rng.random_range(0..=max_length), link.rng.random_range(0..3));
             let role = if link.rng.random() { REQUEST } else { ExchangeRole::for_reply(request_count) };
+            let role = ExchangeRole { is_unordered: link.rng.random_bool(0.3), ..role };
             let (bytes, sender) = (link.draw_bytes(length), link.rng.random_bool(second_node_share));
             link.queue_message(sender.into(), &bytes, role);
             let gap_ms = link.rng.random_range(0..=max_gap_ms);

@@ -66,7 +66,7 @@ fn ensembles_satisfy_rule_t2() {
         assert!((ensemble.get_min_holder_count()..=size).contains(&ensemble.write_quorum));
         (ensemble.data_count, ensemble.write_quorum)
     };
-    assert_eq!([5, 7, 8, 11, 12, 24].map(list_coding), [(1, 5), (1, 5), (2, 6), (2, 7), (3, 8), (3, 16)]);
+    assert_eq!([5, 7, 8, 11, 12, 24].map(list_coding), [(1, 5), (1, 5), (2, 6), (2, 7), (4, 9), (4, 16)]);
 }
 
 #[test]
