@@ -55,7 +55,7 @@ struct Session {
 impl Session {
     /// Returns the size of `group` after compression.
     fn send_group(&mut self, now: Instant, group: &MessageGroup) -> usize {
-        let encoded = self.history.encode_message(&group.bytes, group.is_compressible);
+        let encoded = self.history.encode_message(&group.bytes, group.is_compressible && !group.role.is_unordered);
         self.channel.send_message(now, encoded.clone(), group.role);
         self.history.record_sent(self.channel.sent_count());
         encoded.len()
@@ -107,9 +107,11 @@ impl Exchange {
                 }
             }
             () = queue.burst_queued.notified() => session.channel.flush_acknowledgement(Instant::now()),
-            group = queue.take_group(), if session.channel.can_send() => {
-                let byte_count = session.send_group(Instant::now(), &group);
-                statistics.lock().sent_message_bytes += byte_count as u64;
+            () = queue.wait_for_message(), if session.channel.can_send(Instant::now()) => {
+                if session.channel.can_send(Instant::now()) {
+                    let byte_count = session.send_group(Instant::now(), &queue.take_group());
+                    statistics.lock().sent_message_bytes += byte_count as u64;
+                }
             }
             () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now).into()), if deadline.is_some() => {
                 session.channel.timer.queue_delay = monitor.get_delay(Instant::now());

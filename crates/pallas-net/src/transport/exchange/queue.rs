@@ -55,17 +55,20 @@ impl ExchangeQueue {
         {
             return Err(message);
         }
+        group.role = if group.bytes.is_empty() { message.role } else { group.role.combine(message.role) };
         postcard::to_io(&Bytes::from(message.plain), &mut group.bytes).expect("a vector accepts every write");
         group.is_compressible |= message.is_compressible;
-        group.role = group.role.combine(message.role);
         self.message_queued.notify_one();
         Ok(())
     }
 
-    pub async fn take_group(&self) -> MessageGroup {
+    pub async fn wait_for_message(&self) {
         while self.group.lock().bytes.is_empty() {
             self.message_queued.notified().await;
         }
+    }
+
+    pub fn take_group(&self) -> MessageGroup {
         std::mem::take(&mut self.group.lock())
     }
 }

@@ -1,4 +1,4 @@
-//! Ordered, exactly-once delivery over datagrams, in which a reply is the only acknowledgement of its request.
+//! Exactly-once delivery over datagrams, in which a reply is the only acknowledgement of its request.
 //!
 //! The sender of a request retries until the peer has *released* it, which the reply does. Every packet states how many
 //! segments its sender has sent, so a requester that sees the release also knows of the reply, and retries until it
@@ -17,11 +17,15 @@ use super::retry_timer::{RetryTimer, Timestamps};
 const MAX_SEGMENT_BYTES: usize = 1_150;
 /// No further message is taken while this many segments are unacknowledged.
 const WINDOW_SEGMENTS: usize = 24;
+/// Nor while a message is unacknowledged for this long. On an overloaded cell, new messages then wait and combine.
+const STALL_TIMEOUT: Duration = Duration::from_millis(300);
 /// Exceeds the window together with the largest message.
 const MAX_SEGMENT_DISTANCE: u64 = 64;
 const MAX_SEGMENTS_PER_RETRY: usize = 4;
 /// How long the acknowledgement of a message that expects no reply waits for a packet to carry it.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(30);
+/// The packets of one aggregate frame are processed within this time.
+const GAP_DELAY: Duration = Duration::from_millis(2);
 /// A retry releases a request of this age, because some requests get no reply.
 const MAX_REQUEST_AGE: Duration = Duration::from_millis(500);
 
@@ -36,8 +40,8 @@ pub struct Packet {
     timestamps: Timestamps,
     /// The requests that end within this many segments need no more retries.
     released_count: u64,
-    /// Asks the receiver for an immediate answer, which repeats its unacknowledged segments.
-    is_retry: bool,
+    /// Unless it is 0, this asks the receiver for an answer that repeats its unacknowledged segments.
+    retry_count: u32,
     /// A segment, and how many were sent after it.
     segment: Option<(Segment, u8)>,
 }
@@ -52,6 +56,8 @@ impl Packet {
 struct Segment {
     /// Present on the last segment of a message.
     expectation: Option<Expectation>,
+    /// On the last segment of a message that may overtake others, the number of its earlier segments.
+    preceding_count: Option<u8>,
     data: Bytes,
 }
 
@@ -99,8 +105,9 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn can_send(&self) -> bool {
-        self.unacknowledged.len() < WINDOW_SEGMENTS
+    pub fn can_send(&self, now: Instant) -> bool {
+        let oldest = self.pending_messages.iter().find(|message| message.end_count > self.count_acknowledged());
+        self.unacknowledged.len() < WINDOW_SEGMENTS && oldest.is_none_or(|oldest| now - oldest.sent_at < STALL_TIMEOUT)
     }
 
     pub fn sent_count(&self) -> u64 {
@@ -116,9 +123,14 @@ impl Channel {
         self.gap_deadline.is_none().then(|| self.count_acknowledged())
     }
 
+    /// `data` must not be empty.
     pub fn send_message(&mut self, now: Instant, mut data: Bytes, role: ExchangeRole) {
+        let start_count = self.sent_count;
         while data.len() > MAX_SEGMENT_BYTES {
-            self.send_segment(now, Segment { expectation: None, data: data.split_to(MAX_SEGMENT_BYTES) });
+            self.send_segment(
+                now,
+                Segment { expectation: None, preceding_count: None, data: data.split_to(MAX_SEGMENT_BYTES) },
+            );
         }
         // The peer retries until it has a packet that follows this one, unless an earlier packet has satisfied it.
         let is_covered = self.release_requests(role.answered_count) || self.acknowledgement_deadline.is_some();
@@ -131,7 +143,8 @@ impl Channel {
             _ if is_covered => (Expectation::Nothing, Duration::ZERO),
             _ => (Expectation::Acknowledgement, ACKNOWLEDGEMENT_DELAY),
         };
-        self.send_segment(now, Segment { expectation: Some(expectation), data });
+        let preceding_count = role.is_unordered.then_some((self.sent_count - start_count) as u8);
+        self.send_segment(now, Segment { expectation: Some(expectation), preceding_count, data });
         if expectation != Expectation::Nothing {
             let deadline = now + self.timer.get_first_timeout(allowance);
             self.pending_messages.push(PendingMessage {
@@ -146,10 +159,10 @@ impl Channel {
     fn send_segment(&mut self, now: Instant, segment: Segment) {
         self.sent_count += 1;
         self.unacknowledged.push_back(SentSegment { segment: segment.clone(), sent_at: now });
-        self.emit_packet(now, Some((segment, 0)), false);
+        self.emit_packet(now, Some((segment, 0)), 0);
     }
 
-    fn emit_packet(&mut self, now: Instant, segment: Option<(Segment, u8)>, is_retry: bool) {
+    fn emit_packet(&mut self, now: Instant, segment: Option<(Segment, u8)>, retry_count: u32) {
         self.acknowledgement_deadline = None;
         let gap_end = self.reordered_segments.keys().next().unwrap_or(&self.peer_sent_count);
         self.outgoing_packets.push(Packet {
@@ -158,7 +171,7 @@ impl Channel {
             missing_count: (gap_end - self.received_count) as u8,
             timestamps: self.timer.create_timestamps(now),
             released_count: self.released_count,
-            is_retry,
+            retry_count,
             segment,
         });
     }
@@ -180,20 +193,31 @@ impl Channel {
         self.apply_acknowledgement(now, &packet);
         let is_gap_new = self.gap_deadline.is_none();
         self.peer_sent_count = self.peer_sent_count.max(packet.sent_count);
+        let mut messages = Vec::new();
         if let Some((segment, distance)) = packet.segment {
             let index = packet.sent_count.checked_sub(1 + u64::from(distance)).ok_or(WindowViolation)?;
-            self.reordered_segments.extend((index >= self.received_count).then_some((index, segment)));
+            if index >= self.received_count {
+                self.reordered_segments.entry(index).or_insert(segment);
+                messages.extend(self.take_unordered_message(index));
+            }
         }
-        let messages = self.assemble_messages(now);
+        messages.extend(self.assemble_messages(now));
+        messages.retain(|message| !message.is_empty());
         if self.received_count == self.peer_sent_count {
             self.gap_deadline = None;
         } else if is_gap_new {
-            self.gap_deadline = Some(now);
+            self.gap_deadline = Some(now + GAP_DELAY);
         }
-        if packet.is_retry {
-            self.release_requests(self.open_requests.partition_point(|&(_, arrival)| now - arrival >= MAX_REQUEST_AGE));
+        if packet.retry_count > 0 {
+            let old_count = self.open_requests.partition_point(|&(_, arrival)| now - arrival >= MAX_REQUEST_AGE);
             let missing_end = packet.received_count + u64::from(packet.missing_count);
-            self.repeat_segments(now, missing_end.saturating_sub(self.count_acknowledged()) as usize, false);
+            let missing_count = missing_end.saturating_sub(self.count_acknowledged()) as usize;
+            // A timeout is often a queue, so without a gap only the oldest segment is repeated.
+            let count = missing_count.clamp(self.has_overdue_segment(now).into(), MAX_SEGMENTS_PER_RETRY);
+            // If a first retry shows no loss, the reply is late or in flight, and will answer it.
+            if self.release_requests(old_count) || count > 0 || !messages.is_empty() || packet.retry_count > 1 {
+                self.repeat_segments(now, count, 0);
+            }
         }
         Ok(messages)
     }
@@ -220,9 +244,21 @@ impl Channel {
         }
     }
 
+    /// Returns the unordered message that ends at `last_index`, if it is complete. Its segments stay behind without data.
+    fn take_unordered_message(&mut self, last_index: u64) -> Option<Vec<u8>> {
+        let indexes =
+            last_index.checked_sub(self.reordered_segments[&last_index].preceding_count?.into())?..=last_index;
+        indexes.clone().all(|index| self.reordered_segments.contains_key(&index)).then(|| {
+            self.reordered_segments
+                .range_mut(indexes)
+                .flat_map(|(_, segment)| std::mem::take(&mut segment.data))
+                .collect()
+        })
+    }
+
     fn assemble_messages(&mut self, now: Instant) -> Vec<Vec<u8>> {
         let mut messages = Vec::new();
-        while let Some(Segment { expectation, data }) = self.reordered_segments.remove(&self.received_count) {
+        while let Some(Segment { expectation, data, .. }) = self.reordered_segments.remove(&self.received_count) {
             self.received_count += 1;
             self.timer.record_progress();
             self.partial_message.extend_from_slice(&data);
@@ -243,18 +279,18 @@ impl Channel {
         messages
     }
 
-    /// Repeats the oldest `missing_count` segments. A timeout is often a queue, so without such evidence it repeats only
-    /// the oldest one, and none that may still be in flight.
-    fn repeat_segments(&mut self, now: Instant, missing_count: usize, is_retry: bool) {
-        let is_overdue =
-            self.unacknowledged.front().is_some_and(|oldest| now - oldest.sent_at >= self.timer.round_trip());
-        let count = missing_count.clamp(is_overdue.into(), MAX_SEGMENTS_PER_RETRY);
+    fn has_overdue_segment(&self, now: Instant) -> bool {
+        self.unacknowledged.front().is_some_and(|oldest| now - oldest.sent_at >= self.timer.round_trip())
+    }
+
+    /// Sends the oldest `count` unacknowledged segments, or else a packet without a segment.
+    fn repeat_segments(&mut self, now: Instant, count: usize, retry_count: u32) {
         let distances = (0..self.unacknowledged.len() as u8).rev();
         let mut segments =
             Vec::from_iter(self.unacknowledged.iter().map(|sent| sent.segment.clone()).zip(distances).take(count));
         let last = segments.pop();
-        segments.into_iter().for_each(|segment| self.emit_packet(now, Some(segment), false));
-        self.emit_packet(now, last, is_retry);
+        segments.into_iter().for_each(|segment| self.emit_packet(now, Some(segment), 0));
+        self.emit_packet(now, last, retry_count);
     }
 
     fn get_retry_time(&self) -> Option<Instant> {
@@ -268,16 +304,17 @@ impl Channel {
 
     pub fn flush_acknowledgement(&mut self, now: Instant) {
         if self.acknowledgement_deadline.is_some() {
-            self.emit_packet(now, None, false);
+            self.emit_packet(now, None, 0);
         }
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
         if self.get_retry_time().is_some_and(|time| time <= now) {
             self.timer.record_retry(now);
-            self.repeat_segments(now, 0, true);
+            (0..self.timer.count_probes()).for_each(|_| self.emit_packet(now, None, 0));
+            self.repeat_segments(now, self.has_overdue_segment(now).into(), self.timer.retry_count());
         } else if self.acknowledgement_deadline.is_some_and(|deadline| deadline <= now) {
-            self.emit_packet(now, None, false);
+            self.emit_packet(now, None, 0);
         }
     }
 }
