@@ -38,13 +38,16 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 8;
 const OBSERVATION_LIFETIME: Duration = Duration::from_secs(60);
 /// A turn may be this much slower than usual by chance.
 const DURATION_TOLERANCE: f64 = 1.3;
+/// In nanoseconds per byte. Above 13 Mbit/s a sample fits into one aggregate frame, and shows no rate.
+const MAX_HIDDEN_COST: u32 = 600;
 /// How long others are preferred to a device whose turn has failed. The transport ends a dead connection sooner.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(6);
 /// Once this many devices in a row were as fast as expected, the first turns of others grow, by the square of the excess.
 const MIN_CONFIRMATION_COUNT: u64 = 20;
 /// The grant and the acknowledgements of a turn, and the error of its start time.
 const TURN_OVERHEAD: Duration = Duration::from_millis(2);
-/// An unanswered turn counts as at least this much airtime in flight, so that small turns cannot congest the link.
+/// An unanswered small turn counts as this much airtime in flight, so that many of them cannot congest the link.
+const MAX_SMALL_TURN_BYTES: u64 = 16 << 10;
 const MIN_UNANSWERED_AIRTIME: Duration = Duration::from_millis(16);
 /// The lead time moves by this much with each turn, and so settles at the median of the delays.
 const LEAD_TIME_STEP: Duration = Duration::from_micros(500);
@@ -250,13 +253,15 @@ impl AirtimeScheduler {
     pub fn finish_turn(&mut self, now: Instant, id: TurnId) {
         let Some(byte_count) = self.turns.get(&id).map(|turn| turn.byte_count) else { return };
         self.record_progress(now, id, byte_count);
+        self.sender_limit.record_delivery(now, TURN_OVERHEAD);
         let Some(turn) = self.remove_turn(now, id) else { return };
         tracing::trace!(turn = id.0, first = ?turn.arrivals.map(|[a, _]| a.time - turn.granted_at), last = ?turn.arrivals.map(|[_, b]| b.time - turn.granted_at), "finished a turn");
         self.devices.entry(turn.request.holder).or_default().consecutive_failure_count = 0;
         // A ratio that is too high makes turns too short for a sample, but their whole duration still bounds it.
-        let max_seconds_per_byte = (now - turn.planned_start).as_secs_f64() / byte_count as f64;
-        let bound =
-            Some(max_seconds_per_byte).filter(|&bound| turn.shows_rate() && bound < turn.planned_seconds_per_byte);
+        let max_seconds_per_byte = (now + self.lead_time - turn.planned_start).as_secs_f64() / byte_count as f64;
+        let bound = Some(max_seconds_per_byte).filter(|&bound| {
+            byte_count >= MAX_SMALL_TURN_BYTES && bound * DURATION_TOLERANCE < turn.planned_seconds_per_byte
+        });
         if let Some(seconds_per_byte) = turn.measured_seconds_per_byte.or(bound) {
             self.sender_limit.record_duration_ratio(seconds_per_byte / turn.request.cost.get_airtime(1).as_secs_f64());
         }
@@ -277,17 +282,18 @@ impl AirtimeScheduler {
         }
     }
 
-    /// Returns whether the last turn of `holder` was cancelled, and recently.
-    pub fn has_failed(&self, now: Instant, holder: HolderId) -> bool {
+    /// Returns how many turns of `holder` in a row have been cancelled, unless that was long ago.
+    pub fn count_recent_failures(&self, now: Instant, holder: HolderId) -> u32 {
         let device = self.get_device(holder);
-        device.consecutive_failure_count > 0 && device.last_turn_end.is_some_and(|time| now - time < FAILURE_LIFETIME)
+        let is_recent = device.last_turn_end.is_some_and(|time| now - time < FAILURE_LIFETIME);
+        if is_recent { device.consecutive_failure_count.min(MAX_TIMEOUT_DOUBLINGS) } else { 0 }
     }
 
-    /// Raises `cost` if the last turn of `holder` was clearly slower. One message cannot show a rate above 13 Mbit/s.
+    /// Raises `cost` if the last turn of `holder` was clearly slower.
     pub fn correct_cost(&self, now: Instant, holder: HolderId, cost: ByteCost) -> ByteCost {
         let seconds_per_byte =
             self.estimate_seconds_per_byte(now, holder, cost) / self.sender_limit.get_duration_ratio();
-        cost.max(ByteCost::from((seconds_per_byte / DURATION_TOLERANCE * 1e9) as u32))
+        cost.max(ByteCost::from(MAX_HIDDEN_COST.min((seconds_per_byte / DURATION_TOLERANCE * 1e9) as u32)))
     }
 
     /// Returns how long a byte of the next turn of `holder` is expected to take.
@@ -340,7 +346,11 @@ impl AirtimeScheduler {
         let get_airtime = |turn: &Turn| {
             turn.get_remaining_airtime().min(airtime).max(
                 MIN_UNANSWERED_AIRTIME
-                    * u32::from(turn.arrivals.is_none() && turn.request.urgency != Urgency::Background),
+                    * u32::from(
+                        turn.arrivals.is_none()
+                            && turn.byte_count < MAX_SMALL_TURN_BYTES
+                            && turn.request.urgency != Urgency::Background,
+                    ),
             )
         };
         if in_flight.clone().map(get_airtime).sum::<Duration>() > max_airtime {

@@ -17,8 +17,10 @@ const SETTLING_TIME: Duration = Duration::from_millis(100);
 const MIN_GAIN: f64 = 1.06;
 const MIN_SINGLE_CELL_GAIN: f64 = 1.4;
 const MAX_SINGLE_CELL_THROUGHPUT: f64 = 1.15;
+/// Within one cell, more senders help only if a lone one leaves much of the airtime idle, as a device of 0.2 does.
+const MIN_IDLE_DURATION_RATIO: f64 = 1.6;
 /// Steps of this size toward each sample follow the median, which a few disturbed turns do not move.
-const DURATION_RATIO_STEP: f64 = 1.03;
+const DURATION_RATIO_STEP: f64 = 1.04;
 /// The intervals between two trials triple with each rejected one, up to this count.
 const MAX_WAIT_INTERVALS: u32 = 54;
 
@@ -89,6 +91,7 @@ impl SenderLimit {
             let min_gain = if is_single_cell { MIN_SINGLE_CELL_GAIN } else { MIN_GAIN };
             let is_better = if trial_index > self.index {
                 throughput >= self.throughput * min_gain
+                    && (!is_single_cell || self.duration_ratios[0] >= Some(MIN_IDLE_DURATION_RATIO))
             } else {
                 throughput * min_gain.sqrt() > self.throughput
             };

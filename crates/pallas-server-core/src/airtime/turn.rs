@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pallas_wire::airtime::{ByteCost, SHORT_SAMPLE_BYTES};
+use pallas_wire::airtime::ByteCost;
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 use pallas_wire::transport::MAX_BURST_BYTES;
@@ -70,10 +70,6 @@ impl Turn {
             }
         }
         added_bytes
-    }
-
-    pub fn shows_rate(&self) -> bool {
-        self.byte_count >= 2 * SHORT_SAMPLE_BYTES
     }
 
     fn get_end_offset(&self) -> u64 {

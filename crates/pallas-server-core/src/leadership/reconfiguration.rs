@@ -58,7 +58,11 @@ impl Nomination {
             return Some([members, padding].concat());
         }
         // Devices leave in groups. Testing them all at once keeps the absent ones out of the next nomination.
-        roster.ping_members(context, &roster.list_online_members());
+        // A restore finds them by itself, and has no airtime to spare.
+        let online_members = roster.list_online_members();
+        if context.archive.is_restored() || online_members.len() <= context.config.archive.max_voter_count {
+            roster.ping_members(context, &online_members);
+        }
         (members.len() >= GENESIS_VOTER_COUNT).then_some(members)
     }
 }

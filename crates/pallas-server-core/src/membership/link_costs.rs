@@ -112,6 +112,10 @@ impl LinkCosts {
     pub fn record_sample(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
         tracing::trace!(%holder, ?sample, "measured a link");
         let (is_slow, is_first) = (self.is_slow(holder), !self.estimates.contains_key(&holder));
+        // Aggregation, or a pause of this process, can make many slow devices look fast at once, so that does not count.
+        let is_outlier = !is_first
+            && sample.kind == SampleKind::Long
+            && sample.cost.get_ratio(self.get_cost(holder)) > OUTLIER_RATIO;
         let estimate =
             self.estimates.entry(holder).or_insert(Estimate::new(now, self.base_cost, Evidence::UpperBounds));
         estimate.add_sample(now, sample, is_slow);
@@ -119,8 +123,6 @@ impl LinkCosts {
             self.first_probe_airtime =
                 (self.first_probe_airtime * 15 + estimate.cost.get_airtime(SHORT_SAMPLE_BYTES)) / 16;
         }
-        // Aggregation, or a pause of this process, can make many slow devices look fast at once.
-        let is_outlier = estimate.outlier.is_some_and(|outlier| outlier > estimate.cost);
         self.outlier_history = self.outlier_history << 1 | u16::from(is_outlier);
         if self.outlier_history.count_ones() >= RESET_OUTLIER_COUNT {
             tracing::info!("the link rates of many devices have changed; measuring all again");

@@ -36,6 +36,8 @@ const MAX_OPEN_STRIPES: usize = 256;
 /// share before the others must have uploaded as much.
 const QUOTA_MULTIPLE: f64 = 1.45;
 const MIN_QUOTA_BYTES: u64 = 128 << 10;
+/// While at most this many measured devices wait for a turn, as many short turns between two long ones measure others.
+const PROBE_AHEAD_COUNT: usize = 3;
 /// A stripe is scarce if it has fewer online fragments than this to spare.
 const SCARCE_SOURCE_COUNT: usize = 4;
 /// The queue is sorted again at most this often while devices come and go.
@@ -67,6 +69,8 @@ pub(super) struct Puller {
     next_retry_at: Instant,
     /// The holder that waits for the next turn, and the most that it may be asked for.
     next_sender: Option<(HolderId, u64)>,
+    /// The number of turns in a row of devices whose rate was not confirmed.
+    probe_count: usize,
     added_bytes: u64,
     received_bytes: u64,
     faulty_holders: BTreeSet<HolderId>,
@@ -88,6 +92,7 @@ impl Puller {
             next_sort_at: now,
             next_retry_at: now + BAD_FRAGMENT_RETRY_INTERVAL,
             next_sender: None,
+            probe_count: 0,
             added_bytes: 0,
             received_bytes: 0,
             faulty_holders: BTreeSet::new(),
@@ -256,6 +261,8 @@ impl Puller {
             self.next_sender.take_if(|(other, _)| *other == holder);
             let ranges = self.take_ranges(context, holder, granted_bytes.min(max_bytes));
             if !ranges.is_empty() {
+                self.probe_count =
+                    if context.presence.airtime.is_rate_confirmed(holder) { 0 } else { self.probe_count + 1 };
                 self.requests.start_turn(context, request, ranges);
                 return true;
             }
@@ -281,15 +288,21 @@ impl Puller {
         })?;
         let online_count = context.presence.iter().filter(|(_, device)| device.is_online()).count();
         let quota = MIN_QUOTA_BYTES.max((self.added_bytes as f64 * QUOTA_MULTIPLE) as u64 / online_count as u64);
-        let ranks = candidates.into_iter().map(|FragmentLocation { holder, .. }| {
+        let mut senders = Vec::from_iter(candidates.into_iter().map(|FragmentLocation { holder, .. }| {
             let requested_bytes = self.requests.get_sender(holder).requested_bytes;
             let quota_count = (requested_bytes + quota / 3) / quota + 1;
-            let max_bytes = quota * quota_count - requested_bytes;
-            let is_confirmed = context.presence.airtime.is_rate_confirmed(holder);
-            let turn_bytes = self.sum_unrequested_bytes(holder, max_bytes) / if is_confirmed { 1 } else { 2 };
-            (quota_count, Reverse(turn_bytes), holder, max_bytes)
-        });
-        ranks.min().map(|(.., holder, max_bytes)| (holder, max_bytes))
+            (quota_count, holder, quota * quota_count - requested_bytes)
+        }));
+        let (min_quota_count, ..) = *senders.iter().min()?;
+        senders.retain(|&(quota_count, ..)| quota_count == min_quota_count);
+        let is_confirmed = |holder| context.presence.airtime.is_rate_confirmed(holder);
+        let confirmed_count = senders.iter().filter(|&&(_, holder, _)| is_confirmed(holder)).count();
+        let is_probe_due = confirmed_count <= PROBE_AHEAD_COUNT && self.probe_count < PROBE_AHEAD_COUNT;
+        senders.into_iter().map(|(_, holder, max_bytes)| (holder, max_bytes)).min_by_key(|&(holder, max_bytes)| {
+            // Differences within half a quota do not count, so a device whose measurement has begun goes first.
+            let turn_size = 2 * self.sum_unrequested_bytes(holder, quota) / quota;
+            (Reverse(turn_size), is_confirmed(holder) == is_probe_due, max_bytes, holder)
+        })
     }
 
     /// Takes about `max_bytes` of the fragments of `holder`, oldest stripe first.

@@ -13,8 +13,11 @@ use crate::membership::presence::Presence;
 
 /// Fragments whose airtimes differ by less than this factor are equally cheap, so that the upload is spread.
 const AIRTIME_TOLERANCE: f64 = 1.25;
-/// Added to the airtime of a fragment whose holder has sent a bad one, or has just missed a deadline.
+/// Added to the airtime of a fragment whose holder has sent a bad one.
 const AVOIDANCE_PENALTY: Duration = Duration::from_secs(3600);
+
+/// Each cancelled turn in a row multiplies the airtime of a holder's fragments by this.
+const FAILURE_PENALTY_FACTOR: u32 = 3;
 
 /// One fragment that is being received. It stays when a cheaper one replaces it, in case it is needed again.
 struct FragmentBuffer {
@@ -140,9 +143,13 @@ impl Transfer {
                 return None;
             }
             let byte_count = self.count_unrequested_bytes(index);
-            let is_avoided = requests.get_sender(holder).is_avoided || presence.airtime.has_failed(now, holder);
+            let penalty = AVOIDANCE_PENALTY * u32::from(requests.get_sender(holder).is_avoided);
             let cost = presence.airtime.correct_cost(now, holder, presence.link_costs.get_cost(holder));
-            let airtime = cost.get_airtime(byte_count) + AVOIDANCE_PENALTY * u32::from(is_avoided && byte_count > 0);
+            let airtime = match presence.airtime.count_recent_failures(now, holder) {
+                _ if byte_count == 0 => Duration::ZERO,
+                0 => cost.get_airtime(byte_count) + penalty,
+                count => cost.get_airtime(self.stripe.fragment_size()) * FAILURE_PENALTY_FACTOR.pow(count) + penalty,
+            };
             Some(Source { location, airtime, is_started: buffer.is_some() })
         };
         self.iter_sources().filter_map(create_source).collect()
