@@ -19,6 +19,8 @@ pub struct QueueDelay {
     period_minimums: [Option<Duration>; 2],
     overall_minimum: Option<Duration>,
     delay: Duration,
+    /// The average wait of the last requests, which includes bursts.
+    pub smoothed_delay: Duration,
 }
 
 impl QueueDelay {
@@ -29,6 +31,8 @@ impl QueueDelay {
         for minimum in [&mut self.interval_minimum, &mut self.period_minimums[0], &mut self.overall_minimum] {
             *minimum = Some(minimum.map_or(round_trip, |minimum| minimum.min(round_trip)));
         }
+        let base = self.period_minimums.into_iter().flatten().fold(round_trip, Duration::min);
+        self.smoothed_delay = (self.smoothed_delay * 15 + (round_trip - base).min(INTERVAL)) / 16;
         if let Some(minimum) = self.interval_minimum.take_if(|_| now - self.interval_start >= INTERVAL) {
             let max_base = self.overall_minimum.map(|overall| overall + MAX_BASE_INCREASE);
             self.delay =

@@ -1,20 +1,13 @@
 //! Which messages are requests, and which answer them.
 
-use std::time::Duration;
-
 use crate::acceptor_message::{AcceptorRequest, AcceptorResponse};
 use crate::client_message::{ClientReply, ClientRequest};
 use crate::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 
-/// An offer or a read waits for the start of a round, and then for its end.
-const ROUND_SERVICE_TIME: Duration = Duration::from_millis(70);
-const FSYNC_SERVICE_TIME: Duration = Duration::from_millis(30);
-
 /// Lets a reply stand for the acknowledgement of its request. A wrong role costs packets, but loses no message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ExchangeRole {
-    /// For a request, the time within which the peer usually replies.
-    pub service_time: Option<Duration>,
+    pub is_request: bool,
     /// The number of the peer's requests that the message answers.
     pub answered_count: usize,
     /// Whether the message may overtake a lost one. A member that has missed one round still counts for the next.
@@ -22,19 +15,16 @@ pub struct ExchangeRole {
 }
 
 impl ExchangeRole {
-    pub const fn for_request(service_time: Duration) -> Self {
-        Self { service_time: Some(service_time), answered_count: 0, is_unordered: false }
-    }
+    pub const REQUEST: Self = Self { is_request: true, answered_count: 0, is_unordered: false };
 
     pub const fn for_reply(answered_count: usize) -> Self {
-        Self { service_time: None, answered_count, is_unordered: false }
+        Self { is_request: false, answered_count, is_unordered: false }
     }
 
     /// Returns the role of two messages that travel as one.
     pub fn combine(self, other: Self) -> Self {
-        let service_time = self.service_time.max(other.service_time);
         Self {
-            service_time,
+            is_request: self.is_request || other.is_request,
             answered_count: self.answered_count + other.answered_count,
             is_unordered: self.is_unordered && other.is_unordered,
         }
@@ -45,9 +35,7 @@ impl From<&ServerMessage> for ExchangeRole {
     fn from(message: &ServerMessage) -> Self {
         let ServerMessage::Fenced { body, .. } = message else { return Self::default() };
         match body {
-            ServerBody::Acceptor(AcceptorRequest::Append { .. }) => {
-                Self { is_unordered: true, ..Self::for_request(FSYNC_SERVICE_TIME) }
-            }
+            ServerBody::Acceptor(AcceptorRequest::Append { .. }) => Self { is_unordered: true, ..Self::REQUEST },
             ServerBody::Client(ClientReply::Saved { receipts, .. }) => Self::for_reply(receipts.len()),
             ServerBody::Client(ClientReply::Read { .. } | ClientReply::Logged { .. }) => Self::for_reply(1),
             _ => Self::default(),
@@ -60,7 +48,7 @@ impl From<&DeviceMessage> for ExchangeRole {
         let DeviceMessage::Fenced { body, .. } = message else { return Self::default() };
         match body {
             DeviceBody::Client(ClientRequest::Offer { .. } | ClientRequest::Read(_) | ClientRequest::Inquire(_)) => {
-                Self::for_request(ROUND_SERVICE_TIME)
+                Self::REQUEST
             }
             DeviceBody::Acceptor(AcceptorResponse::Appended { .. }) => {
                 Self { is_unordered: true, ..Self::for_reply(1) }

@@ -12,7 +12,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 use tokio::sync::mpsc;
 
 use super::packet::Packet;
-use crate::transport::{Router, quic};
+use crate::transport::{Router, ServiceTime, quic};
 use crate::{Credential, NetworkError};
 
 /// Holds the first packets of a whole site's handshakes. The kernel may grant less.
@@ -34,6 +34,7 @@ pub struct SharedSocket {
     inner: Arc<dyn AsyncUdpSocket>,
     packets: mpsc::Sender<ReceivedPacket>,
     pub router: Router,
+    pub service_time: Arc<ServiceTime>,
 }
 
 /// A QUIC endpoint and the discovery side of its socket.
@@ -57,7 +58,8 @@ pub fn create_endpoint(
     server_config: Option<quinn::ServerConfig>,
 ) -> io::Result<BoundEndpoint> {
     let (sender, packets) = mpsc::channel(PACKET_CHANNEL_CAPACITY);
-    let socket = Arc::new(SharedSocket { inner, packets: sender, router: Router::default() });
+    let socket =
+        Arc::new(SharedSocket { inner, packets: sender, router: Router::default(), service_time: Arc::default() });
     let config = quic::build_endpoint_config(credential);
     let quic =
         quinn::Endpoint::new_with_abstract_socket(config, server_config, socket.clone(), Arc::new(TokioRuntime))?;

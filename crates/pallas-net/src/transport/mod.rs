@@ -17,7 +17,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
 pub use endpoint::{ConnectionTable, Endpoint, Event, NetworkStatistics};
-pub use exchange::Router;
+pub use exchange::{Router, ServiceTime};
 pub use queue_monitor::QueueMonitor;
 pub use refusal::Refusal;
 pub use status_query::StatusQuery;

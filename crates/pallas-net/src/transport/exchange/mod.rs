@@ -8,6 +8,7 @@ mod history;
 mod queue;
 mod reliability;
 mod retry_timer;
+mod service_time;
 #[cfg(test)]
 mod tests;
 
@@ -25,13 +26,14 @@ pub use self::queue::ExchangeQueue;
 use self::queue::{MessageGroup, split_group};
 use self::reliability::{Channel, Packet, WindowViolation};
 use self::retry_timer::RetryTimer;
+pub use self::service_time::ServiceTime;
 use super::connection::send_keep_alive;
 use super::{NetworkStatistics, QueueMonitor};
 use crate::discovery::socket::SharedSocket;
 
 /// From this many unanswered retries, QUIC tests the path too. It detects a restarted or absent peer and a new address.
 const KEEP_ALIVE_RETRY_COUNT: u32 = 4;
-const MAX_RETRY_COUNT: u32 = 24;
+const MAX_RETRY_COUNT: u32 = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ExchangeFailure {
@@ -80,6 +82,7 @@ impl Exchange {
     pub fn open(socket: Arc<SharedSocket>, connection: &Connection) -> Option<Self> {
         let mut session = Session::default();
         session.channel.timer = RetryTimer::new(connection.min_rtt());
+        session.channel.service_time = socket.service_time.clone();
         Some(Self { link: DatagramLink::open(socket, connection.clone())?, session, queue: Arc::default() })
     }
 

@@ -5,6 +5,7 @@
 //! has that. The reply therefore needs neither a timer nor an acknowledgement of its own.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use pallas_wire::exchange_role::ExchangeRole;
 use serde::{Deserialize, Serialize};
 
 use super::retry_timer::{RetryTimer, Timestamps};
+use super::service_time::ServiceTime;
 
 /// With its header and tag, a segment fits the 1,200 bytes that every QUIC path carries.
 const MAX_SEGMENT_BYTES: usize = 1_150;
@@ -38,6 +40,7 @@ pub struct Packet {
     /// The number of consecutive segments after those that it knows to be lost.
     missing_count: u8,
     timestamps: Timestamps,
+    service_time_ms: u16,
     /// The requests that end within this many segments need no more retries.
     released_count: u64,
     /// Unless it is 0, this asks the receiver for an answer that repeats its unacknowledged segments.
@@ -88,6 +91,8 @@ pub struct WindowViolation;
 #[derive(Default)]
 pub struct Channel {
     pub timer: RetryTimer,
+    pub service_time: Arc<ServiceTime>,
+    peer_service_time: Duration,
     sent_count: u64,
     unacknowledged: VecDeque<SentSegment>,
     pending_messages: Vec<PendingMessage>,
@@ -132,14 +137,19 @@ impl Channel {
                 Segment { expectation: None, preceding_count: None, data: data.split_to(MAX_SEGMENT_BYTES) },
             );
         }
-        // The peer retries until it has a packet that follows this one, unless an earlier packet has satisfied it.
-        let is_covered = self.release_requests(role.answered_count) || self.acknowledgement_deadline.is_some();
-        let (expectation, allowance) = match role.service_time {
+        let request_age = self.open_requests.front().map(|&(_, arrival)| now - arrival);
+        let is_release = self.release_requests(role.answered_count);
+        request_age.filter(|_| is_release).into_iter().for_each(|age| self.service_time.record_sample(age));
+        // In these cases the peer soon retries unless it gets this packet or a later one.
+        let is_covered = is_release
+            || request_age.is_some_and(|age| age < MAX_REQUEST_AGE)
+            || self.acknowledgement_deadline.is_some();
+        let (expectation, allowance) = match role.is_request {
             // Only an acknowledgement reopens the window.
             _ if self.unacknowledged.len() >= WINDOW_SEGMENTS - 1 => {
                 (Expectation::Acknowledgement, ACKNOWLEDGEMENT_DELAY)
             }
-            Some(service_time) => (Expectation::Release, service_time),
+            true => (Expectation::Release, self.peer_service_time),
             _ if is_covered => (Expectation::Nothing, Duration::ZERO),
             _ => (Expectation::Acknowledgement, ACKNOWLEDGEMENT_DELAY),
         };
@@ -170,6 +180,7 @@ impl Channel {
             received_count: self.received_count,
             missing_count: (gap_end - self.received_count) as u8,
             timestamps: self.timer.create_timestamps(now),
+            service_time_ms: self.service_time.get_estimate_ms(),
             released_count: self.released_count,
             retry_count,
             segment,
@@ -227,6 +238,7 @@ impl Channel {
         if self.unacknowledged.drain(..new_count as usize).count() > 0 {
             self.timer.record_progress();
         }
+        self.peer_service_time = Duration::from_millis(packet.service_time_ms.into());
         self.timer.record_timestamps(now, packet.timestamps);
         let is_finished = |message: &mut PendingMessage| match message.expectation {
             Expectation::Release => message.end_count <= packet.released_count,

@@ -8,14 +8,13 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 
 /// Covers the usual variation of the link's queue.
-const MARGIN: Duration = Duration::from_millis(20);
-const BACKOFF_FACTOR: f64 = 2.0;
+const MARGIN: Duration = Duration::from_millis(10);
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+const BACKOFF_FACTOR: f64 = 3.5;
 const LATENCY_FACTOR: f64 = 1.5;
-/// Devices connect in crowds, so the first message of a connection expects a queue.
-const INITIAL_LATENCY: Duration = Duration::from_millis(120);
 /// On a link with less latency, a timeout is more likely a loss than a queue.
 const MAX_UNCONGESTED_LATENCY: Duration = Duration::from_millis(250);
-const MAX_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_INTERVAL: Duration = Duration::from_secs(3);
 /// An older timestamp is not echoed, because a suspended phone's clock may have stopped meanwhile.
 const MAX_ECHO_AGE: Duration = Duration::from_secs(2);
 
@@ -44,7 +43,8 @@ pub struct RetryTimer {
 
 impl RetryTimer {
     pub fn new(round_trip: Duration) -> Self {
-        Self { round_trip, latency: INITIAL_LATENCY, ..Self::default() }
+        // Devices connect in crowds, so the first message expects a queue.
+        Self { round_trip: round_trip.max(INITIAL_ROUND_TRIP), ..Self::default() }
     }
 
     fn get_clock_ms(&mut self, now: Instant) -> u16 {
@@ -81,7 +81,11 @@ impl RetryTimer {
 
     /// Returns the timeout of a message that the peer may hold for `allowance`.
     pub fn get_first_timeout(&self, allowance: Duration) -> Duration {
-        (self.round_trip + allowance + MARGIN).max(self.latency.mul_f64(LATENCY_FACTOR))
+        (self.round_trip + allowance + MARGIN).max(self.get_congested_latency().mul_f64(LATENCY_FACTOR))
+    }
+
+    fn get_congested_latency(&self) -> Duration {
+        if self.latency > MAX_UNCONGESTED_LATENCY { self.latency } else { Duration::ZERO }
     }
 
     pub fn record_retry(&mut self, now: Instant) {
@@ -112,7 +116,8 @@ impl RetryTimer {
     /// Returns the earliest time from `deadline` on at which a retry is allowed.
     pub fn apply_backoff(&self, deadline: Instant) -> Instant {
         let factor = BACKOFF_FACTOR.powi(self.retry_count.clamp(1, 16) as i32 - 1);
-        let interval = (self.round_trip + MARGIN).mul_f64(factor).min(MAX_INTERVAL);
+        let interval =
+            (self.round_trip + 2 * MARGIN).max(self.get_congested_latency() / 2).mul_f64(factor).min(MAX_INTERVAL);
         self.last_retry_at.map_or(deadline, |retry_at| deadline.max(retry_at + interval)) + 2 * self.queue_delay
     }
 }

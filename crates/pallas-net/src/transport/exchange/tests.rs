@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 
-const REQUEST: ExchangeRole = ExchangeRole::for_request(Duration::from_millis(60));
+const REQUEST: ExchangeRole = ExchangeRole::REQUEST;
 const REPLY: ExchangeRole = ExchangeRole::for_reply(1);
 const LATENCY_MS: u64 = 10;
 
