@@ -28,8 +28,8 @@ const BACKGROUND_TURN_AIRTIME: Duration = Duration::from_millis(20);
 /// Background turns start this multiple of their airtime apart.
 const BACKGROUND_PERIOD_MULTIPLE: u32 = 4;
 /// The transport limits the burst of a fast device, whose turn can therefore be this many times as long.
-const LONG_TURN_MULTIPLE: u64 = 3;
-const MAX_TURN_BYTES: u64 = 3 << 19;
+const LONG_TURN_MULTIPLE: u64 = 4;
+const MAX_TURN_BYTES: u64 = 2 << 20;
 /// A turn that takes this much longer than planned has failed.
 const TURN_TIMEOUT: Duration = Duration::from_millis(300);
 /// The timeout of a device doubles with each failed turn in a row, up to this many times.
@@ -45,7 +45,7 @@ const FAILURE_LIFETIME: Duration = Duration::from_secs(6);
 /// Once this many devices in a row were as fast as expected, the first turns of others grow, by the square of the excess.
 const MIN_CONFIRMATION_COUNT: u64 = 20;
 /// The grant and the acknowledgements of a turn, and the error of its start time.
-const TURN_OVERHEAD: Duration = Duration::from_millis(2);
+const TURN_OVERHEAD: Duration = Duration::from_millis(1);
 /// An unanswered small turn counts as this much airtime in flight, so that many of them cannot congest the link.
 const MAX_SMALL_TURN_BYTES: u64 = 16 << 10;
 const MIN_UNANSWERED_AIRTIME: Duration = Duration::from_millis(16);
@@ -186,6 +186,7 @@ impl AirtimeScheduler {
         let byte_count =
             (airtime.as_secs_f64() / self.estimate_seconds_per_byte(now, request.holder, request.cost)) as u64;
         let is_long = request.reports_progress
+            && self.get_sender_limit() == 1
             && request.cost.get_byte_count(airtime).min(2 * byte_count) >= MAX_BURST_BYTES * 2 / 3;
         let excess_count = self.consecutive_confirmation_count.saturating_sub(MIN_CONFIRMATION_COUNT);
         let max_bytes = match self.is_rate_confirmed(request.holder) {
@@ -324,7 +325,7 @@ impl AirtimeScheduler {
         turns.sort_by_key(|turn| turn.get_ready_time());
         let mut idle_times = vec![Instant::default(); self.get_sender_limit()];
         // A device that has not begun has missed its grant, or has left.
-        for turn in turns.into_iter().filter(|turn| !turn.is_silent(now)) {
+        for turn in turns.into_iter().filter(|turn| !turn.is_silent(now, self.last_arrival_time)) {
             let idle_time = idle_times.iter_mut().min().expect("the sender limit is positive");
             *idle_time = turn.get_ready_time().max(*idle_time)
                 + turn.get_remaining_airtime()

@@ -21,8 +21,12 @@ const MAX_SINGLE_CELL_THROUGHPUT: f64 = 1.15;
 const MIN_IDLE_DURATION_RATIO: f64 = 1.6;
 /// Steps of this size toward each sample follow the median, which a few disturbed turns do not move.
 const DURATION_RATIO_STEP: f64 = 1.04;
-/// The intervals between two trials triple with each rejected one, up to this count.
-const MAX_WAIT_INTERVALS: u32 = 54;
+/// The intervals between two trials grow with each rejected one. With hidden stations, a trial of two senders loses half
+/// of its airtime.
+const MAX_WAIT_INTERVALS: u32 = 12;
+const MAX_SINGLE_CELL_WAIT_INTERVALS: u32 = 128;
+/// Below this throughput something other than the limit holds one sender back, so no trial starts.
+const MIN_TRIAL_THROUGHPUT: f64 = 0.6;
 
 #[derive(Default)]
 pub(super) struct SenderLimit {
@@ -85,13 +89,16 @@ impl SenderLimit {
         self.interval_start = now + SETTLING_TIME * u32::from(self.get_limit() != previous_limit);
     }
 
+    fn is_lone_sender_slow(&self) -> bool {
+        self.duration_ratios[0] >= Some(MIN_IDLE_DURATION_RATIO)
+    }
+
     fn finish_interval(&mut self, throughput: f64) {
         if let Some(trial_index) = self.trial_index.take() {
             let is_single_cell = throughput.max(self.throughput) < MAX_SINGLE_CELL_THROUGHPUT;
             let min_gain = if is_single_cell { MIN_SINGLE_CELL_GAIN } else { MIN_GAIN };
             let is_better = if trial_index > self.index {
-                throughput >= self.throughput * min_gain
-                    && (!is_single_cell || self.duration_ratios[0] >= Some(MIN_IDLE_DURATION_RATIO))
+                throughput >= self.throughput * min_gain && (!is_single_cell || self.is_lone_sender_slow())
             } else {
                 throughput * min_gain.sqrt() > self.throughput
             };
@@ -100,14 +107,19 @@ impl SenderLimit {
                 (self.index, self.throughput, self.wait_interval_count) = (trial_index, throughput, 0);
             } else {
                 self.tries_lower_next = !self.tries_lower_next;
-                self.wait_interval_count = (3 * self.wait_interval_count).clamp(2, MAX_WAIT_INTERVALS);
+                self.wait_interval_count = if self.index == 0 {
+                    (4 * self.wait_interval_count).clamp(2, MAX_SINGLE_CELL_WAIT_INTERVALS)
+                } else {
+                    (2 * self.wait_interval_count).clamp(1, MAX_WAIT_INTERVALS)
+                };
             }
         } else {
             // A disturbed interval must not make the next trial look good.
             self.throughput = throughput.max(0.8 * self.throughput + 0.2 * throughput);
             self.elapsed_interval_count += 1;
         }
-        if self.elapsed_interval_count >= self.wait_interval_count {
+        let may_gain = self.index > 0 || throughput >= MIN_TRIAL_THROUGHPUT || self.is_lone_sender_slow();
+        if may_gain && self.elapsed_interval_count >= self.wait_interval_count {
             self.tries_lower_next = self.index > 0 && (self.tries_lower_next || self.index == LIMITS.len() - 1);
             let (trial_index, ratio) =
                 (if self.tries_lower_next { self.index - 1 } else { self.index + 1 }, self.get_duration_ratio());

@@ -90,12 +90,12 @@ impl Turn {
         Duration::from_secs_f64(seconds_per_byte * self.count_remaining_bytes() as f64)
     }
 
-    /// Returns whether a long turn should have begun by `now`, and has not.
-    pub fn is_silent(&self, now: Instant) -> bool {
+    /// Returns whether a long turn has not begun by `now`, although the link is idle.
+    pub fn is_silent(&self, now: Instant, last_arrival_time: Instant) -> bool {
         self.request.reports_progress
             && self.byte_count > MAX_BURST_BYTES
             && self.arrivals.is_none()
-            && now >= self.planned_start + MIN_SAMPLE_DURATION
+            && now >= self.planned_start.max(last_arrival_time) + MIN_SAMPLE_DURATION
     }
 
     pub fn get_end_time(&self) -> Instant {

@@ -6,17 +6,16 @@
 
 mod requests;
 mod transfer;
+mod turns;
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
 use pallas_wire::simulation::RareState;
-use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stripe};
+use pallas_wire::stripe::{HolderId, Stripe};
 use pallas_wire::time::Instant;
 
 use self::requests::{Request, RequestTable};
@@ -26,18 +25,12 @@ use super::coverage::Shortfall;
 use super::effect::{JobId, Work, Workspace};
 use super::manifest::Manifest;
 use super::placement::get_holder_group;
-use crate::airtime::{AirtimeScheduler, TurnRequest, Urgency};
+use crate::airtime::{AirtimeScheduler, Urgency};
 use crate::membership::presence::Presence;
 
 /// The limit on the size of the open and submitted stripes, which are in memory.
 const MAX_BUFFERED_BYTES: u64 = 96 << 20;
 const MAX_OPEN_STRIPES: usize = 256;
-/// Few long turns waste less airtime than many short ones. A device therefore uploads up to this multiple of an equal
-/// share before the others must have uploaded as much.
-const QUOTA_MULTIPLE: f64 = 1.45;
-const MIN_QUOTA_BYTES: u64 = 128 << 10;
-/// While at most this many measured devices wait for a turn, as many short turns between two long ones measure others.
-const PROBE_AHEAD_COUNT: usize = 3;
 /// A stripe is scarce if it has fewer online fragments than this to spare.
 const SCARCE_SOURCE_COUNT: usize = 4;
 /// The queue is sorted again at most this often while devices come and go.
@@ -243,89 +236,6 @@ impl Puller {
             });
             (self.needs_sort, self.next_sort_at) = (false, context.now + SORT_INTERVAL);
         }
-    }
-
-    /// Returns false if no fragment is left to request, or the scheduler grants no turn yet.
-    fn start_next_turn(&mut self, context: &mut Context) -> bool {
-        let preferred = context
-            .presence
-            .airtime
-            .find_preferred_sender(context.now)
-            .filter(|&holder| self.sum_unrequested_bytes(holder, MIN_QUOTA_BYTES) >= MIN_QUOTA_BYTES);
-        let is_selection_new = self.next_sender.is_none();
-        self.next_sender = self.next_sender.or_else(|| self.select_sender(context));
-        for (holder, max_bytes) in preferred.zip(Some(u64::MAX)).into_iter().chain(self.next_sender) {
-            let request =
-                TurnRequest { reports_progress: true, ..context.presence.create_turn_request(holder, self.urgency) };
-            let Some(granted_bytes) = context.request_turn(request) else { return false };
-            self.next_sender.take_if(|(other, _)| *other == holder);
-            let ranges = self.take_ranges(context, holder, granted_bytes.min(max_bytes));
-            if !ranges.is_empty() {
-                self.probe_count =
-                    if context.presence.airtime.is_rate_confirmed(holder) { 0 } else { self.probe_count + 1 };
-                self.requests.start_turn(context, request, ranges);
-                return true;
-            }
-        }
-        !is_selection_new
-    }
-
-    /// Stops counting at `max_bytes`.
-    fn sum_unrequested_bytes(&self, holder: HolderId, max_bytes: u64) -> u64 {
-        let mut byte_counts = self.open.iter().map(|open| open.transfer.sum_unrequested_bytes(holder));
-        byte_counts
-            .try_fold(0, |sum, byte_count| Some(sum + byte_count).filter(|&sum| sum < max_bytes))
-            .unwrap_or(max_bytes)
-    }
-
-    /// Returns, of the holders that the oldest unfinished stripe can use, the one that can have the longest turn, and the
-    /// rest of its quota. A holder whose turn is unfinished may have left or be slow, so it gets no other.
-    fn select_sender(&self, context: &Context) -> Option<(HolderId, u64)> {
-        let candidates = self.open.iter().find_map(|open| {
-            let mut candidates = open.transfer.list_candidates(context, &self.requests);
-            candidates.retain(|location| !self.requests.has_turn(location.holder));
-            (!candidates.is_empty()).then_some(candidates)
-        })?;
-        let online_count = context.presence.iter().filter(|(_, device)| device.is_online()).count();
-        let quota = MIN_QUOTA_BYTES.max((self.added_bytes as f64 * QUOTA_MULTIPLE) as u64 / online_count as u64);
-        let mut senders = Vec::from_iter(candidates.into_iter().map(|FragmentLocation { holder, .. }| {
-            let requested_bytes = self.requests.get_sender(holder).requested_bytes;
-            let quota_count = (requested_bytes + quota / 3) / quota + 1;
-            (quota_count, holder, quota * quota_count - requested_bytes)
-        }));
-        let (min_quota_count, ..) = *senders.iter().min()?;
-        senders.retain(|&(quota_count, ..)| quota_count == min_quota_count);
-        let is_confirmed = |holder| context.presence.airtime.is_rate_confirmed(holder);
-        let confirmed_count = senders.iter().filter(|&&(_, holder, _)| is_confirmed(holder)).count();
-        let is_probe_due = confirmed_count <= PROBE_AHEAD_COUNT && self.probe_count < PROBE_AHEAD_COUNT;
-        senders.into_iter().map(|(_, holder, max_bytes)| (holder, max_bytes)).min_by_key(|&(holder, max_bytes)| {
-            // Differences within half a quota do not count, so a device whose measurement has begun goes first.
-            let turn_size = 2 * self.sum_unrequested_bytes(holder, quota) / quota;
-            (Reverse(turn_size), is_confirmed(holder) == is_probe_due, max_bytes, holder)
-        })
-    }
-
-    /// Takes about `max_bytes` of the fragments of `holder`, oldest stripe first.
-    fn take_ranges(&mut self, context: &Context, holder: HolderId, max_bytes: u64) -> Vec<(FragmentId, Range<u32>)> {
-        let max_range_bytes = max_bytes.min(context.config.max_range_bytes);
-        let (mut ranges, mut byte_count) = (Vec::new(), 0);
-        for OpenTransfer { transfer, .. } in &mut self.open {
-            while transfer.sum_unrequested_bytes(holder) > 0
-                && let Some(location) = transfer
-                    .list_candidates(context, &self.requests)
-                    .into_iter()
-                    .find(|location| location.holder == holder)
-                && let Some(range) = transfer.take_range(location, max_range_bytes as u32)
-            {
-                let range_bytes = range.len() as u64;
-                byte_count += range_bytes;
-                ranges.push((transfer.stripe.get_fragment_id(location.index), range));
-                if byte_count + range_bytes > max_bytes || byte_count + max_range_bytes / 2 > max_bytes {
-                    return ranges;
-                }
-            }
-        }
-        ranges
     }
 
     fn return_range(&mut self, request: Request) {

@@ -106,7 +106,7 @@ impl Transfer {
     }
 
     /// Returns whether the fragments that are complete or fully requested are too few.
-    fn needs_requests(&self) -> bool {
+    pub fn needs_requests(&self) -> bool {
         self.buffers.iter().filter(|buffer| buffer.unrequested_ranges.is_empty()).count() < self.required_count()
     }
 

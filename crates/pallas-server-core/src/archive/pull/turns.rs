@@ -1,0 +1,145 @@
+//! Which holder gets the next turn of a pull, and which fragments it sends.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId};
+
+use super::transfer::Transfer;
+use super::{OpenTransfer, Puller};
+use crate::airtime::TurnRequest;
+use crate::archive::context::Context;
+
+/// Few long turns waste less airtime than many short ones. Before the others must have uploaded as much, a device
+/// therefore uploads its *quota*: this multiple of an equal share, or a hundredth of the pull if that is more.
+const QUOTA_MULTIPLE: f64 = 1.45;
+const MIN_QUOTA_SHARE: f64 = 0.01;
+const MIN_QUOTA_BYTES: u64 = 128 << 10;
+/// While at most this many measured devices wait for a turn, as many short turns between two long ones measure others.
+const PROBE_AHEAD_COUNT: usize = 3;
+/// A turn of this size loses little to the change of sender.
+const EFFICIENT_TURN_BYTES: u64 = 400 << 10;
+/// A turn takes at most this fraction of the remaining bytes, so that the last stripes do not all finish together and
+/// leave their decoding until after the transfer.
+const REMAINING_BYTES_DIVISOR: u64 = 40;
+/// Adjacent stripes have the same holders, so the search for a long turn tries one in this many.
+const STRIPE_SEARCH_STEP: usize = 24;
+
+impl Puller {
+    /// Returns false if no fragment is left to request, or the scheduler grants no turn yet.
+    pub(super) fn start_next_turn(&mut self, context: &mut Context) -> bool {
+        let preferred = context
+            .presence
+            .airtime
+            .find_preferred_sender(context.now)
+            .filter(|&holder| self.sum_unrequested_bytes(holder, MIN_QUOTA_BYTES) >= MIN_QUOTA_BYTES);
+        let is_selection_new = self.next_sender.is_none();
+        self.next_sender = self.next_sender.or_else(|| self.select_sender(context));
+        for (holder, max_bytes) in preferred.zip(Some(u64::MAX)).into_iter().chain(self.next_sender) {
+            let request =
+                TurnRequest { reports_progress: true, ..context.presence.create_turn_request(holder, self.urgency) };
+            let Some(granted_bytes) = context.request_turn(request) else { return false };
+            self.next_sender.take_if(|(other, _)| *other == holder);
+            let ranges =
+                self.take_ranges(context, holder, self.choose_turn_bytes(holder, granted_bytes.min(max_bytes)));
+            if !ranges.is_empty() {
+                self.probe_count =
+                    if is_measured(context, holder) { 0 } else { self.probe_count + 1 };
+                self.requests.start_turn(context, request, ranges);
+                return true;
+            }
+        }
+        !is_selection_new
+    }
+
+    /// Takes about `max_bytes` of the fragments of `holder`, oldest stripe first.
+    fn take_ranges(&mut self, context: &Context, holder: HolderId, max_bytes: u64) -> Vec<(FragmentId, Range<u32>)> {
+        let max_range_bytes = max_bytes.min(context.config.max_range_bytes);
+        let (mut ranges, mut byte_count) = (Vec::new(), 0);
+        for OpenTransfer { transfer, .. } in &mut self.open {
+            while transfer.sum_unrequested_bytes(holder) > 0
+                && let Some(location) = transfer
+                    .list_candidates(context, &self.requests)
+                    .into_iter()
+                    .find(|location| location.holder == holder)
+                && let Some(range) = transfer.take_range(location, max_range_bytes as u32)
+            {
+                let range_bytes = range.len() as u64;
+                byte_count += range_bytes;
+                ranges.push((transfer.stripe.get_fragment_id(location.index), range));
+                if byte_count + range_bytes > max_bytes || byte_count + max_range_bytes / 2 > max_bytes {
+                    return ranges;
+                }
+            }
+        }
+        ranges
+    }
+
+    /// Divides what `holder` has to send into equal turns of at most `max_bytes`.
+    fn choose_turn_bytes(&self, holder: HolderId, max_bytes: u64) -> u64 {
+        if max_bytes <= EFFICIENT_TURN_BYTES {
+            return max_bytes;
+        }
+        let remaining_bytes = self.added_bytes.saturating_sub(self.received_bytes);
+        let max_bytes = (remaining_bytes / REMAINING_BYTES_DIVISOR).clamp(EFFICIENT_TURN_BYTES, max_bytes);
+        match self.sum_unrequested_bytes(holder, 2 * max_bytes) {
+            byte_count if byte_count > max_bytes => byte_count / 2,
+            _ => max_bytes,
+        }
+    }
+
+    /// Stops counting at `max_bytes`.
+    fn sum_unrequested_bytes(&self, holder: HolderId, max_bytes: u64) -> u64 {
+        let mut byte_counts = self.open.iter().map(|open| open.transfer.sum_unrequested_bytes(holder));
+        byte_counts
+            .try_fold(0, |sum, byte_count| Some(sum + byte_count).filter(|&sum| sum < max_bytes))
+            .unwrap_or(max_bytes)
+    }
+
+    /// Returns a holder and the rest of its quota. It serves the oldest stripe that is ranked or allows a long turn.
+    fn select_sender(&self, context: &Context) -> Option<(HolderId, u64)> {
+        let mut transfers =
+            self.open.iter().map(|open| &open.transfer).filter(|transfer| transfer.needs_requests()).peekable();
+        transfers.peek()?;
+        let online_count = context.presence.iter().filter(|(_, device)| device.is_online()).count().max(1);
+        let quota_share = MIN_QUOTA_SHARE.max(QUOTA_MULTIPLE / online_count as f64);
+        let quota = MIN_QUOTA_BYTES.max((self.added_bytes as f64 * quota_share) as u64);
+        let select_holder = |transfer| self.select_holder(context, transfer, quota);
+        let (oldest, sender) = transfers.find_map(|transfer| Some((transfer, select_holder(transfer)?)))?;
+        if self.ranks.contains_key(&oldest.stripe.hash()) || self.queued.is_empty() {
+            return Some(sender);
+        }
+        let mut senders =
+            std::iter::once(sender).chain(transfers.step_by(STRIPE_SEARCH_STEP).filter_map(select_holder));
+        senders
+            .find(|&(holder, _)| self.sum_unrequested_bytes(holder, EFFICIENT_TURN_BYTES) == EFFICIENT_TURN_BYTES)
+            .or(Some(sender))
+    }
+
+    /// A holder whose turn is unfinished may have left or be slow, so it gets no other.
+    fn select_holder(&self, context: &Context, transfer: &Transfer, quota: u64) -> Option<(HolderId, u64)> {
+        let mut candidates = transfer.list_candidates(context, &self.requests);
+        candidates.retain(|location| !self.requests.has_turn(location.holder));
+        let mut senders = Vec::from_iter(candidates.into_iter().map(|FragmentLocation { holder, .. }| {
+            let requested_bytes = self.requests.get_sender(holder).requested_bytes;
+            // Once every candidate has used up its quota, each gets a quarter more.
+            let (step_bytes, step_count) = (quota / 4, (requested_bytes * 4 + quota / 2) / quota + 1);
+            (step_count.max(4), holder, step_bytes * step_count.max(4) - requested_bytes)
+        }));
+        let (min_step_count, ..) = *senders.iter().min()?;
+        senders.retain(|&(step_count, ..)| step_count == min_step_count);
+        let is_confirmed = |holder| is_measured(context, holder);
+        let confirmed_count = senders.iter().filter(|&&(_, holder, _)| is_confirmed(holder)).count();
+        let is_probe_due = confirmed_count <= PROBE_AHEAD_COUNT && self.probe_count < PROBE_AHEAD_COUNT;
+        let long_turn_bytes = quota.min(2 * EFFICIENT_TURN_BYTES);
+        senders.into_iter().map(|(_, holder, max_bytes)| (holder, max_bytes)).min_by_key(|&(holder, max_bytes)| {
+            // Small differences in size do not count, so a device whose measurement has begun goes first.
+            let size_class = 2 * self.sum_unrequested_bytes(holder, long_turn_bytes) / long_turn_bytes;
+            (Reverse(size_class), is_confirmed(holder) == is_probe_due, max_bytes, holder)
+        })
+    }
+}
+
+fn is_measured(context: &Context, holder: HolderId) -> bool {
+    context.presence.airtime.is_rate_confirmed(holder) || context.presence.link_costs.is_slow(holder)
+}
