@@ -156,7 +156,10 @@ impl AirtimeScheduler {
 
     /// Records that `holder` is far slower than expected.
     pub fn record_slow_sender(&mut self, holder: HolderId) {
-        if self.turns.values().any(|turn| turn.request.holder == holder) {
+        if let Some(turn) = self.turns.values_mut().find(|turn| turn.request.holder == holder) {
+            if turn.request.reports_progress && turn.count_remaining_bytes() > MAX_BURST_BYTES / 4 {
+                turn.deadline = turn.granted_at;
+            }
             tracing::debug!(%holder, "a sender is slower than expected");
             self.consecutive_confirmation_count = 0;
             // Rates change for many devices at once, as when an access point fails.

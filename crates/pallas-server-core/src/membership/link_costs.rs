@@ -11,8 +11,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 const SLOW_COST_RATIO: f64 = 3.0;
 /// A sample that differs from the estimate by more than this factor is an outlier.
 pub(super) const OUTLIER_RATIO: f64 = 2.5;
-/// With this many outliers among the last 16 samples, the whole site has changed, as when an access point fails.
-const RESET_OUTLIER_COUNT: u32 = 10;
+/// Once this many devices in a row have become slow, the whole site has changed, as when an access point fails.
+const RESET_SLOWDOWN_COUNT: u32 = 3;
 /// A fast device whose messages all arrive with pauses may have become slow.
 const DISTRUST_BOUND_COUNT: u32 = 4;
 /// Each upper bound raises an otherwise unsupported estimate by this factor, at most to the cost at 1 Mbit/s.
@@ -88,8 +88,8 @@ pub struct LinkCosts {
     /// The smoothed airtime of the first messages of devices.
     first_probe_airtime: Duration,
     samples_since_refresh: usize,
-    /// One bit for each of the last samples, set for an outlier.
-    outlier_history: u16,
+    /// How many devices have become slow since one was last confirmed as fast.
+    slowdown_count: u32,
     /// When a pull last needed a slow device.
     pub slow_pull_time: Option<Instant>,
 }
@@ -102,7 +102,7 @@ impl Default for LinkCosts {
             base_cost: ByteCost::MIN,
             first_probe_airtime: Duration::from_millis(2),
             samples_since_refresh: 0,
-            outlier_history: 0,
+            slowdown_count: 0,
             slow_pull_time: None,
         }
     }
@@ -113,9 +113,13 @@ impl LinkCosts {
         tracing::trace!(%holder, ?sample, "measured a link");
         let (is_slow, is_first) = (self.is_slow(holder), !self.estimates.contains_key(&holder));
         // Aggregation, or a pause of this process, can make many slow devices look fast at once, so that does not count.
-        let is_outlier = !is_first
-            && sample.kind == SampleKind::Long
-            && sample.cost.get_ratio(self.get_cost(holder)) > OUTLIER_RATIO;
+        if let Some(Estimate { cost, evidence: Evidence::LongSample, outlier: None, .. }) = self.estimates.get(&holder) && sample.kind == SampleKind::Long {
+            if sample.cost.get_ratio(*cost) > OUTLIER_RATIO {
+                self.slowdown_count += 1;
+            } else if sample.cost.get_ratio(self.base_cost) <= OUTLIER_RATIO {
+                self.slowdown_count = 0;
+            }
+        }
         let estimate =
             self.estimates.entry(holder).or_insert(Estimate::new(now, self.base_cost, Evidence::UpperBounds));
         estimate.add_sample(now, sample, is_slow);
@@ -123,8 +127,7 @@ impl LinkCosts {
             self.first_probe_airtime =
                 (self.first_probe_airtime * 15 + estimate.cost.get_airtime(SHORT_SAMPLE_BYTES)) / 16;
         }
-        self.outlier_history = self.outlier_history << 1 | u16::from(is_outlier);
-        if self.outlier_history.count_ones() >= RESET_OUTLIER_COUNT {
+        if self.slowdown_count >= RESET_SLOWDOWN_COUNT {
             tracing::info!("the link rates of many devices have changed; measuring all again");
             *self = Self { first_probe_airtime: sample.cost.get_airtime(SHORT_SAMPLE_BYTES), ..Self::default() };
             return;
