@@ -175,8 +175,7 @@ impl Context {
 fn estimate_broadcast_bytes(body: &ServerBody) -> Option<u64> {
     match body {
         ServerBody::Acceptor(AcceptorRequest::Accept(_) | AcceptorRequest::UpdateMembership(_)) => Some(6_000),
-        ServerBody::Acceptor(AcceptorRequest::Heartbeat { .. } | AcceptorRequest::AdviseLink(_))
-        | ServerBody::Client(_) => Some(300),
+        ServerBody::Acceptor(AcceptorRequest::AdviseLink(_)) | ServerBody::Client(_) => Some(300),
         ServerBody::Acceptor(_) | ServerBody::Holder(_) => None,
     }
 }

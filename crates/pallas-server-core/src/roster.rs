@@ -189,8 +189,14 @@ impl Roster {
         }
     }
 
+    pub fn is_heartbeat_due(&self, now: Instant, member: &Member) -> bool {
+        let is_due =
+            |contact: &Contact| contact.is_online && contact.ping.is_none() && contact.next_heartbeat_at <= now;
+        self.contacts.get(member).is_some_and(is_due)
+    }
+
     pub fn send_heartbeat_if_due(&mut self, context: &mut Context, member: Member) {
-        if self.contacts.get(&member).is_some_and(|contact| contact.next_heartbeat_at <= context.now) {
+        if self.is_heartbeat_due(context.now, &member) {
             self.send_heartbeat(context, member, HEARTBEAT_TIMEOUT);
         }
     }

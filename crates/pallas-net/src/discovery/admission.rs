@@ -15,7 +15,7 @@ use crate::transport::QueueMonitor;
 
 /// The number of concurrent handshakes grows by a step with each that finishes in time, and shrinks with each other one.
 const MIN_WINDOW: f64 = 2.0;
-const MAX_WINDOW: f64 = 14.0;
+const MAX_WINDOW: f64 = 20.0;
 const WINDOW_STEP: f64 = 0.5;
 const WINDOW_DECREASE_FACTOR: f64 = 0.85;
 /// Nothing is granted while packets wait this long for the link.

@@ -51,7 +51,7 @@ const MAX_SMALL_TURN_BYTES: u64 = 16 << 10;
 const MIN_UNANSWERED_AIRTIME: Duration = Duration::from_millis(16);
 /// The lead time moves by this much with each turn, and so settles at the median of the delays.
 const LEAD_TIME_STEP: Duration = Duration::from_micros(500);
-/// No turn starts for this long after a device has connected. The pauses add up to at most the second value.
+/// No large turn starts for this long after a device has connected. The pauses add up to at most the second value.
 const HANDSHAKE_PAUSE: Duration = Duration::from_millis(25);
 const MAX_PAUSE: Duration = Duration::from_millis(150);
 /// Turns pause while small messages wait longer than this for the link.
@@ -83,6 +83,8 @@ pub struct AirtimeScheduler {
     lead_time: Duration,
     last_arrival_time: Instant,
     paused_until: Instant,
+    /// Until then, turns are rare and only as large as a sample.
+    handshakes_end: Instant,
     /// Until then, a critical turn is waiting.
     critical_request_expiry: Instant,
     next_background_time: Instant,
@@ -99,6 +101,7 @@ impl Default for AirtimeScheduler {
             lead_time: Duration::ZERO,
             last_arrival_time: Instant::default(),
             paused_until: Instant::default(),
+            handshakes_end: Instant::default(),
             critical_request_expiry: Instant::default(),
             next_background_time: Instant::default(),
         }
@@ -120,20 +123,24 @@ impl AirtimeScheduler {
     /// that costs a whole aggregate frame, and those of hidden stations would not arrive at all.
     pub fn reserve_handshake(&mut self, now: Instant, connection_count: usize) {
         if connection_count < MAX_PAUSING_CONNECTIONS {
-            self.extend_pause(now, now, HANDSHAKE_PAUSE);
+            self.handshakes_end = (self.handshakes_end.max(now) + HANDSHAKE_PAUSE).min(now + MAX_PAUSE);
+            self.sender_limit.restart_interval(self.handshakes_end);
         }
     }
 
     /// Leaves `airtime` after the current turn to an exchange of small messages with many devices, for the same reason.
-    pub fn reserve_airtime(&mut self, now: Instant, airtime: Duration) {
-        let idle_time = self.find_idle_time(now);
-        if idle_time > now && self.get_sender_limit() == 1 {
-            self.extend_pause(now, idle_time, airtime);
+    /// Returns when that turn ends.
+    pub fn reserve_airtime(&mut self, now: Instant, airtime: Duration) -> Instant {
+        let idle_time = self.find_idle_time(now).min(now + FOREGROUND_TURN_AIRTIME * LONG_TURN_MULTIPLE as u32);
+        if idle_time <= now || self.get_sender_limit() > 1 {
+            return now;
         }
+        self.extend_pause(now, idle_time, airtime);
+        idle_time
     }
 
     fn extend_pause(&mut self, now: Instant, start_time: Instant, duration: Duration) {
-        self.paused_until = (self.paused_until.max(start_time) + duration).min(now + MAX_PAUSE);
+        self.paused_until = (self.paused_until.max(start_time) + duration).min(start_time + MAX_PAUSE);
         if self.paused_until - now > HANDSHAKE_PAUSE {
             self.sender_limit.restart_interval(self.paused_until);
         }
@@ -176,6 +183,9 @@ impl AirtimeScheduler {
             Urgency::Foreground => (FOREGROUND_TURN_AIRTIME, self.critical_request_expiry),
             Urgency::Background => (BACKGROUND_TURN_AIRTIME, self.next_background_time),
         };
+        let last_grant_time = self.turns.values().next_back().map_or(Instant::default(), |turn| turn.granted_at);
+        let has_handshakes = self.handshakes_end - now > HANDSHAKE_PAUSE;
+        let earliest_time = earliest_time.max(last_grant_time + MIN_UNANSWERED_AIRTIME * u32::from(has_handshakes));
         let start_time = earliest_time.max(self.paused_until).max(self.find_start_time(now, request, airtime));
         if request.urgency == Urgency::Critical {
             self.critical_request_expiry = start_time + MIN_UNANSWERED_AIRTIME * u32::from(start_time > now);
@@ -193,6 +203,7 @@ impl AirtimeScheduler {
             && request.cost.get_byte_count(airtime).min(2 * byte_count) >= MAX_BURST_BYTES * 2 / 3;
         let excess_count = self.consecutive_confirmation_count.saturating_sub(MIN_CONFIRMATION_COUNT);
         let max_bytes = match self.is_rate_confirmed(request.holder) {
+            _ if has_handshakes => request.sample_bytes,
             true => MAX_TURN_BYTES,
             false => MAX_TURN_BYTES.min(request.sample_bytes + excess_count.pow(2) * SHORT_SAMPLE_BYTES),
         };

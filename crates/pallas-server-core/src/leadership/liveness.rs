@@ -7,7 +7,7 @@ use pallas_wire::acceptor_message::{AcceptorRequest, DeviceReport};
 use pallas_wire::client_message::SiteState;
 use pallas_wire::ids::{ConnectionId, Member};
 use pallas_wire::message::ServerBody;
-use pallas_wire::quorum::QUORUM_CONTACT_TIMEOUT;
+use pallas_wire::quorum::{GENESIS_VOTER_COUNT, QUORUM_CONTACT_TIMEOUT};
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
 
@@ -24,6 +24,9 @@ const BLOCKED_RESTORE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The status reports a stall once offered writes have waited this long without any being saved.
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One channel access.
+const HEARTBEAT_AIRTIME: Duration = Duration::from_micros(200);
 
 const STORAGE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -100,7 +103,7 @@ impl Leadership {
         self.roster.expire_pings(context);
         self.check_restore_blocked(context);
         self.record_progress(context);
-        self.send_heartbeats(context);
+        self.schedule_heartbeats(context);
         self.check_ensemble(context);
         self.survey_round_trips(context);
         self.probe_links(context);
@@ -142,15 +145,40 @@ impl Leadership {
         self.roster.is_restore_blocked = context.now - self.unblocked_at >= BLOCKED_RESTORE_TIMEOUT;
     }
 
-    fn send_heartbeats(&mut self, context: &mut Context) {
+    fn schedule_heartbeats(&mut self, context: &mut Context) {
         let membership = &self.proposer.newest_value().membership;
         // The promises count as the first contact.
         self.roster.has_quorum = context.now - self.started_at < QUORUM_CONTACT_TIMEOUT
             || membership.has_quorum(|voter| self.roster.has_recent_contact(context.now, voter));
-        let ensemble = self.replicator.iter().flat_map(|replicator| &replicator.extent().ensemble.members);
-        for member in membership.iter_voters().chain(ensemble.copied()) {
-            self.roster.send_heartbeat_if_due(context, member);
+        let due_count = self
+            .list_monitored_members()
+            .iter()
+            .filter(|member| self.roster.is_heartbeat_due(context.now, member))
+            .count();
+        if due_count > 0 && self.heartbeat_time.is_none() {
+            // The answers of hidden stations get through only between two turns.
+            let is_deferred = due_count > GENESIS_VOTER_COUNT && !self.is_restored();
+            let airtime = HEARTBEAT_AIRTIME * due_count as u32;
+            self.heartbeat_time = Some(if is_deferred {
+                context.presence.airtime.reserve_airtime(context.now, airtime)
+            } else {
+                context.now
+            });
+            self.send_due_heartbeats(context);
         }
+    }
+
+    pub(super) fn send_due_heartbeats(&mut self, context: &mut Context) {
+        if self.heartbeat_time.take_if(|time| *time <= context.now).is_some() {
+            self.list_monitored_members()
+                .into_iter()
+                .for_each(|member| self.roster.send_heartbeat_if_due(context, member));
+        }
+    }
+
+    fn list_monitored_members(&self) -> Vec<Member> {
+        let ensemble = self.replicator.iter().flat_map(|replicator| &replicator.extent().ensemble.members);
+        self.proposer.newest_value().membership.iter_voters().chain(ensemble.copied()).collect()
     }
 
     fn survey_round_trips(&mut self, context: &mut Context) {

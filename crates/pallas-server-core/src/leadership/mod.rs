@@ -84,6 +84,8 @@ pub(crate) struct Leadership {
     /// For each connection of a device that has rejoined from another branch, that branch.
     previous_branches: BTreeMap<ConnectionId, BranchId>,
     link_meter: LinkMeter,
+    /// When the heartbeats that are due will be sent.
+    heartbeat_time: Option<Instant>,
     started_at: Instant,
     /// The last time at which the restore did not wait for absent devices.
     unblocked_at: Instant,
@@ -122,6 +124,7 @@ impl Leadership {
             value_requests: BTreeMap::new(),
             previous_branches: BTreeMap::new(),
             link_meter: LinkMeter::default(),
+            heartbeat_time: None,
             started_at: context.now,
             unblocked_at: context.now,
             ensemble_available_at: context.now,
@@ -173,7 +176,7 @@ impl Leadership {
             Phase::RecoveringTail(recovery) => recovery.next_deadline(),
             _ => None,
         };
-        phase_deadline.into_iter().chain(self.link_prober.next_deadline()).min()
+        phase_deadline.into_iter().chain(self.link_prober.next_deadline()).chain(self.heartbeat_time).min()
     }
 
     /// Shows the certificate on `connection`, once its device has reported (rule S4).
@@ -361,6 +364,7 @@ impl Leadership {
         {
             recovery.request_fragments(context, &self.roster);
         }
+        self.send_due_heartbeats(context);
         self.advance_restore(context);
         self.advance_tail_copy(context);
         if let (Phase::Serving(service), Some(replicator)) = (&mut self.phase, &mut self.replicator) {

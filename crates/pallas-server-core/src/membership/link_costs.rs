@@ -113,7 +113,9 @@ impl LinkCosts {
         tracing::trace!(%holder, ?sample, "measured a link");
         let (is_slow, is_first) = (self.is_slow(holder), !self.estimates.contains_key(&holder));
         // Aggregation, or a pause of this process, can make many slow devices look fast at once, so that does not count.
-        if let Some(Estimate { cost, evidence: Evidence::LongSample, outlier: None, .. }) = self.estimates.get(&holder) && sample.kind == SampleKind::Long {
+        if let Some(Estimate { cost, evidence: Evidence::LongSample, outlier: None, .. }) = self.estimates.get(&holder)
+            && sample.kind == SampleKind::Long
+        {
             if sample.cost.get_ratio(*cost) > OUTLIER_RATIO {
                 self.slowdown_count += 1;
             } else if sample.cost.get_ratio(self.base_cost) <= OUTLIER_RATIO {

@@ -43,8 +43,7 @@ impl Puller {
             let ranges =
                 self.take_ranges(context, holder, self.choose_turn_bytes(holder, granted_bytes.min(max_bytes)));
             if !ranges.is_empty() {
-                self.probe_count =
-                    if is_measured(context, holder) { 0 } else { self.probe_count + 1 };
+                self.probe_count = if is_measured(context, holder) { 0 } else { self.probe_count + 1 };
                 self.requests.start_turn(context, request, ranges);
                 return true;
             }
