@@ -1,6 +1,6 @@
 //! The devices that have accepted this epoch's certificate, and which of them are online.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,10 @@ use crate::context::Context;
 /// The interval and the timeout together detect an absent voter or ensemble member within 6 s.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// After a short burst, heartbeats leave this far apart. The answers of a hundred hidden stations at once would collide.
+const HEARTBEAT_SPACING: Duration = Duration::from_millis(2);
+const HEARTBEAT_BURST: Duration = Duration::from_millis(32);
 
 /// An urgent ping times out after this many smoothed round trips, but no sooner than [`MIN_PING_TIMEOUT`].
 const PING_TIMEOUT_ROUND_TRIPS: u32 = 6;
@@ -54,6 +58,8 @@ pub struct Roster {
     smoothed_round_trip: Duration,
     /// Members that have come online, and need their outstanding requests again.
     arrivals: Vec<Member>,
+    queued_heartbeats: VecDeque<(Instant, Member)>,
+    last_heartbeat_slot: Instant,
 }
 
 impl Roster {
@@ -66,6 +72,8 @@ impl Roster {
             is_restore_blocked: false,
             smoothed_round_trip: Duration::ZERO,
             arrivals: Vec::new(),
+            queued_heartbeats: VecDeque::new(),
+            last_heartbeat_slot: Instant::default(),
         }
     }
 
@@ -203,21 +211,31 @@ impl Roster {
 
     fn send_heartbeat(&mut self, context: &mut Context, member: Member, timeout: Duration) {
         let Some(contact) = self.contacts.get_mut(&member).filter(|contact| contact.is_online) else { return };
-        let deadline = context.now + timeout;
         if let Some(ping) = &mut contact.ping {
-            ping.deadline = ping.deadline.min(deadline);
+            ping.deadline = ping.deadline.min(ping.sent_at.max(context.now) + timeout);
             return;
         }
-        contact.ping = Some(Ping { sent_at: context.now, deadline });
-        contact.heartbeat_sent_at.get_or_insert(context.now);
+        self.last_heartbeat_slot =
+            self.last_heartbeat_slot.max(Instant(context.now.0.saturating_sub(HEARTBEAT_BURST))) + HEARTBEAT_SPACING;
+        let sent_at = self.last_heartbeat_slot.max(context.now);
+        contact.ping = Some(Ping { sent_at, deadline: sent_at + timeout });
+        contact.heartbeat_sent_at.get_or_insert(sent_at);
         // All heartbeats fall due together, so that bulk transfers pause only once for them.
         let interval_count = context.now.0.div_duration_f64(HEARTBEAT_INTERVAL) as u32;
         contact.next_heartbeat_at = Instant(HEARTBEAT_INTERVAL * (interval_count + 1));
-        self.send_request(
-            context,
-            member,
-            AcceptorRequest::Heartbeat { has_quorum: self.has_quorum, is_restore_blocked: self.is_restore_blocked },
-        );
+        self.queued_heartbeats.push_back((sent_at, member));
+        self.send_queued_heartbeats(context);
+    }
+
+    pub fn send_queued_heartbeats(&mut self, context: &mut Context) {
+        while let Some((_, member)) = self.queued_heartbeats.pop_front_if(|(time, _)| *time <= context.now) {
+            let Self { has_quorum, is_restore_blocked, .. } = *self;
+            self.send_request(context, member, AcceptorRequest::Heartbeat { has_quorum, is_restore_blocked });
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.queued_heartbeats.front().map(|&(time, _)| time)
     }
 
     /// Drops `body` if `member` is not connected.

@@ -173,7 +173,7 @@ impl Leadership {
             Phase::RecoveringTail(recovery) => recovery.next_deadline(),
             _ => None,
         };
-        phase_deadline.into_iter().chain(self.link_prober.next_deadline()).min()
+        phase_deadline.into_iter().chain(self.link_prober.next_deadline()).chain(self.roster.next_deadline()).min()
     }
 
     /// Shows the certificate on `connection`, once its device has reported (rule S4).
@@ -352,6 +352,7 @@ impl Leadership {
             self.link_prober.abandon_probe(member);
             self.resend_requests(context, member);
         }
+        self.roster.send_queued_heartbeats(context);
         if let Some(change) = self.proposer.poll_commit(context.now) {
             self.on_committed(context, change);
         }

@@ -10,8 +10,6 @@ use pallas_wire::airtime::ByteCost;
 use pallas_wire::client_message::{ClientReply, RequestPace};
 use pallas_wire::ids::ConnectionId;
 
-use super::credit::INITIAL_CREDIT_BYTES;
-
 /// The queue at which uploads get the link's spare time. It includes the transmission of a round's own fragments.
 const TURN_QUEUE_DELAY: Duration = Duration::from_millis(70);
 /// Turns start a multiple of their airtime apart. The upper bound keeps reads from starving writes.
@@ -19,15 +17,21 @@ const MIN_TURN_PERIOD: f64 = 0.1;
 const INITIAL_TURN_PERIOD: f64 = 3.5;
 const MAX_TURN_PERIOD: f64 = 8.0;
 
+/// A mild interval hardly delays fast devices, so it starts at a short queue, and before uploads have yielded.
+const MAX_MILD_INTERVAL: Duration = Duration::from_millis(130);
+const MILD_QUEUE_DELAY: Duration = Duration::from_millis(45);
 const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(130);
 const MIN_INTERVAL: Duration = Duration::from_millis(40);
 const MAX_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_SLOW_INTERVAL: Duration = Duration::from_secs(5);
 /// A device is told a new interval once that differs by this factor.
 const INTERVAL_TOLERANCE: f64 = 1.6;
 
 /// The credit of a device at 50 Mbit/s on a link with spare capacity, and while backlogs or requests wait.
 const IDLE_CREDIT_BYTES: u32 = 128 << 10;
 const BUSY_CREDIT_BYTES: u32 = 16 << 10;
+/// A turn for less would cost more channel accesses than it saves bytes.
+const MIN_CREDIT_BYTES: u32 = 6 << 10;
 
 #[derive(Debug)]
 pub struct CongestionControl {
@@ -53,8 +57,9 @@ impl CongestionControl {
         };
         let can_slow_uploads =
             has_uploads && self.turn_period < MAX_TURN_PERIOD && queue_delay < 4 * OVERLOAD_QUEUE_DELAY;
-        let factor = compute_correction(queue_delay, OVERLOAD_QUEUE_DELAY);
-        if factor < 1.0 || !can_slow_uploads {
+        let is_mild = self.interval.is_none_or(|interval| interval < MAX_MILD_INTERVAL);
+        let factor = compute_correction(queue_delay, if is_mild { MILD_QUEUE_DELAY } else { OVERLOAD_QUEUE_DELAY });
+        if factor < 1.0 || is_mild || !can_slow_uploads {
             // At this interval the requests take at most half of the link, so a remaining delay has another cause.
             let max_interval = MAX_INTERVAL.min(RequestPace::EXCHANGE_AIRTIME.mul_f64(2.0 * device_weight));
             let interval = self.interval.unwrap_or(MIN_INTERVAL).mul_f64(factor).min(max_interval);
@@ -68,14 +73,21 @@ impl CongestionControl {
     }
 
     /// Returns the message for `connection` if its pace is out of date.
-    pub fn update_pace(&mut self, connection: ConnectionId, cost: ByteCost) -> Option<ClientReply> {
-        match (self.sent_intervals.get(&connection), self.interval) {
+    pub fn update_pace(
+        &mut self,
+        connection: ConnectionId,
+        cost: ByteCost,
+        base_cost: ByteCost,
+    ) -> Option<ClientReply> {
+        let cost_ratio = cost.get_ratio(base_cost).max(1.0);
+        let interval = self.interval.map(|interval| interval.mul_f64(cost_ratio).min(MAX_SLOW_INTERVAL));
+        match (self.sent_intervals.get(&connection), interval) {
             (Some(&sent), Some(new)) if sent.max(new) < sent.min(new).mul_f64(INTERVAL_TOLERANCE) => return None,
             (_, Some(new)) => _ = self.sent_intervals.insert(connection, new),
             (_, None) => _ = self.sent_intervals.remove(&connection)?,
         }
         self.sent_count += 1;
-        let pace = self.interval.map(|interval| RequestPace { interval_ms: interval.as_millis() as u16, cost });
+        let pace = interval.map(|interval| RequestPace { interval_ms: interval.as_millis() as u16, cost });
         Some(ClientReply::SetPace { number: self.sent_count, pace })
     }
 
@@ -83,7 +95,7 @@ impl CongestionControl {
     pub fn compute_credit_bytes(&self, cost: ByteCost, has_backlogs: bool) -> u32 {
         let credit_bytes = if has_backlogs || self.interval.is_some() { BUSY_CREDIT_BYTES } else { IDLE_CREDIT_BYTES };
         let slowdown = self.interval.map_or(1.0, |interval| interval.div_duration_f64(MIN_INTERVAL));
-        ((f64::from(credit_bytes) / slowdown / cost.get_ratio(ByteCost::MIN)) as u32).max(INITIAL_CREDIT_BYTES)
+        ((f64::from(credit_bytes) / slowdown / cost.get_ratio(ByteCost::MIN)) as u32).max(MIN_CREDIT_BYTES)
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {

@@ -164,7 +164,11 @@ impl Service {
         request: ClientRequest,
     ) {
         if uploads::has_turns(context, connection)
-            && let Some(reply) = self.congestion.update_pace(connection, context.get_link_cost(connection))
+            && let Some(reply) = self.congestion.update_pace(
+                connection,
+                context.get_link_cost(connection),
+                context.presence.link_costs.base_cost(),
+            )
         {
             roster.send_reply(context, connection, reply);
         }
