@@ -1,6 +1,6 @@
 //! Decides which device uploads its backlog or its large write next, in a turn of the airtime scheduler.
 //!
-//! Devices get equal airtime, and a short upload goes first. journal/backlog-drain.md has the alternatives.
+//! Short uploads and the longest backlogs go first. journal/backlog-drain.md has the alternatives.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,6 +24,9 @@ const MAX_PLANNED_DURATION: Duration = Duration::from_millis(180);
 const TURN_OVERHEAD: Duration = Duration::from_millis(1);
 /// Replies queue during a turn, because the access point gets only one transmission for each of its aggregate frames.
 const MAX_BACKLOG_AIRTIME: Duration = Duration::from_millis(40);
+/// Longer backlogs of fast devices get more turns, so that the busiest device does not finish last.
+const LONG_BACKLOG_WRITE_COUNT: f64 = 500.0;
+const MAX_WEIGHT: f64 = 40.0;
 /// One large write holds back the other uploads for at most this many turns.
 const MAX_LARGE_WRITE_TURNS: u64 = 4;
 /// The assumed compressed size of a write, until turns have arrived.
@@ -123,7 +126,10 @@ impl UploadTurns {
     /// Queues `upload`, unless `connection` already waits with one of its kind.
     pub fn push_upload(&mut self, context: &Context, connection: ConnectionId, upload: Upload) {
         let airtime = context.get_link_cost(connection).get_airtime(self.estimate_bytes(&upload));
-        let finish_time = self.virtual_time + airtime.min(MAX_BACKLOG_AIRTIME) + TURN_OVERHEAD;
+        let is_slow = context.find_holder(connection).is_some_and(|holder| context.presence.link_costs.is_slow(holder));
+        let weight = (upload.count_known_writes() as f64 / LONG_BACKLOG_WRITE_COUNT).powi(2).clamp(1.0, MAX_WEIGHT);
+        let duration = (airtime.min(MAX_BACKLOG_AIRTIME) + TURN_OVERHEAD).div_f64(if is_slow { 1.0 } else { weight });
+        let finish_time = self.virtual_time + duration;
         let id = (connection, upload.get_kind());
         self.order.insert((self.waiting.entry(id).or_insert((finish_time, upload)).0, id));
     }
