@@ -137,7 +137,7 @@ pub struct RequestPace {
 
 impl RequestPace {
     /// The airtime of the answers that one interval allows.
-    pub const EXCHANGE_AIRTIME: Duration = Duration::from_millis(4);
+    pub const EXCHANGE_AIRTIME: Duration = Duration::from_millis(8);
 
     pub fn get_exchange_bytes(self) -> u64 {
         self.cost.get_byte_count(Self::EXCHANGE_AIRTIME)

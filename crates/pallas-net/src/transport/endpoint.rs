@@ -329,6 +329,11 @@ impl Endpoint {
         }
     }
 
+    /// While `is_congested` holds, peers wait longer before they repeat a small message.
+    pub fn set_congested(&self, is_congested: bool) {
+        self.0.table.socket.service_time.is_congested.store(is_congested, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Returns whether the connections together may have more bytes in flight than a Wi-Fi link can queue. One slow
     /// peer counts for at most its congestion window.
     pub fn is_saturated(&self) -> bool {

@@ -157,7 +157,7 @@ impl Leadership {
         let Some(replicator) = self.replicator.as_ref().filter(|replicator| !replicator.is_congested()) else { return };
         let round = replicator.rounds().last_started();
         let (next_time, next_round) = self.next_survey;
-        if context.now >= next_time && round >= next_round {
+        if context.now >= next_time && round >= next_round && !self.expects_congestion(context.now) {
             self.next_survey = (context.now + SURVEY_INTERVAL, round + ROUNDS_PER_SURVEY);
             context.presence.ensemble_ranking.start_survey(context.now);
             let mut members = self.roster.list_online_members();
@@ -214,6 +214,10 @@ impl Leadership {
             (Phase::Serving(_), _) => ServerState::Electing,
             _ => ServerState::Restoring,
         }
+    }
+
+    pub fn expects_congestion(&self, now: Instant) -> bool {
+        matches!(&self.phase, Phase::Serving(service) if service.expects_congestion(now))
     }
 
     pub fn get_backlog(&self) -> Option<BacklogStatus> {

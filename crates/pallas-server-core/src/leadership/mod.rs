@@ -266,6 +266,9 @@ impl Leadership {
     }
 
     fn handle_client_request(&mut self, context: &mut Context, connection: ConnectionId, request: ClientRequest) {
+        if matches!(request, ClientRequest::Offer { has_backlog: true, .. }) {
+            self.notices.record_first_write(context, connection);
+        }
         let is_revoked = self.is_revoked(context, connection);
         let is_refused =
             is_revoked || matches!(request, ClientRequest::Read(_)) && self.is_awaiting_salvage(context, connection);

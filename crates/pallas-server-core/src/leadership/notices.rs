@@ -20,12 +20,15 @@ const MIN_PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(120);
 /// A sealed position goes to this many devices in each tick, so that they do not all release their outboxes at once.
 const SEALED_NOTICES_PER_TICK: usize = 32;
-/// What a device transfers when it learns that the site is serving: an inquiry and its first write.
+/// What a device transfers when it learns that the site is serving, if it has a backlog.
 const FIRST_WRITE_BYTES: u64 = 2_000;
 /// Their channel accesses, and the fragments of that write.
-const FIRST_WRITE_OVERHEAD: Duration = Duration::from_micros(1_400);
+const FIRST_WRITE_OVERHEAD: Duration = Duration::from_micros(1_100);
+/// The same for a notice and an inquiry.
+const NOTICE_BYTES: u64 = 600;
+const NOTICE_OVERHEAD: Duration = Duration::from_micros(500);
 /// The airtime of the first writes that may be requested at once. More would overflow the link's queue.
-const MAX_FIRST_WRITE_BURST: Duration = Duration::from_millis(60);
+const MAX_FIRST_WRITE_BURST: Duration = Duration::from_millis(20);
 
 /// The lowest position that each connection is waiting for.
 #[derive(Debug, Default)]
@@ -112,12 +115,17 @@ impl Notices {
             && let Some(connection) = self.uninformed_connections.pop()
         {
             if self.current.state == SiteState::Serving {
-                let airtime = context.get_link_cost(connection).get_airtime(FIRST_WRITE_BYTES);
-                // The link gets as much time again for the first reads.
-                self.link_busy_until = self.link_busy_until.max(context.now) + 2 * (airtime + FIRST_WRITE_OVERHEAD);
+                let airtime = context.get_link_cost(connection).get_airtime(NOTICE_BYTES) + NOTICE_OVERHEAD;
+                self.link_busy_until = self.link_busy_until.max(context.now) + airtime;
             }
             self.send_notice(context, roster, connection);
         }
+    }
+
+    /// Slows the announcement by the first write of a device that has a backlog, and as much again for the first reads.
+    pub fn record_first_write(&mut self, context: &Context, connection: ConnectionId) {
+        let airtime = context.get_link_cost(connection).get_airtime(FIRST_WRITE_BYTES) + FIRST_WRITE_OVERHEAD;
+        self.link_busy_until = self.link_busy_until.max(context.now) + 2 * airtime;
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {

@@ -129,6 +129,11 @@ impl Server {
         }
     }
 
+    /// Returns whether replies are likely to queue on the link, so that devices should not take them for lost.
+    pub fn expects_congestion(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| leadership.expects_congestion(self.context.now))
+    }
+
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.context.effects.pop_front()
     }

@@ -11,7 +11,7 @@ use pallas_wire::client_message::{ClientReply, RequestPace};
 use pallas_wire::ids::ConnectionId;
 
 /// The queue at which uploads get the link's spare time. It includes the transmission of a round's own fragments.
-const TURN_QUEUE_DELAY: Duration = Duration::from_millis(70);
+const TURN_QUEUE_DELAY: Duration = Duration::from_millis(150);
 /// Turns start a multiple of their airtime apart. The upper bound keeps reads from starving writes.
 const MIN_TURN_PERIOD: f64 = 0.1;
 const INITIAL_TURN_PERIOD: f64 = 3.5;
@@ -20,9 +20,10 @@ const MAX_TURN_PERIOD: f64 = 8.0;
 /// A mild interval hardly delays fast devices, so it starts at a short queue, and before uploads have yielded.
 const MAX_MILD_INTERVAL: Duration = Duration::from_millis(130);
 const MILD_QUEUE_DELAY: Duration = Duration::from_millis(45);
-const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(130);
+const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(180);
 const MIN_INTERVAL: Duration = Duration::from_millis(40);
 const MAX_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_SLOW_INTERVAL: Duration = Duration::from_secs(5);
 /// A device is told a new interval once that differs by this factor.
 const INTERVAL_TOLERANCE: f64 = 1.6;
@@ -60,12 +61,21 @@ impl CongestionControl {
         let is_mild = self.interval.is_none_or(|interval| interval < MAX_MILD_INTERVAL);
         let factor = compute_correction(queue_delay, if is_mild { MILD_QUEUE_DELAY } else { OVERLOAD_QUEUE_DELAY });
         if factor < 1.0 || is_mild || !can_slow_uploads {
-            // At this interval the requests take at most half of the link, so a remaining delay has another cause.
-            let max_interval = MAX_INTERVAL.min(RequestPace::EXCHANGE_AIRTIME.mul_f64(2.0 * device_weight));
+            // At this interval the requests fit the link, so a remaining delay has another cause.
+            let max_interval = MAX_INTERVAL.min(RequestPace::EXCHANGE_AIRTIME.mul_f64(device_weight));
             let interval = self.interval.unwrap_or(MIN_INTERVAL).mul_f64(factor).min(max_interval);
             self.interval = (interval > MIN_INTERVAL).then_some(interval);
         }
         tracing::trace!(?queue_delay, interval = ?self.interval, period = self.turn_period, "adapted the pace");
+    }
+
+    pub fn is_pacing(&self) -> bool {
+        self.interval.is_some()
+    }
+
+    /// Returns the least time between two rounds, whose answers are most of the uplink's packets at a low load.
+    pub fn get_round_interval(&self) -> Duration {
+        self.interval.map_or(Duration::ZERO, |interval| (MIN_INTERVAL + interval / 3).min(MAX_ROUND_INTERVAL))
     }
 
     pub fn get_turn_period(&self) -> f64 {

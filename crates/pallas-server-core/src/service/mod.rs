@@ -64,7 +64,7 @@ const MAX_UNAPPLIED_BATCHES: usize = 64;
 const MAX_UNSEALED_BYTES: u64 = 640 << 20;
 
 /// At the start of service, backlogs wait this long for each device, whose first write and reads go ahead.
-const STARTUP_AIRTIME_PER_DEVICE: Duration = Duration::from_millis(6);
+const STARTUP_AIRTIME_PER_DEVICE: Duration = Duration::from_micros(4_500);
 const MAX_STARTUP_DURATION: Duration = Duration::from_secs(8);
 
 /// A saved batch that the record store is applying.
@@ -104,8 +104,8 @@ pub(crate) struct Service {
     unsealed_bytes: u64,
     /// When the next round starts, if there is work for it.
     next_round_time: Option<Instant>,
-    /// During a drain, no round starts earlier.
-    next_chunk_time: Instant,
+    /// During a drain or an overload, no round starts earlier.
+    earliest_round_time: Instant,
     /// The last time at which a write, or a chunk of one, was saved, or at which none was waiting.
     pub last_progress_at: Instant,
 }
@@ -141,7 +141,7 @@ impl Service {
             unsealed: VecDeque::new(),
             unsealed_bytes: 0,
             next_round_time: None,
-            next_chunk_time: context.now,
+            earliest_round_time: context.now,
             last_progress_at: context.now,
         }
     }
@@ -153,6 +153,10 @@ impl Service {
     /// Returns whether the link is still reserved for the first write of each device, and for reads.
     pub fn is_in_startup_period(&self, now: Instant) -> bool {
         now < self.startup_end
+    }
+
+    pub fn expects_congestion(&self, now: Instant) -> bool {
+        self.is_in_startup_period(now) || self.is_draining || self.congestion.is_pacing()
     }
 
     pub fn handle_request(
@@ -300,7 +304,7 @@ impl Service {
         let has_work = has_batch || self.reads.needs_round(rounds.last_started());
         let start_time =
             has_work.then(|| rounds.get_next_start_time(has_batch && self.admission.is_backlogged()))??;
-        Some(start_time.max(self.next_chunk_time))
+        Some(start_time.max(self.earliest_round_time))
     }
 
     /// Writes the next batch to the local disk and the ensemble at the same time (rule T1).
@@ -313,9 +317,10 @@ impl Service {
             self.budget.record_batch(&batch);
             replicator.push_batch(context, batch, false);
         }
-        if self.is_draining || self.admission.has_bundle_chunks() {
-            self.next_chunk_time = context.now + BUNDLE_ROUND_INTERVAL;
-        }
+        let is_draining = self.is_draining || self.admission.has_bundle_chunks();
+        let min_interval = self.congestion.get_round_interval().max(BUNDLE_ROUND_INTERVAL * u32::from(is_draining));
+        // Without bundles, a backlog needs many rounds.
+        self.earliest_round_time = context.now + min_interval * u32::from(!self.admission.is_backlogged());
         replicator.start_round(context, roster);
     }
 

@@ -17,7 +17,7 @@ use crate::status::BacklogStatus;
 /// Below this queue the link is idle, and a turn waits only for the one before it.
 const IDLE_QUEUE_DELAY: Duration = Duration::from_millis(10);
 /// A longer queue delays the next turn at once, because a cell collapses faster than the period adapts.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(70);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(140);
 /// The limit on the periods of all running turns.
 const MAX_PLANNED_DURATION: Duration = Duration::from_millis(180);
 /// The channel accesses of a turn's grant, receipts and acknowledgements.

@@ -35,6 +35,7 @@ impl EventLoop {
     /// Returns only when the server must stop.
     pub async fn run(mut self, mut inputs: Inputs) -> Result<()> {
         loop {
+            self.endpoint.set_congested(self.server.expects_congestion());
             while let Some(effect) = self.server.poll_effect() {
                 self.dispatch_effect(effect)?;
             }

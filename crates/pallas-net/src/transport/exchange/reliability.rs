@@ -151,7 +151,7 @@ impl Channel {
             }
             true => (Expectation::Release, self.peer_service_time),
             _ if is_covered => (Expectation::Nothing, Duration::ZERO),
-            _ => (Expectation::Acknowledgement, ACKNOWLEDGEMENT_DELAY),
+            _ => (Expectation::Acknowledgement, ACKNOWLEDGEMENT_DELAY.max(self.peer_service_time)),
         };
         let preceding_count = role.is_unordered.then_some((self.sent_count - start_count) as u8);
         self.send_segment(now, Segment { expectation: Some(expectation), preceding_count, data });
