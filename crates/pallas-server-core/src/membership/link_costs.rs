@@ -177,6 +177,10 @@ impl LinkCosts {
         self.estimates.get(&holder).is_some_and(|estimate| estimate.cost.get_ratio(self.base_cost) > SLOW_COST_RATIO)
     }
 
+    pub fn has_slow_devices(&self) -> bool {
+        self.estimates.keys().any(|&holder| self.is_slow(holder))
+    }
+
     /// Returns the time of the last sample, or `None` unless the estimate is conclusive.
     pub fn get_measurement_time(&self, holder: HolderId) -> Option<Instant> {
         self.estimates

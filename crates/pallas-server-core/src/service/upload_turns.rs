@@ -175,7 +175,10 @@ impl UploadTurns {
         let (max_bytes, (_, upload)) = (grant.ok()?, self.waiting.remove(&id)?);
         self.order.remove(&(finish_time, id));
 
+        let costs = &context.presence.link_costs;
         let max_bytes = match kind {
+            // A long burst of a slow station would starve the access point for seconds.
+            UploadKind::Backlog if costs.has_slow_devices() => max_bytes.min(costs.get_message_limit(request.holder)),
             UploadKind::Backlog => {
                 max_bytes.min(request.cost.get_byte_count(MAX_BACKLOG_AIRTIME).max(LONG_SAMPLE_BYTES))
             }
@@ -207,6 +210,13 @@ impl UploadTurns {
             }
             !is_late
         });
+    }
+
+    /// Delays the next turn by what the backlog of `connection` has grown since its request.
+    pub fn charge_excess(&mut self, context: &Context, connection: ConnectionId, byte_count: usize, turn_period: f64) {
+        let Some(turn) = self.running.get(&(connection, UploadKind::Backlog)) else { return };
+        let airtime = context.get_link_cost(connection).get_airtime(byte_count as u64).min(2 * MAX_BACKLOG_AIRTIME);
+        self.next_turn_time = self.next_turn_time + airtime.saturating_sub(turn.airtime).mul_f64(turn_period);
     }
 
     pub fn record_turn_size(&mut self, writes: &[Write], byte_count: usize) {

@@ -101,6 +101,7 @@ impl Service {
         is_outbox_start: bool,
         remaining_write_count: u32,
     ) {
+        self.turns.charge_excess(context, connection, compressed.0.len(), self.congestion.get_turn_period());
         self.turns.finish_turn(context, connection, UploadKind::Backlog);
         let writes = compressed.decode();
         self.turns.record_turn_size(writes.as_deref().unwrap_or_default(), compressed.0.len());
