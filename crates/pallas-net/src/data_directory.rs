@@ -26,6 +26,11 @@ pub enum DataDirectoryError {
     Document(#[from] DocumentError),
     #[error("data directory {} is in use by another process; stop that process or choose another directory", .0.display())]
     InUse(PathBuf),
+    #[error(
+        "data directory {} is in an app group's container, where iOS ends a suspended app that holds a lock; \
+         use the app's own container", .0.display()
+    )]
+    SharedContainer(PathBuf),
     #[error("{} is not a pallas data directory and is not empty; choose a new or empty directory", .0.display())]
     NotEmpty(PathBuf),
     #[error(
@@ -64,6 +69,9 @@ impl DataDirectory {
     /// Opens or creates the directory for the site and role of `credential`. `format_version` is the version of the
     /// caller's file layout. An error leaves an existing directory unchanged.
     pub fn open(path: &Path, credential: &Credential, format_version: u32) -> Result<Self, DataDirectoryError> {
+        if cfg!(target_os = "ios") && path.ancestors().any(|ancestor| ancestor.ends_with("Shared/AppGroup")) {
+            return Err(DataDirectoryError::SharedContainer(path.to_owned()));
+        }
         files::create_private_directory(path)?;
         let lock = File::open(path).map_err(FileError::wrap("open", path))?;
         // `File::try_lock` is unsupported on Android.

@@ -49,7 +49,11 @@ pub fn replace_file(path: &Path, contents: &[u8]) -> Result<(), FileError> {
 /// Like [`replace_file`], but fails with [`io::ErrorKind::AlreadyExists`] if `path` exists.
 pub fn create_new_file(path: &Path, contents: &[u8]) -> Result<(), FileError> {
     let write_file = || {
-        write_temporary_file(path, contents)?.persist_noclobber(path)?;
+        if let Err(failure) = write_temporary_file(path, contents)?.persist_noclobber(path) {
+            // FAT and exFAT under FUSE have neither an exclusive rename nor hard links, so the name is reserved first.
+            File::create_new(path)?;
+            failure.file.persist(path).inspect_err(|_| drop(fs::remove_file(path)))?;
+        }
         sync_parent(path)
     };
     write_file().map_err(FileError::wrap("create", path))
