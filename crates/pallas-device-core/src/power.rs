@@ -19,10 +19,15 @@ const MAX_SERVING_DURATION: Duration = Duration::from_secs(10);
 const RESTORE_PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// Exceeds [`HOLDER_INTERVAL`], so that sleeping voters are awake together and can form a quorum.
 const VOTER_WAIT_DURATION: Duration = Duration::from_secs(90);
+/// Under Doze, a voter runs mostly when its user opens the app, so it stays awake this long after each use instead.
+/// Otherwise a site that has lost its quorum overnight would not regain it. See journal/doze-layouts.md.
+pub const RESTRICTED_VOTER_WAIT_DURATION: Duration = Duration::from_mins(30);
+/// A device that wakes this much later than it asked for is restricted by its system.
+const MAX_WAKE_UP_DELAY: Duration = Duration::from_mins(2);
 /// In a longer outage, voters stop waiting for each other, because their batteries hold the only backup.
 const MAX_VOTER_OUTAGE: Duration = Duration::from_mins(30);
 
-/// The longest sleep of a device that a rebuild may need. It bounds the delay that sleep adds to a rebuild.
+/// The longest sleep that a device asks for if a rebuild may need it. Only an app that is exempt from Doze gets it.
 const HOLDER_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_INTERVAL: Duration = Duration::from_mins(15);
 const MIN_OUTAGE_INTERVAL: Duration = Duration::from_secs(10);
@@ -44,11 +49,19 @@ pub struct PowerPolicy {
     /// The share by which the next sleep is shortened, so that devices do not wake together.
     jitter: f64,
     is_round_due: bool,
+    /// Whether the last long sleep ended much later than requested.
+    is_restricted: bool,
+    /// When the app last left the foreground.
+    last_use_time: Option<Instant>,
 }
 
 impl PowerPolicy {
     /// Called when the device opens, wakes or joins a network.
     pub fn start_round(&mut self, now: Instant, rng: &mut impl Rng) {
+        let requested_time = self.get_next_run_time();
+        if now >= requested_time && (!self.is_round_due || now - requested_time > MAX_WAKE_UP_DELAY) {
+            self.is_restricted = now - requested_time > MAX_WAKE_UP_DELAY;
+        }
         (self.phase_start_time, self.last_activity_time) = (now, now);
         (self.jitter, self.is_round_due) = (rng.random_range(0.0..0.2), false);
     }
@@ -56,6 +69,12 @@ impl PowerPolicy {
     /// Called when the host closes the network in the middle of the device's work.
     pub fn interrupt_work(&mut self) {
         self.is_round_due = self.status.is_voter || self.has_pending_writes();
+    }
+
+    /// Called when the app leaves the foreground.
+    pub fn end_use(&mut self, now: Instant) {
+        self.last_use_time = Some(now);
+        self.interrupt_work();
     }
 
     pub fn observe_input(&mut self, now: Instant, input: &Input) {
@@ -104,6 +123,8 @@ impl PowerPolicy {
         };
         let waits_for_voters = self.status.is_voter && start_time - outage_start_time < MAX_VOTER_OUTAGE;
         let search_end = start_time + if waits_for_voters { VOTER_WAIT_DURATION } else { SEARCH_DURATION };
+        let last_use_time = self.last_use_time.filter(|_| self.status.is_voter && self.is_restricted);
+        let search_end = last_use_time.map_or(search_end, |time| search_end.max(time + RESTRICTED_VOTER_WAIT_DURATION));
         let progress = self.restore_progress.filter(|_| self.is_needed_by_site());
         progress.map_or(search_end, |(_, changed_at)| search_end.max(changed_at + RESTORE_PROGRESS_TIMEOUT))
     }
@@ -158,6 +179,21 @@ mod tests {
             assert_eq!(run_round(&mut policy, 0, Some(SiteState::Serving)), (0, 60));
             assert_eq!(run_round(&mut policy, 60, site_state), (5, 10));
             assert_eq!(run_round(&mut policy, 3600, site_state), (5, 60));
+        }
+    }
+
+    #[test]
+    fn a_voter_under_doze_waits_for_a_quorum_after_each_use() {
+        for (sleep_seconds, expected_seconds) in [(60, 5), (7200, 1800)] {
+            let mut policy = PowerPolicy::default();
+            for seconds in [0, 3600, 3600 + sleep_seconds] {
+                run_round(&mut policy, seconds, Some(SiteState::NoQuorum));
+            }
+            let now = create_time(3600 + sleep_seconds);
+            policy.observe_status(now, DeviceStatus { is_voter: true, ..DeviceStatus::default() }, true, true);
+            policy.end_use(now);
+            policy.start_round(now, &mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
+            assert_eq!((policy.get_sleep_time() - now).as_secs(), expected_seconds);
         }
     }
 

@@ -44,7 +44,8 @@ impl Driver<'_> {
             }
             HostEvent::Suspended(true) => {
                 if self.run_state == RunState::Foreground {
-                    self.power.interrupt_work();
+                    self.observe_power_state(self.get_time());
+                    self.power.end_use(self.get_time());
                 }
                 self.enter_state(RunState::Asleep { since: self.get_time() })?;
             }
