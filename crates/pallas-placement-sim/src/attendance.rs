@@ -16,6 +16,13 @@ pub const WEEK: Seconds = 7 * DAY;
 const TEAM_SIZE: usize = 7;
 const YEARLY_TURNOVER: f64 = 0.3;
 const WAKE_DURATION: Seconds = 20;
+/// Under Doze, the app is open on a fifth of the phones that are on duty.
+const MEAN_USE_DURATION: Seconds = 5 * MINUTE;
+const MEAN_POCKET_DURATION: Seconds = 20 * MINUTE;
+/// The time between the maintenance windows of a phone that lies still.
+const MAINTENANCE_INTERVALS: Range<Seconds> = HOUR..4 * HOUR;
+/// The hours in which the whole day shift is on duty.
+pub const DAYTIME_HOURS: Range<u64> = 8..16;
 
 type Sessions = Vec<Range<Seconds>>;
 
@@ -38,6 +45,8 @@ const ROLE_CYCLE: [Role; 20] = {
 /// The sorted, disjoint sessions of one device store.
 pub struct Schedule {
     pub sessions: Sessions,
+    /// The periods in which a phone under Doze is within range, awake or not.
+    pub stays: Sessions,
 }
 
 impl Schedule {
@@ -53,6 +62,12 @@ impl Schedule {
         Some(if session.start > time { session.start } else { session.end })
     }
 
+    /// Returns when a phone under Doze leaves the site, if it is there at `time`.
+    pub fn find_departure_time(&self, time: Seconds) -> Option<Seconds> {
+        let stay = self.stays.get(self.stays.partition_point(|stay| stay.end <= time))?;
+        stay.contains(&time).then_some(stay.end)
+    }
+
     pub fn is_online_at(&self, time: Seconds) -> bool {
         self.find_next_online_time(time) == Some(time)
     }
@@ -63,26 +78,43 @@ pub fn generate_schedules(
     device_count: usize,
     stable_count: usize,
     day_count: u64,
+    has_doze: bool,
     rng: &mut ChaCha8Rng,
 ) -> Vec<Schedule> {
     let end = day_count * DAY;
     let mut devices: Vec<Sessions> = (0..stable_count).map(|_| generate_stable_sessions(end, rng)).collect();
     for &role in ROLE_CYCLE.iter().cycle().take(device_count.div_ceil(TEAM_SIZE)) {
         let shifts = generate_shifts(role, day_count, rng);
-        devices.extend((0..TEAM_SIZE).map(|_| generate_member_sessions(role, &shifts, rng)));
+        devices.extend((0..TEAM_SIZE).map(|_| generate_member_sessions(role, &shifts, has_doze, rng)));
     }
     devices.truncate(device_count);
 
     let mut schedules = Vec::new();
-    for mut sessions in devices {
+    for (index, mut sessions) in devices.into_iter().enumerate() {
+let has_doze = has_doze && index >= stable_count;
         if rng.random_bool((YEARLY_TURNOVER * day_count as f64 / 365.0).min(1.0)) {
             let replaced_at = rng.random_range(0..end);
             let index = sessions.partition_point(|session| session.start < replaced_at);
-            schedules.push(Schedule { sessions: sessions.split_off(index) });
+            schedules.push(create_schedule(sessions.split_off(index), has_doze, rng));
         }
-        schedules.push(Schedule { sessions });
+        schedules.push(create_schedule(sessions, has_doze, rng));
     }
     schedules
+}
+
+fn create_schedule(sessions: Sessions, has_doze: bool, rng: &mut ChaCha8Rng) -> Schedule {
+    if !has_doze {
+        return Schedule { sessions, stays: Vec::new() };
+    }
+    let (stays, mut sessions): (Sessions, Sessions) = sessions.into_iter().partition(|stay| stay.end - stay.start > WAKE_DURATION);
+    for stay in &stays {
+        // The cycle starts earlier, so that the phone arrives in a random phase of it.
+        let cycle = std::iter::once(stay.start.saturating_sub(HOUR)..stay.end);
+        let uses = insert_outages(cycle, MEAN_USE_DURATION, MEAN_POCKET_DURATION, rng);
+        sessions.extend(uses.into_iter().map(|Range { start, end }| start.max(stay.start)..end).filter(|session| !session.is_empty()));
+    }
+    sessions.sort_unstable_by_key(|session| session.start);
+    Schedule { sessions, stays }
 }
 
 fn generate_stable_sessions(end: Seconds, rng: &mut ChaCha8Rng) -> Sessions {
@@ -113,7 +145,8 @@ fn generate_shifts(role: Role, day_count: u64, rng: &mut ChaCha8Rng) -> Sessions
     shifts
 }
 
-fn generate_member_sessions(role: Role, shifts: &Sessions, rng: &mut ChaCha8Rng) -> Sessions {
+fn generate_member_sessions(role: Role, shifts: &Sessions, has_doze: bool, rng: &mut ChaCha8Rng) -> Sessions {
+let wake_intervals = if has_doze { MAINTENANCE_INTERVALS } else { 15 * MINUTE..HOUR };
     // A field team drives out of range in one vehicle.
     let jitter = if role == Role::FieldTeam { 5 } else { 10 * MINUTE };
     let free_weekday = rng.random_range(0..7);
@@ -121,7 +154,7 @@ fn generate_member_sessions(role: Role, shifts: &Sessions, rng: &mut ChaCha8Rng)
     for shift in shifts.iter().filter(|shift| role == Role::Resident || shift.start / DAY % 7 != free_weekday) {
         let session = shift.start + rng.random_range(0..jitter)..shift.end + rng.random_range(0..jitter);
         while role == Role::Resident
-            && let Some(wake_time) = sessions.last().map(|last| last.end + rng.random_range(15 * MINUTE..HOUR))
+            && let Some(wake_time) = sessions.last().map(|last| last.end + rng.random_range(wake_intervals.clone()))
             && wake_time + WAKE_DURATION < session.start
         {
             sessions.push(wake_time..wake_time + WAKE_DURATION);

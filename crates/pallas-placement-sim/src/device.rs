@@ -8,7 +8,7 @@ use pallas_wire::ids::Member;
 use pallas_wire::stripe::{FragmentId, Stamp};
 use rustc_hash::FxHashMap;
 
-use crate::attendance::Schedule;
+use crate::attendance::{Schedule, Seconds};
 
 /// Returns `length` zero bytes without allocating.
 pub fn create_placeholder(length: usize) -> Bytes {
@@ -22,6 +22,8 @@ pub struct Device {
     pub is_online: bool,
     /// Whether the server counts the device as online. It notices a departure only after a timeout.
     pub is_connected: bool,
+    /// A voter that has found no quorum stays awake until then.
+    pub awake_until: Seconds,
     pub free_bytes: u64,
     pub written_bytes: u64,
     fragments: FxHashMap<FragmentId, (Stamp, u64)>,
@@ -30,7 +32,7 @@ pub struct Device {
 impl Device {
     pub fn new(member: Member, schedule: Schedule, free_bytes: u64) -> Self {
         let fragments = FxHashMap::default();
-        Self { member, schedule, is_online: false, is_connected: false, free_bytes, written_bytes: 0, fragments }
+        Self { member, schedule, is_online: false, is_connected: false, awake_until: 0, free_bytes, written_bytes: 0, fragments }
     }
 
     pub fn has_fragment(&self, id: FragmentId) -> bool {

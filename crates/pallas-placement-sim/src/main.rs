@@ -24,6 +24,9 @@ struct Options {
     /// The numbers of devices that stay on a charger.
     #[arg(long, value_delimiter = ',', default_value = "0,5,12")]
     stable: Vec<usize>,
+    /// Phones are online only while their app is open, a fifth of the time, and in maintenance windows hours apart.
+    #[arg(long)]
+    doze: bool,
     #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u64).range(1..))]
     days: u64,
     /// The number of sampled moments of the server's death in each case.

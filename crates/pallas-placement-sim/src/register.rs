@@ -8,7 +8,7 @@ use pallas_wire::register::{Extent, Membership, RegisterValue};
 use pallas_wire::stripe::ArchiveRoot;
 
 use crate::attendance::{MINUTE, Seconds};
-use crate::site::{Event, Site};
+use crate::site::{Event, Site, VOTER_ROUND_DURATION};
 
 /// Write availability is measured while at least this many devices are online.
 const MIN_MEASURED_DEVICE_COUNT: usize = 9;
@@ -70,6 +70,11 @@ impl Site {
         let voters: Vec<Member> = self.register.value.membership.iter_voters().collect();
         if !voters.is_empty() && !self.has_voter_quorum() {
             return;
+        }
+        for index in 0..self.devices.len() {
+            if self.devices[index].awake_until > self.get_time() + VOTER_ROUND_DURATION {
+                self.keep_awake(index, VOTER_ROUND_DURATION);
+            }
         }
         self.commit_proposed_root();
         if let Some(ensemble) = self.select_ensemble()

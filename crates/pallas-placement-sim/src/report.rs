@@ -1,6 +1,6 @@
 //! The results of the cases, as Markdown tables.
 
-use crate::attendance::{DAY, HOUR, MINUTE, Seconds};
+use crate::attendance::{DAY, DAYTIME_HOURS, HOUR, MINUTE, Seconds};
 use crate::rebuild::{NEVER, RebuildWait};
 use crate::site::LINK_BYTES_PER_SECOND;
 
@@ -13,6 +13,17 @@ pub struct Sample {
     pub is_check_ready: bool,
     /// Whether the check said "ready" although a rebuild with the same devices would wait.
     pub is_check_wrong: bool,
+}
+
+impl Sample {
+    pub fn is_daytime(&self) -> bool {
+        DAYTIME_HOURS.contains(&(self.time % DAY / HOUR))
+    }
+
+    /// Returns whether only the night shift is on duty.
+    fn is_night(&self) -> bool {
+        self.time % DAY < 5 * HOUR
+    }
 }
 
 #[derive(Default)]
@@ -29,9 +40,9 @@ pub struct Report {
 }
 
 impl Report {
-    /// Returns the share of rebuilds that wait at most `limit`, of those with `min_online_count` devices online.
-    pub fn compute_start_share(&self, limit: Seconds, min_online_count: usize) -> f64 {
-        let included = self.samples.iter().filter(|sample| sample.online_count >= min_online_count);
+    /// Returns the share of rebuilds that wait at most `limit`, of the samples that `is_included` accepts.
+    pub fn compute_start_share(&self, limit: Seconds, is_included: impl Fn(&Sample) -> bool) -> f64 {
+        let included = self.samples.iter().filter(|sample| is_included(sample));
         included.clone().filter(|sample| sample.wait.get_total() <= limit).count() as f64 / included.count() as f64
     }
 
@@ -64,18 +75,20 @@ const CASE_COLUMNS: &[Column] =
 
 const TABLES: [&[Column]; 3] = [
     &[
-        ("No wait", |report| format_share(report.compute_start_share(0, 0))),
-        ("No wait, half online", |report| format_share(report.compute_start_share(0, report.device_count / 2))),
+        ("No wait", |report| format_share(report.compute_start_share(0, |_| true))),
+        ("No wait, half online", |report| format_share(report.compute_start_share(0, |sample| sample.online_count >= report.device_count / 2))),
+("No wait, daytime", |report| format_share(report.compute_start_share(0, Sample::is_daytime))),
+("No wait, night", |report| format_share(report.compute_start_share(0, Sample::is_night))),
         ("Writes can be saved", |report| format_share(report.writable_share)),
         ("Link in the busiest week", |report| format_share(report.compute_peak_traffic_share())),
         ("Checks: ready", |report| report.count_samples(|sample| sample.is_check_ready).to_string()),
         ("Wrongly ready", |report| report.count_samples(|sample| sample.is_check_wrong).to_string()),
     ],
     &[
-        ("Within 1 min", |report| format_share(report.compute_start_share(MINUTE, 0))),
-        ("10 min", |report| format_share(report.compute_start_share(10 * MINUTE, 0))),
-        ("1 h", |report| format_share(report.compute_start_share(HOUR, 0))),
-        ("12 h", |report| format_share(report.compute_start_share(12 * HOUR, 0))),
+        ("Within 1 min", |report| format_share(report.compute_start_share(MINUTE, |_| true))),
+        ("10 min", |report| format_share(report.compute_start_share(10 * MINUTE, |_| true))),
+        ("1 h", |report| format_share(report.compute_start_share(HOUR, |_| true))),
+        ("12 h", |report| format_share(report.compute_start_share(12 * HOUR, |_| true))),
         ("Longest", |report| format_wait(report.get_longest_wait())),
         ("Waits for voters", |report| report.count_samples(|sample| sample.wait.voters > 0).to_string()),
         ("For the tail", |report| report.count_samples(|sample| sample.wait.tail > 0).to_string()),

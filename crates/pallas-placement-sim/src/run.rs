@@ -56,7 +56,7 @@ pub fn run_case(options: &Options, device_count: usize, stable_count: usize) -> 
 
 fn create_loaded_site(options: &Options, device_count: usize, stable_count: usize, rng: &mut ChaCha8Rng) -> Site {
     let day_count = WARM_UP_DAYS + options.days;
-    let schedules = generate_schedules(device_count, stable_count, day_count + LOOKAHEAD_DAYS, rng);
+    let schedules = generate_schedules(device_count, stable_count, day_count + LOOKAHEAD_DAYS, options.doze, rng);
     let schedules = schedules.into_iter().map(|schedule| {
         let mean_bytes = options.storage.as_u64();
         (schedule, rng.random_range(mean_bytes / 2..=mean_bytes * 3 / 2))

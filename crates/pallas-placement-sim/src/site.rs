@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use pallas_codec::signing::PublicKey;
+use pallas_device_core::power::RESTRICTED_VOTER_WAIT_DURATION;
 use pallas_server_core::archive::{AdminReply, Archive, ArchiveConfig, ArchiveEffect, ArchiveEvent};
 use pallas_server_core::membership::presence::Presence;
 use pallas_wire::holder_message::{HolderRequest, HolderResponse};
@@ -26,7 +27,9 @@ const ROUND_TRIP: Duration = Duration::from_millis(25);
 const MESSAGE_OVERHEAD_BYTES: usize = 250;
 /// How long the server takes to notice the departure of a voter or an ensemble member.
 pub const HEARTBEAT_TIMEOUT: Seconds = 6;
-/// The same for any other device.
+/// How long a voter stays awake in the background once it has found a serving server.
+pub const VOTER_ROUND_DURATION: Seconds = 10;
+/// How long the server takes to notice the departure of any other device.
 const IDLE_TIMEOUT: Seconds = 70;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -140,8 +143,12 @@ impl Site {
     }
 
     fn update_session(&mut self, index: usize) {
-        let (time, device) = (self.get_time(), &mut self.devices[index]);
-        let (member, is_online) = (device.member, device.schedule.is_online_at(time));
+        let time = self.get_time();
+        self.extend_voter_session(index);
+        let device = &mut self.devices[index];
+        let (member, is_in_use) = (device.member, device.schedule.is_online_at(time));
+        let (is_online, is_in_range) = (is_in_use || time < device.awake_until, device.schedule.find_departure_time(time).is_some());
+        let is_in_background = !is_in_use || (!is_in_range && !device.schedule.stays.is_empty());
         let was_online = std::mem::replace(&mut device.is_online, is_online);
         if let Some(change_time) = device.schedule.find_next_change(time) {
             self.schedule_event(change_time - time, Event::SessionChange(index));
@@ -151,13 +158,34 @@ impl Site {
             self.disconnect_device(index);
             self.devices[index].is_connected = true;
             self.archive.on_online(self.now, &mut self.presence, member, index.to_string().into());
+            self.presence.set_background(member.into(), is_in_background);
             let capacity = self.devices[index].handle_request(HolderRequest::ReportCapacity);
             self.archive.on_message(self.now, &mut self.presence, member, capacity);
             self.schedule_reconfiguration();
+        } else if is_in_range {
+            // A phone closes its connection before it sleeps.
+            self.disconnect_device(index);
         } else if was_online {
             let timeout = if self.register.has_member(&member) { HEARTBEAT_TIMEOUT } else { IDLE_TIMEOUT };
             self.schedule_event(timeout, Event::ConnectionTimeout(index));
         }
+    }
+
+    /// Imitates the power policy of a voter under Doze whose user leaves the app while the site has no quorum.
+    fn extend_voter_session(&mut self, index: usize) {
+        let (time, Device { member, schedule, .. }) = (self.get_time(), &self.devices[index]);
+        let is_use_ending = schedule.is_online_at(time.saturating_sub(1)) && !schedule.is_online_at(time);
+        if let Some(departure_time) = schedule.find_departure_time(time).filter(|_| is_use_ending)
+            && self.register.value.membership.is_voter(member)
+        {
+            let duration = if self.has_voter_quorum() { VOTER_ROUND_DURATION } else { RESTRICTED_VOTER_WAIT_DURATION.as_secs() };
+            self.keep_awake(index, duration.min(departure_time - time));
+        }
+    }
+
+    pub fn keep_awake(&mut self, index: usize, duration: Seconds) {
+        self.devices[index].awake_until = self.get_time() + duration;
+        self.schedule_event(duration, Event::SessionChange(index));
     }
 
     fn disconnect_device(&mut self, index: usize) {
