@@ -91,7 +91,7 @@ pub fn generate_schedules(
 
     let mut schedules = Vec::new();
     for (index, mut sessions) in devices.into_iter().enumerate() {
-let has_doze = has_doze && index >= stable_count;
+        let has_doze = has_doze && index >= stable_count;
         if rng.random_bool((YEARLY_TURNOVER * day_count as f64 / 365.0).min(1.0)) {
             let replaced_at = rng.random_range(0..end);
             let index = sessions.partition_point(|session| session.start < replaced_at);
@@ -106,12 +106,17 @@ fn create_schedule(sessions: Sessions, has_doze: bool, rng: &mut ChaCha8Rng) -> 
     if !has_doze {
         return Schedule { sessions, stays: Vec::new() };
     }
-    let (stays, mut sessions): (Sessions, Sessions) = sessions.into_iter().partition(|stay| stay.end - stay.start > WAKE_DURATION);
+    let (stays, mut sessions): (Sessions, Sessions) =
+        sessions.into_iter().partition(|stay| stay.end - stay.start > WAKE_DURATION);
     for stay in &stays {
         // The cycle starts earlier, so that the phone arrives in a random phase of it.
         let cycle = std::iter::once(stay.start.saturating_sub(HOUR)..stay.end);
         let uses = insert_outages(cycle, MEAN_USE_DURATION, MEAN_POCKET_DURATION, rng);
-        sessions.extend(uses.into_iter().map(|Range { start, end }| start.max(stay.start)..end).filter(|session| !session.is_empty()));
+        sessions.extend(
+            uses.into_iter()
+                .map(|Range { start, end }| start.max(stay.start)..end)
+                .filter(|session| !session.is_empty()),
+        );
     }
     sessions.sort_unstable_by_key(|session| session.start);
     Schedule { sessions, stays }
@@ -146,7 +151,7 @@ fn generate_shifts(role: Role, day_count: u64, rng: &mut ChaCha8Rng) -> Sessions
 }
 
 fn generate_member_sessions(role: Role, shifts: &Sessions, has_doze: bool, rng: &mut ChaCha8Rng) -> Sessions {
-let wake_intervals = if has_doze { MAINTENANCE_INTERVALS } else { 15 * MINUTE..HOUR };
+    let wake_intervals = if has_doze { MAINTENANCE_INTERVALS } else { 15 * MINUTE..HOUR };
     // A field team drives out of range in one vehicle.
     let jitter = if role == Role::FieldTeam { 5 } else { 10 * MINUTE };
     let free_weekday = rng.random_range(0..7);

@@ -32,7 +32,16 @@ pub struct Device {
 impl Device {
     pub fn new(member: Member, schedule: Schedule, free_bytes: u64) -> Self {
         let fragments = FxHashMap::default();
-        Self { member, schedule, is_online: false, is_connected: false, awake_until: 0, free_bytes, written_bytes: 0, fragments }
+        Self {
+            member,
+            schedule,
+            is_online: false,
+            is_connected: false,
+            awake_until: 0,
+            free_bytes,
+            written_bytes: 0,
+            fragments,
+        }
     }
 
     pub fn has_fragment(&self, id: FragmentId) -> bool {

@@ -12,6 +12,7 @@ mod workspace;
 
 use bytesize::ByteSize;
 use clap::Parser;
+use pallas_server_core::archive::ArchiveConfig;
 use pallas_server_core::merge_policy::MergePolicy;
 use rayon::prelude::*;
 
@@ -43,12 +44,18 @@ struct Options {
     /// The mean space for fragments on a device. Each has between half and 1.5 times as much.
     #[arg(long, default_value = "128MB")]
     storage: ByteSize,
+    /// Larger stripes make the simulation faster, but understate the size of the manifest.
+    #[arg(long, default_value = "600kB")]
+    stripe_size: ByteSize,
     /// The growth that starts a full merge, such as 3%, or time-ordered.
     #[arg(long, default_value_t)]
     merge_policy: MergePolicy,
     /// The time between scans for stripes to repair. A server uses 30, which makes the simulation 20 times slower.
     #[arg(long, default_value_t = 600)]
     scan_seconds: u64,
+    /// The limit on n / k up to which idle storage is used. 0 uses none.
+    #[arg(long, default_value_t = ArchiveConfig::default().max_expansion)]
+    max_expansion: f64,
     /// Also prints each sample that waits.
     #[arg(long)]
     list_waits: bool,

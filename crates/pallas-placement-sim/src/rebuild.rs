@@ -27,7 +27,10 @@ impl Site {
     /// Returns the time until each device is next online.
     pub fn list_device_waits(&self) -> Vec<Seconds> {
         let time = self.get_time();
-        let online_times = self.devices.iter().map(|device| if device.is_online { Some(time) } else { device.schedule.find_next_online_time(time) });
+        let online_times = self
+            .devices
+            .iter()
+            .map(|device| if device.is_online { Some(time) } else { device.schedule.find_next_online_time(time) });
         online_times.map(|online_time| online_time.map_or(NEVER, |online_time| online_time - time)).collect()
     }
 

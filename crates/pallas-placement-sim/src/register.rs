@@ -1,7 +1,7 @@
 //! The register and the tail, reduced to their quorums. The production code selects the members; a commit takes no time.
 
 use pallas_codec::entry::WritePosition;
-use pallas_server_core::membership::selection::SetSelector;
+use pallas_server_core::membership::selection::{SetSelector, is_seal_urgent};
 use pallas_wire::ids::{LogPoint, Member};
 use pallas_wire::quorum::Ensemble;
 use pallas_wire::register::{Extent, Membership, RegisterValue};
@@ -141,7 +141,9 @@ impl Site {
     fn replace_ensemble(&mut self, ensemble: Ensemble) {
         self.save_writes();
         // The closed extent is needed until its seal, which a server starts at once only if the margin is gone.
-        self.schedule_event(if self.compute_ensemble_margin() > 0 { MINUTE } else { 1 }, Event::Seal);
+        let mut extents = self.register.value.extents.iter();
+        let is_urgent = extents.any(|extent| is_seal_urgent(&extent.ensemble, |member| self.is_online(member)));
+        self.schedule_event(if is_urgent { 1 } else { MINUTE }, Event::Seal);
         let (saved, id) = (self.register.saved, Default::default());
         let extent = Extent { id, ensemble, member_names: Vec::new(), start: saved.batch.next(), end: None };
         self.register.value.open_extent(saved, extent);
@@ -161,7 +163,7 @@ impl Site {
         have_answered
     }
 
-    fn has_voter_quorum(&self) -> bool {
+    pub fn has_voter_quorum(&self) -> bool {
         self.register.value.membership.has_quorum(|voter| self.is_online(voter))
     }
 

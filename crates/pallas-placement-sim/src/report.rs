@@ -32,8 +32,8 @@ pub struct Report {
     pub stable_count: usize,
     pub samples: Vec<Sample>,
     pub writable_share: f64,
-    /// The bytes that repairs and merges had sent at the end of each day.
-    pub daily_traffic_totals: Vec<[u64; 2]>,
+    /// The bytes that repairs, merges, and seals and manifests had sent at the end of each day.
+    pub daily_traffic_totals: Vec<[u64; 3]>,
     pub max_stored_bytes: u64,
     /// The fragment bytes that the busiest device wrote on an average day.
     pub max_daily_flash_bytes: u64,
@@ -46,7 +46,7 @@ impl Report {
         included.clone().filter(|sample| sample.wait.get_total() <= limit).count() as f64 / included.count() as f64
     }
 
-    /// Returns the share of the link that repairs and merges took in their busiest week.
+    /// Returns the share of the link that fragments took in the busiest week.
     pub fn compute_peak_traffic_share(&self) -> f64 {
         let totals: Vec<u64> = self.daily_traffic_totals.iter().map(|bytes| bytes.iter().sum()).collect();
         let day_count = (totals.len() - 1).min(7);
@@ -76,9 +76,11 @@ const CASE_COLUMNS: &[Column] =
 const TABLES: [&[Column]; 3] = [
     &[
         ("No wait", |report| format_share(report.compute_start_share(0, |_| true))),
-        ("No wait, half online", |report| format_share(report.compute_start_share(0, |sample| sample.online_count >= report.device_count / 2))),
-("No wait, daytime", |report| format_share(report.compute_start_share(0, Sample::is_daytime))),
-("No wait, night", |report| format_share(report.compute_start_share(0, Sample::is_night))),
+        ("No wait, half online", |report| {
+            format_share(report.compute_start_share(0, |sample| sample.online_count >= report.device_count / 2))
+        }),
+        ("No wait, daytime", |report| format_share(report.compute_start_share(0, Sample::is_daytime))),
+        ("No wait, night", |report| format_share(report.compute_start_share(0, Sample::is_night))),
         ("Writes can be saved", |report| format_share(report.writable_share)),
         ("Link in the busiest week", |report| format_share(report.compute_peak_traffic_share())),
         ("Checks: ready", |report| report.count_samples(|sample| sample.is_check_ready).to_string()),
@@ -98,6 +100,7 @@ const TABLES: [&[Column]; 3] = [
         ("Largest stored size", |report| format_megabytes(report.max_stored_bytes)),
         ("Repairs a day", |report| report.format_daily_traffic(0)),
         ("Merges a day", |report| report.format_daily_traffic(1)),
+        ("Seals and manifests a day", |report| report.format_daily_traffic(2)),
         ("Busiest device writes a day", |report| format_megabytes(report.max_daily_flash_bytes)),
     ],
 ];

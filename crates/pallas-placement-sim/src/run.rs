@@ -64,10 +64,13 @@ fn create_loaded_site(options: &Options, device_count: usize, stable_count: usiz
     let config = ArchiveConfig {
         merge_policy: options.merge_policy,
         scan_interval: std::time::Duration::from_secs(options.scan_seconds),
+        max_expansion: options.max_expansion,
+        // Only the checks of the samples are read.
+        readiness_delay: std::time::Duration::from_secs(DAY),
         drill_interval: None,
         ..ArchiveConfig::default()
     };
-    let mut site = Site::new(config, schedules.collect(), rng);
+    let mut site = Site::new(config, options.stripe_size.as_u64(), schedules.collect(), rng);
     site.run_until(DAY + 10 * HOUR);
     let history_bytes = options.history.as_u64();
     let segment_bytes =
@@ -114,8 +117,9 @@ fn run_check(site: &mut Site) -> Verdict {
     }
 }
 
-/// Returns the bytes that repairs and merges have sent so far.
-fn get_traffic(site: &Site) -> [u64; 2] {
+/// Returns the bytes that repairs, merges, and seals and manifests have sent so far.
+fn get_traffic(site: &Site) -> [u64; 3] {
     let traffic = site.archive.get_status(site.now, &site.presence).traffic;
-    [JobKind::Repair, JobKind::Merge].map(|kind| traffic.get(&kind).copied().unwrap_or(0))
+    let get_bytes = |kind| traffic.get(&kind).copied().unwrap_or(0);
+    [get_bytes(JobKind::Repair), get_bytes(JobKind::Merge), get_bytes(JobKind::Seal) + get_bytes(JobKind::Manifest)]
 }

@@ -66,7 +66,12 @@ pub fn to_instant(time: Seconds) -> Instant {
 
 impl Site {
     /// Each of `schedules` comes with the space that its device has for fragments.
-    pub fn new(config: ArchiveConfig, schedules: Vec<(Schedule, u64)>, rng: &mut ChaCha8Rng) -> Self {
+    pub fn new(
+        config: ArchiveConfig,
+        stripe_bytes: u64,
+        schedules: Vec<(Schedule, u64)>,
+        rng: &mut ChaCha8Rng,
+    ) -> Self {
         let create_device = |(schedule, storage_bytes)| {
             let member = Member { device_key: PublicKey(rng.random()), store_id: StoreId::default() };
             Device::new(member, schedule, storage_bytes)
@@ -74,7 +79,7 @@ impl Site {
         let devices: Vec<Device> = schedules.into_iter().map(create_device).collect();
         let mut site = Self {
             now: Instant::default(),
-            workspace: Workspace::new(config.merge_policy),
+            workspace: Workspace::new(config.merge_policy, stripe_bytes),
             presence: Presence::new(config.presence_slot),
             archive: Archive::new(config.clone(), rng.random()),
             config,
@@ -147,7 +152,8 @@ impl Site {
         self.extend_voter_session(index);
         let device = &mut self.devices[index];
         let (member, is_in_use) = (device.member, device.schedule.is_online_at(time));
-        let (is_online, is_in_range) = (is_in_use || time < device.awake_until, device.schedule.find_departure_time(time).is_some());
+        let (is_online, is_in_range) =
+            (is_in_use || time < device.awake_until, device.schedule.find_departure_time(time).is_some());
         let is_in_background = !is_in_use || (!is_in_range && !device.schedule.stays.is_empty());
         let was_online = std::mem::replace(&mut device.is_online, is_online);
         if let Some(change_time) = device.schedule.find_next_change(time) {
@@ -178,7 +184,8 @@ impl Site {
         if let Some(departure_time) = schedule.find_departure_time(time).filter(|_| is_use_ending)
             && self.register.value.membership.is_voter(member)
         {
-            let duration = if self.has_voter_quorum() { VOTER_ROUND_DURATION } else { RESTRICTED_VOTER_WAIT_DURATION.as_secs() };
+            let duration =
+                if self.has_voter_quorum() { VOTER_ROUND_DURATION } else { RESTRICTED_VOTER_WAIT_DURATION.as_secs() };
             self.keep_awake(index, duration.min(departure_time - time));
         }
     }

@@ -9,7 +9,6 @@ use rustc_hash::FxHashMap;
 
 use crate::device::create_placeholder;
 
-const STRIPE_BYTES: u64 = 600_000;
 /// The measured compression ratio of the base segment, which holds all versions of a record together.
 const BASE_COMPRESSION_RATIO: f64 = 57.0;
 /// The measured ratios of the other segments, from each raw size on.
@@ -25,13 +24,14 @@ const TIER_COMPRESSION_RATIOS: [(u64, f64); 7] = [
 
 pub struct Workspace {
     merge_policy: MergePolicy,
+    stripe_bytes: u64,
     stripe_sizes: FxHashMap<Hash, u32>,
     created_count: u64,
 }
 
 impl Workspace {
-    pub fn new(merge_policy: MergePolicy) -> Self {
-        Self { merge_policy, stripe_sizes: FxHashMap::default(), created_count: 0 }
+    pub fn new(merge_policy: MergePolicy, stripe_bytes: u64) -> Self {
+        Self { merge_policy, stripe_bytes, stripe_sizes: FxHashMap::default(), created_count: 0 }
     }
 
     pub fn run_work(&mut self, work: Work) -> WorkOutput {
@@ -49,7 +49,7 @@ impl Workspace {
                 let tier_index = TIER_COMPRESSION_RATIOS.partition_point(|&(min_bytes, _)| min_bytes <= raw_bytes) - 1;
                 let ratio = if is_base { BASE_COMPRESSION_RATIO } else { TIER_COMPRESSION_RATIOS[tier_index].1 };
                 let size = (raw_bytes as f64 / ratio).ceil() as u64;
-                let count = size.div_ceil(STRIPE_BYTES);
+                let count = size.div_ceil(self.stripe_bytes);
                 WorkOutput::Built {
                     attachment_count: 0,
                     stripes: (0..count).map(|_| self.create_stripe(size / count)).collect(),

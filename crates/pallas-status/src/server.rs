@@ -229,7 +229,8 @@ fn describe_readiness(report: Option<&ReadinessReport>) -> Vec<Finding> {
         _ => Headline::AtRisk,
     };
     let duration = format!("A rebuild takes about {}.", format_duration(report.expected_rebuild_seconds));
-    let mut findings = vec![Finding::new(headline).with_details(advice).with_details([duration])];
+    let mut findings =
+        vec![Finding::new(headline).with_details(report.needed_sleepers).with_details(advice).with_details([duration])];
     findings
         .extend((!storage_advice.is_empty()).then(|| Finding::new(Headline::StorageLow).with_details(storage_advice)));
     findings

@@ -21,6 +21,8 @@ use crate::workload::{Key, TraceReader};
 const ADAPTATION_TIMEOUT: Duration = Duration::from_secs(180);
 /// If a device's closing packet takes longer to cross the relay, the server's idle timeout applies after all.
 const CLOSE_DELIVERY_TIME: Duration = Duration::from_millis(500);
+const SPREADING_TIMEOUT: Duration = Duration::from_secs(3600);
+const SPREADING_POLL_PERIOD: Duration = Duration::from_millis(500);
 /// Any two voter quorums share this many members (rule R2).
 const QUORUM_OVERLAP: usize = 3;
 
@@ -58,7 +60,7 @@ pub async fn preload_site(
     *site.rng.lock() = ChaCha8Rng::seed_from_u64(site.spec.get_workload_seed());
     let actions = scenario.list_preload_actions(span_ms, &mut *site.rng.lock());
     for (time, action) in actions {
-        importer = import_interval(importer, Some(time)).await?;
+        importer = import_interval(site, importer, Some(time)).await?;
         if let Action::Devices { selection, action, .. } = action {
             let devices = site.select_devices(&selection, Some(action));
             site.print_message(&format!("preload: {action:?} of {} devices", devices.len()));
@@ -67,7 +69,7 @@ pub async fn preload_site(
             site.apply_server_action(&site.servers[0], &action).await?;
         }
     }
-    importer = import_interval(importer, None).await?;
+    importer = import_interval(site, importer, None).await?;
     let Importer { reader, model, sample, attachments, attachment_write_count, .. } = importer;
     tokio::task::block_in_place(|| model.save(output_directory))?;
     wait_until_members_are_connected(site).await?;
@@ -84,8 +86,19 @@ pub async fn preload_site(
     Ok((summary, reader))
 }
 
-async fn import_interval(importer: Importer, until: Option<TimeOffset>) -> Result<Importer> {
-    Ok(run_blocking(importer, move |importer| importer.import_interval(until)).await?.0)
+/// Ends once the server has used the idle airtime that the trace's days and nights would have given it.
+async fn import_interval(site: &Site, importer: Importer, until: Option<TimeOffset>) -> Result<Importer> {
+    let (importer, ()) = run_blocking(importer, move |importer| importer.import_interval(until)).await?;
+    let is_spreading = |status: serde_json::Value| status["archive"]["is_spreading"] == true;
+    let wait_until_spread = async {
+        while site.fetch_status(&site.servers[0].node).await.is_none_or(is_spreading) {
+            tokio::time::sleep(SPREADING_POLL_PERIOD).await;
+        }
+    };
+    tokio::time::timeout(SPREADING_TIMEOUT, wait_until_spread)
+        .await
+        .context("the primary did not finish spreading the history")?;
+    Ok(importer)
 }
 
 /// Runs `operation` on a blocking thread, so that a signal can end the run meanwhile.

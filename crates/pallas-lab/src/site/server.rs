@@ -162,7 +162,7 @@ impl Site {
         }
     }
 
-    pub(super) async fn fetch_status<T: serde::de::DeserializeOwned>(&self, node: &Node) -> Option<T> {
+    pub async fn fetch_status<T: serde::de::DeserializeOwned>(&self, node: &Node) -> Option<T> {
         let response = self.send_request(node, &Request::new_get("/v1/status", STATUS_TIMEOUT)).await.ok()?;
         self.parse_response(node, &response, |_, body| serde_json::from_slice(body))
     }

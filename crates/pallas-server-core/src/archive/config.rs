@@ -31,6 +31,8 @@ pub struct ArchiveConfig {
     pub drain_period: Duration,
     /// The time between two scans of the manifest for stripes to repair or narrow.
     pub scan_interval: Duration,
+    /// An evaluation of readiness reads the whole manifest, so the changes of this period share one.
+    pub readiness_delay: Duration,
     /// The long-term share of the link's time that repair may take.
     pub repair_airtime_share: f64,
     /// The time in which every device and every local stripe file is verified once.
@@ -47,6 +49,8 @@ pub struct ArchiveConfig {
     pub max_ensemble_size: usize,
     /// The largest k of a stripe.
     pub max_data_count: u8,
+    /// The limit on the ratio of fragment bytes to stored bytes up to which idle storage is used. 0 uses none.
+    pub max_expansion: f64,
     /// A small stripe gets a lower k, so that its fragments have at least this size.
     pub min_fragment_bytes: u64,
     /// The longest range of a fragment that one request pulls.
@@ -66,6 +70,7 @@ impl Default for ArchiveConfig {
 
             drain_period: MINUTE / 2,
             scan_interval: MINUTE / 2,
+            readiness_delay: Duration::from_secs(1),
             repair_airtime_share: 0.01,
             audit_interval: 24 * HOUR,
             drill_interval: Some(7 * 24 * HOUR),
@@ -75,6 +80,7 @@ impl Default for ArchiveConfig {
             max_voter_count: 51,
             max_ensemble_size: 12,
             max_data_count: 24,
+            max_expansion: 32.0,
             min_fragment_bytes: 4 << 10,
             max_range_bytes: 32 << 10,
         }

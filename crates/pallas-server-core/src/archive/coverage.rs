@@ -1,6 +1,7 @@
 //! Which absent devices would make the blocked stripes decodable.
 
 use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use pallas_wire::stripe::HolderId;
 use rustc_hash::FxHashMap;
@@ -38,13 +39,15 @@ impl Shortfall {
         (lacking_count > 0).then_some(Self { lacking_count, absent_holders })
     }
 
-    /// Returns each absent holder with the number of its fragments that would be of use. They must be sorted.
-    fn iter_useful_counts(&self) -> impl Iterator<Item = (HolderId, usize)> {
-        self.absent_holders.chunk_by(HolderId::eq).map(|run| (run[0], run.len().min(self.lacking_count)))
+    /// Returns the lowest key up to which the absent holders supply what is lacking. A holder without a key supplies nothing.
+    pub fn find_covering_key<Key: Ord>(&self, get_key: impl Fn(HolderId) -> Option<Key>) -> Option<Key> {
+        let mut keys = Vec::from_iter(self.absent_holders.iter().copied().filter_map(get_key));
+        keys.sort_unstable();
+        keys.into_iter().nth(self.lacking_count - 1)
     }
 }
 
-pub(super) fn name_needed_devices(presence: &Presence, shortfalls: Vec<Shortfall>) -> Vec<String> {
+pub(super) fn name_needed_devices(presence: &Presence, shortfalls: &[Shortfall]) -> Vec<String> {
     let holders = select_needed_holders(presence, shortfalls, MAX_NAMED_DEVICES);
     holders.into_iter().map(|holder| presence.get_name(holder)).collect()
 }
@@ -52,42 +55,37 @@ pub(super) fn name_needed_devices(presence: &Presence, shortfalls: Vec<Shortfall
 /// Returns a small set of devices that hold what `shortfalls` lack, the most useful first.
 ///
 /// This is a greedy set cover. A device that counts as lost is named only if no other helps.
-pub(crate) fn select_needed_holders(
-    presence: &Presence,
-    mut shortfalls: Vec<Shortfall>,
-    max_count: usize,
-) -> Vec<HolderId> {
-    let get_sort_key = |holder: &HolderId| u64::from_be_bytes(holder.0);
-    shortfalls.iter_mut().for_each(|shortfall| shortfall.absent_holders.sort_unstable_by_key(get_sort_key));
-    let mut useful_counts = FxHashMap::<HolderId, usize>::default();
-    for (holder, count) in shortfalls.iter().flat_map(Shortfall::iter_useful_counts) {
-        *useful_counts.entry(holder).or_default() += count;
+pub(crate) fn select_needed_holders(presence: &Presence, shortfalls: &[Shortfall], max_count: usize) -> Vec<HolderId> {
+    // Each holder has the index of a shortfall once for each of its fragments, in ascending order.
+    let mut indexes_by_holder = FxHashMap::<HolderId, Vec<usize>>::default();
+    for (index, shortfall) in shortfalls.iter().enumerate() {
+        shortfall.absent_holders.iter().for_each(|&holder| indexes_by_holder.entry(holder).or_default().push(index));
     }
-
-    let mut uncovered: Vec<_> = shortfalls.iter().map(|shortfall| (shortfall, shortfall.lacking_count)).collect();
-    let mut holders = Vec::new();
-    while holders.len() < max_count
-        && let Some(best) = find_most_useful_holder(presence, &useful_counts)
-    {
-        holders.push(best);
-        useful_counts.remove(&best);
-        uncovered.retain_mut(|(shortfall, lacking_count)| {
-            let held_count = shortfall.absent_holders.iter().filter(|&&holder| holder == best).count();
-            *lacking_count = lacking_count.saturating_sub(held_count);
-            for (holder, count) in shortfall.iter_useful_counts().take_while(|_| *lacking_count == 0) {
-                useful_counts.entry(holder).and_modify(|total| *total -= count);
-            }
-            *lacking_count > 0
-        });
-    }
-    holders
-}
-
-fn find_most_useful_holder(presence: &Presence, useful_counts: &FxHashMap<HolderId, usize>) -> Option<HolderId> {
-    let best = useful_counts.iter().filter(|(_, count)| **count > 0).max_by_key(|&(&holder, useful_count)| {
+    let mut lacking_counts = Vec::from_iter(shortfalls.iter().map(|shortfall| shortfall.lacking_count));
+    let count_useful_fragments = |holder: HolderId, lacking_counts: &[usize]| -> usize {
+        let runs = indexes_by_holder[&holder].chunk_by(usize::eq).filter(|run| lacking_counts[run[0]] > 0);
+        runs.map(|run| run.len().min(shortfalls[run[0]].lacking_count)).sum()
+    };
+    let mut candidates = BinaryHeap::from_iter(indexes_by_holder.keys().map(|&holder| {
         let device = presence.get_device(holder);
         let is_expected_back = device.is_some_and(|device| !presence.is_lost(device));
-        (is_expected_back, useful_count, device.map(|device| Reverse(presence.get_absence(device))), holder)
-    });
-    best.map(|(&holder, _)| holder)
+        (is_expected_back, usize::MAX, device.map(|device| Reverse(presence.get_absence(device))), holder)
+    }));
+    let mut holders = Vec::new();
+    // A count only falls, so it is updated when its holder reaches the top.
+    while holders.len() < max_count
+        && let Some((is_expected_back, previous_count, absence, holder)) = candidates.pop()
+    {
+        match count_useful_fragments(holder, &lacking_counts) {
+            0 => {}
+            count if count < previous_count => candidates.push((is_expected_back, count, absence, holder)),
+            _ => {
+                holders.push(holder);
+                for &index in &indexes_by_holder[&holder] {
+                    lacking_counts[index] = lacking_counts[index].saturating_sub(1);
+                }
+            }
+        }
+    }
+    holders
 }

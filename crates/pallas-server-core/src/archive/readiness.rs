@@ -7,15 +7,15 @@ use pallas_wire::quorum::{FAULT_BOUND, GENESIS_VOTER_COUNT, get_voter_quorum};
 use pallas_wire::register::RegisterValue;
 use pallas_wire::simulation::Mutation;
 use pallas_wire::stripe::HolderId;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::airtime::{TRANSPORT_OVERHEAD_FACTOR, estimate_pull_airtime};
 use super::context::{Context, QuorumNeed};
 use super::coverage::{Shortfall, name_needed_devices};
 use super::manifest::Manifest;
 use super::space::{Balances, advise_storage};
-use super::status::{Advice, Coverage, EmptiestHour, ReadinessReport, SpaceStatus, Verdict};
-use crate::membership::presence::Presence;
+use super::status::{Advice, Coverage, EmptiestHour, NeededSleepers, ReadinessReport, SpaceStatus, Verdict};
+use crate::membership::presence::{DeviceRecord, Presence};
 
 /// With this many stable devices, they alone can rebuild the site after several of them fail.
 const RECOMMENDED_STABLE_COUNT: usize = 12;
@@ -53,20 +53,25 @@ pub(crate) fn list_quorum_needs(value: &RegisterValue) -> Vec<QuorumNeed> {
     voter_needs.chain(ensemble_needs).collect()
 }
 
-/// Evaluates the site with the devices in `present`. Only the fragments of holders that `is_confirmed` accepts count.
+/// Evaluates the site with those devices of `online` that are not just passing through a wake-up. Only the
+/// fragments of holders that `is_confirmed` accepts count.
 pub(super) fn evaluate_readiness(
     context: &Context,
     manifest: &Manifest,
-    present: &FxHashSet<HolderId>,
+    online: &FxHashSet<HolderId>,
     is_confirmed: &dyn Fn(HolderId) -> bool,
 ) -> ReadinessReport {
     let presence = &*context.presence;
-    let now = evaluate_coverage(presence, manifest, &context.state.quorum_needs, present, is_confirmed);
+    let is_awake = |holder: &HolderId| presence.get_device(*holder).is_some_and(DeviceRecord::is_awake);
+    let present = &online.iter().copied().filter(is_awake).collect();
+    let (now, shortfalls) = evaluate_coverage(presence, manifest, &context.state.quorum_needs, present, is_confirmed);
+    let needed_sleepers = find_needed_sleepers(context, shortfalls, present.len());
+    let sleeper_wait_seconds = needed_sleepers.and_then(|sleepers| sleepers.wait_seconds);
     let emptiest_hour = presence.list_past_attendance().min_by_key(|(age, holders)| (holders.len(), *age));
     // The voters and the ensemble follow attendance, so today's sets say nothing about another hour.
     let emptiest_hour = emptiest_hour.map(|(age, holders)| EmptiestHour {
         seconds_ago: age.as_secs(),
-        coverage: evaluate_coverage(presence, manifest, &[], &holders.into_iter().collect(), is_confirmed),
+        coverage: evaluate_coverage(presence, manifest, &[], &holders.into_iter().collect(), is_confirmed).0,
     });
     let balances = context.compute_balances(manifest);
     let redundancy = balances.redundancy;
@@ -86,7 +91,8 @@ pub(super) fn evaluate_readiness(
         advice.push(Advice::UpgradeSpares { names: context.state.outdated_servers.clone() });
     }
     advice.extend(list_storage_advice(&balances, context.state.space));
-    let expected_rebuild_seconds = estimate_rebuild_time(presence, manifest, present).as_secs();
+    let expected_rebuild_seconds =
+        estimate_rebuild_time(presence, manifest, present).as_secs() + sleeper_wait_seconds.unwrap_or(0);
     ReadinessReport {
         verdict: match (now.margin, advice.is_empty()) {
             (..0, _) => Verdict::Blocked,
@@ -95,6 +101,7 @@ pub(super) fn evaluate_readiness(
         },
         now,
         emptiest_hour,
+        needed_sleepers,
         expected_rebuild_seconds,
         deferrable_seconds: estimate_deferrable_seconds(
             context,
@@ -109,6 +116,30 @@ pub(super) fn evaluate_readiness(
         expansion: redundancy.expansion(),
         advice,
     }
+}
+
+fn find_needed_sleepers(
+    context: &Context,
+    mut shortfalls: Vec<Shortfall>,
+    awake_count: usize,
+) -> Option<NeededSleepers> {
+    let presence = &*context.presence;
+    let sleepers = presence.iter().filter(|(_, device)| presence.is_probably_asleep(device)).map(|(holder, _)| holder);
+    let lacking_count = get_voter_quorum(GENESIS_VOTER_COUNT).saturating_sub(awake_count);
+    shortfalls.extend(Shortfall::find(lacking_count, sleepers.clone(), |_| false));
+    // Holder ids are random, so their order is that of arbitrary people.
+    let ranks: FxHashMap<HolderId, usize> = sleepers.zip(1..).collect();
+    let get_sleep_seconds = |holder| {
+        let device = presence.get_device(holder).filter(|_| ranks.contains_key(&holder))?;
+        Some(device.estimate_sleep_duration(context.now)?.as_secs())
+    };
+    let mut needed = NeededSleepers { count: 0, wait_seconds: Some(0) };
+    for shortfall in &shortfalls {
+        needed.count = needed.count.max(shortfall.find_covering_key(|holder| ranks.get(&holder).copied())?);
+        needed.wait_seconds =
+            needed.wait_seconds.and_then(|seconds| Some(seconds.max(shortfall.find_covering_key(get_sleep_seconds)?)));
+    }
+    (needed.count > 0).then_some(needed)
 }
 
 /// Returns the attachments' share of `rebuild_seconds`, if deferring them would save a noticeable time.
@@ -152,7 +183,7 @@ fn evaluate_coverage(
     quorum_needs: &[QuorumNeed],
     present: &FxHashSet<HolderId>,
     is_confirmed: &dyn Fn(HolderId) -> bool,
-) -> Coverage {
+) -> (Coverage, Vec<Shortfall>) {
     let is_present = |holder| present.contains(&holder);
     // A revoked device still votes, but joins no new ensemble.
     let usable = present.iter().filter(|&&holder| {
@@ -177,10 +208,6 @@ fn evaluate_coverage(
         margin = margin.min(present_count as i32 - *required_count as i32);
         shortfalls.extend(Shortfall::find(*required_count, members.iter().copied(), is_present));
     }
-    Coverage {
-        device_count: present.len(),
-        margin,
-        blocked_stripe_count,
-        needed_devices: name_needed_devices(presence, shortfalls),
-    }
+    let needed_devices = name_needed_devices(presence, &shortfalls);
+    (Coverage { device_count: present.len(), margin, blocked_stripe_count, needed_devices }, shortfalls)
 }

@@ -268,7 +268,7 @@ impl Restore {
             remaining_seconds: remaining_seconds.filter(|_| is_manifest_read && shortfalls.is_empty()),
             blocked_stripe_count: shortfalls.len(),
             blocked_stripes: shortfalls.keys().take(MAX_NAMED_STRIPES).map(Hash::to_string).collect(),
-            needed_devices: name_needed_devices(presence, shortfalls.into_values().collect()),
+            needed_devices: name_needed_devices(presence, &Vec::from_iter(shortfalls.into_values())),
         }
     }
 

@@ -29,6 +29,9 @@ pub struct ArchiveStatus {
     pub seal_failure: Option<SealFailure>,
     /// The background jobs that are running.
     pub jobs: Vec<JobStatus>,
+    /// Whether stripes are being spread over more of the online devices.
+    #[serde(default)]
+    pub is_spreading: bool,
     /// The bytes of fragments that each kind of job has sent in this epoch.
     pub traffic: BTreeMap<JobKind, u64>,
     pub last_drill: Option<DrillReport>,
@@ -165,12 +168,39 @@ pub struct EmptiestHour {
     pub coverage: Coverage,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NeededSleepers {
+    /// About how many arbitrary phones must wake up.
+    pub count: usize,
+    /// The time in which enough would do so by themselves. `None` if too few wake-ups have been observed.
+    pub wait_seconds: Option<u64>,
+}
+
+impl std::fmt::Display for NeededSleepers {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let people = if self.count == 1 { "person" } else { "people" };
+        write!(
+            formatter,
+            "A rebuild needs phones that are asleep: about {} more {people} must open the app",
+            self.count
+        )?;
+        match self.wait_seconds {
+            Some(seconds) => write!(formatter, ", or it waits up to {} min for them.", seconds.div_ceil(60).max(1)),
+            None => write!(formatter, "."),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReadinessReport {
     pub verdict: Verdict,
     pub now: Coverage,
     /// The hour of the past week with the fewest devices. `None` in the first two hours of a site.
     pub emptiest_hour: Option<EmptiestHour>,
+    /// Present if the awake devices cannot rebuild the site, but could with phones that were online recently.
+    #[serde(default)]
+    pub needed_sleepers: Option<NeededSleepers>,
+    /// Includes the wait for sleepers, as far as their wake-ups are known.
     pub expected_rebuild_seconds: u64,
     /// What `--defer-attachments` would take off that, if it is minutes. It has no effect on the verdict.
     pub deferrable_seconds: Option<u64>,

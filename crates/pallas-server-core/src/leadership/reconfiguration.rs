@@ -18,7 +18,7 @@ use super::proposer::Change;
 use super::{Leadership, Phase};
 use crate::archive::Archive;
 use crate::context::Context;
-use crate::membership::selection::{create_drain_ensemble, create_ensemble};
+use crate::membership::selection::{create_drain_ensemble, create_ensemble, is_seal_urgent};
 use crate::roster::Roster;
 
 /// A membership goes to as many devices in each tick as this allows. Sent to 600 at once, it takes half a second.
@@ -178,8 +178,8 @@ impl Leadership {
     fn propose_ensemble(&mut self, context: &mut Context, ensemble: Ensemble) {
         let can_commit_now = self.can_commit_now();
         let Some(replicator) = self.replicator.as_mut().filter(|_| can_commit_now) else { return };
-        let current = &replicator.extent().ensemble;
-        if current.members.iter().filter(|member| self.roster.is_online(member)).count() <= current.write_quorum {
+        let mut extents = self.proposer.value().extents.iter();
+        if extents.any(|extent| is_seal_urgent(&extent.ensemble, |member| self.roster.is_online(member))) {
             context.archive.request_seal(context.now, &mut context.presence);
         }
         replicator.suspend();

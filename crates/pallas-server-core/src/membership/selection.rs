@@ -121,6 +121,14 @@ fn get_ensemble_margin(ensemble_size: usize) -> usize {
     get_write_quorum(ensemble_size) - get_data_count(ensemble_size) - 2 * FAULT_BOUND
 }
 
+/// Returns whether a closed extent of `ensemble` must be sealed now: after f losses and one more departure, a spare
+/// would have no more than the n - w + k members that it needs.
+pub fn is_seal_urgent(ensemble: &Ensemble, is_online: impl Fn(&Member) -> bool) -> bool {
+    let absent_count = ensemble.members.iter().filter(|member| !is_online(member)).count();
+    absent_count + FAULT_BOUND + 1 + ensemble.data_count >= ensemble.write_quorum
+        || absent_count + ensemble.write_quorum >= ensemble.members.len()
+}
+
 impl SetSelector<'_> {
     /// Returns the voters that should replace `current`, or `None` to keep them.
     pub fn select_voters(&self, current: &[Member], max_size: usize, rng: &mut impl Rng) -> Option<Vec<Member>> {

@@ -47,8 +47,7 @@ impl Server {
                     .filter_map(|need| need.find_shortfall(presence, |holder| !absent_names.contains_key(&holder))),
             );
         }
-        let (count, holders) =
-            plan_request(&shortfalls, select_needed_holders(presence, shortfalls.clone(), usize::MAX));
+        let (count, holders) = plan_request(&shortfalls, select_needed_holders(presence, &shortfalls, usize::MAX));
         let get_name =
             |holder| absent_names.get(&holder).map_or_else(|| presence.get_name(holder).into(), |&name| name.clone());
         let names = holders.into_iter().map(get_name).collect();

@@ -69,7 +69,7 @@ fn print_readiness(report: &ReadinessReport) {
             Verdict::AtRisk if report.advice.iter().any(|advice| matches!(advice, Advice::UpgradeSpares { .. })) =>
                 "At risk: a running spare is too old to rebuild this site.",
             Verdict::AtRisk => "At risk: a spare could rebuild this site now, but the margin is too small.",
-            Verdict::Blocked => "Blocked: a spare would have to wait for absent devices.",
+            Verdict::Blocked => "Blocked: a spare would have to wait for absent or sleeping devices.",
         }
     );
     println!("Now            {}", describe_coverage(&report.now));
@@ -87,6 +87,7 @@ fn print_readiness(report: &ReadinessReport) {
     println!("Stable devices {}", report.stable_device_count);
     let [stored, capacity] = [report.stored_bytes, report.capacity_bytes].map(|size| ByteSize(size).display().si());
     println!("Storage        {stored} of history; the devices offer {capacity}");
+    report.needed_sleepers.iter().for_each(|sleepers| println!("\n{sleepers}"));
     report.advice.iter().for_each(|advice| println!("\n{advice}"));
     if let Some(seconds) = report.deferrable_seconds {
         println!(

@@ -107,10 +107,10 @@ impl DeferredRestore {
     }
 
     pub fn get_status(&self, presence: &Presence) -> DeferredStatus {
-        let shortfalls = self.puller.list_shortfalls(presence).into_values().collect();
+        let shortfalls: Vec<_> = self.puller.list_shortfalls(presence).into_values().collect();
         DeferredStatus {
             remaining_stripe_count: self.pending.len(),
-            needed_devices: name_needed_devices(presence, shortfalls),
+            needed_devices: name_needed_devices(presence, &shortfalls),
         }
     }
 

@@ -14,9 +14,12 @@ use pallas_wire::time::Instant;
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, Workspace};
 use crate::archive::manifest::Manifest;
-use crate::archive::placement::{Placement, Placer, Redundancy};
+use crate::archive::placement::{Layout, Lifetime, Placement, Placer, Redundancy};
 use crate::archive::space::SpaceUse;
 use crate::archive::status::{JobKind, JobStatus};
+
+/// A larger seal is spread later, like a merge.
+const MAX_SPREAD_SEAL_BYTES: u64 = 2 << 20;
 
 pub(super) enum Purpose {
     Seal {
@@ -179,8 +182,17 @@ impl Jobs {
             balances.redundancy
         };
         let (device_count, stripe_count) = (balances.count_writable_devices(space_use), new_contents.len() as u64);
+        let layout = Layout::new(context, manifest, &balances, redundancy);
+        let is_spreading =
+            kind == JobKind::Manifest || kind == JobKind::Seal && incoming_bytes <= MAX_SPREAD_SEAL_BYTES;
+        let attachments = BTreeSet::from_iter(job.built_hashes.iter().rev().take(attachment_count));
         let create_stripe = |content: StripeContent| {
-            let mut data_count = redundancy.choose_data_count(context.config, content.size.into(), device_count);
+            let lifetime = match is_spreading {
+                _ if attachments.contains(&content.hash) => Lifetime::Permanent,
+                true => Lifetime::Short,
+                false => Lifetime::UntilMerge { segment_bytes: incoming_bytes },
+            };
+            let mut data_count = layout.choose_data_count(context.config, content.size.into(), device_count, lifetime);
             // The space for an import is freed only after this.
             if kind != JobKind::Import {
                 let equal_stripe_count = (incoming_bytes / u64::from(content.size.max(1))).clamp(1, stripe_count);
@@ -198,7 +210,7 @@ impl Jobs {
             stripes.iter().for_each(|stripes| context.state.ledger.record_built_seal(id, sealed, stripes));
         }
         let Some(stripes) = stripes else { return BuildOutcome::NoSpace };
-        let placement = Placement { job: id, kind, space_use, redundancy, stripes };
+        let placement = Placement { job: id, kind, space_use, redundancy, is_spreading, stripes };
         if kind == JobKind::Import {
             self.deferred_placement = Some(placement);
             return BuildOutcome::Deferred(redundancy);

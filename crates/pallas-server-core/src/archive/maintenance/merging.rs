@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::quorum::FAULT_BOUND;
@@ -15,6 +16,7 @@ use pallas_wire::time::Instant;
 
 use super::edit::{Edit, PlacedSegment};
 use super::jobs::{Jobs, Purpose};
+use super::spreading::is_link_idle;
 use crate::archive::airtime::estimate_placement_airtime;
 use crate::archive::context::Context;
 use crate::archive::manifest::{Manifest, Segment};
@@ -24,6 +26,10 @@ use crate::archive::status::JobKind;
 
 /// A staged segment that repair could not widen within this many presence slots is dropped.
 const STAGING_LIMIT_SLOTS: u32 = 168;
+/// How long a durable result waits to be spread. A small one waits for one presence slot, or a part of it on a busy link.
+const BUSY_SPREAD_TIMEOUT_DIVISOR: u32 = 6;
+const LARGE_SPREAD_TIMEOUT_SLOTS: u32 = 48;
+const MAX_SMALL_INPUT_BYTES: u64 = 1 << 20;
 
 pub(super) struct Merger {
     /// When each staged segment was staged, by its first position.
@@ -51,21 +57,31 @@ impl Merger {
         self.is_check_due = false;
         let planner = Planner::new(context, manifest, Redundancy::measure(context.presence, manifest));
         let is_staged = |input: &Segment| manifest.staged_segments.iter().any(|staged| staged.contains(input));
-        let first_index = manifest.segments.iter().rposition(is_staged).map_or(0, |index| index + 1);
         let (policy, segments) = (context.config.merge_policy, &manifest.segments);
         let raw_sizes: Vec<u64> = segments.iter().map(|segment| segment.raw_bytes).collect();
-        if first_index == 0
+        // A full merge waits for recent results, and no tier merge may stage another meanwhile.
+        let is_promotion_near = !segments.first().is_some_and(is_staged)
+            && self.staged_at.values().all(|&time| context.now - time < context.config.presence_slot);
+        if (manifest.staged_segments.is_empty() || is_promotion_near)
             && policy.is_full_merge_due(&raw_sizes)
             && self.has_airtime_for_full_merge(context, manifest, &planner)
             && let Some(min_data_count) = choose_merge_data_count(context, manifest, &planner, segments)
         {
+            if !manifest.staged_segments.is_empty() {
+                return;
+            }
             self.last_full_merge_at = Some(context.now);
             return start_merge(context, jobs, manifest, segments, min_data_count);
         }
         let has_base = raw_sizes.first().is_some_and(|&raw_bytes| policy.is_base(raw_bytes));
-        let mut start = first_index.max(has_base.into());
+        let mut start = usize::from(has_base);
         // If a large merge has to wait for devices or space, the segments after its first are merged among themselves.
-        while let Some(range) = policy.select_tier_merge(&raw_sizes[start..]) {
+        while start < segments.len() {
+            let end = (start..segments.len()).find(|&index| is_staged(&segments[index])).unwrap_or(segments.len());
+            let Some(range) = policy.select_tier_merge(&raw_sizes[start..end]) else {
+                start = end + 1;
+                continue;
+            };
             let indexes = start + range.start..start + range.end;
             if let Some(min_data_count) =
                 choose_merge_data_count(context, manifest, &planner, &segments[indexes.clone()])
@@ -79,7 +95,7 @@ impl Merger {
     /// Returns whether the budget since the last full merge covers another. The first of an epoch waits for one presence
     /// slot at most, so that a server that is switched off every night merges too.
     fn has_airtime_for_full_merge(&self, context: &Context, manifest: &Manifest, planner: &Planner) -> bool {
-        let fragment_bytes = sum_rewritten_bytes(manifest, &manifest.segments) as f64 * planner.redundancy.expansion();
+        let fragment_bytes = sum_rewritten_bytes(manifest, &manifest.segments) as f64 * planner.layout.get_expansion();
         let holder_count = planner.redundancy.get_target_count(context.config.max_data_count);
         let airtime = estimate_placement_airtime(context.presence, holder_count, fragment_bytes as u64);
         let interval = airtime.div_f64(context.config.full_merge_airtime_share);
@@ -99,6 +115,14 @@ impl Merger {
         // An unfinished repair may widen the inputs before the result replaces them.
         if !jobs.has_unfinished(JobKind::Repair)
             && is_as_durable_as_inputs(context, manifest, &planner, &placed.segment, placed.new_stripes.iter())
+            && is_spread_like_inputs(
+                context,
+                manifest,
+                &planner,
+                &placed.segment,
+                placed.new_stripes.iter(),
+                Duration::ZERO,
+            )
         {
             return vec![Edit::Stage(placed), Edit::Promote(positions)];
         }
@@ -120,9 +144,13 @@ impl Merger {
         let mut edits = Vec::new();
         for staged in &manifest.staged_segments {
             let positions = staged.positions.clone();
-            if is_as_durable_as_inputs(context, manifest, planner, staged, manifest.iter_segment_stripes(staged)) {
+            let age = self.staged_at.get(positions.start()).map_or(Duration::MAX, |&time| context.now - time);
+            let stripes = || manifest.iter_segment_stripes(staged);
+            if is_as_durable_as_inputs(context, manifest, planner, staged, stripes())
+                && is_spread_like_inputs(context, manifest, planner, staged, stripes(), age)
+            {
                 edits.push(Edit::Promote(positions));
-            } else if self.staged_at.get(positions.start()).is_none_or(|&time| context.now - time >= staging_limit) {
+            } else if age >= staging_limit {
                 edits.push(Edit::Unstage(positions));
             } else {
                 continue;
@@ -162,9 +190,10 @@ pub(super) fn choose_merge_data_count(
     {
         return None;
     }
-    let data_count = input_stripes.map(|stripe| stripe.data_count).max()?.min(get_site_data_count(context, planner));
+    let data_count = input_stripes.map(|stripe| stripe.data_count).max()?.min(planner.layout.data_count);
     let holder_count = planner.redundancy.get_target_count(data_count).min(planner.device_count());
-    let min_online_count = (holder_count / 2).max(usize::from(data_count) + 2 * FAULT_BOUND);
+    let min_online_count = if planner.layout.is_spread() { 2 * usize::from(data_count) } else { holder_count / 2 };
+    let min_online_count = min_online_count.max(usize::from(data_count) + 2 * FAULT_BOUND);
     let stored_bytes = sum_rewritten_bytes(manifest, inputs);
     let balances = context.compute_balances(manifest);
     let has_space = stored_bytes <= balances.compute_max_bytes(SpaceUse::Surplus);
@@ -180,7 +209,7 @@ fn is_as_durable_as_inputs<'a>(
     merged: &Segment,
     merged_stripes: impl Iterator<Item = &'a Arc<Stripe>>,
 ) -> bool {
-    let site_margin = planner.device_count() as i32 - i32::from(get_site_data_count(context, planner));
+    let site_margin = planner.device_count() as i32 - i32::from(planner.layout.data_count);
     let compute_margin = |stripe: &Arc<Stripe>| {
         let target_margin = planner.get_target_holder_count(stripe) as i32 - i32::from(stripe.data_count);
         let target_margin = if planner.redundancy.is_scarce() { target_margin / 2 } else { target_margin };
@@ -204,7 +233,35 @@ fn is_as_durable_as_inputs<'a>(
     }) || Mutation::NoMergeMargin.is_enabled()
 }
 
-/// Returns the k of a large stripe when every device is online.
-fn get_site_data_count(context: &Context, planner: &Planner) -> u8 {
-    planner.redundancy.choose_data_count(context.config, u64::MAX, planner.device_count())
+/// Returns whether the result of a merge, staged for `age`, has been spread far enough to replace its inputs.
+///
+/// The next shift gets a small segment within minutes, so only the devices that are on the site need it first.
+fn is_spread_like_inputs<'a>(
+    context: &Context,
+    manifest: &Manifest,
+    planner: &Planner,
+    merged: &Segment,
+    mut merged_stripes: impl Iterator<Item = &'a Arc<Stripe>>,
+    age: Duration,
+) -> bool {
+    let (presence, slot) = (&*context.presence, context.config.presence_slot);
+    let inputs = manifest.segments.iter().filter(|input| merged.contains(input));
+    let large_input = inputs
+        .max_by_key(|input| input.raw_bytes)
+        .filter(|&input| sum_rewritten_bytes(manifest, std::slice::from_ref(input)) > MAX_SMALL_INPUT_BYTES);
+    let timeout = match large_input {
+        Some(_) => slot * LARGE_SPREAD_TIMEOUT_SLOTS,
+        None if is_link_idle(context) => slot,
+        None => slot / BUSY_SPREAD_TIMEOUT_DIVISOR,
+    };
+    let input_holder_count = large_input
+        .and_then(|input| manifest.iter_segment_stripes(input).map(|stripe| planner.count_holders(stripe)).min());
+    let on_site_count =
+        presence.iter().filter(|(_, device)| device.is_awake() || presence.is_probably_asleep(device)).count();
+    age >= timeout
+        || merged_stripes.all(|stripe| {
+            let holder_count = input_holder_count
+                .unwrap_or(on_site_count * usize::from(stripe.data_count) / usize::from(planner.layout.data_count));
+            !planner.needs_spreading(stripe) || planner.count_holders(stripe) >= holder_count - holder_count / 8
+        })
 }

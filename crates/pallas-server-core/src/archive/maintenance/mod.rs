@@ -16,6 +16,7 @@ mod readiness_monitor;
 mod repair;
 mod rewriting;
 mod sealing;
+mod spreading;
 
 use std::sync::Arc;
 
@@ -71,6 +72,8 @@ pub(super) struct Maintenance {
     readiness: ReadinessMonitor,
     drills: DrillRunner,
     next_scan_at: Instant,
+    /// Whether the online devices may lack fragments that spreading would give them.
+    is_spreading: bool,
 }
 
 impl Maintenance {
@@ -101,6 +104,7 @@ impl Maintenance {
             readiness: ReadinessMonitor::default(),
             drills: DrillRunner::new(context.now),
             next_scan_at: context.now,
+            is_spreading: false,
         }
     }
 
@@ -125,7 +129,15 @@ impl Maintenance {
                 let purpose = self.importer.accept_segment(self.root.sealed, request, session, positions.clone())?;
                 self.jobs.start_segment_build(context, &self.manifest, purpose, positions);
             }
-            AdminRequest::EndImport { session } => self.importer.end_session(context.now, &mut self.jobs, session),
+            AdminRequest::EndImport { session } => {
+                self.importer.end_session(context.now, &mut self.jobs, session);
+                if Planner::new(context, &self.manifest, Redundancy::measure(context.presence, &self.manifest))
+                    .layout
+                    .is_spread()
+                {
+                    (self.is_spreading, self.next_scan_at) = (true, context.now);
+                }
+            }
             AdminRequest::RewriteSegment { position, marker_position } => {
                 self.rewriter.requests.push_back(RewriteRequest { id: request, position, marker_position })
             }
@@ -274,7 +286,14 @@ impl Maintenance {
                     .finish_rewrite(&placed)
                     .unwrap_or_else(|| self.merger.finish_merge(context, &self.manifest, &self.jobs, placed))
             }
-            Purpose::Repair { originals } => repair::finish_repair(&originals, &new_stripes),
+            Purpose::Repair { originals } => {
+                let edits = repair::finish_repair(&originals, &new_stripes);
+                if edits.is_empty() {
+                    // Another scan would plan the same fragments for the same unresponsive devices.
+                    self.next_scan_at = context.now + context.config.scan_interval;
+                }
+                edits
+            }
         };
         if edits.is_empty() {
             self.jobs.complete_jobs(context, &[id]);
@@ -427,7 +446,7 @@ impl Maintenance {
         self.merger.is_check_due = true;
 
         let redundancy = Redundancy::measure(context.presence, &self.manifest);
-        let planner = Planner::new(context, &self.manifest, redundancy);
+        let mut planner = Planner::new(context, &self.manifest, redundancy);
         let edits = self.merger.resolve_staged_segments(context, &self.manifest, &planner);
         self.publisher.queue_edits(None, edits);
         // The fragments of a running merge are not listed yet, so the capacity looks smaller than it is.
@@ -435,10 +454,23 @@ impl Maintenance {
             self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy));
         }
         let is_local = |hash| self.deferred.as_ref().is_none_or(|deferred| !deferred.is_pending(hash));
-        if self.publisher.is_idle()
-            && self.repairer.start_repair(context, &mut self.jobs, &self.manifest, planner, is_local)
-        {
-            self.next_scan_at = context.now;
+        if self.publisher.is_idle() {
+            let mut has_more_work =
+                self.repairer.start_repair(context, &mut self.jobs, &self.manifest, &mut planner, is_local);
+            if !self.jobs.has_unfinished(JobKind::Repair) {
+                has_more_work =
+                    spreading::start_spreading(context, &mut self.jobs, &self.manifest, &mut planner, is_local);
+            } else if planner.layout.is_spread() {
+                // Each wake-up causes a small repair, which must not take the place of spreading.
+                has_more_work = true;
+            }
+            self.is_spreading = planner.layout.is_spread() && self.jobs.has_unfinished(JobKind::Repair);
+            if has_more_work {
+                self.next_scan_at = context.now;
+            }
+        } else if planner.layout.is_spread() {
+            // Nearly every scan of such a site promotes a merge, which must not postpone its repairs for ever.
+            self.next_scan_at = self.next_scan_at.min(context.now + context.config.retry_delay);
         }
         if context.presence.has_changed_snapshot() {
             self.publisher.request_publication();
@@ -461,6 +493,7 @@ impl Maintenance {
             readiness: self.readiness.last_report.clone(),
             jobs: self.jobs.iter_statuses().chain(self.drills.get_job_status()).collect(),
             traffic: self.jobs.placer.sent_bytes.clone(),
+            is_spreading: self.is_spreading,
             last_drill: self.drills.last_report.clone(),
             ..ArchiveStatus::default()
         }

@@ -14,8 +14,6 @@ use crate::archive::manifest::Manifest;
 use crate::archive::readiness::evaluate_readiness;
 use crate::archive::status::ReadinessReport;
 
-/// An evaluation reads the whole manifest, so the changes of this period share one.
-const EVALUATION_DELAY: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -62,14 +60,13 @@ impl ReadinessMonitor {
 
     pub fn evaluate_if_due(&mut self, context: &mut Context, manifest: &Manifest, auditor: &Auditor) {
         if std::mem::take(&mut context.state.is_readiness_outdated) {
-            self.next_evaluation_at =
-                self.next_evaluation_at.min(context.now + EVALUATION_DELAY.max(context.config.scan_interval / 30));
+            self.next_evaluation_at = self.next_evaluation_at.min(context.now + context.config.readiness_delay);
         }
         if context.is_due(self.next_evaluation_at) && !auditor.is_confirming_holders(context) {
             let online = context.presence.iter().filter(|(_, device)| device.is_online()).map(|(holder, _)| holder);
             self.last_report =
                 Some(evaluate_readiness(context, manifest, &online.collect(), &|holder| auditor.is_confirmed(holder)));
-            self.next_evaluation_at = context.now + context.config.scan_interval;
+            self.next_evaluation_at = context.now + context.config.scan_interval.max(context.config.readiness_delay);
             context.schedule_timer(self.next_evaluation_at);
         }
     }

@@ -22,7 +22,7 @@ use crate::archive::status::JobKind;
 const MAX_BUDGET_PERIOD: Duration = Duration::from_secs(6 * 60 * 60);
 const INITIAL_BUDGET_PERIOD: Duration = Duration::from_secs(30 * 60);
 /// A job ends with a commit, which makes its fragments count and lets the next one plan afresh.
-const MAX_JOB_BYTES: u64 = 64 << 20;
+pub(super) const MAX_JOB_BYTES: u64 = 64 << 20;
 
 pub(super) struct Repairer {
     /// A token bucket of repair airtime. A job may overdraw it.
@@ -50,7 +50,7 @@ impl Repairer {
         context: &mut Context,
         jobs: &mut Jobs,
         manifest: &Manifest,
-        mut planner: Planner,
+        planner: &mut Planner,
         is_local: impl Fn(Hash) -> bool,
     ) -> bool {
         self.refill_budget(context);
@@ -65,37 +65,39 @@ impl Repairer {
         candidates.sort_by_cached_key(|stripe| {
             (
                 staged.contains(&stripe.hash()),
-                !is_below_min_margin(&planner, stripe),
+                !is_below_min_margin(planner, stripe),
                 planner.compute_present_margin(stripe),
             )
         });
 
-        let mut originals = BTreeMap::new();
+        let mut selected = Vec::new();
         let mut job_bytes = 0;
         for stripe in candidates {
-            let is_within_budget = self.available_seconds > 0.0 || is_below_min_margin(&planner, stripe);
+            let is_within_budget = self.available_seconds > 0.0 || is_below_min_margin(planner, stripe);
             if job_bytes >= MAX_JOB_BYTES || !is_within_budget {
                 break;
             }
             let additions = planner.plan_additions(stripe, SpaceUse::Record, &BTreeSet::new());
             let stripe_bytes = additions.len() as u64 * stripe.fragment_size();
-            originals.extend((stripe_bytes > 0).then(|| (stripe.hash(), stripe.clone())));
+            selected.extend((stripe_bytes > 0).then_some(stripe));
             self.available_seconds -=
                 sum_fragment_airtime(&context.presence.link_costs, stripe, &additions).as_secs_f64();
             job_bytes += stripe_bytes;
         }
-        if !originals.is_empty() {
-            let stripes = originals.values().map(|stripe| Stripe::clone(stripe)).collect();
-            let job = jobs.create_job(context, Purpose::Repair { originals });
-            jobs.placer.start_placement(Placement {
-                job,
-                kind: JobKind::Repair,
-                space_use: SpaceUse::Record,
-                redundancy: planner.redundancy,
-                stripes,
-            });
-        }
+        start_repair_job(context, jobs, planner, selected);
         job_bytes >= MAX_JOB_BYTES
+    }
+}
+
+/// Does nothing if there are no `stripes`.
+pub(super) fn start_repair_job(context: &mut Context, jobs: &mut Jobs, planner: &Planner, stripes: Vec<&Arc<Stripe>>) {
+    let originals = BTreeMap::from_iter(stripes.into_iter().map(|stripe| (stripe.hash(), stripe.clone())));
+    if !originals.is_empty() {
+        let stripes = originals.values().map(|stripe| Stripe::clone(stripe)).collect();
+        let job = jobs.create_job(context, Purpose::Repair { originals });
+        let Planner { redundancy, is_spreading, .. } = *planner;
+        let (kind, space_use) = (JobKind::Repair, SpaceUse::Record);
+        jobs.placer.start_placement(Placement { job, kind, space_use, redundancy, is_spreading, stripes });
     }
 }
 

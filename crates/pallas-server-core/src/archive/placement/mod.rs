@@ -1,8 +1,10 @@
 //! Which devices get the fragments of a stripe, and the sending of them.
 
+mod layout;
 mod placer;
 mod planner;
 
+pub(super) use self::layout::{Layout, Lifetime};
 pub(super) use self::placer::{Placement, PlacementOutcome, Placer};
 pub(super) use self::planner::Planner;
 pub(super) use self::planner::get_holder_group;

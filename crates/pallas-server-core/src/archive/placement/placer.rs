@@ -34,6 +34,7 @@ pub struct Placement {
     pub kind: JobKind,
     pub space_use: SpaceUse,
     pub redundancy: Redundancy,
+    pub is_spreading: bool,
     pub stripes: Vec<Stripe>,
 }
 
@@ -73,9 +74,16 @@ struct ActiveStripe {
     next_round_at: Instant,
 }
 
-struct JobState {
+/// The fields of a [`Placement`] that its plans depend on.
+#[derive(Clone, Copy)]
+struct Targets {
     space_use: SpaceUse,
     redundancy: Redundancy,
+    is_spreading: bool,
+}
+
+struct JobState {
+    targets: Targets,
     queued: VecDeque<Stripe>,
     active: Vec<ActiveStripe>,
     finished: Vec<Stripe>,
@@ -102,9 +110,16 @@ impl Placer {
         }
     }
 
-    pub fn start_placement(&mut self, Placement { job, kind, space_use, redundancy, stripes }: Placement) {
-        let state =
-            JobState { space_use, redundancy, queued: stripes.into(), active: Vec::new(), finished: Vec::new() };
+    pub fn start_placement(
+        &mut self,
+        Placement { job, kind, space_use, redundancy, is_spreading, stripes }: Placement,
+    ) {
+        let state = JobState {
+            targets: Targets { space_use, redundancy, is_spreading },
+            queued: stripes.into(),
+            active: Vec::new(),
+            finished: Vec::new(),
+        };
         self.jobs.insert((kind, job), state);
     }
 
@@ -211,7 +226,7 @@ impl JobState {
                 let next_round_at = rounds.context.now;
                 self.active.push(ActiveStripe { stripe, round: Round::default(), round_count: 0, next_round_at });
             }
-            if rounds.advance_stripe(&mut self.active[index], self.redundancy, self.space_use) {
+            if rounds.advance_stripe(&mut self.active[index], self.targets) {
                 index += 1;
                 continue;
             }
@@ -239,7 +254,7 @@ struct RoundStarter<'a, 'b> {
 
 impl RoundStarter<'_, '_> {
     /// Returns false once `active` needs no more rounds, or has had too many.
-    fn advance_stripe(&mut self, active: &mut ActiveStripe, redundancy: Redundancy, space_use: SpaceUse) -> bool {
+    fn advance_stripe(&mut self, active: &mut ActiveStripe, targets: Targets) -> bool {
         for expired in active.round.sent.extract_if(.., |sent| self.context.is_due(sent.expires_at)) {
             self.unresponsive.insert(expired.location.holder);
             active.round.has_failure = true;
@@ -261,14 +276,15 @@ impl RoundStarter<'_, '_> {
             if !self.context.is_due(active.next_round_at) {
                 break;
             }
-            self.start_round(active, redundancy, space_use);
+            self.start_round(active, targets);
         }
         true
     }
 
-    fn start_round(&mut self, active: &mut ActiveStripe, redundancy: Redundancy, space_use: SpaceUse) {
-        let mut planner = Planner::new(self.context, self.manifest, redundancy);
-        let encoding = planner.plan_additions(&active.stripe, space_use, self.unresponsive);
+    fn start_round(&mut self, active: &mut ActiveStripe, targets: Targets) {
+        let mut planner = Planner::new(self.context, self.manifest, targets.redundancy);
+        planner.is_spreading = targets.is_spreading;
+        let encoding = planner.plan_additions(&active.stripe, targets.space_use, self.unresponsive);
         self.context.state.ledger.reserve_fragments(self.job, self.kind, &active.stripe, &encoding);
         if encoding.is_empty() || active.round_count >= MAX_ROUNDS {
             active.next_round_at = self.context.now + self.context.config.retry_delay;

@@ -7,6 +7,7 @@ use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::{FragmentLocation, HolderId, Stripe};
 use rustc_hash::FxHashMap;
 
+use super::layout::Layout;
 use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
 use crate::archive::space::{DeviceBalance, FRAGMENT_OVERHEAD_BYTES, Redundancy, SpaceUse, get_safe_holder_count};
@@ -47,6 +48,9 @@ impl Device {
 /// A snapshot of the devices that are not lost. It accounts for the space that its own plans take and free.
 pub struct Planner {
     pub redundancy: Redundancy,
+    pub layout: Layout,
+    /// Whether plans include the fragments that spread a stripe.
+    pub is_spreading: bool,
     /// In the order of their random holder ids, which form a ring.
     devices: Vec<Device>,
     device_indexes: FxHashMap<HolderId, usize>,
@@ -118,7 +122,9 @@ impl Allocation<'_> {
 impl Planner {
     pub fn new(context: &Context, manifest: &Manifest, redundancy: Redundancy) -> Self {
         let presence = &*context.presence;
-        let devices = context.compute_balances(manifest).devices.into_iter().filter_map(|balance| {
+        let balances = context.compute_balances(manifest);
+        let layout = Layout::new(context, manifest, &balances, redundancy);
+        let devices = balances.devices.into_iter().filter_map(|balance| {
             let (holder, record) = (balance.holder, presence.get_device(balance.holder)?);
             Some(Device {
                 holder,
@@ -134,7 +140,16 @@ impl Planner {
         let present_count = devices.iter().filter(|device| device.is_present).count();
         let online_count = devices.iter().filter(|device| device.is_online).count();
         let stable_count = devices.iter().filter(|device| device.is_stable).count();
-        Self { redundancy, devices, device_indexes, present_count, online_count, stable_count }
+        Self {
+            redundancy,
+            layout,
+            is_spreading: false,
+            devices,
+            device_indexes,
+            present_count,
+            online_count,
+            stable_count,
+        }
     }
 
     pub fn device_count(&self) -> usize {
@@ -167,8 +182,30 @@ impl Planner {
         is_narrow || lacks_stable || self.plan_present_coverage(stripe).is_some() || !self.has_enough_holders(stripe)
     }
 
+    pub fn count_holders(&self, stripe: &Stripe) -> usize {
+        stripe.count_fragments_by_holder(|holder| self.get_device(holder).is_some()).len()
+    }
+
+    pub fn needs_spreading(&self, stripe: &Stripe) -> bool {
+        let fragment_count =
+            stripe.locations.iter().filter(|location| self.get_device(location.holder).is_some()).count();
+        self.layout.count_lacking_holders(stripe, fragment_count, self.count_holders(stripe)) > 0
+    }
+
+    pub fn can_spread_now(&self, stripe: &Stripe) -> bool {
+        let is_candidate = |device: &Device| {
+            device.is_online
+                && !device.is_slow
+                && device.balance.get_available_bytes(SpaceUse::Spread)
+                    >= stripe.fragment_size() + FRAGMENT_OVERHEAD_BYTES
+        };
+        self.needs_spreading(stripe)
+            && stripe.count_fragments_by_holder(|holder| self.get_device(holder).is_some_and(is_candidate)).len()
+                < self.devices.iter().filter(|device| is_candidate(device)).count()
+    }
+
     fn has_enough_holders(&self, stripe: &Stripe) -> bool {
-        let holder_count = stripe.count_fragments_by_holder(|holder| self.get_device(holder).is_some()).len();
+        let holder_count = self.count_holders(stripe);
         let target_count = self.get_target_holder_count(stripe);
         holder_count >= stripe.min_holder_count().max(target_count - target_count / 12)
     }
@@ -214,6 +251,7 @@ impl Planner {
         let target_count = redundancy.get_target_count(stripe.data_count);
         let (stable_count, target_holder_count) = (self.stable_count, self.get_target_holder_count(stripe));
         let present_coverage = self.plan_present_coverage(stripe);
+        let (layout, max_count) = (self.is_spreading.then_some(self.layout), self.layout.get_max_count(stripe));
 
         let mut allocation = self.start_allocation(stripe, excluded);
         allocation.fill_class(|device| device.is_stable, get_stable_target(target_count), data_count);
@@ -232,7 +270,7 @@ impl Planner {
         allocation.space_use = spread_use;
         allocation.fill(|_| true, redundancy.get_base_count(stripe.data_count), data_count.div_ceil(FAULT_BOUND + 1));
         let absent_count = allocation.count_fragments(|device| !device.is_present);
-        let max_present_count = redundancy.get_max_count(stripe.data_count).saturating_sub(absent_count);
+        let max_present_count = max_count.saturating_sub(absent_count);
         if let Some(coverage) = present_coverage.filter(|_| max_present_count > data_count + FAULT_BOUND) {
             allocation.space_use = SpaceUse::Surplus;
             allocation.fill(
@@ -240,6 +278,14 @@ impl Planner {
                 coverage.fragment_count.min(max_present_count),
                 coverage.device_limit,
             );
+        }
+        if let Some(layout) = layout {
+            let holder_count = allocation.counts.iter().filter(|&&count| count > 0).count();
+            let lacking_count =
+                layout.count_lacking_holders(stripe, allocation.count_fragments(|_| true), holder_count);
+            let is_fast: DeviceFilter = |device| !device.is_slow;
+            allocation.space_use = SpaceUse::Spread;
+            allocation.fill(is_fast, allocation.count_fragments(is_fast) + lacking_count, 1);
         }
 
         let free_indexes =
@@ -287,7 +333,7 @@ impl Planner {
         let (mut counted, lost): (Vec<_>, Vec<_>) =
             stripe.locations.iter().copied().partition(|location| self.get_device(location.holder).is_some());
         let mut removed = if stripe.locations.len() > MAX_LISTED_COUNT { lost } else { Vec::new() };
-        let max_count = self.redundancy.get_max_count(stripe.data_count);
+        let max_count = self.layout.get_max_count(stripe);
         if counted.len() <= max_count + max_count / 16 {
             return removed;
         }

@@ -38,6 +38,8 @@ pub enum SpaceUse {
     Surplus,
     /// Bulk data that no device has accepted yet, so that what devices have accepted still drains.
     NewBulk,
+    /// The fragments that only make a stripe easier to reach. They are removed as the history grows.
+    Spread,
 }
 
 impl SpaceUse {
@@ -49,6 +51,7 @@ impl SpaceUse {
             Self::Bulk => 8,
             Self::Surplus => 12,
             Self::NewBulk => 15,
+            Self::Spread => 25,
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::archive::{AdminReply, AdminRequest};
 
 /// A site whose fragments have about 25 kB, like those of a full-size history.
 fn create_site(device_count: usize, stripe_count: usize) -> Site {
-    let config = crate::archive::ArchiveConfig { max_data_count: 8, ..create_config() };
+    let config = crate::archive::ArchiveConfig { max_data_count: 8, ..create_unspread_config() };
     let mut site = Site::start_with(config, device_count, 100_000_000);
     site.seal_stripes(stripe_count);
     site

@@ -8,3 +8,4 @@ mod restore;
 mod sealing;
 mod site;
 mod space;
+mod spreading;

@@ -38,7 +38,7 @@ fn a_seal_at_night_survives_the_loss_of_all_stable_devices() {
 
 #[test]
 fn absent_holders_are_replaced_only_once_they_count_as_lost() {
-    let mut site = Site::start(200);
+    let mut site = Site::start_with(create_unspread_config(), 200, 100_000_000);
     site.seal_stripes(4);
     site.disconnect(0..60);
     let count_locations = |site: &Site| {
@@ -58,7 +58,7 @@ fn absent_holders_are_replaced_only_once_they_count_as_lost() {
 
 #[test]
 fn narrow_stripes_are_widened_within_the_budget() {
-    let config = ArchiveConfig { repair_airtime_share: 1000.0 / LINK_BYTES_PER_SECOND, ..create_config() };
+    let config = ArchiveConfig { repair_airtime_share: 1000.0 / LINK_BYTES_PER_SECOND, ..create_unspread_config() };
     let mut site = Site::start_with(config, 24, 100_000_000);
     site.seal_stripes(10);
     site.add_devices(60, 100_000_000);

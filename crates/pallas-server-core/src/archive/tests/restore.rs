@@ -4,7 +4,7 @@ use crate::archive::memory_workspace::MemoryFiles;
 
 #[test]
 fn a_rebuild_pulls_each_byte_once_and_spreads_the_upload() {
-    let mut site = Site::start(150);
+    let mut site = Site::start_with(create_unspread_config(), 150, 100_000_000);
     site.seal_stripes(60);
     site.disconnect(0..50);
     let stored_bytes = site.get_status().stored_bytes;

@@ -3,7 +3,7 @@ use pallas_codec::entry::WritePosition;
 use super::site::*;
 use crate::archive::{AdminError, AdminReply, AdminRequest, ArchiveEvent, RequestId, Work};
 
-fn import_stripes(site: &mut Site, stripe_count: usize) -> Result<AdminReply, AdminError> {
+pub(super) fn import_stripes(site: &mut Site, stripe_count: usize) -> Result<AdminReply, AdminError> {
     let positions =
         WritePosition(site.root.sealed.write.0 + 1)..=site.append_entries(stripe_count * ENTRIES_PER_STRIPE);
     site.send_admin_request(AdminRequest::ImportSegment { session: RequestId(0), positions })

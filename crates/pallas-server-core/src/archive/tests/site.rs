@@ -94,6 +94,11 @@ pub fn create_config() -> ArchiveConfig {
     }
 }
 
+/// For the tests whose expected figures assume 4 fragments for each of k.
+pub fn create_unspread_config() -> ArchiveConfig {
+    ArchiveConfig { max_expansion: 0.0, ..create_config() }
+}
+
 impl Site {
     pub fn start(device_count: usize) -> Self {
         Self::start_with(create_config(), device_count, 100_000_000)

@@ -64,6 +64,10 @@ impl AttendanceHistory {
         self.total_seconds
     }
 
+    pub fn get_online_seconds(&self, slot: u64) -> u16 {
+        self.online_seconds[slot as usize % SLOT_COUNT]
+    }
+
     pub fn add_online_time(&mut self, slot: u64, seconds: u16) {
         let entry = &mut self.online_seconds[slot as usize % SLOT_COUNT];
         let added_seconds = seconds.min(u16::MAX - *entry);
@@ -78,16 +82,15 @@ impl AttendanceHistory {
 
     /// Returns whether the device was online for most of `slot`.
     pub fn was_present(&self, slot: u64, slot_seconds: u16) -> bool {
-        self.online_seconds[slot as usize % SLOT_COUNT] > slot_seconds / 2
+        self.get_online_seconds(slot) > slot_seconds / 2
     }
 
     /// Returns whether the device left soon after this time of day on most of the days on which it was online then.
     pub fn is_departure_expected(&self, current_slot: u64, slot_seconds: u16) -> bool {
         let ages = (SLOTS_PER_DAY..SLOT_COUNT as u64).step_by(SLOTS_PER_DAY as usize);
         let slots = ages.filter_map(|age| current_slot.checked_sub(age));
-        let online_slots = slots.filter(|&slot| {
-            (slot.saturating_sub(1)..=slot).any(|slot| self.online_seconds[slot as usize % SLOT_COUNT] > 0)
-        });
+        let online_slots =
+            slots.filter(|&slot| (slot.saturating_sub(1)..=slot).any(|slot| self.get_online_seconds(slot) > 0));
         let is_followed_by_absence = |&slot: &u64| !self.was_present(slot + LOOKAHEAD_SLOTS, slot_seconds);
         2 * online_slots.clone().filter(is_followed_by_absence).count() > online_slots.count()
     }

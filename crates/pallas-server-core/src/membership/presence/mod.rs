@@ -6,6 +6,7 @@
 mod history;
 mod holder_ids;
 mod notes;
+mod sleep;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -65,6 +66,7 @@ pub(super) struct SessionState {
     pub is_charging: bool,
     is_revoked: bool,
     pub is_in_background: bool,
+    sleep: sleep::SleepHistory,
     /// The space for fragments of new batches that the device last reported.
     pub(super) tail_free_bytes: Option<u64>,
     /// Whether the device counts as lost until it connects.
@@ -135,6 +137,7 @@ pub struct Presence {
     /// The members whose holder id is not derived from their own store id.
     holder_ids: BTreeMap<Member, HolderId>,
     online_count: usize,
+    daytime_awake_count: Option<f64>,
     /// The devices whose last report in this epoch said that they are charging.
     charging_count: usize,
     /// The slot of the last snapshot, or `None` if a device has been added since.
@@ -158,6 +161,7 @@ impl Presence {
             devices: BTreeMap::new(),
             holder_ids: BTreeMap::new(),
             online_count: 0,
+            daytime_awake_count: None,
             charging_count: 0,
             snapshot_slot: None,
             notes: SiteNotes::default(),
@@ -193,12 +197,13 @@ impl Presence {
                 self.devices.values_mut().for_each(|device| device.history.start_slot(slot + 1));
                 let oldest_second = self.site_second.saturating_sub(RETENTION_SLOTS * slot_seconds);
                 self.devices.retain(|_, device| device.last_seen_second >= oldest_second);
-                self.update_departures();
+                self.update_predictions();
             }
         }
     }
 
-    fn update_departures(&mut self) {
+    fn update_predictions(&mut self) {
+        self.update_daytime_awake_count();
         let slot = self.current_slot();
         for device in self.devices.values_mut() {
             device.session.departures = device.history.find_departures(slot, self.slot_seconds);
@@ -228,6 +233,8 @@ impl Presence {
         self.online_count += usize::from(!device.is_online());
         device.name = name;
         device.session.is_marked_lost = false;
+        let has_connected = std::mem::replace(&mut device.session.sleep.has_connected, true);
+        device.session.sleep.last_absence = has_connected.then(|| now - device.session.changed_at);
         device.last_seen_second = self.site_second;
         (device.session.is_online, device.session.changed_at) = (true, now);
     }
@@ -291,7 +298,11 @@ impl Presence {
     }
 
     pub fn set_background(&mut self, holder: HolderId, is_in_background: bool) {
-        self.devices.entry(holder).and_modify(|device| device.session.is_in_background = is_in_background);
+        let Some(DeviceRecord { session, .. }) = self.devices.get_mut(&holder) else { return };
+        session.is_in_background = is_in_background;
+        if is_in_background {
+            session.sleep.record_wake_up();
+        }
     }
 
     pub fn record_revocation(&mut self, holder: HolderId) {
@@ -427,7 +438,7 @@ impl Presence {
                 }
             }
         }
-        self.update_departures();
+        self.update_predictions();
     }
 
     fn current_slot(&self) -> u64 {
