@@ -1,5 +1,6 @@
 //! Chooses the voter set and the ensemble, and decides when to change them.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use pallas_wire::ids::Member;
@@ -25,6 +26,8 @@ const AVAILABILITY_STEP: f64 = 0.01;
 const MEMBER_AVAILABILITY_BONUS: f64 = 0.2;
 /// With this much space for batches, a member can take any write that is not bulk data.
 const AMPLE_TAIL_BYTES: u64 = 128 << 10;
+/// With more devices online, the site is too busy to give up its quorum for that of the morning.
+const MAX_HANDOVER_ONLINE_COUNT: usize = 2 * PADDED_SIZE;
 
 /// The sizes and quorum of one kind of set.
 struct SetRules<'a> {
@@ -38,6 +41,8 @@ struct SetRules<'a> {
     ranking: Option<&'a EnsembleRanking>,
     /// The set changes if fast devices could replace more slow members than this.
     max_slow_count: usize,
+    /// Whether the devices that are expected after the night must form a quorum.
+    needs_morning_quorum: bool,
 }
 
 /// One decision about a set.
@@ -143,6 +148,8 @@ impl SetSelector<'_> {
             get_margin: get_voter_margin,
             ranking: None,
             max_slow_count,
+            needs_morning_quorum: self.presence.online_count() <= MAX_HANDOVER_ONLINE_COUNT
+                && self.presence.is_quorum_loss_expected(),
         };
         self.select_set(&rules, current, rng)
     }
@@ -157,12 +164,16 @@ impl SetSelector<'_> {
             get_margin: get_ensemble_margin,
             ranking: Some(&self.presence.ensemble_ranking),
             max_slow_count: 0,
+            needs_morning_quorum: false,
         };
         self.select_set(&rules, current, rng).map(create_ensemble)
     }
 
     fn select_set(&self, rules: &SetRules, current: &[Member], rng: &mut impl Rng) -> Option<Vec<Member>> {
         let mut candidates = self.list_candidates(rules, current);
+        if rules.needs_morning_quorum {
+            self.retain_morning_candidates(rules, current, &mut candidates);
+        }
         let size = self.choose_size(rules, current, &candidates);
         let is_change_due = current.is_empty()
             || self.has_members_to_replace(rules, current)
@@ -178,7 +189,7 @@ impl SetSelector<'_> {
         }
         candidates.shuffle(rng);
         let mut selected = select_diverse_members(candidates, size);
-        self.pad_with_absent_members(&mut selected, current, rules.min_size);
+        self.pad_with_absent_members(&mut selected, current, rules);
         selected.sort_unstable();
         let is_unchanged = selected.len() == current.len() && current.iter().all(|member| selected.contains(member));
         (!is_unchanged).then_some(selected)
@@ -223,6 +234,22 @@ impl SetSelector<'_> {
         if self.now < expires_at && sufficient.nth(MIN_ENSEMBLE_SIZE - 1).is_some() { required_bytes } else { 0 }
     }
 
+    fn is_expected_in_morning(&self, member: &Member) -> bool {
+        let device = self.presence.get_device(self.presence.get_holder_id(*member));
+        device.is_some_and(|device| device.session.is_expected_after_quorum_loss && !self.presence.is_lost(device))
+    }
+
+    /// Keeps at most f other candidates. If the evening shift took the quorum home, nothing would be saved until it returns.
+    fn retain_morning_candidates(&self, rules: &SetRules, current: &[Member], candidates: &mut Vec<Candidate>) {
+        let is_expected = |candidate: &Candidate| self.is_expected_in_morning(&candidate.device.member);
+        let retained_count = candidates.iter().filter(|candidate| is_expected(candidate)).count() + FAULT_BOUND;
+        let expected_member_count = current.iter().filter(|member| self.is_expected_in_morning(member)).count();
+        if retained_count >= rules.min_online_count || expected_member_count >= get_voter_quorum(current.len()) {
+            candidates.sort_by_key(|candidate| Reverse((is_expected(candidate), candidate.get_rank())));
+            candidates.truncate(retained_count);
+        }
+    }
+
     fn choose_size(&self, rules: &SetRules, current: &[Member], candidates: &[Candidate]) -> usize {
         let preferred = candidates.iter().filter(|candidate| candidate.is_preferred());
         let stable_count = preferred.clone().filter(|candidate| candidate.class.is_stable).count();
@@ -254,7 +281,8 @@ impl SetSelector<'_> {
 
     /// Prefers the devices that are online most. If the last members of the evening stayed in the set, the night's members
     /// would find no quorum in the morning, and the site would save nothing all day.
-    fn pad_with_absent_members(&self, selected: &mut Vec<Member>, current: &[Member], min_size: usize) {
+    fn pad_with_absent_members(&self, selected: &mut Vec<Member>, current: &[Member], rules: &SetRules) {
+        let min_size = rules.min_size;
         // A forced recovery starts without a set, and must not bring back the devices that it excludes.
         if selected.len() >= min_size || current.is_empty() {
             return;
@@ -263,7 +291,10 @@ impl SetSelector<'_> {
             let device =
                 self.presence.get_device(self.presence.get_holder_id(*member)).filter(|device| !device.is_excluded());
             let bonus = if current.contains(member) { MEMBER_AVAILABILITY_BONUS } else { 0.0 };
-            bonus + device.map_or(0.0, |device| self.presence.get_availability(device))
+            let is_preferred = rules.needs_morning_quorum && self.is_expected_in_morning(member);
+            f64::from(u8::from(is_preferred))
+                + bonus
+                + device.map_or(0.0, |device| self.presence.get_availability(device))
         };
         let known =
             self.presence.devices.values().filter(|device| self.has_statistics && !self.presence.is_lost(device));

@@ -66,18 +66,13 @@ fn spreading_waits_until_the_link_is_idle() {
 
 #[test]
 fn k_and_n_of_a_large_site_follow_the_number_of_awake_devices() {
-    for (awake_count, expected) in [(300, (24, 96)), (60, (24, 204))] {
+    for (awake_count, expected) in [(300, (24, 96)), (60, (24, 204)), (30, (9, 232))] {
         let mut site = Site::start(300);
         rotate_awake_devices(&mut site, awake_count, 30 * MINUTE);
-        import_history(&mut site, 1);
+        import_history(&mut site, 4);
         rotate_awake_devices(&mut site, awake_count, 10 * MINUTE);
         assert_eq!(get_layout(&site), expected);
     }
-    let mut site = Site::start(300);
-    rotate_awake_devices(&mut site, 30, 30 * MINUTE);
-    import_history(&mut site, 1);
-    rotate_awake_devices(&mut site, 30, 10 * MINUTE);
-    assert_eq!(get_layout(&site), (9, 240));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 /// The number of slots in the observation window: a week of hours.
 pub const SLOT_COUNT: usize = 168;
 
-const SLOTS_PER_DAY: u64 = 24;
+pub const SLOTS_PER_DAY: u64 = 24;
 /// How far ahead a departure is anticipated.
 const LOOKAHEAD_SLOTS: u64 = 2;
 

@@ -5,6 +5,7 @@
 
 mod history;
 mod holder_ids;
+mod night;
 mod notes;
 mod sleep;
 #[cfg(test)]
@@ -78,6 +79,7 @@ pub(super) struct SessionState {
     failed_until: Instant,
     pub departures: SlotSet,
     is_departure_expected: bool,
+    pub is_expected_after_quorum_loss: bool,
 }
 
 impl DeviceRecord {
@@ -204,6 +206,7 @@ impl Presence {
 
     fn update_predictions(&mut self) {
         self.update_daytime_awake_count();
+        self.predict_quorum_loss();
         let slot = self.current_slot();
         for device in self.devices.values_mut() {
             device.session.departures = device.history.find_departures(slot, self.slot_seconds);

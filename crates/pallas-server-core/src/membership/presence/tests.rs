@@ -140,3 +140,27 @@ fn availability_covers_only_the_past_week() {
     observer.advance_seconds(84 * HOUR_SECONDS);
     assert!((get_availability(&observer) - 1.0).abs() < 0.01);
 }
+
+#[test]
+fn before_an_empty_night_the_quorum_stays_with_the_devices_of_the_morning() {
+    let (morning, late, evening) = (0..6, 6..9, 9..16);
+    let mut observer = Observer::start(0..0);
+    for _ in 0..3 {
+        observer.disconnect(0..evening.end);
+        observer.advance_seconds(8 * HOUR_SECONDS);
+        observer.connect(0..late.end);
+        observer.advance_seconds(8 * HOUR_SECONDS);
+        observer.disconnect(morning.clone());
+        observer.connect(evening.clone());
+        observer.advance_seconds(8 * HOUR_SECONDS - 5);
+    }
+    let select_voters = |observer: &Observer, current: &[Member]| {
+        let selector = SetSelector { presence: &observer.presence, now: observer.now, has_statistics: true };
+        selector.select_voters(current, 51, &mut ChaCha8Rng::seed_from_u64(1))
+    };
+    let voters = select_voters(&observer, &create_members(0..late.end)).unwrap();
+    let evening_count = create_members(evening).iter().filter(|member| voters.contains(member)).count();
+    assert_eq!((voters.len(), evening_count), (7, 2));
+    observer.disconnect(late);
+    assert_eq!(select_voters(&observer, &voters), None);
+}
