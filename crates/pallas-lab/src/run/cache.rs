@@ -44,6 +44,9 @@ impl CacheEntry {
         if let Some(path) = scenario.other_binary.get_preload_path() {
             key = format!("{:?}", (key, path, scenario.other_binary.device_share));
         }
+        if scenario.workload.grown_share > 0.0 {
+            key = format!("{:?}", (key, scenario.workload.grown_share));
+        }
         files::create_directory(cache_directory)?;
         Ok(Self { directory: cache_directory.join(format!("v{FORMAT_VERSION}-{:016x}", xxh3_64(key.as_bytes()))) })
     }

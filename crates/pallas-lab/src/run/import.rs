@@ -19,6 +19,8 @@ use crate::workload::{TraceChunk, TraceLine, TraceReader};
 /// Negative times are exact within this many bytes of the history's end, and extrapolated before.
 const LOOKAHEAD_BYTES: u64 = 800_000_000;
 const PIPE_BYTES: usize = 1 << 20;
+/// The raw size at which a server seals its tail.
+const SEAL_BYTES: u64 = 16 << 20;
 const LOG_NAME: &str = "_import";
 
 pub struct Importer {
@@ -65,17 +67,38 @@ impl Importer {
     }
 
     /// Imports the writes up to the trace time `until`, which counts from the history's end, or else all that remain.
-    /// Returns once the server has committed them.
-    pub fn import_interval(&mut self, until: Option<TimeOffset>) -> Result<()> {
-        let mut process = None;
+    /// Returns false if it has stopped earlier, at the end of the bulk import or of a seal that follows it.
+    pub fn import_interval(&mut self, until: Option<TimeOffset>) -> Result<bool> {
+        let (mut process, was_growing) = (None, self.is_growing());
         let result = self.send_interval(until, &mut process);
         // A broken pipe is only the symptom of a failed import, so the exit status takes precedence.
         process.map_or(Ok(()), |process| self.finish_process(process))?;
+        if self.is_growing() && !was_growing {
+            self.finish_process(self.start_process(0)?)?;
+        }
         result
     }
 
-    fn send_interval(&mut self, until: Option<TimeOffset>, process: &mut Option<Child>) -> Result<()> {
+    /// Returns the size of the bulk import, unless that is the whole history.
+    fn get_growth_start_bytes(&self) -> Option<u64> {
+        let (spec, share) = (&self.site.spec, self.site.spec.scenario.workload.grown_share);
+        (share > 0.0).then(|| (spec.get_history_bytes() as f64 * (1.0 - share)) as u64)
+    }
+
+    pub fn is_growing(&self) -> bool {
+        self.get_growth_start_bytes().is_some_and(|bytes| self.imported_bytes >= bytes)
+    }
+
+    fn send_interval(&mut self, until: Option<TimeOffset>, process: &mut Option<Child>) -> Result<bool> {
         let history_bytes = self.site.spec.get_history_bytes();
+        let bulk_bytes = self.get_growth_start_bytes().unwrap_or(history_bytes);
+        let end_bytes =
+            if self.is_growing() { Some(self.imported_bytes + SEAL_BYTES) } else { self.get_growth_start_bytes() };
+        let expected_bytes = if self.is_growing() {
+            0
+        } else {
+            bulk_bytes.saturating_sub(self.imported_bytes) + self.photos.get_remaining_trace_bytes()
+        };
         if until.is_none() {
             // Even if it has no write of its own, the last part commits what the earlier ones left staged.
             *process = Some(self.start_process(0)?);
@@ -87,9 +110,7 @@ impl Importer {
             if start < end {
                 let child = match process {
                     Some(child) => child,
-                    None => process.insert(self.start_process(
-                        history_bytes.saturating_sub(self.imported_bytes) + self.photos.get_remaining_trace_bytes(),
-                    )?),
+                    None => process.insert(self.start_process(expected_bytes)?),
                 };
                 let stdin = child.stdin.as_mut().expect("stdin is piped");
                 self.send_lines(&lines[start..end], stdin)?;
@@ -104,8 +125,11 @@ impl Importer {
                 break;
             }
             self.site.observer.on_preload_progress(&self.site, self.imported_bytes, history_bytes);
+            if end_bytes.is_some_and(|bytes| self.imported_bytes >= bytes) {
+                return Ok(false);
+            }
         }
-        Ok(())
+        Ok(true)
     }
 
     fn take_chunk(&mut self) -> Result<Option<(TraceChunk, usize)>> {

@@ -21,8 +21,10 @@ use crate::workload::{Key, TraceReader};
 const ADAPTATION_TIMEOUT: Duration = Duration::from_secs(180);
 /// If a device's closing packet takes longer to cross the relay, the server's idle timeout applies after all.
 const CLOSE_DELIVERY_TIME: Duration = Duration::from_millis(500);
-const SPREADING_TIMEOUT: Duration = Duration::from_secs(3600);
-const SPREADING_POLL_PERIOD: Duration = Duration::from_millis(500);
+const UPKEEP_TIMEOUT: Duration = Duration::from_secs(3600);
+const UPKEEP_POLL_PERIOD: Duration = Duration::from_millis(300);
+/// A server merges nothing for this long after an import.
+const MERGE_DELAY: Duration = Duration::from_secs(10);
 /// Any two voter quorums share this many members (rule R2).
 const QUORUM_OVERLAP: usize = 3;
 
@@ -39,6 +41,9 @@ pub struct PreloadSummary {
     #[serde(default)]
     pub attachment_write_count: u64,
     pub devices: Vec<DeviceSettings>,
+    /// The archive status of the primary at the end.
+    #[serde(default)]
+    pub archive: Option<serde_json::Value>,
 }
 
 /// Creates and preloads `site`, and leaves all its nodes stopped. Returns the reader at the first live write too.
@@ -73,6 +78,7 @@ pub async fn preload_site(
     let Importer { reader, model, sample, attachments, attachment_write_count, .. } = importer;
     tokio::task::block_in_place(|| model.save(output_directory))?;
     wait_until_members_are_connected(site).await?;
+    let archive = site.servers[0].get_observation().map(|observation| observation.archive.details.clone());
     site.kill_nodes().await?;
 
     let summary = PreloadSummary {
@@ -81,24 +87,34 @@ pub async fn preload_site(
         history_sample: sample,
         attachments,
         attachment_write_count,
+        archive,
         devices: site.list_devices().iter().map(|device| device.get_settings()).collect(),
     };
     Ok((summary, reader))
 }
 
 /// Ends once the server has used the idle airtime that the trace's days and nights would have given it.
-async fn import_interval(site: &Site, importer: Importer, until: Option<TimeOffset>) -> Result<Importer> {
-    let (importer, ()) = run_blocking(importer, move |importer| importer.import_interval(until)).await?;
-    let is_spreading = |status: serde_json::Value| status["archive"]["is_spreading"] == true;
-    let wait_until_spread = async {
-        while site.fetch_status(&site.servers[0].node).await.is_none_or(is_spreading) {
-            tokio::time::sleep(SPREADING_POLL_PERIOD).await;
-        }
-    };
-    tokio::time::timeout(SPREADING_TIMEOUT, wait_until_spread)
-        .await
-        .context("the primary did not finish spreading the history")?;
+async fn import_interval(site: &Site, mut importer: Importer, until: Option<TimeOffset>) -> Result<Importer> {
+    let mut is_complete = false;
+    while !is_complete {
+        (importer, is_complete) = run_blocking(importer, move |importer| importer.import_interval(until)).await?;
+        let upkeep = tokio::time::timeout(UPKEEP_TIMEOUT, wait_for_upkeep(site, importer.is_growing()));
+        upkeep.await.context("the primary did not finish its background jobs")?;
+    }
     Ok(importer)
+}
+
+async fn wait_for_upkeep(site: &Site, includes_merges: bool) {
+    let is_busy = |status: serde_json::Value| {
+        status["archive"]["is_spreading"] == true || includes_merges && !status["archive"]["jobs"][0].is_null()
+    };
+    let (mut idle_count, required_idle_count) = (0, if includes_merges { 3 } else { 1 });
+    tokio::time::sleep(if includes_merges { MERGE_DELAY } else { Duration::ZERO }).await;
+    while idle_count < required_idle_count {
+        tokio::time::sleep(UPKEEP_POLL_PERIOD).await;
+        idle_count =
+            if site.fetch_status(&site.servers[0].node).await.is_none_or(is_busy) { 0 } else { idle_count + 1 };
+    }
 }
 
 /// Runs `operation` on a blocking thread, so that a signal can end the run meanwhile.

@@ -53,6 +53,8 @@ pub struct Scenario {
 pub struct Workload {
     pub records: u64,
     pub history_bytes: ByteSize,
+    /// The share of the history, at its end, that is preloaded one seal at a time, with the upkeep that follows each.
+    pub grown_share: f64,
     /// The size of the photos that the lab attaches to records of the history, in addition to `history_bytes`.
     pub attachment_bytes: ByteSize,
     pub writes_per_second: f64,

@@ -15,6 +15,8 @@ impl Scenario {
     pub(super) fn validate(&self) -> Result<()> {
         LinkConfig::from_keys(&self.link).context("invalid [link]")?;
         validate_rates(Some(self.workload.writes_per_second), Some(self.workload.reads_per_second))?;
+        let grown_share = self.workload.grown_share;
+        ensure!((0.0..=1.0).contains(&grown_share), "workload.grown_share = {grown_share} is not between 0 and 1");
         for (index, group) in self.devices.iter().enumerate() {
             let name = &group.group;
             ensure!(self.devices[..index].iter().all(|other| other.group != *name), "group {name:?} is listed twice");

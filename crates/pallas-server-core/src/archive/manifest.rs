@@ -167,6 +167,11 @@ impl Manifest {
         self.listed_bytes_by_holder.get(&holder).copied().unwrap_or(0)
     }
 
+    pub fn sum_metadata_bytes(&self) -> u64 {
+        let root = self.root.and_then(|hash| self.get_stripe(hash));
+        self.iter_pages().chain(root).map(|stripe| u64::from(stripe.content.size)).sum()
+    }
+
     /// Returns the size of `segments` before erasure coding.
     pub fn sum_stored_bytes(&self, segments: &[Segment]) -> u64 {
         let stripes = segments.iter().flat_map(|segment| self.iter_segment_stripes(segment));

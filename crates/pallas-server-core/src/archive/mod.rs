@@ -424,6 +424,7 @@ impl Archive {
         };
         if let Some(manifest) = self.manifest() {
             status.stored_bytes = manifest.sum_stored_bytes(&manifest.segments);
+            status.manifest_bytes = manifest.sum_metadata_bytes();
             (status.segment_count, status.stripe_count) = (manifest.segments.len(), manifest.iter_stripes().len());
         }
         ArchiveStatus {

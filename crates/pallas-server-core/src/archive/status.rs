@@ -11,6 +11,9 @@ pub struct ArchiveStatus {
     pub stored_bytes: u64,
     pub segment_count: usize,
     pub stripe_count: usize,
+    /// The size of the root and the pages of the manifest.
+    #[serde(default)]
+    pub manifest_bytes: u64,
     /// Present while the server restores.
     pub restore: Option<RestoreStatus>,
     /// Present while the server serves records and still restores attachments.

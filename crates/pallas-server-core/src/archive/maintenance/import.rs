@@ -36,8 +36,8 @@ impl Importer {
     }
 
     /// Returns whether another chunk of an import may follow, so that a merge would be premature.
-    pub fn expects_chunks(&self, now: Instant) -> bool {
-        self.has_session() || now < self.settled_at
+    pub fn expects_chunks(&self, context: &mut Context) -> bool {
+        self.has_session() || !context.is_due(self.settled_at)
     }
 
     pub fn is_holding_admission(&self, jobs: &Jobs) -> bool {

@@ -395,7 +395,7 @@ impl Maintenance {
         }
         if context.is_due(context.state.drained_at) {
             self.scan_manifest_if_due(context);
-            if !self.importer.expects_chunks(context.now) && self.rewriter.requests.is_empty() {
+            if !self.importer.expects_chunks(context) && self.rewriter.requests.is_empty() {
                 self.merger.start_merge_if_due(context, &mut self.jobs, &self.manifest);
             }
         }
