@@ -31,6 +31,7 @@ impl LiveRun {
         let undo = tokio::time::timeout(STALL_TIMEOUT, undo_faults(&self.site));
         undo.await.context("a shard of the site is down; restart every shard before the run ends")??;
         let server = self.wait_for_recovery().await?;
+        self.site.link.bypass_medium();
         let read_back = tokio::time::timeout(READ_BACK_TIMEOUT, self.read_back_state(&server));
         read_back.await.context("the site did not answer the final reads")
     }
@@ -98,7 +99,6 @@ impl LiveRun {
 }
 
 async fn undo_faults(site: &Arc<Site>) -> Result<()> {
-    site.link.bypass_medium();
     site.link.lock_topology().heal_partition();
     let end_cycle = DeviceAction::Configure { rate: None, online: None, offline: Some(Interval::default()) };
     for action in [end_cycle, DeviceAction::Connect, DeviceAction::Start] {

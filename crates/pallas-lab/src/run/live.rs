@@ -1,9 +1,9 @@
 //! The live phase: applies the scenario's events under load.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 
@@ -21,6 +21,10 @@ use crate::site::{Device, Server, Site};
 const ACTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a server that is neither elected nor a standby keeps the run from ending.
 const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A settled site saves the writes that are queued at one moment within this time.
+const MAX_SETTLED_DRAIN_TIME: Duration = Duration::from_secs(10);
+/// If the events leave less of the scenario's duration, the site is not required to settle.
+const MIN_SETTLE_TIME: Duration = Duration::from_secs(60);
 const LINK_SAMPLE_PERIOD: Duration = Duration::from_secs(1);
 
 pub struct LiveRun {
@@ -42,24 +46,40 @@ impl LiveRun {
         Arc::new(Self { site, load, preload, rebuilds, link_samples, link_keys, actions })
     }
 
-    /// Returns once all events are done and the site has settled, or at the scenario's duration.
-    pub async fn run_scenario(self: &Arc<Self>) {
-        let scenario = &self.site.spec.scenario;
-        let has_events = scenario.list_live_events().next().is_some();
-        let run_events = async {
-            self.apply_events().await;
-            self.wait_until_settled().await;
-        };
-        tokio::select! {
+    /// Returns once all events are done and the site has settled, or at the scenario's duration. Fails if the site does
+    /// not settle in time.
+    pub async fn run_scenario(self: &Arc<Self>) -> Result<()> {
+        let result = tokio::select! {
             biased;
-            () = run_events, if has_events => {}
-            () = self.sample_link() => {}
-            () = check_status_claims(&self.site) => {}
-            () = tokio::time::sleep(scenario.duration.0) => if has_events {
-                self.site.add_warning("the run reached its duration before the site had settled".to_owned());
-            }
-        }
+            result = self.run_events() => result,
+            () = self.sample_link() => Ok(()),
+            () = check_status_claims(&self.site) => Ok(()),
+        };
         self.load.stop_arrivals();
+        result
+    }
+
+    async fn run_events(self: &Arc<Self>) -> Result<()> {
+        let scenario = &self.site.spec.scenario;
+        if scenario.list_live_events().next().is_none() {
+            tokio::time::sleep(scenario.duration.0).await;
+            return Ok(());
+        }
+        let _ = tokio::time::timeout(scenario.duration.0, self.apply_events()).await;
+        let remaining_time = scenario.duration.0.saturating_sub(self.site.get_live_time());
+        let timeout = scenario.settle_timeout.map_or(remaining_time, |timeout| timeout.0.min(remaining_time));
+        if tokio::time::timeout(timeout, self.wait_until_settled()).await.is_err() {
+            let clients = self.load.filter_clients(Device::is_connected);
+            ensure!(
+                timeout == remaining_time && timeout < MIN_SETTLE_TIME,
+                "the site did not settle within {timeout:.0?} of the last event: the leading server is {:?}, and the \
+                 connected devices have {} unsaved writes",
+                self.site.find_leading_server().map(|server| (&server.node.name, server.get_state())),
+                clients.iter().map(|client| client.count_unsettled_writes()).sum::<usize>(),
+            );
+            self.site.add_warning("the run reached its duration before the site had time to settle".to_owned());
+        }
+        Ok(())
     }
 
     async fn sample_link(&self) {
@@ -175,8 +195,11 @@ impl LiveRun {
         loop {
             wait_until(|| self.has_settled_servers()).await;
             let Some(server) = self.site.find_leading_server() else { return };
+            let start = Instant::now();
             tokio::select! {
-                () = wait_until_drained(&self.load, server, None) => return,
+                () = wait_until_drained(&self.load, server, None) => if start.elapsed() <= MAX_SETTLED_DRAIN_TIME {
+                    return;
+                },
                 () = wait_until(|| !server.is_serving()) => {}
             }
         }

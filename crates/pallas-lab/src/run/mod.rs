@@ -92,9 +92,16 @@ async fn run_phases(site: &Arc<Site>, options: &RunOptions) -> Result<Measuremen
     let initial_counters = DeviceCounters::read(site).await;
     site.print_message(&format!("starting live load on a history of {} writes", preload.write_count));
     let run = LiveRun::new(Load::start(site, trace, preload.history_sample.clone()), preload);
-    run.run_scenario().await;
-    // Taken before the audit lifts the link's limits, so that nothing that it speeds up is reported.
+    let live_result = run.run_scenario().await;
+    // Taken before the audit undoes the faults, so that nothing that it speeds up is reported.
     let mut measurements = Measurements::collect(&run, preload_time);
+    if let Err(error) = live_result {
+        site.record_failure(format!("{error:#}"));
+        // The other promises can be checked only on a site that drains.
+        site.link.bypass_medium();
+    } else {
+        site.link.set_config(LinkConfig::from_keys(&site.spec.scenario.link)?);
+    }
     site.wake_phones().await?;
     measurements.device_costs = initial_counters.measure_costs(site).await;
     if let Err(error) = run.audit_site().await {

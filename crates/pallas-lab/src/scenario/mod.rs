@@ -33,6 +33,8 @@ pub const SERVING_ALIAS: &str = "serving";
 pub struct Scenario {
     /// The upper bound on the live phase.
     pub duration: Interval,
+    /// The time after the last event in which the site must settle. `duration` applies in any case.
+    pub settle_timeout: Option<Interval>,
     #[serde(default)]
     pub workload: Workload,
     #[serde(default)]
