@@ -12,6 +12,7 @@ mod workspace;
 
 use bytesize::ByteSize;
 use clap::Parser;
+use pallas_server_core::archive::ArchiveConfig;
 use pallas_server_core::merge_policy::MergePolicy;
 use rayon::prelude::*;
 
@@ -24,6 +25,9 @@ struct Options {
     /// The numbers of devices that stay on a charger.
     #[arg(long, value_delimiter = ',', default_value = "0,5,12")]
     stable: Vec<usize>,
+    /// Phones are online only while their app is open, a fifth of the time, and in maintenance windows hours apart.
+    #[arg(long)]
+    doze: bool,
     #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u64).range(1..))]
     days: u64,
     /// The number of sampled moments of the server's death in each case.
@@ -40,12 +44,18 @@ struct Options {
     /// The mean space for fragments on a device. Each has between half and 1.5 times as much.
     #[arg(long, default_value = "128MB")]
     storage: ByteSize,
+    /// Larger stripes make the simulation faster, but understate the size of the manifest.
+    #[arg(long, default_value = "600kB")]
+    stripe_size: ByteSize,
     /// The growth that starts a full merge, such as 3%, or time-ordered.
     #[arg(long, default_value_t)]
     merge_policy: MergePolicy,
     /// The time between scans for stripes to repair. A server uses 30, which makes the simulation 20 times slower.
     #[arg(long, default_value_t = 600)]
     scan_seconds: u64,
+    /// The limit on n / k up to which idle storage is used. 0 uses none.
+    #[arg(long, default_value_t = ArchiveConfig::default().max_expansion)]
+    max_expansion: f64,
     /// Also prints each sample that waits.
     #[arg(long)]
     list_waits: bool,
@@ -78,6 +88,15 @@ mod tests {
         assert_eq!(report.count_samples(|sample| sample.wait.stripes > 0 || sample.is_check_wrong), 0);
         assert!(report.count_samples(|sample| sample.is_check_ready) > report.samples.len() / 2);
         assert!(report.writable_share >= 0.999, "writable_share is {}", report.writable_share);
+    }
+
+    #[test]
+    fn under_doze_the_awake_phones_hold_every_stripe_for_most_of_the_day() {
+        let arguments = "simulate --doze --days 1 --samples 300 --history 500MB --stripe-size 3MB --scan-seconds 600";
+        let report = run::run_case(&Options::parse_from(arguments.split(' ')), 150, 0);
+        let share = report.compute_start_share(0, report::Sample::is_daytime);
+        assert!(share >= 0.8, "{share} of the daytime rebuilds start at once");
+        assert_eq!(report.count_samples(|sample| sample.is_check_ready), 0);
     }
 
     #[test]

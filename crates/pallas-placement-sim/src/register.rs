@@ -1,14 +1,14 @@
 //! The register and the tail, reduced to their quorums. The production code selects the members; a commit takes no time.
 
 use pallas_codec::entry::WritePosition;
-use pallas_server_core::membership::selection::SetSelector;
+use pallas_server_core::membership::selection::{SetSelector, is_seal_urgent};
 use pallas_wire::ids::{LogPoint, Member};
 use pallas_wire::quorum::Ensemble;
 use pallas_wire::register::{Extent, Membership, RegisterValue};
 use pallas_wire::stripe::ArchiveRoot;
 
 use crate::attendance::{MINUTE, Seconds};
-use crate::site::{Event, Site};
+use crate::site::{Event, Site, VOTER_ROUND_DURATION};
 
 /// Write availability is measured while at least this many devices are online.
 const MIN_MEASURED_DEVICE_COUNT: usize = 9;
@@ -70,6 +70,11 @@ impl Site {
         let voters: Vec<Member> = self.register.value.membership.iter_voters().collect();
         if !voters.is_empty() && !self.has_voter_quorum() {
             return;
+        }
+        for index in 0..self.devices.len() {
+            if self.devices[index].awake_until > self.get_time() + VOTER_ROUND_DURATION {
+                self.keep_awake(index, VOTER_ROUND_DURATION);
+            }
         }
         self.commit_proposed_root();
         if let Some(ensemble) = self.select_ensemble()
@@ -136,7 +141,9 @@ impl Site {
     fn replace_ensemble(&mut self, ensemble: Ensemble) {
         self.save_writes();
         // The closed extent is needed until its seal, which a server starts at once only if the margin is gone.
-        self.schedule_event(if self.compute_ensemble_margin() > 0 { MINUTE } else { 1 }, Event::Seal);
+        let mut extents = self.register.value.extents.iter();
+        let is_urgent = extents.any(|extent| is_seal_urgent(&extent.ensemble, |member| self.is_online(member)));
+        self.schedule_event(if is_urgent { 1 } else { MINUTE }, Event::Seal);
         let (saved, id) = (self.register.saved, Default::default());
         let extent = Extent { id, ensemble, member_names: Vec::new(), start: saved.batch.next(), end: None };
         self.register.value.open_extent(saved, extent);
@@ -156,7 +163,7 @@ impl Site {
         have_answered
     }
 
-    fn has_voter_quorum(&self) -> bool {
+    pub fn has_voter_quorum(&self) -> bool {
         self.register.value.membership.has_quorum(|voter| self.is_online(voter))
     }
 

@@ -1,7 +1,9 @@
 //! Which messages are requests, and which answer them.
 
 use crate::acceptor_message::{AcceptorRequest, AcceptorResponse};
+use crate::airtime::LONG_SAMPLE_BYTES;
 use crate::client_message::{ClientReply, ClientRequest};
+use crate::holder_message::HolderRequest;
 use crate::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 
 /// Lets a reply stand for the acknowledgement of its request. A wrong role costs packets, but loses no message.
@@ -12,13 +14,15 @@ pub struct ExchangeRole {
     pub answered_count: usize,
     /// Whether the message may overtake a lost one. A member that has missed one round still counts for the next.
     pub is_unordered: bool,
+    /// Whether a loss of the message leaves the whole link idle, so that it is worth sending twice.
+    pub is_duplicated: bool,
 }
 
 impl ExchangeRole {
-    pub const REQUEST: Self = Self { is_request: true, answered_count: 0, is_unordered: false };
+    pub const REQUEST: Self = Self { is_request: true, answered_count: 0, is_unordered: false, is_duplicated: false };
 
     pub const fn for_reply(answered_count: usize) -> Self {
-        Self { is_request: false, answered_count, is_unordered: false }
+        Self { is_request: false, answered_count, is_unordered: false, is_duplicated: false }
     }
 
     /// Returns the role of two messages that travel as one.
@@ -27,6 +31,7 @@ impl ExchangeRole {
             is_request: self.is_request || other.is_request,
             answered_count: self.answered_count + other.answered_count,
             is_unordered: self.is_unordered && other.is_unordered,
+            is_duplicated: self.is_duplicated || other.is_duplicated,
         }
     }
 }
@@ -36,6 +41,9 @@ impl From<&ServerMessage> for ExchangeRole {
         let ServerMessage::Fenced { body, .. } = message else { return Self::default() };
         match body {
             ServerBody::Acceptor(AcceptorRequest::Append { .. }) => Self { is_unordered: true, ..Self::REQUEST },
+            ServerBody::Holder(HolderRequest::Read { length, .. }) => {
+                Self { is_duplicated: u64::from(*length) > LONG_SAMPLE_BYTES, ..Self::default() }
+            }
             ServerBody::Client(ClientReply::Saved { receipts, .. }) => Self::for_reply(receipts.len()),
             ServerBody::Client(ClientReply::Read { .. } | ClientReply::Logged { .. }) => Self::for_reply(1),
             _ => Self::default(),

@@ -16,7 +16,7 @@ const LONG_RUN_BYTES: u64 = 6_500;
 
 const MAX_AGGREGATE_AIRTIME: Duration = Duration::from_millis(6);
 /// The packets of one aggregate frame are read within this time.
-const MAX_AGGREGATE_SPREAD: Duration = Duration::from_micros(500);
+const MAX_AGGREGATE_SPREAD: Duration = Duration::from_micros(200);
 const PACKET_BYTES: u64 = 1_400;
 /// One packet at 1 Mbit/s, with a margin.
 const MAX_PACKET_AIRTIME: Duration = Duration::from_millis(15);
@@ -101,6 +101,11 @@ impl DispersionMeter {
                 let longest_gap = arrivals.windows(2).map(|pair| pair[1].0 - pair[0].0).max().unwrap_or_default();
                 let is_dominant = arrivals.len() > 2 && longest_gap > MAX_AGGREGATE_AIRTIME.max(duration * 3 / 4);
                 let has_pause = is_dominant || longest_gap >= self.pause_threshold;
+                // The packets that arrived together with the first were on the air before the run began.
+                let first_frame_end =
+                    arrivals[arrivals.partition_point(|&(time, _)| time - arrivals[0].0 <= MAX_AGGREGATE_SPREAD) - 1].1;
+                let byte_count =
+                    if longest_gap > MAX_AGGREGATE_SPREAD { end_offset - first_frame_end } else { byte_count };
                 let run = Run { has_pause, cost: ByteCost::from_transfer(byte_count, duration) };
                 *cheapest = Some(cheapest.map_or(run, |cheapest| cheapest.min(run)));
             }
@@ -169,6 +174,6 @@ mod tests {
 
     #[test]
     fn aggregation_does_not_hide_a_slow_station_in_a_long_message() {
-        assert_eq!(measure_packets((0..9).map(|number| (number, number / 2 * 3500))), Some((1400, SampleKind::Long)));
+        assert_eq!(measure_packets((0..9).map(|number| (number, number / 2 * 3500))), Some((1750, SampleKind::Long)));
     }
 }

@@ -191,13 +191,21 @@ impl AirtimeScheduler {
             self.critical_request_expiry = start_time + MIN_UNANSWERED_AIRTIME * u32::from(start_time > now);
         }
         if start_time > now {
-            if request.urgency == Urgency::Foreground {
+            // The turns that measure devices are small whatever the limit.
+            if request.urgency == Urgency::Foreground
+                && (!request.reports_progress
+                    || self.turns.values().any(|turn| turn.byte_count > 4 * MAX_SMALL_TURN_BYTES))
+            {
                 self.sender_limit.record_waiting_turn();
             }
             return Err(start_time);
         }
         let byte_count =
             (airtime.as_secs_f64() / self.estimate_seconds_per_byte(now, request.holder, request.cost)) as u64;
+        // Senders that share a cell slow each other, but each still needs a turn that is worth its grant.
+        let byte_count = byte_count.max(
+            request.cost.get_byte_count(airtime) * u64::from(request.reports_progress && self.get_sender_limit() > 2),
+        );
         let is_long = request.reports_progress
             && self.get_sender_limit() == 1
             && request.cost.get_byte_count(airtime).min(2 * byte_count) >= MAX_BURST_BYTES * 2 / 3;
@@ -227,7 +235,7 @@ impl AirtimeScheduler {
             granted_at: now,
             planned_start: now + device.round_trip + self.lead_time,
             planned_seconds_per_byte: seconds_per_byte,
-            deadline: now + 2 * device.round_trip + airtime / 2 + timeout,
+            deadline: now + 2 * device.round_trip + airtime * self.get_sender_limit().min(3) as u32 / 2 + timeout,
             arrivals: None,
             measured_seconds_per_byte: None,
             foreign_airtimes: Default::default(),

@@ -1,4 +1,4 @@
-//! Learns how many devices may send at once, by trying a neighbouring limit and comparing the throughput.
+//! Learns how many devices may send at once, by trying the neighbouring limits and comparing their throughputs.
 //!
 //! One sender fills a cell, and a second only collides with it. Devices in different cells do not collide, but nothing
 //! tells the server which device is in which cell.
@@ -7,37 +7,40 @@ use std::time::Duration;
 
 use pallas_wire::time::Instant;
 
-const LIMITS: [usize; 7] = [1, 2, 4, 8, 14, 24, 48];
-/// Covers several turns.
+const LIMITS: [usize; 6] = [1, 2, 4, 8, 14, 24];
 const INTERVAL: Duration = Duration::from_millis(300);
 /// The turns that were granted under the previous limit arrive for this long.
 const SETTLING_TIME: Duration = Duration::from_millis(100);
-/// A higher limit is accepted if it multiplies the throughput by this. Until the throughput exceeds that of one cell,
-/// a gain is more likely to be noise, and must reach the second factor.
+/// A higher limit is accepted if it multiplies the throughput by this, and kept while it gains anything. Up to the
+/// throughput of one cell, a gain is more likely to be noise and must reach the second factor.
 const MIN_GAIN: f64 = 1.06;
-const MIN_SINGLE_CELL_GAIN: f64 = 1.4;
-const MAX_SINGLE_CELL_THROUGHPUT: f64 = 1.15;
-/// Within one cell, more senders help only if a lone one leaves much of the airtime idle, as a device of 0.2 does.
-const MIN_IDLE_DURATION_RATIO: f64 = 1.6;
+const MIN_SINGLE_CELL_GAIN: f64 = 1.15;
+/// The weight of one interval in the mean throughput of the accepted limit, and of a limit on trial.
+const ACCEPTED_WEIGHT: f64 = 0.15;
+const TRIAL_WEIGHT: f64 = 0.6;
 /// Steps of this size toward each sample follow the median, which a few disturbed turns do not move.
-const DURATION_RATIO_STEP: f64 = 1.04;
-/// The intervals between two trials grow with each rejected one. With hidden stations, a trial of two senders loses half
-/// of its airtime.
+const DURATION_RATIO_STEP: f64 = 1.03;
+/// The intervals between two trials grow by this factor with each rejected one. With hidden stations, a trial of two
+/// senders loses half of its airtime, so it is the rarest.
+const WAIT_GROWTH_FACTOR: u32 = 3;
 const MAX_WAIT_INTERVALS: u32 = 12;
-const MAX_SINGLE_CELL_WAIT_INTERVALS: u32 = 128;
-/// Below this throughput something other than the limit holds one sender back, so no trial starts.
-const MIN_TRIAL_THROUGHPUT: f64 = 0.6;
+const MAX_LONE_SENDER_WAIT_INTERVALS: u32 = 81;
+
+#[derive(Clone, Copy, Default)]
+struct LimitStatistics {
+    /// The mean airtime delivered per second.
+    throughput: Option<f64>,
+    /// The usual duration of a turn, as a multiple of the airtime that its cost implies.
+    duration_ratio: Option<f64>,
+}
 
 #[derive(Default)]
 pub(super) struct SenderLimit {
+    statistics: [LimitStatistics; LIMITS.len()],
     /// The index in [`LIMITS`] of the accepted limit, and of the one on trial.
     index: usize,
     trial_index: Option<usize>,
     tries_lower_next: bool,
-    /// For each limit, the usual duration of a turn as a multiple of the airtime that its cost implies.
-    duration_ratios: [Option<f64>; LIMITS.len()],
-    /// The airtime delivered per second under the accepted limit.
-    throughput: f64,
     wait_interval_count: u32,
     elapsed_interval_count: u32,
     interval_start: Instant,
@@ -48,16 +51,16 @@ pub(super) struct SenderLimit {
 
 impl SenderLimit {
     pub fn get_limit(&self) -> usize {
-        LIMITS[self.trial_index.unwrap_or(self.index)]
+        LIMITS[self.get_current_index()]
     }
 
     pub fn get_duration_ratio(&self) -> f64 {
-        self.duration_ratios[self.trial_index.unwrap_or(self.index)].unwrap_or(1.0)
+        self.statistics[..=self.get_current_index()].iter().rev().find_map(|limit| limit.duration_ratio).unwrap_or(1.0)
     }
 
     pub fn record_duration_ratio(&mut self, ratio: f64) {
         let previous = self.get_duration_ratio();
-        self.duration_ratios[self.trial_index.unwrap_or(self.index)] =
+        self.statistics[self.get_current_index()].duration_ratio =
             Some(ratio.clamp(previous / DURATION_RATIO_STEP, previous * DURATION_RATIO_STEP));
     }
 
@@ -89,42 +92,38 @@ impl SenderLimit {
         self.interval_start = now + SETTLING_TIME * u32::from(self.get_limit() != previous_limit);
     }
 
-    fn is_lone_sender_slow(&self) -> bool {
-        self.duration_ratios[0] >= Some(MIN_IDLE_DURATION_RATIO)
+    fn get_current_index(&self) -> usize {
+        self.trial_index.unwrap_or(self.index)
     }
 
-    fn finish_interval(&mut self, throughput: f64) {
-        if let Some(trial_index) = self.trial_index.take() {
-            let is_single_cell = throughput.max(self.throughput) < MAX_SINGLE_CELL_THROUGHPUT;
-            let min_gain = if is_single_cell { MIN_SINGLE_CELL_GAIN } else { MIN_GAIN };
-            let is_better = if trial_index > self.index {
-                throughput >= self.throughput * min_gain && (!is_single_cell || self.is_lone_sender_slow())
-            } else {
-                throughput * min_gain.sqrt() > self.throughput
-            };
-            self.elapsed_interval_count = 0;
-            if is_better {
-                (self.index, self.throughput, self.wait_interval_count) = (trial_index, throughput, 0);
-            } else {
-                self.tries_lower_next = !self.tries_lower_next;
-                self.wait_interval_count = if self.index == 0 {
-                    (4 * self.wait_interval_count).clamp(2, MAX_SINGLE_CELL_WAIT_INTERVALS)
-                } else {
-                    (2 * self.wait_interval_count).clamp(1, MAX_WAIT_INTERVALS)
-                };
-            }
-        } else {
-            // A disturbed interval must not make the next trial look good.
-            self.throughput = throughput.max(0.8 * self.throughput + 0.2 * throughput);
-            self.elapsed_interval_count += 1;
+    fn finish_interval(&mut self, sample: f64) {
+        let weight = if self.trial_index.is_some() { TRIAL_WEIGHT } else { ACCEPTED_WEIGHT };
+        let mean = self.statistics[self.get_current_index()].throughput.get_or_insert(sample);
+        *mean += weight * (sample - *mean);
+        let (was_trial, best_index) = (self.trial_index.take().is_some(), self.find_best_index());
+        self.elapsed_interval_count += 1;
+        if best_index != self.index {
+            (self.tries_lower_next, self.index) = (best_index < self.index, best_index);
+            self.wait_interval_count *= u32::from(self.tries_lower_next);
+        } else if was_trial {
+            let max_count = if self.index == 0 { MAX_LONE_SENDER_WAIT_INTERVALS } else { MAX_WAIT_INTERVALS };
+            self.wait_interval_count = (WAIT_GROWTH_FACTOR * self.wait_interval_count.max(1)).min(max_count);
+            (self.tries_lower_next, self.elapsed_interval_count) = (!self.tries_lower_next, 0);
         }
-        let may_gain = self.index > 0 || throughput >= MIN_TRIAL_THROUGHPUT || self.is_lone_sender_slow();
-        if may_gain && self.elapsed_interval_count >= self.wait_interval_count {
+        if self.elapsed_interval_count >= self.wait_interval_count {
             self.tries_lower_next = self.index > 0 && (self.tries_lower_next || self.index == LIMITS.len() - 1);
-            let (trial_index, ratio) =
-                (if self.tries_lower_next { self.index - 1 } else { self.index + 1 }, self.get_duration_ratio());
-            self.duration_ratios[trial_index].get_or_insert(ratio);
-            self.trial_index = Some(trial_index);
+            self.trial_index = Some(if self.tries_lower_next { self.index - 1 } else { self.index + 1 });
+        }
+    }
+
+    fn find_best_index(&self) -> usize {
+        let get_throughput =
+            |index: usize| self.statistics.get(index).and_then(|limit| limit.throughput).unwrap_or(0.0);
+        let [lower, current, higher] = [self.index.wrapping_sub(1), self.index, self.index + 1].map(get_throughput);
+        if lower > current {
+            self.index - 1
+        } else {
+            self.index + usize::from(higher > current * if higher > 1.0 { MIN_GAIN } else { MIN_SINGLE_CELL_GAIN })
         }
     }
 }

@@ -25,8 +25,8 @@ const BLOCKED_RESTORE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The status reports a stall once offered writes have waited this long without any being saved.
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// One channel access.
-const HEARTBEAT_AIRTIME: Duration = Duration::from_micros(200);
+/// A heartbeat and its answer, with the spacing that hidden stations need.
+const HEARTBEAT_AIRTIME: Duration = Duration::from_micros(600);
 
 const STORAGE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -185,7 +185,7 @@ impl Leadership {
         let Some(replicator) = self.replicator.as_ref().filter(|replicator| !replicator.is_congested()) else { return };
         let round = replicator.rounds().last_started();
         let (next_time, next_round) = self.next_survey;
-        if context.now >= next_time && round >= next_round {
+        if context.now >= next_time && round >= next_round && !self.expects_congestion(context.now) {
             self.next_survey = (context.now + SURVEY_INTERVAL, round + ROUNDS_PER_SURVEY);
             context.presence.ensemble_ranking.start_survey(context.now);
             let mut members = self.roster.list_online_members();
@@ -242,6 +242,10 @@ impl Leadership {
             (Phase::Serving(_), _) => ServerState::Electing,
             _ => ServerState::Restoring,
         }
+    }
+
+    pub fn expects_congestion(&self, now: Instant) -> bool {
+        matches!(&self.phase, Phase::Serving(service) if service.expects_congestion(now))
     }
 
     pub fn get_backlog(&self) -> Option<BacklogStatus> {

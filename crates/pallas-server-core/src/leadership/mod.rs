@@ -176,7 +176,10 @@ impl Leadership {
             Phase::RecoveringTail(recovery) => recovery.next_deadline(),
             _ => None,
         };
-        phase_deadline.into_iter().chain(self.link_prober.next_deadline()).chain(self.heartbeat_time).min()
+        [phase_deadline, self.link_prober.next_deadline(), self.roster.next_deadline(), self.heartbeat_time]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Shows the certificate on `connection`, once its device has reported (rule S4).
@@ -269,6 +272,9 @@ impl Leadership {
     }
 
     fn handle_client_request(&mut self, context: &mut Context, connection: ConnectionId, request: ClientRequest) {
+        if matches!(request, ClientRequest::Offer { has_backlog: true, .. }) {
+            self.notices.record_first_write(context, connection);
+        }
         let is_revoked = self.is_revoked(context, connection);
         let is_refused =
             is_revoked || matches!(request, ClientRequest::Read(_)) && self.is_awaiting_salvage(context, connection);
@@ -355,6 +361,7 @@ impl Leadership {
             self.link_prober.abandon_probe(member);
             self.resend_requests(context, member);
         }
+        self.roster.send_queued_heartbeats(context);
         if let Some(change) = self.proposer.poll_commit(context.now) {
             self.on_committed(context, change);
         }

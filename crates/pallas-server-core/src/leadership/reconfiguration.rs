@@ -18,8 +18,12 @@ use super::proposer::Change;
 use super::{Leadership, Phase};
 use crate::archive::Archive;
 use crate::context::Context;
-use crate::membership::selection::{create_drain_ensemble, create_ensemble};
+use crate::membership::selection::{create_drain_ensemble, create_ensemble, is_seal_urgent};
 use crate::roster::Roster;
+
+/// Each commit takes up to a second of a large site's rebuild, so an ensemble that can still save is changed only this often.
+const RESTORE_CHANGE_INTERVAL: Duration = Duration::from_secs(45);
+const LARGE_SITE_DEVICE_COUNT: usize = 64;
 
 /// A membership goes to as many devices in each tick as this allows. Sent to 600 at once, it takes half a second.
 const ANNOUNCEMENT_AIRTIME_PER_TICK: Duration = Duration::from_millis(15);
@@ -60,7 +64,7 @@ impl Nomination {
         // Devices leave in groups. Testing them all at once keeps the absent ones out of the next nomination.
         // A restore finds them by itself, and has no airtime to spare.
         let online_members = roster.list_online_members();
-        if context.archive.is_restored() || online_members.len() <= context.config.archive.max_voter_count {
+        if context.archive.is_restored() || online_members.len() < LARGE_SITE_DEVICE_COUNT {
             roster.ping_members(context, &online_members);
         }
         (members.len() >= GENESIS_VOTER_COUNT).then_some(members)
@@ -70,6 +74,7 @@ impl Nomination {
 #[derive(Debug)]
 pub(super) struct Reconfiguration {
     ensemble: Option<Nomination>,
+    next_restore_change_time: Instant,
     voters: Option<Nomination>,
     /// The committed revocations and those that wait for a commit. All of them block clients at once.
     pub(super) revocations: RevocationList,
@@ -87,6 +92,7 @@ impl Reconfiguration {
     pub fn new(adopted_value: &RegisterValue) -> Self {
         Self {
             ensemble: None,
+            next_restore_change_time: Instant::default(),
             voters: None,
             revocations: adopted_value.membership.revocations.clone(),
             has_new_revocations: false,
@@ -124,7 +130,13 @@ impl Leadership {
         if !self.proposer.is_idle() || matches!(self.phase, Phase::RecoveringTail(_)) {
             return;
         }
-        if self.reconfiguration.ensemble.is_none() {
+        let is_deferred = !self.is_restored()
+            && context.sessions.len() >= LARGE_SITE_DEVICE_COUNT
+            && context.now < self.reconfiguration.next_restore_change_time
+            && self.replicator.is_some()
+            && self.find_needed_ensemble_members().is_none();
+        if self.reconfiguration.ensemble.is_none() && !is_deferred {
+            self.reconfiguration.next_restore_change_time = context.now + RESTORE_CHANGE_INTERVAL;
             let current = self.replicator.as_ref().map(|replicator| &replicator.extent().ensemble);
             let has_wrong_code = |current: &&Ensemble| **current != self.choose_code(current.members.clone());
             let selected = context.select_ensemble(current).or_else(|| current.filter(has_wrong_code).cloned());
@@ -182,8 +194,8 @@ impl Leadership {
     fn propose_ensemble(&mut self, context: &mut Context, ensemble: Ensemble) {
         let can_commit_now = self.can_commit_now();
         let Some(replicator) = self.replicator.as_mut().filter(|_| can_commit_now) else { return };
-        let current = &replicator.extent().ensemble;
-        if current.members.iter().filter(|member| self.roster.is_online(member)).count() <= current.write_quorum {
+        let mut extents = self.proposer.value().extents.iter();
+        if extents.any(|extent| is_seal_urgent(&extent.ensemble, |member| self.roster.is_online(member))) {
             context.archive.request_seal(context.now, &mut context.presence);
         }
         replicator.suspend();

@@ -24,6 +24,7 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(300);
 /// Exceeds the window together with the largest message.
 const MAX_SEGMENT_DISTANCE: u64 = 64;
 const MAX_SEGMENTS_PER_RETRY: usize = 4;
+const DUPLICATE_PROBE_COUNT: usize = 4;
 /// How long the acknowledgement of a message that expects no reply waits for a packet to carry it.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(30);
 /// The packets of one aggregate frame are processed within this time.
@@ -151,10 +152,15 @@ impl Channel {
             }
             true => (Expectation::Release, self.peer_service_time),
             _ if is_covered => (Expectation::Nothing, Duration::ZERO),
-            _ => (Expectation::Acknowledgement, ACKNOWLEDGEMENT_DELAY),
+            _ => (Expectation::Acknowledgement, ACKNOWLEDGEMENT_DELAY.max(self.peer_service_time)),
         };
         let preceding_count = role.is_unordered.then_some((self.sent_count - start_count) as u8);
         self.send_segment(now, Segment { expectation: Some(expectation), preceding_count, data });
+        if role.is_duplicated {
+            // The copy shares the channel access of the original. The probes between them outlast a burst of loss.
+            (0..DUPLICATE_PROBE_COUNT).for_each(|_| self.emit_packet(now, None, 0));
+            self.repeat_segments(now, MAX_SEGMENTS_PER_RETRY, 0);
+        }
         if expectation != Expectation::Nothing {
             let deadline = now + self.timer.get_first_timeout(allowance);
             self.pending_messages.push(PendingMessage {
