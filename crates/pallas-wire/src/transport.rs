@@ -6,7 +6,7 @@
 /// The limit on the size of one encoded message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
-/// The most bytes of granted messages that are in flight on one connection: 96 ms of a 50 Mbit/s link.
+/// The most bytes of granted messages that one connection queues for the link: 96 ms of a 50 Mbit/s link.
 pub const MAX_BURST_BYTES: u64 = 600_000;
 
 /// The order in which a connection transmits its queued messages, most urgent first.

@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use pallas_wire::airtime::ByteCost;
 use pallas_wire::transport::MAX_BURST_BYTES;
 use quinn::congestion::{Controller, ControllerFactory, Cubic, CubicConfig};
 use quinn_proto::RttEstimator;
@@ -57,7 +58,12 @@ impl ControllerFactory for LossTolerantCubicFactory {
         let mut config = CubicConfig::default();
         config.initial_window(MIN_WINDOW_BYTES);
         let cubic = Cubic::new(Arc::new(config), now, current_mtu);
-        Box::new(LossTolerantCubic { cubic, queue_delay: Duration::ZERO, burst_bytes: Arc::default() })
+        Box::new(LossTolerantCubic {
+            cubic,
+            queue_delay: Duration::ZERO,
+            min_round_trip: Duration::ZERO,
+            burst_bytes: Arc::default(),
+        })
     }
 }
 
@@ -65,12 +71,14 @@ impl ControllerFactory for LossTolerantCubicFactory {
 struct LossTolerantCubic {
     cubic: Cubic,
     queue_delay: Duration,
+    min_round_trip: Duration,
     /// The size of the unacknowledged granted messages. Clones share it.
     burst_bytes: Arc<AtomicU64>,
 }
 
 impl Controller for LossTolerantCubic {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, app_limited: bool, rtt: &RttEstimator) {
+        self.min_round_trip = rtt.min();
         self.queue_delay = rtt.get().saturating_sub(rtt.min());
         // Cubic must not grow beyond the reported window, or the first losses would reduce nothing.
         let is_capped = self.cubic.window() >= MAX_WINDOW_BYTES || self.queue_delay >= MAX_GROWTH_QUEUE_DELAY;
@@ -90,7 +98,8 @@ impl Controller for LossTolerantCubic {
 
     fn window(&self) -> u64 {
         let window = self.cubic.window().clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
-        MAX_BURST_BYTES.min(window + BURST_WINDOW_MULTIPLE * self.burst_bytes.load(Relaxed))
+        (MAX_BURST_BYTES + ByteCost::MIN.get_byte_count(self.min_round_trip / 2))
+            .min(window + BURST_WINDOW_MULTIPLE * self.burst_bytes.load(Relaxed))
     }
 
     fn initial_window(&self) -> u64 {
