@@ -288,7 +288,7 @@ fn bad_sectors_in_both_logs_change_no_file() {
 
 #[test]
 fn damage_to_the_marker_and_to_one_row_keeps_the_other_rows_of_the_last_commit() {
-    for damaged_index in 0..3 {
+    for (damaged_index, damage) in itertools::iproduct!(0..3, [Damage::Remove, Damage::BadSector { offset: 0 }]) {
         let (disk, _) = create_used_disk(&mut StdRng::seed_from_u64(damaged_index.into()));
         let mut store = open_store(&disk);
         (0..3).for_each(|index| store.put(Table::Outbox, &[100, index], b"pending write").unwrap());
@@ -296,7 +296,7 @@ fn damage_to_the_marker_and_to_one_row_keeps_the_other_rows_of_the_last_commit()
         store.commit().unwrap();
         store.corrupt_row(Table::Outbox, &[100, damaged_index]);
         let expected = filter_rows(&read_rows(&store), Table::is_irreplaceable);
-        disk.damage_file(FileName::Marker, Damage::Remove);
+        disk.damage_file(FileName::Marker, damage);
         for expected_repair_count in [1, 0] {
             let store = open_store(&disk);
             assert!(filter_rows(&read_rows(&store), Table::is_irreplaceable) == expected, "row {damaged_index}");
@@ -366,4 +366,29 @@ fn damage_to_different_rows_of_the_last_commit_in_each_log_loses_none_after_a_po
         }
         assert!(read_rows(&open_store(&disk)) == read_rows(&store), "rows {indexes:?}");
     }
+}
+
+#[test]
+fn a_bad_sector_in_a_fragment_does_not_prevent_the_repair_of_the_mirror_log() {
+    let disk = MemoryDisk::default();
+    let mut store = open_store(&disk);
+    store.put(Table::Fragments, b"fragment", &[1; 4 * SECTOR_BYTES]).unwrap();
+    store.put(Table::Outbox, b"key", b"write").unwrap();
+    store.commit().unwrap();
+    store.run_maintenance(MAX_GARBAGE_BYTES, false).unwrap();
+    store.put(Table::Outbox, b"last", b"write").unwrap();
+    store.commit().unwrap();
+    let expected = filter_rows(&read_rows(&store), Table::is_irreplaceable);
+    for (file, contents) in read_files(&disk) {
+        match file {
+            FileName::Segment(id) if id.side() == Side::Mirror => {
+                disk.damage_file(file, Damage::BadSector { offset: 0 })
+            }
+            _ if contents.len() > 4 * SECTOR_BYTES => {
+                disk.damage_file(file, Damage::BadSector { offset: SECTOR_BYTES })
+            }
+            _ => {}
+        }
+    }
+    assert!(read_rows(&open_store(&disk)) == expected);
 }

@@ -43,12 +43,19 @@ impl<D: Disk> Log<D> {
         data
     }
 
-    /// Fails unless each unreadable sector is a bad one, and one log is both readable and intact.
+    /// Fails unless each unreadable sector is a bad one, and none can hide the only record of a mirrored row.
     pub(super) fn verify_bad_sectors(&self, is_intact: [bool; 2]) -> io::Result<()> {
         let sectors = &self.unreadable_sectors.borrow().0;
-        let is_readable =
-            |side| !sectors.iter().any(|(file, _)| matches!(file, FileName::Segment(id) if id.side() == side));
-        let has_mirrored_rows = Side::BOTH.into_iter().any(|side| is_intact[side as usize] && is_readable(side));
+        // The list has the record count of a sealed segment, but nothing shows where any other ends.
+        let has_all_records = |side| {
+            let is_sealed = |id| self.segments.iter_sealed().any(|(sealed, _)| sealed == id);
+            is_intact[side as usize]
+                && !sectors
+                    .iter()
+                    .any(|&(file, _)| matches!(file, FileName::Segment(id) if id.side() == side && !is_sealed(id)))
+        };
+        let has_mirrored_rows =
+            Side::BOTH.into_iter().any(has_all_records) || sectors.iter().all(|&(file, _)| file == FileName::Marker);
         sectors.iter().try_for_each(|&(file, offset)| match self.read_range(file, offset, SECTOR_BYTES) {
             Err(error) if error.kind() == BAD_SECTOR && has_mirrored_rows => Ok(()),
             Err(error) => Err(error),

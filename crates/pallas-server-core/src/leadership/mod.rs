@@ -71,6 +71,8 @@ pub(crate) struct Leadership {
     replicator: Option<Replicator>,
     /// Saves the recovered batches in an extent that no value lists yet.
     tail_copy: Option<Replicator>,
+    /// The end of the last such copy, or `started_at`.
+    tail_copied_at: Instant,
     reconfiguration: Reconfiguration,
     notices: Notices,
     link_prober: LinkProber,
@@ -114,6 +116,7 @@ impl Leadership {
             proposer: Proposer::new(adopted_value),
             replicator: None,
             tail_copy: None,
+            tail_copied_at: context.now,
             notices: Notices::new(context.now),
             link_prober: LinkProber::default(),
             link_advisor: LinkAdvisor::default(),

@@ -50,7 +50,7 @@ impl Leadership {
         let (Phase::RestoringArchive(tail), Some(copy)) = (&mut self.phase, self.tail_copy.take()) else { return };
         RareState::TailCopied.record();
         tracing::info!(batch_count = tail.batches.len(), "saved the unsealed batches on the current ensemble");
-        tail.needs_seal = false;
+        (tail.needs_seal, self.tail_copied_at) = (false, context.now);
         self.replicator.iter_mut().for_each(Replicator::suspend);
         self.proposer
             .propose(context, &self.roster, Change::Ensemble, |value| value.extents = vec![copy.extent().clone()]);
@@ -58,12 +58,15 @@ impl Leadership {
 
     fn needs_tail_copy(&self, context: &Context, tail: &RecoveredTail, Extent { ensemble, .. }: &Extent) -> bool {
         let delay = if context.archive.is_restore_blocked() { BLOCKED_RESTORE_DELAY } else { SLOW_RESTORE_DELAY };
-        if context.now - self.started_at < delay || tail.batches.is_empty() || Mutation::NoTailCopy.is_enabled() {
+        if context.now - self.tail_copied_at < delay || tail.batches.is_empty() || Mutation::NoTailCopy.is_enabled() {
             return false;
         }
+        // Each absent member may be one of the w that have saved a batch.
         let lacks_holders = |extent: &Extent| {
-            let online_count = extent.ensemble.members.iter().filter(|member| self.is_online(member)).count();
-            extent.start <= tail.restore_point.batch && online_count < extent.ensemble.get_min_holder_count()
+            let absent_count = extent.ensemble.members.iter().filter(|member| !self.is_online(member)).count();
+            extent.start <= tail.restore_point.batch
+                && extent.end.is_some()
+                && extent.ensemble.write_quorum < extent.ensemble.get_min_holder_count() + absent_count
         };
         let has_room = || {
             let byte_count: usize = tail.batches.iter().map(|batch| batch.ciphertext.len()).sum();

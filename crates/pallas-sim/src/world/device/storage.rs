@@ -106,8 +106,17 @@ impl SimulatedStorage {
         let is_repairable = matches!(damage, Damage::FlipBit { .. })
             || matches!(file, FileName::Segment(id) if id.side() == Side::Mirror);
         (may_lose_rows || is_repairable).then_some(())?;
+        // The sector may hide the only intact copy of such a row, so the store rightly waits until it is readable again.
+        if matches!(damage, Damage::BadSector { .. }) && self.has_corrupt_irreplaceable_row() {
+            LogStorage::open(disk.clone(), LOG_CONFIG).ok()?;
+        }
         *self = Self::open(disk, self.cap_bytes, self.fragment_capacity_bytes);
         Some((file, damage))
+    }
+
+    fn has_corrupt_irreplaceable_row(&self) -> bool {
+        let mut tables = Table::ALL.into_iter().filter(|table| table.is_irreplaceable());
+        tables.any(|table| self.list_rows(table).iter().any(|key| self.get(table, key).is_err()))
     }
 
     /// Returns what a copy of the store's files would contain.
