@@ -54,18 +54,39 @@ pub struct LocalManifest {
 impl LocalManifest {
     /// Returns `None` unless `root` is a readable root. `read_stripe` must return only verified stripes.
     pub fn read(data_key: &DataKey, root: Hash, read_stripe: impl Fn(Hash) -> Option<Bytes>) -> Option<Self> {
-        let read_payload = |hash| decrypt_metadata(data_key, &read_stripe(hash)?).ok();
-        let stripe = Stripe { content: StripeContent { hash: root, size: 0 }, data_count: 1, locations: Vec::new() };
-        let mut manifest = Manifest::decode_root(Arc::new(stripe), &read_payload(root)?).ok()?;
-        let mut unreadable_stripes = BTreeSet::new();
-        for page in Vec::from_iter(manifest.segments.iter().filter_map(|segment| segment.page)) {
-            if read_payload(page).and_then(|payload| manifest.load_page(page, &payload).ok()).is_none() {
-                unreadable_stripes.insert(page);
-            }
-        }
+        let (mut manifest, mut unreadable_stripes) = read_pages(data_key, root, &read_stripe)?;
         let required = manifest.list_stripes().required;
         unreadable_stripes.extend(required.into_iter().filter(|&hash| read_stripe(hash).is_none()));
         manifest.remove_lost_stripes(&unreadable_stripes);
         Some(Self { segments: manifest.list_segments(), unreadable_stripes })
     }
+
+    /// Returns the hash and size of `root` and of each stripe that its readable pages list. It reads no data stripe.
+    pub fn list_contents(
+        data_key: &DataKey,
+        root: &Stripe,
+        read_stripe: impl Fn(Hash) -> Option<Bytes>,
+    ) -> Vec<StripeContent> {
+        let (manifest, _) = read_pages(data_key, root.hash(), read_stripe).unwrap_or_default();
+        let others = manifest.iter_stripes().filter(|stripe| stripe.hash() != root.hash());
+        others.map(|stripe| stripe.content).chain([root.content]).collect()
+    }
+}
+
+/// Returns the manifest with its readable pages, and the hashes of the other pages.
+fn read_pages(
+    data_key: &DataKey,
+    root: Hash,
+    read_stripe: impl Fn(Hash) -> Option<Bytes>,
+) -> Option<(Manifest, BTreeSet<Hash>)> {
+    let read_payload = |hash| decrypt_metadata(data_key, &read_stripe(hash)?).ok();
+    let stripe = Stripe { content: StripeContent { hash: root, size: 0 }, data_count: 1, locations: Vec::new() };
+    let mut manifest = Manifest::decode_root(Arc::new(stripe), &read_payload(root)?).ok()?;
+    let mut unreadable_stripes = BTreeSet::new();
+    for page in Vec::from_iter(manifest.segments.iter().filter_map(|segment| segment.page)) {
+        if read_payload(page).and_then(|payload| manifest.load_page(page, &payload).ok()).is_none() {
+            unreadable_stripes.insert(page);
+        }
+    }
+    Some((manifest, unreadable_stripes))
 }

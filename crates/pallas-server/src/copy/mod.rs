@@ -7,6 +7,7 @@ mod batch_log;
 mod checked_file;
 mod high_water_mark;
 mod reader;
+mod transfer;
 mod value_directory;
 mod value_file;
 mod writer;
@@ -16,15 +17,14 @@ use std::path::{Path, PathBuf};
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
-use pallas_net::DataDirectory;
 use pallas_net::files::FileError;
 use pallas_server_core::local_copy::list_retained_stripes;
 use serde::{Deserialize, Serialize};
 
-use self::backup::label::BackupLabel;
 use self::batch_log::StoredBatch;
 use self::high_water_mark::HighWaterMark;
 pub use self::reader::{CopyGap, CopyReader};
+use self::transfer::{exclude_truncated_stripes, is_transferred_backup};
 use self::value_directory::ValueDirectory;
 use self::value_file::ValueFile;
 pub(crate) use self::writer::{CopyCommand, CopyWriter};
@@ -90,8 +90,9 @@ pub struct CopySnapshot {
 }
 
 impl CopySnapshot {
-    /// Reads a directory that no server is using, and changes nothing in it.
-    pub fn read_directory(directory: &Path) -> Result<Self, CopyError> {
+    /// Reads a directory that no server is using, and changes nothing in it. Only `data_key` tells a truncated stripe of
+    /// an interrupted transfer from a damaged one.
+    pub fn read_directory(directory: &Path, data_key: Option<&DataKey>) -> Result<Self, CopyError> {
         directory.read_dir().map_err(FileError::wrap("list", directory))?;
         let mut values = ValueDirectory::read(directory);
         values.require_readable()?;
@@ -103,7 +104,10 @@ impl CopySnapshot {
         let mut mark = HighWaterMark::read(directory)?.or_else(|| predates_mark.then(HighWaterMark::default));
         let mut is_partial_transfer = false;
         if is_transferred_backup(directory) {
-            let present_stripes = list_stripes(directory)?;
+            let mut present_stripes = list_stripes(directory)?;
+            if let Some(data_key) = data_key {
+                exclude_truncated_stripes(directory, &values.values, data_key, &mut present_stripes);
+            }
             is_partial_transfer = values.ignore_partial_states(&present_stripes);
             // A transfer may copy the mark long before or after the values.
             if let Some(newest) = values.values.last().filter(|file| file.is_whole(&present_stripes)) {
@@ -157,11 +161,6 @@ impl CopySnapshot {
         }
         Ok(newest)
     }
-}
-
-/// Returns whether `directory` is a backup that another program has copied, perhaps slowly or only in part.
-fn is_transferred_backup(directory: &Path) -> bool {
-    !DataDirectory::is_bound(directory) && !batch_log::has_database(directory) && BackupLabel::is_file_copy(directory)
 }
 
 fn list_stripes(directory: &Path) -> Result<BTreeSet<Hash>, FileError> {

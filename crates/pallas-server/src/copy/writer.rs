@@ -14,9 +14,10 @@ use pallas_wire::ids::{BatchPosition, Epoch};
 
 use super::batch_log::{BatchLog, StoredBatch, read_without_changes};
 use super::high_water_mark::{MarkWriter, get_newest_version};
+use super::transfer::{exclude_truncated_stripes, is_transferred_backup};
 use super::value_directory::ValueDirectory;
 use super::value_file::ValueFile;
-use super::{CopyError, CopySnapshot, is_transferred_backup, list_stripes};
+use super::{CopyError, CopySnapshot, list_stripes};
 use crate::archive::StripeFiles;
 use crate::timing::run_timed_step;
 
@@ -192,7 +193,7 @@ impl LocalCopy {
 
     fn list_value_files(&mut self) -> Vec<ValueFile> {
         self.reread_values();
-        let seed_files = self.seed_directory.iter().flat_map(|directory| read_seed_values(directory));
+        let seed_files = self.seed_directory.iter().flat_map(|directory| read_seed_values(directory, &self.data_key));
         seed_files.chain(self.values.values.clone()).rev().collect()
     }
 
@@ -266,9 +267,9 @@ impl LocalCopy {
 }
 
 /// Returns the values of a seed directory, oldest first. A checkpoint counts only if no later value is whole.
-fn read_seed_values(directory: &Path) -> Vec<ValueFile> {
+fn read_seed_values(directory: &Path, data_key: &DataKey) -> Vec<ValueFile> {
     let mut values = ValueDirectory::read(directory);
-    let present_stripes = match values.require_readable().and_then(|()| list_stripes(directory)) {
+    let mut present_stripes = match values.require_readable().and_then(|()| list_stripes(directory)) {
         Ok(stripes) => stripes,
         Err(error) => {
             tracing::warn!(%error, "cannot read all of the seed directory");
@@ -276,6 +277,7 @@ fn read_seed_values(directory: &Path) -> Vec<ValueFile> {
         }
     };
     if is_transferred_backup(directory) {
+        exclude_truncated_stripes(directory, &values.values, data_key, &mut present_stripes);
         values.ignore_partial_states(&present_stripes);
     }
     let mut selected = Vec::<ValueFile>::new();

@@ -31,7 +31,7 @@ impl Source {
 
     pub fn open_directory(directory: &Path, credential_path: &Path) -> Result<Self> {
         let (credential, _lock) = (Credential::load(credential_path, Role::Server)?, lock_for_reading(directory)?);
-        let snapshot = CopySnapshot::read_directory(directory)?;
+        let snapshot = CopySnapshot::read_directory(directory, Some(credential.data_key()?))?;
         if snapshot.is_partial_transfer {
             eprintln!("{PARTIAL_TRANSFER_WARNING}");
         }

@@ -69,6 +69,33 @@ fn an_unmounted_disk_is_reported_and_two_disks_can_be_swapped() {
 }
 
 #[test]
+fn a_copy_that_stopped_within_its_last_stripe_exports_and_restores_its_previous_state() {
+    let (mut site, primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({"name": "Amina"}));
+    site.run_command("backup --data-dir primary --output backup");
+    let expected = site.run_command(&format_offline_export("backup"));
+    devices[0].save_attachment("patients/1/attachments/scan", generate_photo(70_000, 1));
+    devices[0].save_write("PUT", "patients/2", &json!({}));
+    primary.wait_until_sealed();
+    site.run_command("backup --data-dir primary --output backup");
+    drop((primary, devices));
+    assert!(
+        Command::new("cp").args(["-r", "backup", "copy"]).current_dir(site.get_path(".")).status().unwrap().success()
+    );
+
+    let path = find_photo_stripe(&site, "copy");
+    flip_bit(&path);
+    site.assert_command_fails(&format_offline_export("copy"), "--allow-incomplete");
+    fs::File::options().write(true).open(&path).unwrap().set_len(1000).unwrap();
+    assert_eq!(site.run_command(&format_offline_export("copy")), expected);
+    let mut spare = site.create_server("spare", "--seed-dir copy");
+    spare.start();
+    let _devices = start_new_devices(&mut site, &spare);
+    force_recovery(&site, &spare);
+    assert_eq!(site.run_command("export --data-dir spare"), expected);
+}
+
+#[test]
 fn checkpoints_outlast_a_restart_of_the_server() {
     let (site, mut primary, devices) = start_site_with_photo("--backup-dir backup");
     wait_until_exported(&site, "backup", "Amina");

@@ -19,7 +19,7 @@ pub fn verify_backup(directory: &Path) -> Result<BackupSummary, CopyError> {
         Err(ReadError::Unreadable(error)) => return Err(error.into()),
         Ok(_) | Err(ReadError::Missing) => {}
     }
-    let snapshot = CopySnapshot::read_directory(directory)?;
+    let snapshot = CopySnapshot::read_directory(directory, None)?;
     if let Some(path) = snapshot.damaged_values.first() {
         return Err(CopyError::DamagedFile(path.clone()));
     }

@@ -40,7 +40,7 @@ impl<'a> BackupWriter<'a> {
 
     pub fn copy_stopped_server(&mut self) -> Result<BackupSummary, CopyError> {
         self.written_bytes = 0;
-        self.write_snapshot(SystemTime::now(), CopySnapshot::read_directory(self.data_directory)?)
+        self.write_snapshot(SystemTime::now(), CopySnapshot::read_directory(self.data_directory, None)?)
     }
 
     /// `take_snapshot` receives the stripes that the server could not supply. It has either deleted them together with
