@@ -22,6 +22,4 @@ near the end, so it showed 17 days, 5 s before the end. A spare asked for voters
 The simulator compares both claims with the truth. A status that ignores stalls fails seed 15, and a check that ignores
 the quorums fails seed 3.
 
-The estimate of a rebuild covers the transfer of stripes only. In one lab run at 10 Mbit/s (`attachments` profile,
-18.5 MB sealed, CPU saturated), it followed the transfer, and the progress then stayed at 99% for about 30 s. The
-probable cause is the recovery of the unsealed tail, which the estimate does not count.
+[Rebuild progress](rebuild-progress.md) has the estimate of the time left.

@@ -145,9 +145,9 @@ impl Archive {
         }
     }
 
-    /// Returns the bytes of fragments that the running restore still lacks.
-    pub(crate) fn sum_unpulled_bytes(&self) -> Option<u64> {
-        if let Phase::Restoring(restore) = &self.phase { Some(restore.puller.sum_missing_bytes()) } else { None }
+    /// Returns the bytes of fragments that the running restore has pulled.
+    pub(crate) fn get_received_bytes(&self) -> Option<u64> {
+        if let Phase::Restoring(restore) = &self.phase { Some(restore.puller.received_bytes()) } else { None }
     }
 
     /// Returns the last error, once this epoch's restore has failed too often to try again.

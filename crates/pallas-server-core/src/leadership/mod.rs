@@ -36,10 +36,10 @@ use pallas_wire::write::AdmittedWrite;
 use self::link_advice::LinkAdvisor;
 use self::link_probes::LinkProber;
 use self::notices::Notices;
-use self::progress::LinkMeter;
 use self::proposer::Proposer;
 use self::reconfiguration::Reconfiguration;
 use crate::StoreEvent;
+use crate::archive::ProgressMeter;
 use crate::context::Context;
 use crate::roster::Roster;
 use crate::service::Service;
@@ -85,7 +85,8 @@ pub(crate) struct Leadership {
     value_requests: BTreeMap<ConnectionId, bool>,
     /// For each connection of a device that has rejoined from another branch, that branch.
     previous_branches: BTreeMap<ConnectionId, BranchId>,
-    link_meter: LinkMeter,
+    /// Measures all traffic of the rebuild.
+    link_meter: ProgressMeter,
     started_at: Instant,
     /// The last time at which the restore did not wait for absent devices.
     unblocked_at: Instant,
@@ -124,7 +125,7 @@ impl Leadership {
             retry_times: BTreeMap::new(),
             value_requests: BTreeMap::new(),
             previous_branches: BTreeMap::new(),
-            link_meter: LinkMeter::default(),
+            link_meter: ProgressMeter::default(),
             started_at: context.now,
             unblocked_at: context.now,
             ensemble_available_at: context.now,

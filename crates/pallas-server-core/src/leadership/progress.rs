@@ -4,37 +4,28 @@ use pallas_wire::client_message::RestoreProgress;
 use pallas_wire::time::Instant;
 
 use super::{Leadership, Phase};
-use crate::archive::{ProgressMeter, RestoreStatus};
+use crate::archive::RestoreStatus;
 use crate::context::Context;
-
-/// Measures the useful traffic of a rebuild, which excludes surplus fragments of stripes.
-#[derive(Default)]
-pub(super) struct LinkMeter {
-    meter: ProgressMeter,
-    unpulled_bytes: u64,
-    pulled_bytes: u64,
-}
 
 impl Leadership {
     pub(super) fn record_progress(&mut self, context: &Context) {
-        if let Some(unpulled_bytes) = context.archive.sum_unpulled_bytes() {
+        if let Some(received_bytes) = context.archive.get_received_bytes() {
             let (transferred_bytes, _) = self.measure_tail_transfer();
-            let link = &mut self.link_meter;
-            link.pulled_bytes +=
-                std::mem::replace(&mut link.unpulled_bytes, unpulled_bytes).saturating_sub(unpulled_bytes);
-            link.meter.record_total(context.now, link.pulled_bytes + transferred_bytes);
+            self.link_meter.record_total(context.now, received_bytes + transferred_bytes);
         }
     }
 
     /// Extends `status`, which is the archive's, by the unsealed batches.
     pub fn add_tail_progress(&self, now: Instant, status: &mut RestoreStatus) {
+        // Until the manifest is read, the tail would look like most of the work.
+        if status.fetched_bytes == 0 && self.value().archive.manifest.is_some() {
+            return;
+        }
         let (transferred_bytes, remaining_bytes) = self.measure_tail_transfer();
         (status.transferred_tail_bytes, status.tail_bytes) = (transferred_bytes, transferred_bytes + remaining_bytes);
         let link_bytes = status.unpulled_bytes + remaining_bytes;
-        // `fetched_bytes` is 0 until the manifest is read.
-        if link_bytes > 0 && status.blocked_stripe_count == 0 && (status.fetched_bytes > 0 || status.total_bytes == 0) {
-            let LinkMeter { meter, pulled_bytes, .. } = &self.link_meter;
-            let seconds = meter.estimate_seconds(now, pulled_bytes + transferred_bytes, link_bytes);
+        if link_bytes > 0 && status.blocked_stripe_count == 0 {
+            let seconds = self.link_meter.estimate_seconds(now, status.received_bytes + transferred_bytes, link_bytes);
             status.remaining_seconds = seconds.max(status.remaining_seconds.filter(|_| status.unpulled_bytes == 0));
         }
     }
