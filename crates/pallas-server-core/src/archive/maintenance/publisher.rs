@@ -150,17 +150,21 @@ impl Publisher {
         discarded.collect()
     }
 
-    /// Publishes the committed manifest again under a new deletion floor, which needs no free space.
-    pub fn start_floor_publication(&mut self, committed: &Manifest, sealed: LogPoint) {
-        if self.current.is_none() && !committed.has_unpublished_losses() {
-            self.current = Some(Publication {
-                edits: Vec::new(),
-                metadata_jobs: Vec::new(),
-                manifest: committed.clone(),
-                sealed,
-                step: Step::Ready,
-            });
+    /// Publishes the committed root again under a new deletion floor, which needs no free space. It can also drop staged
+    /// segments, because no other server reads their stripes.
+    pub fn start_floor_publication(&mut self, committed: &Manifest, mut sealed: LogPoint) {
+        if self.current.is_some() || committed.has_unpublished_losses() {
+            return;
         }
+        let is_unstaging = |queued: &mut QueuedEdit| matches!(queued.edit, Edit::Unstage(_));
+        let edits = Vec::from_iter(self.queued.iter_mut().flat_map(|queued| queued.extract_if(.., is_unstaging)));
+        let mut manifest = committed.clone();
+        if edits.iter().filter(|queued| queued.edit.apply(&mut manifest, &mut sealed)).count() > 0 {
+            manifest.remove_unreachable_stripes();
+            // The root still lists their pages.
+            committed.iter_pages().for_each(|page| manifest.insert_stripe(page.clone()));
+        }
+        self.current = Some(Publication { edits, metadata_jobs: Vec::new(), manifest, sealed, step: Step::Ready });
     }
 
     pub fn on_metadata_placed(

@@ -1,6 +1,7 @@
 use pallas_wire::ids::{BatchPosition, LogPoint};
 
 use super::site::*;
+use crate::archive::status::{Shortage, SpaceStatus};
 
 /// Reserves and saves a batch of one entry, as admission does.
 fn save_batch(site: &mut Site) {
@@ -49,4 +50,27 @@ fn repair_leaves_the_space_of_a_seal_and_its_manifest() {
         site.is_sealed()
     });
     assert_eq!(site.get_status().last_error, None);
+}
+
+#[test]
+fn a_staged_merge_is_dropped_without_any_free_space() {
+    let mut site = Site::start(40);
+    for _ in 0..4 {
+        site.save_entries(45);
+        site.archive.request_seal(site.now, &mut site.presence);
+        site.run_until(Site::is_sealed);
+    }
+    site.disconnect(25..40);
+    site.run_for(10 * MINUTE);
+    assert_eq!(site.manifest().staged_segments.len(), 1);
+
+    for storage in site.devices.iter_mut().map(|device| &mut device.storage) {
+        storage.capacity_bytes = Some(storage.entries.values().map(|value| value.len() as u64).sum());
+    }
+    site.connect(0..25);
+    site.archive.set_space_status(SpaceStatus { shortage: Some(Shortage::Records), ..SpaceStatus::default() });
+    site.save_entries(1);
+
+    site.run_until(Site::is_sealed);
+    site.rebuild_from_devices();
 }
