@@ -33,3 +33,18 @@ On real processes, 120 copies of one 100 kB document reserved 80 kB and took 9 M
   make a reported shortage a violation; it used to take seven with a fifth of their cap.
 - The stall check was skipped while any large write was unsaved. Now each saved chunk restarts its timer once, and only the
   device whose large write the status reports as waiting is exempt.
+
+## What the first campaigns found
+
+| Finding | Fix |
+|---|---|
+| A full device was marked as failed to move the ensemble. A device with space that had failed itself then ranked no higher, for a minute (8 of about 100,000 seeds). | The selection knows the space that the waiting write needs. |
+| A seal that failed after its build returned to its upper bound, although admission had used the difference. | The measured size stays. |
+| Each change of the ensemble stored the unsaved batches in the recovery reserve again, and blocked the next spare. | All extents share one limit. |
+| Dropping a staged merge took a new root, for which devices without a free byte had no space. | It needs only a new deletion floor. |
+| With caps of 16 kB, 8% is less than a root and a page, so a full outbox could stop the seal. | The protected share has a minimum. |
+| A merge that fitted only up to the bulk limit stayed narrow, and so staged, in the space of the seals. | A merge starts only if its surplus fits too. |
+| A restore that had kept k fragments, and lost the decoded file, waited for one more holder. | It decodes them. |
+
+`scarce-storage.toml`, seed 1, on the `fifo` medium, one run each: the limit on blocks raises the stored size from 84.3 to
+85.0 MB. The time to ready was 16.6 s in 0.2.0, and 17.1 s with the ledger.
