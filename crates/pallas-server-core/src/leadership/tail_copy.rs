@@ -14,7 +14,7 @@ use crate::tail::{RecoveredTail, Replicator};
 const SLOW_RESTORE_DELAY: Duration = Duration::from_secs(150);
 /// Members that are still connecting need no replacement.
 const BLOCKED_RESTORE_DELAY: Duration = Duration::from_secs(10);
-/// A member must have this multiple of its fragments free, so that a copy never takes the room of the seal.
+/// A member must have this multiple of its fragments free, so that a copy never takes the space of the seal.
 const FREE_SPACE_FACTOR: u64 = 4;
 
 impl Leadership {
@@ -68,7 +68,7 @@ impl Leadership {
                 && extent.end.is_some()
                 && extent.ensemble.write_quorum < extent.ensemble.get_min_holder_count() + absent_count
         };
-        let has_room = || {
+        let has_space = || {
             let byte_count: usize = tail.batches.iter().map(|batch| batch.ciphertext.len()).sum();
             let members = ensemble.members.iter().filter(|&&member| {
                 let free_bytes = context.presence.get_tail_free_bytes(context.presence.get_holder_id(member));
@@ -76,6 +76,6 @@ impl Leadership {
             });
             members.count() >= ensemble.write_quorum
         };
-        (tail.needs_seal || self.value().extents.iter().any(lacks_holders)) && has_room()
+        (tail.needs_seal || self.value().extents.iter().any(lacks_holders)) && has_space()
     }
 }

@@ -9,6 +9,19 @@ fn import_stripes(site: &mut Site, stripe_count: usize) -> Result<AdminReply, Ad
     site.send_admin_request(AdminRequest::ImportSegment { session: RequestId(0), positions })
 }
 
+/// Returns a site whose last 15 of 40 devices are absent, so that the merge of its four segments is staged.
+pub fn start_site_with_staged_merge() -> Site {
+    let mut site = Site::start(40);
+    for _ in 0..4 {
+        site.save_entries(45);
+        site.archive.request_seal(site.now, &mut site.presence);
+        site.run_until(Site::is_sealed);
+    }
+    site.disconnect(25..40);
+    site.run_for(10 * MINUTE);
+    site
+}
+
 #[test]
 fn saved_writes_are_sealed_after_the_interval() {
     let mut site = Site::start(12);
@@ -76,14 +89,7 @@ fn merges_bound_the_number_of_segments() {
 
 #[test]
 fn a_merge_keeps_its_inputs_until_its_result_is_as_widely_placed() {
-    let mut site = Site::start(40);
-    for _ in 0..4 {
-        site.save_entries(45);
-        site.archive.request_seal(site.now, &mut site.presence);
-        site.run_until(Site::is_sealed);
-    }
-    site.disconnect(25..40);
-    site.run_for(10 * MINUTE);
+    let mut site = start_site_with_staged_merge();
     assert_eq!((site.manifest().segments.len(), site.manifest().staged_segments.len()), (4, 1));
 
     site.connect(25..40);

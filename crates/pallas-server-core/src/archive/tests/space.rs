@@ -1,5 +1,6 @@
 use pallas_wire::ids::{BatchPosition, LogPoint};
 
+use super::sealing::start_site_with_staged_merge;
 use super::site::*;
 use crate::archive::status::{Shortage, SpaceStatus};
 
@@ -54,14 +55,7 @@ fn repair_leaves_the_space_of_a_seal_and_its_manifest() {
 
 #[test]
 fn a_staged_merge_is_dropped_without_any_free_space() {
-    let mut site = Site::start(40);
-    for _ in 0..4 {
-        site.save_entries(45);
-        site.archive.request_seal(site.now, &mut site.presence);
-        site.run_until(Site::is_sealed);
-    }
-    site.disconnect(25..40);
-    site.run_for(10 * MINUTE);
+    let mut site = start_site_with_staged_merge();
     assert_eq!(site.manifest().staged_segments.len(), 1);
 
     for storage in site.devices.iter_mut().map(|device| &mut device.storage) {
