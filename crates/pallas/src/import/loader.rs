@@ -52,7 +52,7 @@ impl Loader {
             self.descriptors.push(row);
             return Ok(());
         }
-        if row.change.key.collection == ATTACHMENT_COLLECTION {
+        if row.origin.is_some() {
             // A history may continue an export, whose descriptors must then precede it.
             self.chunk.append(&mut self.descriptors);
         }
