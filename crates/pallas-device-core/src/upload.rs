@@ -55,6 +55,11 @@ impl Upload {
         self.next_index() < self.inquiry_end_index
     }
 
+    /// Returns the receipt of a write that was saved before its predecessor was reported saved.
+    pub fn get_early_receipt(&self, index: u64) -> Option<Receipt> {
+        self.receipts.get(&index).copied()
+    }
+
     pub fn saved_end_index(&self) -> u64 {
         self.saved_end_index
     }

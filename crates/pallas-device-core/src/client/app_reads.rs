@@ -244,7 +244,7 @@ impl Client {
         AppRead { read, is_answered, .. }: &AppRead,
         mut observation: Observation,
     ) -> Result<Transition, StorageError> {
-        if !self.can_overlay(observation.snapshot) {
+        if !self.can_overlay(&read.query, &observation) {
             return Ok(Transition::BackOff(None));
         }
         let mut overtaken_keys = self.find_overtaken_keys(storage, &observation)?;

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::client_message::ClientRequest;
-use pallas_wire::query::{Query, QueryAnswer, QueryResult, Selection};
+use pallas_wire::query::{Query, QueryAnswer};
 use pallas_wire::simulation::Mutation;
 use pallas_wire::time::Instant;
 use pallas_wire::write::Receipt;
 use serde::{Deserialize, Serialize};
 
+use super::observation::AnswerScope;
 use crate::outbox::{KeyFilter, Outbox, ReleasedWrite};
 use crate::rows::{load_row, store_row};
 use crate::session::Session;
@@ -73,16 +74,9 @@ impl MissingWrites {
 
     /// Returns whether `answer` may show a record without one of the writes. A change feed gets them when they arrive.
     pub fn affects_answer(&self, query: &Query, answer: &QueryAnswer) -> bool {
-        self.affects_records(answer.position, || match (query, &answer.result) {
-            (Query::Get { key } | Query::History { key, .. }, _) => Some(KeyFilter::from_key(key)),
-            (
-                Query::List { collection, .. } | Query::Updates { selection: Selection::Prefix { collection, .. }, .. },
-                _,
-            ) => Some(KeyFilter::from_collection(collection)),
-            (_, Ok(QueryResult::Matches(_, index) | QueryResult::Updates(_, Some(index)))) => {
-                Some(KeyFilter::from_collection(&index.collection))
-            }
-            _ => None,
+        self.affects_records(answer.position, || match AnswerScope::from_result(query, answer.result.as_ref().ok()?)? {
+            AnswerScope::Record(key) => Some(KeyFilter::from_key(key)),
+            AnswerScope::Collection(collection) => Some(KeyFilter::from_collection(collection)),
         })
     }
 

@@ -3,6 +3,7 @@
 mod access;
 mod app_reads;
 mod erasure;
+mod gaps;
 mod missing_writes;
 mod observation;
 mod output;

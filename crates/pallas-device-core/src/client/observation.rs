@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
-use pallas_wire::query::{Page, Query, QueryError, QueryResult, Record, RecordUpdate};
+use pallas_wire::query::{Page, Query, QueryError, QueryResult, Record, RecordUpdate, Selection};
 
 use super::view::{FetchedEntries, PageQuery};
 use crate::Source;
@@ -17,6 +17,29 @@ pub(super) struct Observation {
     /// The records whose whole state is in the answer, and those that were fetched to complete it.
     pub entries: FetchedEntries,
     pub evidence: Option<Evidence>,
+}
+
+/// The records whose state an answer shows.
+pub(super) enum AnswerScope<'a> {
+    Record(&'a RecordKey),
+    Collection(&'a str),
+}
+
+impl<'a> AnswerScope<'a> {
+    /// Returns `None` for a feed, which gets each write when that arrives.
+    pub fn from_result(query: &'a Query, result: &'a QueryResult) -> Option<Self> {
+        match (query, result) {
+            (Query::Get { key } | Query::History { key, .. }, _) => Some(Self::Record(key)),
+            (Query::List { collection, .. }, _)
+            | (Query::Updates { selection: Selection::Prefix { collection, .. }, .. }, _) => {
+                Some(Self::Collection(collection))
+            }
+            (_, QueryResult::Matches(_, index) | QueryResult::Updates(_, Some(index))) => {
+                Some(Self::Collection(&index.collection))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// Proves some copies outdated, without supplying their newer state.

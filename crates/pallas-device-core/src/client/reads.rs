@@ -145,7 +145,8 @@ impl Client {
 
         // A page fetches its outdated records one by one, because a large one could be overtaken every time.
         let is_app_page = matches!(sent.purpose, Purpose::App(_)) && observation.evidence.is_some();
-        if !self.can_overlay(snapshot) || !(is_app_page || self.find_overtaken_keys(storage, &observation)?.is_empty())
+        if !self.can_overlay(&sent.query, &observation)
+            || !(is_app_page || self.find_overtaken_keys(storage, &observation)?.is_empty())
         {
             return Ok(None);
         }
@@ -157,15 +158,5 @@ impl Client {
             .is_some()
         {}
         Ok(Some(observation))
-    }
-
-    /// Returns whether the overlay adds exactly the writes that `snapshot` lacks. Those that have left the outbox since
-    /// can no longer be overlaid.
-    pub(super) fn can_overlay(&self, Snapshot { position, outbox_end_index }: Snapshot) -> bool {
-        if outbox_end_index < self.outbox.indexes().start {
-            RareState::ReadOvertakenByRelease.record();
-            return false;
-        }
-        !self.outbox.may_have_gap(outbox_end_index.min(self.offered_end_index), position)
     }
 }

@@ -188,6 +188,16 @@ impl Client {
                 self.cache.update_entry(storage, &entry.key, CacheEntry::forget_state)?;
                 continue;
             }
+            if self.may_lack_write_to(&entry.key, snapshot) {
+                // A fetch would wait for the missing write, so it is made only if a local answer could be older.
+                let mut overlaid = entry;
+                self.overlay.apply_outbox(storage, &self.outbox, &mut overlaid)?;
+                let is_overlaid =
+                    |log_entry: &&LogEntry| self.outbox.producers.find_index(log_entry.write_id).is_some();
+                let is_outdated = overlaid.state != CachedState::Unknown && !record_entries.iter().all(is_overlaid);
+                unresolved.outdated.extend(is_outdated.then_some(overlaid.key));
+                continue;
+            }
             let state = gapless_query.and_then(|query| self.replay_entries(&entry, query, record_entries));
             let replayed = state.map(|state| CacheEntry::new(entry.key.clone(), state, snapshot));
             match replayed.filter(|replayed| !self.reads.is_outdated(replayed)) {

@@ -148,11 +148,9 @@ impl Outbox {
         Some(Receipt { write_id: self.get_write_id(index), position, outcome })
     }
 
-    /// Returns whether the log up to `position` may lack a write below `end_index`, although it has the last of them.
     /// After a forced recovery, salvage may log a write before its predecessor.
-    pub fn may_have_gap(&self, end_index: u64, position: WritePosition) -> bool {
-        let is_logged = |index| self.get_receipt(index).is_some_and(|receipt| receipt.position <= position);
-        self.head.generation > 0 && !(self.head.first_index..end_index).all(is_logged)
+    pub fn may_have_gaps(&self) -> bool {
+        self.head.generation > 0
     }
 
     /// Returns the stored receipt of a write, which may have been released.

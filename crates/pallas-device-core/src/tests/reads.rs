@@ -120,30 +120,51 @@ fn a_full_cache_evicts_old_records() {
     assert!(fixture.read_record("999").is_ok());
 }
 
-#[test]
-fn a_write_is_read_although_only_its_successor_was_salvaged() {
+/// Returns a device that has written "a" and "b", and whose new server has salvaged only "b".
+fn create_gap() -> Fixture {
     let mut fixture = Fixture::create_online();
     fixture.submit_write("a", Put, json!({"n": 1}));
     fixture.submit_write("b", Put, json!({"n": 2}));
     let [ClientRequest::Offer { writes, .. }] = &fixture.take_requests()[..] else { panic!("expected one offer") };
     fixture.server.save_write(writes[1].clone(), "own");
-
     fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 2 })).unwrap();
     fixture.send_notice();
+    fixture
+}
 
+#[test]
+fn a_write_is_read_although_only_its_successor_was_salvaged() {
+    assert_eq!(create_gap().read_record("a"), Ok(json!({"n": 1})));
+}
+
+#[test]
+fn a_write_that_a_full_site_cannot_save_delays_only_the_reads_of_its_record() {
+    let mut fixture = create_gap();
+    fixture.run_round_trip();
+    assert!(matches!(fixture.take_requests()[..], [ClientRequest::Offer { .. }]));
+    let changes = Query::Changes { filter: Default::default(), after: WritePosition(0), limit: 9 };
+    let [unsaved, salvaged, unrelated] = ["a", "b", "c"].map(|id| Query::Get { key: create_key(id) });
+    for (query, is_answered) in [(changes, true), (salvaged, true), (unrelated, true), (unsaved, false)] {
+        let read_id = fixture.start_read(query.clone(), Consistency::Confirmed);
+        fixture.run_round_trip();
+        assert_eq!(fixture.find_result(read_id).is_some_and(|result| result.is_ok()), is_answered, "{query:?}");
+    }
+    fixture.restart();
+    assert_eq!(fixture.read_record("a"), Ok(json!({"n": 1})));
+}
+
+#[test]
+fn a_released_write_that_became_unreadable_is_no_gap() {
+    let mut fixture = create_gap();
+    fixture.exchange_messages();
+    fixture.storage.corrupt_keys.insert((Table::Outbox, 0_u64.to_be_bytes().to_vec()));
+    fixture.seal_log();
     assert_eq!(fixture.read_record("a"), Ok(json!({"n": 1})));
 }
 
 #[test]
 fn unusable_answers_are_requested_again_with_a_backoff() {
-    let mut fixture = Fixture::create_offline();
-    fixture.submit_write("a", Put, json!({"n": 1}));
-    fixture.submit_write("b", Put, json!({"n": 2}));
-    fixture.connect();
-    let [ClientRequest::Offer { writes, .. }] = &fixture.take_requests()[..] else { panic!("expected one offer") };
-    fixture.server.save_write(writes[1].clone(), "own");
-    fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 2 })).unwrap();
-    fixture.send_notice();
+    let mut fixture = create_gap();
     subscribe_to_prefix(&mut fixture, "");
     let read_id = fixture.start_read(Query::Get { key: create_key("a") }, Consistency::Confirmed);
 
