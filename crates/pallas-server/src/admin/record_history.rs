@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryResult};
-use pallas_wire::record::apply_operation;
+use pallas_wire::record::{ATTACHMENT_COLLECTION, apply_operation};
 use pallas_wire::write::Change;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -57,10 +57,19 @@ impl AdminClient {
 type StoreResult<T> = std::result::Result<T, StoreError>;
 
 pub(super) fn summarize_records(store: &RecordStore, keys: &[RecordKey]) -> StoreResult<Vec<RecordSummary>> {
-    store.map_key_states(&Vec::from_iter(keys), |_, state| RecordSummary {
+    let mut summaries = store.map_key_states(&Vec::from_iter(keys), |_, state| RecordSummary {
         value_hash: state.to_record().map(|record| Hash::compute(&record.value)),
         version: state.get_version(),
-    })
+    })?;
+    // The deletion of a record removes its attachments without a write to their descriptors.
+    for (key, summary) in keys.iter().zip(&mut summaries) {
+        if key.collection == ATTACHMENT_COLLECTION
+            && store.run_query(&Query::Get { key: key.clone() }, &[])?.result == Ok(QueryResult::Record(None))
+        {
+            summary.value_hash = None;
+        }
+    }
+    Ok(summaries)
 }
 
 pub(super) fn list_fingerprints(store: &RecordStore, keys: &[RecordKey]) -> StoreResult<Vec<Vec<u128>>> {

@@ -130,8 +130,18 @@ impl<'a> Comparison<'a> {
         for (key, _) in self.owner_keys.iter().zip(summaries).filter(|(_, summary)| summary.version.0 > 0) {
             self.plan.add_record(hash_key(key), Action::Keep, 0, self.start_position);
         }
-        for (key_hash, record) in self.records {
-            let (action, skipped_count) = record.decide_action(self.existing_records);
+        for (&key_hash, record) in &self.records {
+            let owner = self.plan.find_owner(key_hash).and_then(|owner_hash| self.records.get(&owner_hash));
+            let owner_decision = owner.map(|owner| owner.decide_action(self.existing_records));
+            let (action, skipped_count) = match record.decide_action(self.existing_records) {
+                // A history that is written again includes its attachments, which a deletion may have removed.
+                (Action::Unchanged, _)
+                    if record.histories.is_some() && owner_decision == Some((Action::Replace, 0)) =>
+                {
+                    (Action::Replace, 0)
+                }
+                decision => decision,
+            };
             self.plan.add_record(key_hash, action, skipped_count, self.start_position);
         }
         for key_hash in checker.list_rejected_descriptors() {

@@ -73,6 +73,10 @@ impl Plan {
         owner_key
     }
 
+    pub(super) fn find_owner(&self, key_hash: u128) -> Option<u128> {
+        self.owners.get(&key_hash).copied()
+    }
+
     pub(super) fn get_action(&self, key: &RecordKey) -> Action {
         // A file that has changed since the comparison may have a new key.
         let action = self.records.get(&hash_key(key)).map_or(Action::Keep, |record| record.action);

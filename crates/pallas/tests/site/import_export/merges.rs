@@ -109,3 +109,19 @@ fn a_history_that_is_split_between_equal_writes_loses_none() {
     }
     site.assert_command_fails("import --dry-run second.ndjson first.ndjson", "in their order");
 }
+
+#[test]
+fn a_restored_record_has_its_attachments() {
+    let (site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({"name": "Ana"}));
+    devices[0].save_attachment("patients/1/attachments/xray", b"image".to_vec());
+    save_export(&site, "", &site, "records.ndjson");
+    save_export(&site, "--history", &site, "history.ndjson");
+    for name in ["history", "records"] {
+        devices[0].save_write("DELETE", "patients/1", &Value::Null);
+        let arguments = format!("--data-dir primary --only-missing {name}.ndjson");
+        run_import(&site, &arguments);
+        assert_eq!(devices[1].read_attachment("patients/1/attachments/xray"), Some(b"image".to_vec()), "{name}");
+        assert_eq!(run_import(&site, &arguments)[0], 0, "{name}");
+    }
+}
