@@ -15,6 +15,15 @@ fn seeds_that_stalled_for_lack_of_space_make_progress() {
     assert_eq!(report.violations, [].into());
 }
 
+/// A page ends within a batch; a delayed page restores a copy that an own edit moves into a newer page that omitted it;
+/// and a feed shows an edit of a record that has entered a subscription.
+#[test]
+fn the_seeds_of_former_wrong_answers_have_no_violation() {
+    for seed in [25_364, 153_702_671, 153_709_664] {
+        assert_eq!(pallas_sim::campaign::run_answers_seed(seed, Options::default()).violations, [].into());
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly_and_differs_from_the_next() {
     let run_range = |seeds| run_seeds(seeds, |seed| run_seed(seed, Options::default()));

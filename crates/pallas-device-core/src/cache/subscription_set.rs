@@ -1,6 +1,6 @@
 //! Adding, removing, storing and updating the subscriptions of a cache.
 
-use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, WritePosition};
 use pallas_wire::query::{QueryResult, Selection};
 use pallas_wire::record::{INDEX_COLLECTION, is_reserved_collection, validate_collection};
 use pallas_wire::time::Instant;
@@ -87,12 +87,19 @@ impl Cache {
 
     /// Returns whether a subscription may select the record of `entry` after its write. Unless `has_whole_write`, that
     /// write may have further, unknown changes of the record.
-    pub fn may_hold_after(&self, LogEntry { key, operation, value, .. }: &LogEntry, has_whole_write: bool) -> bool {
-        let mut selectors =
-            self.subscriptions.values().filter_map(|subscription| Some(&subscription.progress.as_ref()?.selector));
-        selectors.any(|selector| match selector.index() {
-            Some(definition) if !has_whole_write => definition.collection == key.collection,
-            _ => selector.covers_key(key) || selector.may_select_after(key, *operation, value),
+    pub fn may_hold_after(&self, entry: &LogEntry, has_whole_write: bool) -> bool {
+        let LogEntry { key, operation, value, position, .. } = entry;
+        // An edit does not show whether an earlier write has moved its record into an index.
+        let is_state_known = has_whole_write && matches!(operation, Operation::Put | Operation::Delete);
+        self.subscriptions.values().any(|subscription| {
+            let Some(Progress { selector, .. }) = &subscription.progress else { return false };
+            let is_behind = subscription.get_state().is_none_or(|(_, snapshot)| snapshot.position < *position);
+            match selector.index() {
+                Some(definition) if is_behind && !is_state_known && entry.outcome.is_effective() => {
+                    definition.collection == key.collection
+                }
+                _ => selector.covers_key(key) || selector.may_select_after(key, *operation, value),
+            }
         })
     }
 

@@ -61,6 +61,14 @@ impl Evidence {
         }
     }
 
+    /// Returns whether this is a newer page of an index of the collection of `entry`, and lacks that record.
+    pub fn omits_from_index(&self, CacheEntry { key, snapshot, .. }: &CacheEntry) -> bool {
+        let Self::Page { range, ids, position } = self else { return false };
+        snapshot.position < *position
+            && !ids.contains(&key.id)
+            && range.selector.index().is_some_and(|definition| definition.collection == key.collection)
+    }
+
     pub fn lists_id(&self, id: &str) -> bool {
         matches!(self, Self::Page { ids, .. } if ids.contains(id))
     }

@@ -9,7 +9,7 @@ use pallas_wire::time::Instant;
 
 use super::Client;
 use super::observation::{Evidence, Observation};
-use crate::cache::{CacheEntry, Snapshot};
+use crate::cache::Snapshot;
 use crate::storage::{Storage, StorageError};
 use crate::{ClientError, ReadId, Source};
 
@@ -45,8 +45,8 @@ pub(super) enum Purpose {
 }
 
 impl Reads {
-    pub fn is_outdated(&self, entry: &CacheEntry) -> bool {
-        self.recent_evidence.iter().any(|(_, evidence)| evidence.is_outdated(entry))
+    pub fn iter_recent_evidence(&self) -> impl Iterator<Item = &Evidence> {
+        self.recent_evidence.iter().map(|(_, evidence)| evidence)
     }
 
     /// Returns how many fetches a read may start that has `sent_count` running.

@@ -42,13 +42,22 @@ impl Client {
         });
         let mut keys = BTreeSet::from_iter(evicted.map(|(key, _)| key.clone()));
         for entry in entries.values() {
-            if self.reads.is_outdated(entry) {
+            if self.is_overtaken(entry) {
                 let mut newest = self.cache.load_entry(storage, &entry.key)?;
                 newest.adopt_newer_state(entry);
-                keys.extend(self.reads.is_outdated(&newest).then_some(newest.key));
+                keys.extend(self.is_overtaken(&newest).then_some(newest.key));
             }
         }
         Ok(keys)
+    }
+
+    /// Returns whether a newer answer may have refuted `entry`, alone or with the device's later writes.
+    fn is_overtaken(&self, entry: &CacheEntry) -> bool {
+        let has_later_write =
+            || self.outbox.keys.find_by_key(&entry.key, entry.snapshot.outbox_end_index).next().is_some();
+        let mut recent_evidence = self.reads.iter_recent_evidence();
+        recent_evidence
+            .any(|evidence| evidence.is_outdated(entry) || (evidence.omits_from_index(entry) && has_later_write()))
     }
 
     /// Returns the key of the index of `query` if the cache lacks the definition that `observation` was computed with.
@@ -166,7 +175,7 @@ impl Client {
             QueryResult::Entries(Page { items, next }) => {
                 next.is_none() || items.last().is_some_and(|last| last.write_id != log_entry.write_id)
             }
-            _ => !log_entry.outcome.is_effective(),
+            _ => false,
         };
         let log_entries = log_entries
             .filter(|entry| !entries.contains_key(&entry.key))
@@ -200,7 +209,7 @@ impl Client {
             }
             let state = gapless_query.and_then(|query| self.replay_entries(&entry, query, record_entries));
             let replayed = state.map(|state| CacheEntry::new(entry.key.clone(), state, snapshot));
-            match replayed.filter(|replayed| !self.reads.is_outdated(replayed)) {
+            match replayed.filter(|replayed| !self.is_overtaken(replayed)) {
                 Some(replayed) => self.store_state(storage, &replayed)?,
                 None => unresolved.outdated.push(entry.key),
             }
