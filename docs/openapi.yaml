@@ -540,7 +540,7 @@ components:
     Deltas: {type: object, additionalProperties: {type: number}}
     Scalar: {type: [string, number, boolean, "null"]}
     Operation: {type: string, enum: [put, patch, increment, delete]}
-    Outcome: {type: string, enum: [applied, overwrote, conflict, refused, lost]}
+    Outcome: {type: string, enum: [applied, overwrote, conflict, refused, lost, erased]}
     Source: {type: string, enum: [confirmed, stale, local]}
     Complete: {type: boolean, description: False if the page may lack items of which the device has no copy.}
     UploadOrWrite:

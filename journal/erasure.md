@@ -9,12 +9,37 @@ A site must honour a patient's request, and a site that is full of deleted photo
 | Deletes and a marker in the log, then a rewrite of the segments (chosen) | It needs no new consensus state. A successor resumes from the log. An old disk cannot bring a value back, because local stripes count only if the manifest lists them. |
 
 Entries keep their positions, keys and write ids, so receipts, cursors and exactly-once delivery are unchanged. The price is that ids
-stay in the log, and that one old record costs a rewrite of the base segment. Stripes of other attachments are reused.
+stay in the log. Every role may read the markers, because every cache must apply them. They hold digests of the keys, which hide an id
+only if it cannot be guessed.
 
-Every role may read the markers, because every cache must apply them. They hold digests of the keys, which hide an id only if it cannot be guessed.
+## From an event to a standing fact
+
+In 0.2.0 a marker only started a rewrite. An outbox, a repeated import, a salvage or an old disk then brought the values back.
+Now every read masks, and every path into the log filters, by the same index of markers (rules E2 and E4).
+
+| How to tell a pending write from a deliberate re-creation | Verdict |
+|---|---|
+| Refuse the id for ever | Not built. A patient who returns gets the same number. |
+| Compare the write's time with the marker's | Not built. One wrong clock either revives a record or destroys a new one. |
+| The device records which marker it knew before each write (chosen) | Exact, and costs a message only for a write to an erased id. A device of 0.2 cannot answer, so two of three signs decide for it. |
+
+Completion is not recorded as steps. A survey derives it from the markers and the manifest, so a successor, a restored backup and a
+forced recovery need no code of their own.
 
 An unfinished upload does not expire by time alone: its remaining chunks may be in the outbox of an absent device. Its author must also
 have written something else 30 days later.
 
-The first version staged a rewrite like a merge, until it was as widely placed as its input. With one of eight devices absent,
-`pallas erase` then never returned. A rewrite is now published at once, and repair widens it.
+## Rewrites
+
+| Version | Result |
+|---|---|
+| Stage a whole segment until it is as widely placed as its input | With one of eight devices absent, `pallas erase` never returned. |
+| Publish a whole segment at once (0.2.0) | One patient cost the base segment, a full site could not erase, and an absent shift lost its copy. |
+| Stage only the affected blocks; the command reports what it waits for (chosen) | Reads are masked at once, so nothing depends on the wait. |
+
+A dictionary is replaced only if it has a phrase that no surviving value has. That moves every block of the segment, in steps that fit
+the erasure reserve.
+
+Measured on `reference.toml` without its faults (600 devices, 20 GB, 300 writes/s, one node of 8 cores), for 25 random patients with up to 11
+versions: 12 to 42 s each, 1.6 to 17.7 MB of merge traffic (median 5.5) and 0.3 to 0.5 MB of manifest. The merge traffic is an upper
+bound, because it includes the ordinary merges of those seconds. The build predates the space ledger.

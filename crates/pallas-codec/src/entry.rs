@@ -75,6 +75,8 @@ pub enum Outcome {
     Lost,
     /// The author's role may not write the collection. The write had no effect.
     Refused,
+    /// The author did not know that a record of the write is erased. The write had no effect, and lacks those values.
+    Erased,
 }
 
 impl Outcome {

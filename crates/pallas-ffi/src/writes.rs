@@ -23,6 +23,7 @@ enum Outcome {
     Conflict,
     Lost,
     Refused,
+    Erased,
 }
 
 #[uniffi::remote(Enum)]

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_wire::client_message::{ReadAnswer, ReadRequest};
+use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::genesis::Genesis;
 use pallas_wire::identity::{Access, Peer};
 use pallas_wire::ids::{BatchPosition, ConnectionId, Epoch};
@@ -106,6 +107,7 @@ pub enum StoreEvent {
     /// `last_writes` has the highest sequence of each producer in the whole log (rule W2).
     TailRestored {
         last_writes: Vec<WriteId>,
+        erasures: ErasureIndex,
     },
     /// One receipt for each write of an `Apply`, in order.
     Applied(Vec<Receipt>),

@@ -11,6 +11,7 @@ pub mod archive;
 mod config;
 mod context;
 mod effect;
+pub mod erasure;
 mod leadership;
 pub mod local_copy;
 pub mod membership;

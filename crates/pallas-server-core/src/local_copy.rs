@@ -71,6 +71,20 @@ impl ValueSummary {
         (self.genesis, self.version.epoch.branch()) == (other.genesis, other.version.epoch.branch())
     }
 
+    /// Records that this value has all writes of `older`, a value of another branch whose writes are counted.
+    pub fn add_salvaged_state(&mut self, older: &Self) {
+        self.contained_states.extend(older.last_write.map(|last_write| (older.version, last_write)));
+    }
+
+    /// Takes over what `predecessor`, an earlier value of this branch, has of the other branches.
+    pub fn inherit_salvaged_states(&mut self, predecessor: &Self) {
+        for state in &predecessor.contained_states {
+            if state.0.epoch.branch() != self.version.epoch.branch() && !self.contained_states.contains(state) {
+                self.contained_states.push(*state);
+            }
+        }
+    }
+
     /// Returns whether a disk with this value has every saved write that it has through `older` (rule C2).
     pub fn supersedes(&self, older: &Self) -> bool {
         if self.genesis != older.genesis || self.version < older.version {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::client_message::ClientReply;
+use pallas_wire::compatibility::Feature;
 use pallas_wire::ids::{ConnectionId, Epoch, Member};
 use pallas_wire::message::ServerBody;
 use pallas_wire::quorum::QUORUM_CONTACT_TIMEOUT;
@@ -230,7 +231,10 @@ impl Roster {
     }
 
     /// Drops `reply` if `connection` has closed.
-    pub fn send_reply(&self, context: &mut Context, connection: ConnectionId, reply: ClientReply) {
+    pub fn send_reply(&self, context: &mut Context, connection: ConnectionId, mut reply: ClientReply) {
+        if context.sessions.get(&connection).is_some_and(|session| !session.peer.supports(Feature::ErasedWrites)) {
+            reply.downgrade_outcomes();
+        }
         if self.members.contains_key(&connection) {
             context.send_fenced(connection, self.epoch, ServerBody::Client(reply));
         }

@@ -2,6 +2,7 @@
 
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_wire::client_message::{ReadAnswer, ReadRequest};
+use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::identity::Access;
 use pallas_wire::query::QueryAnswer;
 use pallas_wire::write::{AdmittedWrite, Receipt};
@@ -25,6 +26,8 @@ pub trait SavedLog {
     /// Returns the last write of every producer (rule W2).
     fn list_last_writes(&self) -> Vec<WriteId>;
 
+    fn get_erasures(&self) -> ErasureIndex;
+
     /// Returns the receipts of those of `write_ids` that are in the log.
     fn find_receipts(&self, write_ids: &[WriteId]) -> Result<Vec<Receipt>, Self::Error>;
 
@@ -37,7 +40,7 @@ pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Re
         StoreEffect::RestoreTail { sealed, writes } => {
             log.discard_tail(sealed)?;
             log.apply_writes(WritePosition(sealed.0 + 1), &writes)?;
-            StoreEvent::TailRestored { last_writes: log.list_last_writes() }
+            StoreEvent::TailRestored { last_writes: log.list_last_writes(), erasures: log.get_erasures() }
         }
         StoreEffect::Apply { first_position, writes } => {
             StoreEvent::Applied(log.apply_writes(first_position, &writes)?)
@@ -95,6 +98,10 @@ mod memory {
                 last_writes.entry(id.producer).and_modify(|last| *last = id.max(*last)).or_insert(id);
             }
             last_writes.into_values().collect()
+        }
+
+        fn get_erasures(&self) -> ErasureIndex {
+            self.iter().collect()
         }
 
         fn find_receipts(&self, write_ids: &[WriteId]) -> Result<Vec<Receipt>, Self::Error> {

@@ -36,6 +36,9 @@ pub enum Situation {
     OutboxPlaceholderLogged,
     ImportCommitted,
     DrillPassed,
+    ErasureLogged,
+    ErasedRecordRecreated,
+    ErasedFragmentsDeleted,
     WritesStalled,
     ReadinessVerified,
     ProgressWithAbsentDevices,
@@ -91,7 +94,7 @@ impl Environment {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         Self {
             now: Duration::ZERO,
-            settings: Settings::generate(&mut rng, options),
+            settings: Settings::generate(&mut rng, seed, options),
             rng,
             options,
             is_faulty: true,

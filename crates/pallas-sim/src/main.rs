@@ -37,6 +37,9 @@ struct Arguments {
     /// End every seed with a flood and a forced recovery.
     #[arg(long, global = true)]
     floods: bool,
+    /// Erase records in every seed.
+    #[arg(long, global = true)]
+    erasures: bool,
     /// The number of threads. The default is one for each core.
     #[arg(long, global = true, default_value_t = 0, hide_default_value = true)]
     jobs: usize,
@@ -64,7 +67,7 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, seeds, trace, mutation, promises_only, floods, jobs } = Arguments::parse();
+    let Arguments { command, seeds, trace, mutation, promises_only, floods, erasures, jobs } = Arguments::parse();
     if !SUPPORTS_MUTATIONS && (mutation.is_some() || matches!(command, Some(Command::Mutations))) {
         eprintln!("error: a release build has no mutations; use `cargo run --profile simulation -p pallas-sim`");
         return ExitCode::FAILURE;
@@ -82,8 +85,13 @@ fn main() -> ExitCode {
     if !trace {
         std::thread::spawn(exit_on_stuck_seed);
     }
-    let options =
-        Options { bug: mutation, is_tracing: trace, is_promises_only: promises_only, is_flood_forced: floods };
+    let options = Options {
+        bug: mutation,
+        is_tracing: trace,
+        is_promises_only: promises_only,
+        is_flood_forced: floods,
+        is_erasure_forced: erasures,
+    };
     let is_success = match command {
         None => run_campaign(seeds, |seed| run_seed(seed, options)),
         Some(Command::Answers) => run_campaign(seeds, |seed| run_answers_seed(seed, options)),

@@ -23,6 +23,8 @@ pub struct Options {
     pub is_promises_only: bool,
     /// Gives every seed a forced recovery, which otherwise one in nine has.
     pub is_flood_forced: bool,
+    /// Gives every seed erasures, which otherwise one in three has.
+    pub is_erasure_forced: bool,
 }
 
 /// A deliberate bug that the checks must catch.
@@ -94,6 +96,8 @@ pub(crate) struct Settings {
     pub ends_with_flood: bool,
     /// Whether that rebuild starts from a backup.
     pub has_backup: bool,
+    /// Whether the apps also edit records that the operator erases.
+    pub has_erasures: bool,
 }
 
 impl Settings {
@@ -101,7 +105,7 @@ impl Settings {
         self.fragment_capacity_bytes.start >= 1 << 29
     }
 
-    pub fn generate(rng: &mut impl Rng, options: Options) -> Self {
+    pub fn generate(rng: &mut impl Rng, seed: u64, options: Options) -> Self {
         let has_backup = rng.random_bool(if options.is_flood_forced { 0.3 } else { 0.04 });
         let ends_with_flood = rng.random_bool(0.08) || has_backup || options.is_flood_forced;
         // Only a stripe with about 20 holders is wide enough to be narrowed.
@@ -161,6 +165,7 @@ impl Settings {
             destructible_devices: index::sample(rng, device_count, destructible_count).into_vec(),
             ends_with_flood,
             has_backup,
+            has_erasures: options.is_erasure_forced || seed.is_multiple_of(3),
         }
     }
 }

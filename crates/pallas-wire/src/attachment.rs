@@ -12,7 +12,7 @@ pub const MAX_ATTACHMENT_BYTES: usize = 1 << 30;
 /// The limit on an attachment's name and on its content type.
 pub const MAX_NAME_BYTES: usize = 255;
 
-/// Names an attachment. Its record need not exist, and deleting the record does not delete it.
+/// Names an attachment. Its record need not exist, but it counts as deleted while that record is deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttachmentKey {
     pub collection: String,
@@ -36,6 +36,10 @@ impl AttachmentKey {
         Self { collection: collection.into(), id: id.into(), name: name.into() }
     }
 
+    pub fn create_record_key(&self) -> RecordKey {
+        RecordKey { collection: self.collection.clone(), id: self.id.clone() }
+    }
+
     pub fn create_descriptor_key(&self) -> RecordKey {
         RecordKey {
             collection: ATTACHMENT_COLLECTION.into(),
@@ -50,6 +54,11 @@ impl AttachmentKey {
 }
 
 impl Attachment {
+    /// Returns `None` unless `value` is that of a descriptor or of a progress record under `key`.
+    pub fn parse(key: &RecordKey, value: &[u8]) -> Option<Self> {
+        (key.collection == ATTACHMENT_COLLECTION || is_progress_key(key)).then(|| serde_json::from_slice(value).ok())?
+    }
+
     pub fn create_change(&self, key: RecordKey) -> Change {
         Change::new(key, Operation::Put, serde_json::to_vec(self).expect("a descriptor has only strings and integers"))
     }
@@ -68,6 +77,10 @@ impl Attachment {
 /// The record's id is hashed, because with the collection and a name it could exceed the limit on ids.
 pub fn create_descriptor_prefix(collection: &str, id: &str) -> String {
     format!("{collection}\0{}/", &Hash::compute(id.as_bytes()).to_string()[..32])
+}
+
+pub fn is_progress_key(key: &RecordKey) -> bool {
+    key.collection == CHUNK_COLLECTION && get_progress_id(key) == key.id
 }
 
 /// Returns the id of the progress record of the upload that `chunk_key` belongs to.

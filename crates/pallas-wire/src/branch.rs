@@ -8,8 +8,9 @@ use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::forced_recovery::LostStripes;
+use crate::ids::BranchId;
 use crate::register::{EpochStart, Extent, RegisterValue, Version};
-use crate::stripe::ArchiveRoot;
+use crate::stripe::{ArchiveRoot, Stamp};
 
 /// Bounds the size of the register value. Several states are kept because the manifest of the newest may be lost.
 const MAX_STATES_PER_BRANCH: usize = 4;
@@ -56,7 +57,10 @@ impl Branch {
         Self {
             version: base.version(),
             fork_position: base.archive.sealed.write,
-            archive: if lost_stripes.hashes.is_empty() { ArchiveRoot::default() } else { base.archive.clone() },
+            archive: match lost_stripes.hashes.is_empty() {
+                true => ArchiveRoot { deletion_floor: base.archive.deletion_floor, ..ArchiveRoot::default() },
+                false => base.archive.clone(),
+            },
             extents: Vec::new(),
             missing_ranges: lost_stripes.segment_ranges.clone(),
             lost_stripes: Some(lost_stripes.hashes.clone()),
@@ -66,6 +70,13 @@ impl Branch {
 
     pub fn is_base(&self) -> bool {
         self.lost_stripes.is_some()
+    }
+
+    /// Returns whether this state had committed or abandoned the placement with `stamp`. A fragment of that placement
+    /// then has no write that the state lacks.
+    pub fn covers_stamp(&self, stamp: Stamp) -> bool {
+        stamp.epoch.branch() == self.version.epoch.branch()
+            && (stamp < self.archive.deletion_floor || stamp.epoch < self.version.epoch)
     }
 
     fn succeeds(&self, version: Version) -> bool {
@@ -134,6 +145,16 @@ impl RegisterValue {
                 _ => self.branches.insert(index, branch),
             }
         }
+    }
+
+    /// Returns the position up to which the log of `branch` equals the log of this value.
+    pub fn find_shared_position(&self, branch: BranchId) -> WritePosition {
+        let states = || self.branches.iter().filter(|state| state.version.epoch.branch() == branch);
+        let first_epoch = states().map(|state| state.version.epoch).min().unwrap_or_default();
+        let later_orders = self.loss_reports.iter().filter(|report| report.epoch > first_epoch);
+        let fork_positions = states().filter(|state| !state.is_base()).map(|state| state.fork_position);
+        let position = fork_positions.chain(later_orders.map(|report| report.restore_point)).min();
+        position.filter(|_| branch != self.version().epoch.branch()).unwrap_or(WritePosition(u64::MAX))
     }
 
     /// Two logs can diverge only at the restore point of an epoch that one of them lacks.

@@ -3,11 +3,12 @@
 //! Messages of one connection may be reordered. They are lost only with the connection, so nothing is retransmitted on
 //! a timeout. All the state that they create belongs to one *session*: one connection in one epoch.
 
-use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
+use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
 use serde::{Deserialize, Serialize};
 
 use crate::bounded::deserialize_bounded;
-use crate::query::{Query, QueryAnswer};
+use crate::erasure::BranchPosition;
+use crate::query::{Query, QueryAnswer, QueryResult};
 use crate::transport::Priority;
 use crate::write::{Receipt, Write};
 
@@ -42,6 +43,12 @@ pub enum ClientRequest {
     WatchSaved(WritePosition),
     /// Asks for one [`SiteNotice`] as soon as the committed sealed position has reached this value.
     WatchSealed(WritePosition),
+    /// Answers [`ClientReply::AskKnownErasures`] with the [`SiteNotice::erased_position`] that the device had received
+    /// when it accepted the write, or with `None` if it has no record of that.
+    KnownErasures {
+        write_id: WriteId,
+        known: Option<BranchPosition>,
+    },
 }
 
 impl ClientRequest {
@@ -86,9 +93,36 @@ pub enum ClientReply {
     },
     /// The device is revoked, or its invitation is void. The server ignores its offers and refuses its reads.
     Revoked,
+    /// The offered write changes a record that was erased, and waits for [`ClientRequest::KnownErasures`] (rule E4).
+    AskKnownErasures(WriteId),
 }
 
 impl ClientReply {
+    /// Replaces the outcome `erased` by `conflict`, for a device that cannot decode it.
+    pub fn downgrade_outcomes(&mut self) {
+        let downgrade_outcome = |outcome: &mut Outcome| {
+            if *outcome == Outcome::Erased {
+                *outcome = Outcome::Conflict;
+            }
+        };
+        match self {
+            Self::Logged { receipts } | Self::Saved { receipts, .. } => {
+                receipts.iter_mut().for_each(|receipt| downgrade_outcome(&mut receipt.outcome))
+            }
+            Self::Read { result: Ok(read), .. } => match &mut read.answer.result {
+                Ok(QueryResult::Receipt(Some(receipt))) => downgrade_outcome(&mut receipt.outcome),
+                Ok(QueryResult::Entries(page)) => {
+                    page.items.iter_mut().for_each(|entry| downgrade_outcome(&mut entry.outcome))
+                }
+                Ok(QueryResult::Conflicts(page)) => {
+                    page.items.iter_mut().for_each(|conflict| downgrade_outcome(&mut conflict.entry.outcome))
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
     pub fn priority(&self) -> Priority {
         match self {
             Self::Read { .. } => Priority::Write,
@@ -108,7 +142,7 @@ pub struct SiteNotice {
     pub credit_bytes: u32,
     /// `None` until the server serves.
     pub space: Option<SiteSpace>,
-    /// No erasure that the server knows of has a later marker (rule E3).
+    /// No erasure that the server knows of has a later marker (rule E5).
     pub erased_position: WritePosition,
 }
 

@@ -38,6 +38,8 @@ impl Release {
 pub enum Feature {
     /// `AcceptorResponse::OtherServers`.
     ServerReleases,
+    /// `Outcome::Erased`, and `ClientReply::AskKnownErasures` with its answer.
+    ErasedWrites,
 }
 
 impl Feature {

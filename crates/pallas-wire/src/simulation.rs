@@ -77,6 +77,8 @@ pub enum Mutation {
     NoStripeQuarantine,
     /// T5: the result of a merge replaces its inputs although it survives fewer losses.
     NoMergeMargin,
+    /// E4: a write from before an erasure keeps its value.
+    NoErasureFilter,
     /// The status says that work is being saved although no offered write is.
     IgnoreWriteStall,
     /// Rule B2: admission ignores the space that a seal needs.
@@ -120,6 +122,9 @@ pub enum RareState {
     ReadAwaitedSalvage,
     NewerBaseAdopted,
     AbandonedOrderSkipped,
+    ErasureSalvaged,
+    ErasedWriteLogged,
+    SegmentRewritten,
     SegmentsMerged,
     MergeStaged,
     FragmentRepaired,

@@ -19,6 +19,9 @@ pub const MAX_BATCH_CHANGES: usize = 10_000;
 /// Up to this size, a write to an attachment counts as a record.
 pub const MAX_SMALL_ATTACHMENT_BYTES: usize = 4 << 10;
 
+/// The device name of imported records. The writes of an imported history keep their own.
+pub const IMPORT_DEVICE_NAME: &str = "import";
+
 /// The approximate encoded size of a write's id, time and lengths.
 const HEADER_BYTES: usize = 32;
 
@@ -154,6 +157,10 @@ pub enum Authorization {
     Permitted,
     /// A resolution, which is permitted if its conflict is in one of these collections. Only the log knows that.
     PermittedWithin(BTreeSet<String>),
+    /// The author did not know that a record of the write is erased (rule E4). Needs format level 3.
+    Erased,
+    /// A part of an upload, which is a conflict unless the log has all earlier parts. Needs format level 3.
+    PermittedIfContiguous,
 }
 
 /// The result of a saved write. For an atomic batch, `position` is that of its last entry.

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `document`, `text` | the structure of JSON text and of its scalars |
 //! | `encoder`, `decoder`, `schema`, `positions`, `references`, `timeline` | entries to and from integer cells in columns |
-//! | `dictionary`, `training` | what the blocks of a segment share |
+//! | `dictionary`, `training`, `phrases` | what the blocks of a segment share |
 //! | `layout`, `stored_dictionary` | the stored forms, in both format versions |
 //! | `planner` | chooses how each column is predicted |
 //! | `columns`, `entropy` | cells to and from bits |
@@ -17,6 +17,7 @@ mod encoder;
 mod entropy;
 mod layout;
 mod parallel;
+mod phrases;
 mod planner;
 mod positions;
 mod references;
@@ -35,6 +36,7 @@ use self::decoder::{Decoder, open_section};
 pub use self::dictionary::Dictionary;
 use self::encoder::Encoder;
 use self::layout::{FORMAT, Layout, Section};
+pub use self::phrases::PhraseSet;
 pub use self::report::ColumnReport;
 pub use self::stored_dictionary::measure_dictionary_tables;
 pub use self::training::{DictionaryBuilder, MIN_DICTIONARY_SEGMENT_SIZE, MIN_SECTIONED_SEGMENT_SIZE};

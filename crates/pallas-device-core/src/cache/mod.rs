@@ -33,7 +33,7 @@ const SALT_KEY: &[u8] = b"cache salt";
 #[derive(Debug, Default)]
 pub(super) struct Cache {
     salt: [u8; 16],
-    /// No entry holds a value that a marker up to this position erases (rule E3).
+    /// No entry holds a value that a marker up to this position erases (rule E5).
     pub erased_position: WritePosition,
     pub subscriptions: BTreeMap<Slot, Subscription>,
     pub evictions: Evictions,

@@ -1,11 +1,11 @@
-//! Replaces the cached copies of erased records with their current state (rule E3).
+//! Replaces the cached copies of erased records with their current state (rule E5).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pallas_codec::entry::{Operation, WritePosition};
-use pallas_wire::client_message::SiteState;
-use pallas_wire::erasure::{ErasureMarker, compute_key_digest};
+use pallas_wire::client_message::{SiteNotice, SiteState};
+use pallas_wire::erasure::{BranchPosition, ErasureMarker, compute_key_digest};
 use pallas_wire::query::{ChangeFilter, Query, QueryResult};
 use pallas_wire::record::ERASURE_COLLECTION;
 use pallas_wire::time::Instant;
@@ -20,6 +20,20 @@ const PAGE_ITEM_COUNT: u32 = 8;
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Client {
+    /// Records that the writes from now on are made with knowledge of the erasures that `notice` announces.
+    pub(super) fn record_erased_position(
+        &mut self,
+        storage: &mut dyn Storage,
+        notice: SiteNotice,
+    ) -> Result<(), StorageError> {
+        // A server knows the markers only once it has restored the log.
+        if notice.state != SiteState::Serving && notice.erased_position.0 == 0 {
+            return Ok(());
+        }
+        let marker = BranchPosition { branch: self.outbox.get_branch(), position: notice.erased_position };
+        self.known_erasures.record_announcement(storage, self.outbox.indexes(), marker)
+    }
+
     /// Asks for the markers that the cache has not applied, and returns the time of the next attempt.
     pub(super) fn poll_erasures(&mut self, now: Instant) -> Option<Instant> {
         let session = self.session.as_ref()?;

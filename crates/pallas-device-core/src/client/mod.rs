@@ -4,6 +4,7 @@ mod access;
 mod app_reads;
 mod erasure;
 mod gaps;
+mod known_erasures;
 mod missing_writes;
 mod observation;
 mod output;
@@ -28,6 +29,7 @@ use rand::Rng;
 
 use self::access::ReadAccess;
 use self::app_reads::AppRead;
+use self::known_erasures::KnownErasures;
 use self::missing_writes::MissingWrites;
 use self::overlay::Overlay;
 use self::progress::UploadProgress;
@@ -59,6 +61,7 @@ pub struct Client {
     /// The first index of the outbox when the last write was refused for lack of space.
     full_outbox_start: Option<u64>,
     is_last_write_too_large: bool,
+    known_erasures: KnownErasures,
     next_erasure_poll: Instant,
     /// The erased position that the server had announced when the markers were last requested.
     polled_erased_position: WritePosition,
@@ -77,6 +80,7 @@ impl Client {
             identity,
             cache,
             idempotency_keys: IdempotencyKeys::load(storage)?,
+            known_erasures: KnownErasures::load(storage, outbox.is_new)?,
             offered_end_index: outbox.indexes().end,
             missing_writes: MissingWrites::load(storage, &outbox)?,
             outbox,
@@ -163,7 +167,15 @@ impl Client {
         }
         let mut saved_receipts = Vec::new();
         match reply {
-            ClientReply::Notice(notice) => session.handle_notice(notice),
+            ClientReply::Notice(notice) => {
+                session.handle_notice(notice);
+                return self.record_erased_position(storage, notice);
+            }
+            ClientReply::AskKnownErasures(write_id) => {
+                let index = self.outbox.producers.find_index(write_id);
+                let known = index.and_then(|index| self.known_erasures.find_marker(index));
+                session.requests.push(ClientRequest::KnownErasures { write_id, known });
+            }
             ClientReply::Revoked => {
                 session.is_revoked = true;
                 return self.record_revocation(storage);

@@ -13,6 +13,7 @@ use std::ops::Range;
 
 use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
 use pallas_codec::versioned::{Format, migrate};
+use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
@@ -172,6 +173,11 @@ impl Outbox {
         self.saved_results.truncate((index - self.head.first_index) as usize);
         self.saved_results.push_back((receipt.position, receipt.outcome));
         store_receipt_row(storage, index, &ReceiptRow { generation: self.head.generation, receipt, key_digests: None })
+    }
+
+    /// Returns the branch of the newest server.
+    pub fn get_branch(&self) -> BranchId {
+        Epoch { generation: self.head.generation, number: 0 }.branch()
     }
 
     /// Adopts the `generation` of a server, and returns whether it changed.

@@ -8,12 +8,14 @@ use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::{LogPoint, Member};
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
+use pallas_wire::write::AdmittedWrite;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::config::ArchiveConfig;
 use super::effect::{AdminError, AdminReply, ArchiveEffect, JobId, RequestId, Work, Workspace};
 use super::manifest::Manifest;
+use super::quarantine::Quarantine;
 use super::space::{Balances, SpaceLedger};
 use super::status::SpaceStatus;
 use crate::membership::presence::Presence;
@@ -44,6 +46,9 @@ pub(super) struct SharedState {
     pub outdated_servers: Vec<Arc<str>>,
     /// Whether a device has come or gone, or a value was committed, since the last evaluation of readiness.
     pub is_readiness_outdated: bool,
+    /// What a survey of the erasures has asked to log.
+    pub erasure_writes: Vec<AdmittedWrite>,
+    pub quarantine: Quarantine,
     next_job: JobId,
     next_request_id: u64,
 }
@@ -93,6 +98,8 @@ impl SharedState {
             format_level: FormatLevel::V0_2,
             outdated_servers: Vec::new(),
             is_readiness_outdated: false,
+            erasure_writes: Vec::new(),
+            quarantine: Quarantine::default(),
             next_job: first_job,
             next_request_id: 0,
         }

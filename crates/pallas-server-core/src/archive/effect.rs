@@ -11,6 +11,7 @@ use pallas_wire::write::AdmittedWrite;
 
 use super::replay::{Replay, SalvagedWrite};
 use super::status::{DrillReport, ReadinessReport};
+use crate::erasure::{ErasedValues, ErasureSurvey};
 
 /// Identifies a job within one process, across epochs. It is also the placement number of the job's fragments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,16 +88,23 @@ pub enum Work {
     VerifyStripe(Hash),
     /// Makes these segments, oldest first, the sealed history of the record store.
     InstallSegments(Vec<SegmentListing>),
-    /// Encodes a range of the log as local stripes. A block exceeds `max_block_bytes` by at most one entry. Gives
-    /// [`WorkOutput::Built`].
+    /// Encodes a range of the log as local stripes, without the values that its own markers erase.
+    /// A block exceeds `max_block_bytes` by at most one entry. Gives [`WorkOutput::Built`].
     BuildSegment {
         positions: RangeInclusive<WritePosition>,
         max_block_bytes: u64,
     },
-    /// Like [`Self::BuildSegment`] for one sealed segment, but without the values that the erasures up to `marker_position` name.
+    /// Compares the markers after position `after` with the record store. Gives [`WorkOutput::Surveyed`].
+    SurveyErasures {
+        after: WritePosition,
+        seed: [u8; 32],
+    },
+    /// Replaces stripes of one sealed segment, so that it lacks some or all of `values`. Gives [`WorkOutput::Built`].
+    /// The new stripes have about `max_bytes` at most, unless there is only one.
     RewriteSegment {
         positions: RangeInclusive<WritePosition>,
-        marker_position: WritePosition,
+        values: ErasedValues,
+        max_bytes: u64,
     },
     /// Encrypts each payload as a local stripe. Gives [`WorkOutput::Built`], in the same order.
     BuildMetadata(Vec<Vec<u8>>),
@@ -161,6 +169,7 @@ pub enum WorkOutput {
         hash: Hash,
         fragments: Vec<Bytes>,
     },
+    Surveyed(Box<ErasureSurvey>),
     Writes(Vec<SalvagedWrite>),
     Planned {
         replay: Box<Replay>,
@@ -196,12 +205,8 @@ pub enum AdminRequest {
     EndImport {
         session: RequestId,
     },
-    /// Seals the log up to `marker_position`, then rewrites the segment with `position` (rule E2). Gives
-    /// [`AdminReply::Sealed`] with the last position before that segment.
-    RewriteSegment {
-        position: WritePosition,
-        marker_position: WritePosition,
-    },
+    /// Gives [`AdminReply::Erasures`] once nothing more can be done for the erasures in the log.
+    CompleteErasures,
     CheckReadiness,
     RunDrill,
 }
@@ -211,6 +216,15 @@ pub enum AdminReply {
     Sealed(WritePosition),
     Readiness(Box<ReadinessReport>),
     Drill(DrillReport),
+    Erasures(ErasureProgress),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum ErasureProgress {
+    /// The committed manifest lists no stripe with an erased value.
+    Complete,
+    /// A replacement cannot be placed as widely as the stripes that it replaces until more devices connect.
+    AwaitingDevices,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, thiserror::Error)]

@@ -111,8 +111,7 @@ impl Manifest {
         for segment in &mut self.segments {
             if segment.iter_hashes().any(|hash| lost.contains(&hash)) {
                 tracing::warn!(positions = ?segment.positions, "giving up stripes of a segment");
-                segment.attachment_count = segment.split_stripes().1.iter().filter(|hash| !lost.contains(hash)).count();
-                segment.stripes.retain(|hash| !lost.contains(hash));
+                segment.remove_stripes(lost);
                 (segment.page, segment.has_gaps) = (None, true);
             }
         }

@@ -40,6 +40,13 @@ impl Segment {
         self.stripes.split_at(self.stripes.len().saturating_sub(self.attachment_count))
     }
 
+    pub(super) fn remove_stripes(&mut self, hashes: &BTreeSet<Hash>) {
+        self.attachment_count = self.split_stripes().1.iter().filter(|hash| !hashes.contains(hash)).count();
+        if self.stripes.extract_if(.., |hash| hashes.contains(hash)).count() > 0 {
+            self.page = None;
+        }
+    }
+
     pub fn contains(&self, other: &Self) -> bool {
         self.positions.contains(other.positions.start())
     }

@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use pallas_codec::compression::{compress, decompress};
-use pallas_codec::entry::WritePosition;
+use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_wire::erasure::{ErasureIndex, remove_value};
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, StripeContent};
 use serde::Serialize;
@@ -15,6 +16,7 @@ use serde::de::DeserializeOwned;
 use super::effect::{LocalInventory, SegmentListing, WorkError, WorkOutput};
 use super::replay::QueryFailure;
 use super::worker::{WorkResult, WorkspaceIo};
+use crate::erasure::{ErasedValues, ErasureSurvey, survey_erasures};
 
 const MAX_BLOCK_BYTES: usize = 1 << 30;
 
@@ -23,6 +25,36 @@ const MAX_BLOCK_BYTES: usize = 1 << 30;
 pub struct MemoryFiles {
     pub stripes: BTreeMap<Hash, Bytes>,
     pub fragments: BTreeMap<FragmentId, Bytes>,
+}
+
+/// The defaults are those of entries that have no keys, and so no erasures.
+pub trait MemoryEntry: Clone + Serialize + DeserializeOwned {
+    fn survey_erasures(log: &[Self], _after: WritePosition, _seed: [u8; 32]) -> ErasureSurvey {
+        ErasureSurvey { settled_position: WritePosition(log.len() as u64), ..ErasureSurvey::default() }
+    }
+
+    /// Returns the `entries` of one segment without `values`, and without those that its own markers erase.
+    fn remove_values(entries: &[Self], _values: &ErasedValues) -> Vec<Self> {
+        entries.to_vec()
+    }
+}
+
+impl MemoryEntry for Bytes {}
+
+impl MemoryEntry for LogEntry {
+    fn survey_erasures(log: &[Self], after: WritePosition, seed: [u8; 32]) -> ErasureSurvey {
+        let Ok(survey) = survey_erasures(log, after, seed);
+        survey
+    }
+
+    fn remove_values(entries: &[Self], values: &ErasedValues) -> Vec<Self> {
+        let erasures = ErasureIndex::from_iter(entries);
+        let filter_entry = |entry: Self| match values.contains(&(entry.key.clone(), entry.position)) {
+            true => remove_value(entry),
+            false => erasures.mask_entry(entry),
+        };
+        entries.iter().cloned().map(filter_entry).collect()
+    }
 }
 
 /// Its record store is a list with one `Entry` for each write position.
@@ -41,9 +73,14 @@ impl<Entry> MemoryWorkspace<Entry> {
         let run_query = |_: &[Entry], _| Err(QueryFailure("`run_query` is not set".into()));
         Self { files, log: Vec::new(), run_query, entries_per_stripe, ingested: BTreeMap::new() }
     }
+
+    /// Returns no entries for a stripe of the manifest.
+    pub fn get_stripe_entries(&self, hash: Hash) -> &[Entry] {
+        self.ingested.get(&hash).map_or(&[], Vec::as_slice)
+    }
 }
 
-impl<Entry: Clone + Serialize + DeserializeOwned> WorkspaceIo for MemoryWorkspace<Entry> {
+impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
     fn list_inventory(&self) -> WorkResult<LocalInventory> {
         let mut inventory =
             LocalInventory { stripes: self.files.stripes.keys().copied().collect(), ..Default::default() };
@@ -97,8 +134,23 @@ impl<Entry: Clone + Serialize + DeserializeOwned> WorkspaceIo for MemoryWorkspac
     }
 
     fn build_segment(&mut self, positions: RangeInclusive<WritePosition>, _max_block_bytes: u64) -> WorkResult {
+        self.rewrite_segment(positions, &ErasedValues::new(), u64::MAX)
+    }
+
+    fn survey_erasures(&self, after: WritePosition, seed: [u8; 32]) -> WorkResult<ErasureSurvey> {
+        Ok(Entry::survey_erasures(&self.log, after, seed))
+    }
+
+    /// A block without `values` is encoded to the same stripe as before.
+    fn rewrite_segment(
+        &mut self,
+        positions: RangeInclusive<WritePosition>,
+        values: &ErasedValues,
+        _max_bytes: u64,
+    ) -> WorkResult {
         let (first, last) = (positions.start().0, positions.end().0);
-        let entries = self.log.get(first as usize - 1..last as usize).map(<[Entry]>::to_vec);
+        let entries =
+            self.log.get(first as usize - 1..last as usize).map(|entries| Entry::remove_values(entries, values));
         let entries = entries.ok_or_else(|| WorkError::Failed(format!("the log lacks positions {first} to {last}")))?;
         let (mut stripes, mut raw_bytes) = (Vec::new(), 0);
         for block in (first..).step_by(self.entries_per_stripe).zip(entries.chunks(self.entries_per_stripe)) {

@@ -9,6 +9,7 @@ mod config;
 mod context;
 mod coverage;
 mod effect;
+mod erasures;
 pub(crate) mod local_manifest;
 mod lost_stripes;
 mod maintenance;
@@ -19,6 +20,7 @@ mod placement;
 mod prefetch;
 mod progress;
 mod pull;
+mod quarantine;
 mod readiness;
 mod replay;
 mod restore;
@@ -133,6 +135,7 @@ impl Archive {
         (self.restore_failure_count, self.salvager) = Default::default();
         (self.state.space, self.state.ledger) = Default::default();
         self.state.messages.clear();
+        (self.state.erasure_writes, self.state.quarantine.has_erasures) = Default::default();
         self.state.deadline = None;
     }
 
@@ -229,6 +232,8 @@ impl Archive {
         let holder = presence.get_holder_id(member);
         if let HolderResponse::Data { request_id, data } = &response {
             self.salvager.iter_pullers().for_each(|puller| puller.on_data(now, holder, *request_id, data.as_ref()));
+        } else if matches!(response, HolderResponse::Inventory { .. }) && self.state.quarantine.has_erasures {
+            self.state.quarantine.salvage_stripes = self.salvager.list_source_stripes(&self.state.quarantine.branches);
         }
         self.handle_input(now, presence, |context, phase| {
             response
@@ -370,6 +375,7 @@ impl Archive {
     /// Records the voters and ensembles of a committed value, which a readiness check takes into account.
     pub fn set_register_value(&mut self, value: &RegisterValue) {
         self.state.is_readiness_outdated = true;
+        self.state.quarantine.branches.clone_from(&value.branches);
         self.state.quorum_needs = readiness::list_quorum_needs(value);
         self.state.format_level = value.membership.format_level;
     }

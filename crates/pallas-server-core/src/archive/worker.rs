@@ -13,6 +13,7 @@ use pallas_wire::stripe::{FragmentId, StripeContent, verify_stripe};
 use super::coding::{StripeCoder, decrypt_metadata, encrypt_metadata};
 use super::effect::{LocalInventory, SegmentListing, Work, WorkError, WorkOutput};
 use super::replay::{QueryFailure, read_writes};
+use crate::erasure::{ErasedValues, ErasureSurvey};
 
 pub type WorkResult<T = WorkOutput> = Result<T, WorkError>;
 
@@ -32,14 +33,14 @@ pub trait WorkspaceIo {
     fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()>;
     /// Returns [`WorkOutput::Built`].
     fn build_segment(&mut self, positions: RangeInclusive<WritePosition>, max_block_bytes: u64) -> WorkResult;
+    fn survey_erasures(&self, after: WritePosition, seed: [u8; 32]) -> WorkResult<ErasureSurvey>;
     /// See [`Work::RewriteSegment`].
     fn rewrite_segment(
         &mut self,
-        _positions: RangeInclusive<WritePosition>,
-        _marker_position: WritePosition,
-    ) -> WorkResult {
-        Err(WorkError::from_cause("this workspace cannot erase values"))
-    }
+        positions: RangeInclusive<WritePosition>,
+        values: &ErasedValues,
+        max_bytes: u64,
+    ) -> WorkResult;
     fn run_query(&self, query: Query) -> Result<QueryResult, QueryFailure>;
 }
 
@@ -61,7 +62,8 @@ pub fn run_work(io: &mut impl WorkspaceIo, data_key: &DataKey, work: Work) -> Wo
         Work::VerifyStripe(hash) => read_verified_stripe(io, hash).map(|_| WorkOutput::Verified(hash)),
         Work::InstallSegments(listings) => io.install_segments(&listings).map(|()| WorkOutput::Done),
         Work::BuildSegment { positions, max_block_bytes } => io.build_segment(positions, max_block_bytes),
-        Work::RewriteSegment { positions, marker_position } => io.rewrite_segment(positions, marker_position),
+        Work::SurveyErasures { after, seed } => Ok(WorkOutput::Surveyed(io.survey_erasures(after, seed)?.into())),
+        Work::RewriteSegment { positions, values, max_bytes } => io.rewrite_segment(positions, &values, max_bytes),
         Work::BuildMetadata(payloads) => {
             let stripes = payloads.iter().map(|payload| write_metadata(io, data_key, payload));
             Ok(WorkOutput::Built { attachment_count: 0, stripes: stripes.collect::<WorkResult<_>>()?, raw_bytes: 0 })

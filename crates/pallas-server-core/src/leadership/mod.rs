@@ -280,6 +280,11 @@ impl Leadership {
             (ClientRequest::WatchSealed(position), ..) => {
                 self.notices.watch_sealed(context, &self.roster, connection, position);
             }
+            (ClientRequest::KnownErasures { write_id, known }, Phase::Serving(service), _) => {
+                let knowledge =
+                    known.map(|known| (known, self.proposer.newest_value().find_shared_position(known.branch)));
+                service.record_known_erasures(connection, write_id, knowledge);
+            }
             (request, Phase::Serving(service), Some(replicator)) if !is_refused => {
                 service.handle_request(context, &self.roster, replicator, connection, request);
             }
@@ -302,14 +307,10 @@ impl Leadership {
         }
     }
 
-    pub fn push_erasure(&mut self, write: AdmittedWrite) {
+    pub fn push_erasure_writes(&mut self, writes: Vec<AdmittedWrite>) {
         if let Phase::Serving(service) = &mut self.phase {
-            service.push_erasure(write);
+            service.push_erasure_writes(writes);
         }
-    }
-
-    pub fn announce_erasure(&mut self, context: &mut Context, position: WritePosition) {
-        self.notices.raise_erased_position(context, &self.roster, position);
     }
 
     pub fn on_batch_durable(&mut self, hash: Hash) {
@@ -328,9 +329,12 @@ impl Leadership {
 
     pub fn on_store_event(&mut self, context: &mut Context, event: StoreEvent) {
         match (event, &mut self.phase) {
-            (StoreEvent::TailRestored { last_writes }, _) => self.start_serving(context, &last_writes),
+            (StoreEvent::TailRestored { last_writes, erasures }, _) => {
+                self.start_serving(context, &last_writes, erasures)
+            }
             (StoreEvent::Applied(receipts), Phase::Serving(service)) => {
                 if let Some(position) = service.on_applied(context, &self.roster, receipts) {
+                    self.notices.raise_erased_position(context, &self.roster, service.get_erased_position());
                     self.notices.raise_saved_position(context, &self.roster, position);
                 }
             }

@@ -120,6 +120,11 @@ impl Notices {
         (!self.uninformed_connections.is_empty()).then_some(deadline)
     }
 
+    /// Sets the position that the devices learn together with the next state.
+    pub fn set_erased_position(&mut self, position: WritePosition) {
+        self.current.erased_position = position;
+    }
+
     pub fn raise_erased_position(&mut self, context: &mut Context, roster: &Roster, position: WritePosition) {
         if position > self.current.erased_position {
             self.current.erased_position = position;

@@ -4,6 +4,7 @@ use std::mem::take;
 
 use pallas_codec::entry::WriteId;
 use pallas_wire::branch::Branch;
+use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::forced_recovery::{LossReport, RecoveryRequest};
 use pallas_wire::quorum::Ensemble;
 use pallas_wire::register::{EpochStart, VoterSet};
@@ -137,7 +138,7 @@ impl Leadership {
         }
     }
 
-    pub(super) fn start_serving(&mut self, context: &mut Context, last_writes: &[WriteId]) {
+    pub(super) fn start_serving(&mut self, context: &mut Context, last_writes: &[WriteId], erasures: ErasureIndex) {
         let Phase::ApplyingTail { ref mut tail, raw_bytes } = self.phase else { return };
         let tail = take(tail);
         tracing::info!(epoch = u64::from(self.epoch()), "serving");
@@ -145,7 +146,9 @@ impl Leadership {
             context.archive.mark_absent_holders_lost(&mut context.presence);
         }
         context.archive.on_serving(context.now, &mut context.presence);
-        let mut service = Service::new(context, &self.roster, self.value(), &tail, last_writes);
+        let mut service = Service::new(context, &self.roster, self.value(), &tail, last_writes, erasures);
+        self.notices.set_erased_position(service.get_erased_position());
+        context.archive.on_markers_restored(context.now, &mut context.presence, service.get_erased_position());
         if !tail.batches.is_empty() {
             service.record_sealable(context, tail.restore_point, raw_bytes);
         }

@@ -1,8 +1,8 @@
 //! The state machine's part in an erasure. The driver chooses what to erase, because only it can read the history.
 
-use pallas_codec::entry::WritePosition;
 use pallas_wire::erasure::ErasureOrder;
 use pallas_wire::ids::Epoch;
+use pallas_wire::time::Instant;
 use pallas_wire::write::AdmittedWrite;
 
 use super::Server;
@@ -15,17 +15,25 @@ impl Server {
             && !order.administrator.as_ref().is_some_and(|signer| is_revoked(signer.subject.key))
     }
 
-    /// Offers `write` for the log (rule E1). It is dropped unless the server serves in `epoch`.
-    pub fn log_erasure(&mut self, epoch: Epoch, write: AdmittedWrite) {
-        if let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.epoch() == epoch) {
-            leadership.push_erasure(write);
-        }
+    /// Returns whether the site has had a forced recovery, so that a salvage may add any record.
+    pub fn has_other_branches(&self) -> bool {
+        self.get_newest_value().is_some_and(|value| !value.branches.is_empty() || !value.loss_reports.is_empty())
     }
 
-    /// Tells the devices to apply the markers up to `position` to their caches (rule E3).
-    pub fn announce_erasure(&mut self, epoch: Epoch, position: WritePosition) {
+    /// Returns whether an erasure that nobody waits for may start now, instead of when the absent shift is back.
+    pub fn may_start_sweep(&self) -> bool {
+        self.context.archive.are_root_holders_present(&self.context.presence)
+    }
+
+    /// Commits and stores a new value, although nothing has changed.
+    pub fn request_commit(&mut self, now: Instant) {
+        self.context.archive.request_publication(now, &mut self.context.presence);
+    }
+
+    /// Offers `writes` for the log (rule E1). They are dropped unless the server serves in `epoch`.
+    pub fn log_erasure(&mut self, epoch: Epoch, writes: Vec<AdmittedWrite>) {
         if let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.epoch() == epoch) {
-            leadership.announce_erasure(&mut self.context, position);
+            leadership.push_erasure_writes(writes);
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use pallas_codec::entry::WriteId;
+use pallas_wire::erasure::{ErasureIndex, is_marker_write};
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::record::validate_key;
@@ -13,6 +14,7 @@ use pallas_wire::write::{AdmittedWrite, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Rece
 use super::allowance::{Allowance, Demand};
 use super::authorization::authorize_write;
 use super::credit::{BackloggedDevices, Grants};
+use super::erasure_gate::{ErasureGate, Knowledge};
 use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
 use super::producer_table::ProducerTable;
 use super::recent_deletions::RecentDeletions;
@@ -57,6 +59,7 @@ pub struct Admission {
     pub producers: ProducerTable,
     queues: OfferQueues,
     pub grants: Grants,
+    pub erasures: ErasureGate,
     pub backlogged_devices: BackloggedDevices,
     large_write: Option<LargeWrite>,
     /// The sources that get the receipt of each write that is admitted and not yet applied.
@@ -74,11 +77,12 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn new(last_writes: &[WriteId], may_have_gaps: bool) -> Self {
+    pub fn new(last_writes: &[WriteId], erasures: ErasureIndex, may_have_gaps: bool) -> Self {
         Self {
             producers: ProducerTable::new(last_writes),
             queues: OfferQueues::default(),
             grants: Grants::default(),
+            erasures: ErasureGate::new(erasures),
             backlogged_devices: BackloggedDevices::default(),
             large_write: None,
             receipt_sources: HashMap::new(),
@@ -101,6 +105,7 @@ impl Admission {
 
     /// Must not be called between the start of a salvage plan and the admission of its writes.
     pub fn forget_applied_deletions(&mut self) {
+        self.erasures.planned_position = self.erasures.erased_position;
         self.recent_deletions.retain_writes(|write_id| self.receipt_sources.contains_key(write_id));
     }
 
@@ -172,9 +177,16 @@ impl Admission {
         }
     }
 
+    /// Resumes the write that waits to learn which erasures its author knew of.
+    pub fn record_known_erasures(&mut self, connection: ConnectionId, write_id: WriteId, knowledge: Option<Knowledge>) {
+        self.erasures.record_answer(connection, write_id, knowledge);
+        self.queues.schedule_turn(Source::Device(connection));
+    }
+
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.queues.remove_source(Source::Device(connection));
         self.grants.remove_connection(connection);
+        self.erasures.remove_connection(connection);
         self.waiting.remove(&Source::Device(connection));
         if let Some(large) = &mut self.large_write {
             large.offer.take_if(|(source, _)| *source == Source::Device(connection));
@@ -247,8 +259,13 @@ impl Admission {
                 || (offered.is_predecessor_waived && allows_waiver)
                 || Mutation::NoPredecessorCheck.is_enabled();
             // The large write is not yet in `producers`, and its author may now offer a placeholder under its id.
-            let waits_for = |large: &LargeWrite| write.needs_credit_request() || write.id == large.id;
-            if !is_in_order || self.large_write.as_ref().is_some_and(waits_for) {
+            // It has passed the erasure gate, so no marker may overtake it.
+            let waits_for =
+                |large: &LargeWrite| write.needs_credit_request() || write.id == large.id || is_marker_write(write);
+            if !is_in_order
+                || self.large_write.as_ref().is_some_and(waits_for)
+                || !self.producers.contains(write.id) && self.erasures.await_answer(source, write)
+            {
                 return false;
             }
             let has_space = allowance.covers_demand(offered.get_demand(source)) || self.producers.contains(write.id);
@@ -268,6 +285,7 @@ impl Admission {
         allowance: &mut Allowance,
     ) {
         let id = offered.admitted.write.id;
+        self.erasures.record_dequeued(source, id);
         let is_duplicate = self.producers.contains(id) && !Mutation::NoDeduplication.is_enabled();
         if is_duplicate {
             RareState::DuplicateWriteOffered.record();
@@ -284,9 +302,12 @@ impl Admission {
         self.receipt_sources.insert(id, vec![source]);
         if source != Source::Salvage {
             self.recent_deletions.record_write(&offered.admitted.write);
-        } else if self.recent_deletions.guard_salvaged_write(&mut offered.admitted.write) {
+        } else if !is_marker_write(&offered.admitted.write)
+            && self.recent_deletions.guard_salvaged_write(&mut offered.admitted.write)
+        {
             offered.chunk_data = offered.chunk_data.map(|_| encode_large_write(&offered.admitted));
         }
+        self.apply_erasures(source, &mut offered);
         let Demand { batch_bytes, segment_bytes, .. } = offered.get_demand(source);
         allowance.deduct_bytes(batch_bytes, segment_bytes);
         if let Some(remaining) = offered.chunk_data.clone() {
@@ -296,6 +317,18 @@ impl Admission {
             self.producers.insert(id);
             selection.segment_bytes += segment_bytes;
             selection.writes.push(offered.admitted);
+        }
+    }
+
+    fn apply_erasures(&mut self, source: Source, offered: &mut OfferedWrite) {
+        let granted_bytes = offered.chunk_data.as_ref().map(|_| offered.admitted.write.size_bytes());
+        if self.erasures.filter_write(source, &mut offered.admitted)
+            && let Some(granted_bytes) = granted_bytes
+        {
+            offered.chunk_data = Some(encode_large_write(&offered.admitted));
+            if let Source::Device(connection) = source {
+                self.grants.release_grant(connection, granted_bytes - offered.admitted.write.size_bytes());
+            }
         }
     }
 

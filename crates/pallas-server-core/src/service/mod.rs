@@ -8,6 +8,7 @@ mod allowance;
 mod authorization;
 mod credit;
 mod enrolment;
+mod erasure_gate;
 mod growth;
 mod offer_queue;
 mod pacer;
@@ -23,6 +24,7 @@ use std::ops::Range;
 
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadRefusal, SiteSpace};
+use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::identity::{Peer, RevocationList};
 use pallas_wire::ids::{BatchPosition, ConnectionId, LogPoint};
 use pallas_wire::register::RegisterValue;
@@ -33,6 +35,7 @@ use self::admission::{Admission, Selection};
 use self::allowance::Allowance;
 pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
 use self::enrolment::Enrolments;
+use self::erasure_gate::Knowledge;
 use self::pacer::{Pacer, Verdict};
 use self::reads::Reads;
 use self::salvage::Salvage;
@@ -94,11 +97,12 @@ impl Service {
         value: &RegisterValue,
         tail: &RecoveredTail,
         last_writes: &[WriteId],
+        erasures: ErasureIndex,
     ) -> Self {
         let mut budget = SpaceBudget::default();
         tail.batches.iter().for_each(|batch| budget.record_batch(batch));
         Self {
-            admission: Admission::new(last_writes, !value.loss_reports.is_empty()),
+            admission: Admission::new(last_writes, erasures, !value.loss_reports.is_empty()),
             enrolments: Enrolments::default(),
             pacer: Pacer::new(context.now, &context.presence),
             reads: Reads::default(),
@@ -152,8 +156,9 @@ impl Service {
                 find_receipts(context, roster, write_ids, LookupPurpose::Inquiry(connection))
             }
             ClientRequest::RequestCredit { bytes } => self.admission.grants.push_request(connection, bytes),
-            ClientRequest::Offer { writes, is_outbox_start, .. } => {
+            ClientRequest::Offer { writes, is_outbox_start, has_backlog } => {
                 let Some(session) = context.sessions.get(&connection) else { return };
+                self.admission.erasures.record_offer(connection, &session.peer, &writes, has_backlog);
                 if self.admission.push_offer(connection, &session.peer, writes, is_outbox_start).is_err() {
                     tracing::warn!(device = %session.peer.name, "closing a connection whose offers exceed its credit or the limits of a write");
                     context.emit_effect(Effect::Close(connection));
@@ -162,7 +167,7 @@ impl Service {
             ClientRequest::Read(request) => {
                 self.reads.push_read(context, roster, replicator.rounds().last_started() + 1, connection, request);
             }
-            ClientRequest::WatchSaved(_) | ClientRequest::WatchSealed(_) => {}
+            ClientRequest::WatchSaved(_) | ClientRequest::WatchSealed(_) | ClientRequest::KnownErasures { .. } => {}
         }
     }
 
@@ -177,8 +182,17 @@ impl Service {
         }
     }
 
-    pub fn push_erasure(&mut self, write: AdmittedWrite) {
-        self.admission.push_recovered(Source::Erasure, vec![write]);
+    pub fn push_erasure_writes(&mut self, writes: Vec<AdmittedWrite>) {
+        self.admission.push_recovered(Source::Erasure, writes);
+    }
+
+    /// Returns the position of the newest marker.
+    pub fn get_erased_position(&self) -> WritePosition {
+        self.admission.erasures.erased_position
+    }
+
+    pub fn record_known_erasures(&mut self, connection: ConnectionId, write_id: WriteId, knowledge: Option<Knowledge>) {
+        self.admission.record_known_erasures(connection, write_id, knowledge);
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
@@ -235,6 +249,7 @@ impl Service {
             self.apply_batch(context, roster, batch);
         }
         self.salvage.admit_planned_writes(context, &mut self.admission);
+        self.push_erasure_writes(context.archive.take_erasure_writes());
         self.reads.answer_confirmed(context, roster, replicator.rounds().last_confirmed());
         if self.get_next_round_time(context, replicator).is_some_and(|time| time <= context.now) {
             self.start_round(context, roster, replicator);
@@ -242,6 +257,9 @@ impl Service {
         self.next_round_time = self.get_next_round_time(context, replicator);
         while let Some((connection, bytes)) = self.admission.grants.pop_grant() {
             roster.send_reply(context, connection, ClientReply::Credit { bytes });
+        }
+        for (connection, write_id) in self.admission.erasures.questions.drain(..) {
+            roster.send_reply(context, connection, ClientReply::AskKnownErasures(write_id));
         }
         let is_drained = replicator.is_drained()
             && self.unapplied.is_empty()
@@ -292,6 +310,7 @@ impl Service {
         if !self.admission.has_started_large_write() {
             self.first_chunk_position = end.batch.next();
         }
+        self.admission.erasures.format_level = context.archive.get_format_level();
         let Selection { chunk, writes, segment_bytes, duplicates } =
             self.admission.select_batch(chunk_size, self.admits_offers(context), allowance);
         context.archive.ledger_mut().large_write_segment_bytes = self.admission.get_large_write_segment_bytes();
@@ -337,6 +356,9 @@ impl Service {
         let UnappliedBatch { end, raw_bytes, is_sealable } = self.unapplied.pop_front()?;
         self.last_progress_at = context.now;
         self.salvage.record_receipts(context, &receipts);
+        if self.admission.erasures.record_receipts(&receipts) {
+            context.archive.on_markers_changed(context.now, &mut context.presence, self.get_erased_position());
+        }
         for (connection, receipts) in self.admission.route_receipts(receipts) {
             self.send_receipts(context, roster, connection, receipts);
         }

@@ -168,8 +168,10 @@ impl Salvage {
         for (&version, source) in &mut self.sources {
             if context.now >= source.start_time && !Mutation::NoTailSalvage.is_enabled() {
                 let writes = source.take_writes(roster, &mut self.write_counts);
+                // The `version` of a loss report is of the branch that its order started.
+                let branch = source.readers.first().map_or(version.epoch, |reader| reader.extent().id.epoch).branch();
                 update_salvager(context, |salvager| {
-                    salvager.push_unsealed_writes(version, source.fork_position, writes)
+                    salvager.push_unsealed_writes(version, (branch, source.fork_position), writes)
                 });
             }
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
+use pallas_codec::entry::RecordKey;
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::status::{DrillReport, HolderStatus, ReadinessReport};
@@ -45,8 +46,14 @@ impl AdminClient {
         self.send_request(&AdminRequest::BeginErasure { order: Box::new(order), is_dry_run })
     }
 
-    /// Returns once the sealed history holds no value of any erasure that has begun.
-    pub fn complete_erasures(&mut self) -> Result<()> {
+    /// Returns for each of `keys` whether it was ever erased. A bulk load skips the writes to those keys.
+    pub fn find_erased_keys(&mut self, keys: Vec<RecordKey>) -> Result<Vec<bool>> {
+        self.send_request(&AdminRequest::FindErasedKeys(keys))
+    }
+
+    /// Returns once the sealed history holds no erased value, or its rewrite has to wait for absent devices. The
+    /// number is that of the states from before a forced recovery which the server has to keep.
+    pub fn complete_erasures(&mut self) -> Result<(super::ErasureProgress, usize)> {
         self.send_request(&AdminRequest::CompleteErasures)
     }
 

@@ -47,6 +47,8 @@ pub enum AdminError {
     /// The server's disk or record store failed.
     #[error("{0}")]
     Storage(String),
+    #[error("the administrator's role may not write collection {0:?}, so it may not erase its records")]
+    ErasureOutsideRole(String),
 }
 
 fn format_state(state: ServerState) -> String {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_server_core::merge_policy::MergePolicy;
+use pallas_wire::erasure::WriteFilter;
 use pallas_wire::record::is_portable_collection;
 use pallas_wire::write::AdmittedWrite;
 use parking_lot::Mutex;
@@ -20,6 +21,7 @@ pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 pub(super) struct BulkLoad {
     store: Arc<RecordStore>,
     session: ImportSession,
+    erasures: WriteFilter,
 }
 
 impl Drop for BulkLoad {
@@ -51,14 +53,16 @@ impl Importer {
     }
 
     /// Adds `writes` to the client's `current_load`. A failure ends that load.
-    pub fn stage_writes(&self, current_load: &mut Option<BulkLoad>, writes: Vec<AdmittedWrite>) -> Result<()> {
-        let load = self.open_load(current_load.take())?;
+    pub fn stage_writes(&self, current_load: &mut Option<BulkLoad>, mut writes: Vec<AdmittedWrite>) -> Result<()> {
+        let mut load = self.open_load(current_load.take())?;
         for change in writes.iter().flat_map(|admitted| &admitted.write.changes) {
             let collection = &change.key.collection;
             if !is_portable_collection(collection) {
                 return Err(AdminError::ReservedCollection(collection.clone()));
             }
         }
+        // A file does not show whether it was made with knowledge of an erasure (rule E4).
+        writes.retain_mut(|admitted| !load.erasures.filter_write(admitted, |_, _| false));
         self.store.stage_writes(writes)?;
         *current_load = Some(load);
         Ok(())
@@ -79,7 +83,11 @@ impl Importer {
     fn open_load(&self, current_load: Option<BulkLoad>) -> Result<BulkLoad> {
         match current_load.or_else(|| Some(self.suspended.lock().take()?.load)) {
             Some(load) => Ok(load),
-            None => Ok(BulkLoad { session: self.archive.begin_import()?, store: self.store.clone() }),
+            None => Ok(BulkLoad {
+                session: self.archive.begin_import()?,
+                erasures: WriteFilter::new(self.store.get_erasures()),
+                store: self.store.clone(),
+            }),
         }
     }
 

@@ -7,6 +7,7 @@ use pallas_codec::hash::Hash;
 use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryResult};
 use pallas_wire::record::{ATTACHMENT_COLLECTION, apply_operation};
 use pallas_wire::write::Change;
+pub use pallas_wire::write::IMPORT_DEVICE_NAME;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -16,9 +17,6 @@ use super::AdminClient;
 use super::error::Result;
 use super::message::AdminRequest;
 use crate::store::{RecordStore, StoreError};
-
-/// The device name of imported records. The writes of an imported history keep their own.
-pub const IMPORT_DEVICE_NAME: &str = "import";
 
 /// Identifies a write to a given record in any site, whatever its position and write id are there.
 pub fn compute_fingerprint(device: &str, time_ms: i64, operation: Operation, value: &[u8]) -> u128 {

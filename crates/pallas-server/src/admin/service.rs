@@ -47,7 +47,7 @@ impl AdminService {
         Self {
             backup: BackupSource::new(copy.clone(), store.clone(), server.clone()),
             reader: StoreReader::new(store.clone(), copy.clone(), server.clone()),
-            eraser: Eraser::new(store.clone(), archive.clone(), server.clone()),
+            eraser: Eraser::new(store.clone(), copy.clone(), server.clone()),
             importer: Importer::new(store, archive.clone(), merge_policy),
             archive,
             copy,
@@ -126,7 +126,17 @@ impl AdminService {
                 AdminRequest::BeginErasure { order, is_dry_run } => {
                     send_response(stream, self.eraser.begin_erasure(*order, is_dry_run))
                 }
-                AdminRequest::CompleteErasures => send_response(stream, self.eraser.complete_erasures()),
+                AdminRequest::CompleteErasures => {
+                    let progress = self.archive.complete_erasures();
+                    send_response(stream, self.eraser.delete_salvaged_states().and_then(|count| Ok((progress?, count))))
+                }
+                AdminRequest::FindErasedKeys(keys) => {
+                    let result = self.reader.read_store(|store| Ok(store.get_erasures()));
+                    send_response(
+                        stream,
+                        result.map(|index| Vec::from_iter(keys.iter().map(|key| index.find_erasure(key).is_some()))),
+                    )
+                }
                 AdminRequest::RunDrill => send_response(stream, self.archive.run_drill().map_err(Into::into)),
                 AdminRequest::GetStatus => {
                     send_response(stream, self.runtime.block_on(self.server.get_status()).map_err(Into::into))

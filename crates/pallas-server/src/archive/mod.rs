@@ -95,7 +95,7 @@ impl ArchiveExecutor {
             Work::PlanReplay(_) => Some(&self.0.ingest_pool),
             _ if work.is_ordered() => Some(&self.0.ordered_pool),
             // A thread of its own, so that a seal never queues behind a merge.
-            Work::BuildSegment { .. } | Work::RewriteSegment { .. } => None,
+            Work::BuildSegment { .. } | Work::RewriteSegment { .. } | Work::SurveyErasures { .. } => None,
             Work::IngestStripe(_) => Some(&self.0.ingest_pool),
             _ => Some(&self.0.coding_pool),
         };

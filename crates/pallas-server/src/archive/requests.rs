@@ -5,7 +5,7 @@ use std::sync::mpsc;
 
 use pallas_codec::entry::WritePosition;
 use pallas_server_core::archive::status::{DrillReport, ReadinessReport};
-use pallas_server_core::archive::{AdminError, AdminReply, AdminRequest, ArchiveEvent, RequestId};
+use pallas_server_core::archive::{AdminError, AdminReply, AdminRequest, ArchiveEvent, ErasureProgress, RequestId};
 
 use super::ArchiveExecutor;
 use crate::store::PositionRange;
@@ -40,17 +40,10 @@ impl ArchiveExecutor {
         Ok(session)
     }
 
-    /// See [`AdminRequest::RewriteSegment`].
-    pub fn rewrite_segment(
-        &self,
-        position: WritePosition,
-        marker_position: WritePosition,
-    ) -> AdminResult<WritePosition> {
-        match self
-            .send_request(self.allocate_request_id(), AdminRequest::RewriteSegment { position, marker_position })?
-        {
-            AdminReply::Sealed(previous_end) => Ok(previous_end),
-            reply => unreachable!("RewriteSegment was answered with {reply:?}"),
+    pub fn complete_erasures(&self) -> AdminResult<ErasureProgress> {
+        match self.send_request(self.allocate_request_id(), AdminRequest::CompleteErasures)? {
+            AdminReply::Erasures(progress) => Ok(progress),
+            reply => unreachable!("CompleteErasures was answered with {reply:?}"),
         }
     }
 

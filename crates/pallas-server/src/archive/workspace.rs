@@ -1,19 +1,20 @@
 //! A workspace on disk: stripe files and a record store.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::worker::{WorkResult, WorkspaceIo};
 use pallas_server_core::archive::{LocalInventory, QueryFailure, SegmentListing, WorkError, WorkOutput};
+use pallas_server_core::erasure::{ErasedValues, ErasureSurvey};
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, StripeContent};
 
 use super::stripe_files::{FileId, StripeFiles};
-use crate::store::{BuiltStripe, PositionRange, RecordStore, StoreError};
+use crate::store::{BuiltSegment, BuiltStripe, PositionRange, RecordStore, StoreError, StripeSink};
 
 #[derive(Clone)]
 pub(super) struct DiskWorkspace {
@@ -31,16 +32,8 @@ impl DiskWorkspace {
         Ok(Self { files, seed_directories: Vec::new(), store })
     }
 
-    fn build_erasing_segment(
-        &self,
-        positions: PositionRange,
-        max_block_bytes: u64,
-        erased_keys: &BTreeMap<RecordKey, WritePosition>,
-    ) -> WorkResult {
-        let write_stripe = |hash, stripe: Bytes| self.files.write_file(FileId::Stripe(hash), &stripe);
-        let segment = self
-            .store
-            .build_erasing_segment(positions, max_block_bytes, &write_stripe, &|key| erased_keys.get(key).copied())?;
+    fn write_segment(&self, build: impl FnOnce(StripeSink<'_>) -> Result<BuiltSegment, StoreError>) -> WorkResult {
+        let segment = build(&|hash, stripe| self.files.write_file(FileId::Stripe(hash), &stripe))?;
         let describe_stripe = |stripe: &BuiltStripe| {
             Ok(StripeContent { hash: stripe.hash, size: stripe.size.try_into().map_err(WorkError::from_cause)? })
         };
@@ -108,14 +101,15 @@ impl WorkspaceIo for DiskWorkspace {
     }
 
     fn build_segment(&mut self, positions: PositionRange, max_block_bytes: u64) -> WorkResult {
-        self.build_erasing_segment(positions, max_block_bytes, &BTreeMap::new())
+        self.write_segment(|sink| self.store.build_bounded_segment(positions, max_block_bytes, sink))
     }
 
-    fn rewrite_segment(&mut self, positions: PositionRange, marker_position: WritePosition) -> WorkResult {
-        // A later erasure must itself begin with the newest segment.
-        let mut erasures = self.store.list_erasures()?;
-        erasures.retain(|erasure| erasure.version <= marker_position);
-        self.build_erasing_segment(positions, u64::MAX, &self.store.find_erased_keys(&erasures)?)
+    fn survey_erasures(&self, after: WritePosition, seed: [u8; 32]) -> WorkResult<ErasureSurvey> {
+        Ok(self.store.survey_erasures(after, seed)?)
+    }
+
+    fn rewrite_segment(&mut self, positions: PositionRange, values: &ErasedValues, max_bytes: u64) -> WorkResult {
+        self.write_segment(|sink| self.store.rewrite_segment(positions, values, max_bytes, sink))
     }
 }
 

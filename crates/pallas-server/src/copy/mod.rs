@@ -5,6 +5,7 @@
 pub mod backup;
 mod batch_log;
 mod checked_file;
+mod earlier_states;
 mod high_water_mark;
 mod reader;
 mod transfer;

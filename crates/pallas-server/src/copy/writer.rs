@@ -13,6 +13,7 @@ use pallas_server_core::{EncryptedBatch, Event};
 use pallas_wire::ids::{BatchPosition, Epoch};
 
 use super::batch_log::{BatchLog, StoredBatch, read_without_changes};
+use super::earlier_states::{EarlierState, list_earlier_states};
 use super::high_water_mark::{MarkWriter, get_newest_version};
 use super::transfer::{exclude_truncated_stripes, is_transferred_backup};
 use super::value_directory::ValueDirectory;
@@ -86,6 +87,18 @@ impl CopyWriter {
         })
     }
 
+    pub fn list_earlier_states(&self) -> Vec<EarlierState> {
+        list_earlier_states(&self.call(|copy| copy.values.values.clone()), &self.data_key)
+    }
+
+    /// Makes the next stored value supersede the state with `summary`, here and in backups.
+    pub fn mark_state_salvaged(&self, summary: ValueSummary) {
+        self.call(move |copy| {
+            copy.salvaged_states.retain(|other| *other != summary);
+            copy.salvaged_states.push(summary);
+        })
+    }
+
     /// Blocks until all earlier commands have run.
     pub fn flush(&self) {
         self.call(|_| ());
@@ -116,6 +129,8 @@ struct LocalCopy {
     unwritten_value: Option<Box<LocalValue>>,
     /// The stripes of a directory that had no value at the start, until it has one.
     unlisted_stripes: BTreeSet<Hash>,
+    /// The states whose writes the newest value's branch has, although that value does not say so.
+    salvaged_states: Vec<ValueSummary>,
 }
 
 impl LocalCopy {
@@ -132,6 +147,7 @@ impl LocalCopy {
             mark_writer: MarkWriter::open(directory),
             epoch: get_newest_version(&values.values).epoch,
             unwritten_value: None,
+            salvaged_states: Vec::new(),
             unlisted_stripes: if values.values.is_empty() { list_stripes(directory)? } else { BTreeSet::new() },
             values,
         })
@@ -218,7 +234,12 @@ impl LocalCopy {
     }
 
     fn flush_value(&mut self) -> Result<(), CopyError> {
-        let Some(local) = self.unwritten_value.clone() else { return Ok(()) };
+        let Some(mut local) = self.unwritten_value.clone() else { return Ok(()) };
+        let salvaged_states = std::mem::take(&mut self.salvaged_states);
+        if let Some(previous) = self.values.values.last().filter(|file| file.summary.has_same_branch(&local.summary)) {
+            local.summary.inherit_salvaged_states(&previous.summary);
+            salvaged_states.iter().for_each(|state| local.summary.add_salvaged_state(state));
+        }
         let file = ValueFile::encrypt(&self.data_key, &local);
         self.reread_values();
         self.values.create_directory()?;

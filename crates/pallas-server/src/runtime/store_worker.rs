@@ -10,6 +10,7 @@ use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_server_core::archive::ArchiveEvent;
 use pallas_server_core::{Event, SavedLog, StoreEffect, StoreEvent, run_store_effect};
 use pallas_wire::client_message::ReadRequest;
+use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::identity::Access;
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::{Query, QueryAnswer};
@@ -132,6 +133,10 @@ impl SavedLog for &RecordStore {
 
     fn list_last_writes(&self) -> Vec<WriteId> {
         RecordStore::list_last_writes(self)
+    }
+
+    fn get_erasures(&self) -> ErasureIndex {
+        RecordStore::get_erasures(self)
     }
 
     fn find_receipts(&self, write_ids: &[WriteId]) -> Result<Vec<Receipt>, StoreError> {

@@ -7,15 +7,17 @@ use itertools::Itertools;
 use pallas_codec::block::{
     Dictionary, DictionaryBuilder, MIN_DICTIONARY_SEGMENT_SIZE, TARGET_BLOCK_RAW_SIZE, encode_rows, get_raw_size,
 };
-use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
+use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_server_core::erasure::ErasedValues;
 use pallas_server_core::merge_policy::measure_raw_bytes;
+use pallas_wire::erasure::remove_value;
 use pallas_wire::record::CHUNK_COLLECTION;
 use parking_lot::Mutex;
 
 use super::PositionRange;
 use super::block::{Block, is_entry_before};
-use super::dictionary::write_dictionary;
+use super::dictionary::{DictionaryPart, write_dictionary};
 use super::error::Result;
 use super::external_value::{ExternalValue, may_have_external_value, select_external_values};
 use super::file_name::{FileKind, FileName};
@@ -38,9 +40,6 @@ const MIN_LOGGED_RAW_BYTES: u64 = 1 << 30;
 /// An erasure has space for twice the limit, so from this limit on it can rewrite any block, and none is measured.
 const MIN_UNMEASURED_LIMIT_BYTES: u64 = TARGET_BLOCK_RAW_SIZE as u64 / 2;
 
-/// Returns the position up to which the entries of a key are erased, if any are.
-pub type ErasureFilter<'a> = &'a (dyn Fn(&RecordKey) -> Option<WritePosition> + Sync);
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BuiltSegment {
     /// The size that the merge policy counts.
@@ -60,11 +59,12 @@ pub struct BuiltStripe {
 }
 
 pub(super) struct SegmentBuilder<'a> {
-    files: &'a FileSet,
-    view: &'a View,
+    pub files: &'a FileSet,
+    pub view: &'a View,
     positions: &'a PositionRange,
-    find_erasure: ErasureFilter<'a>,
-    inputs: Vec<&'a Segment>,
+    /// Removed besides the values that the markers within `positions` erase.
+    pub erased_values: &'a ErasedValues,
+    pub inputs: Vec<&'a Segment>,
     input_values: HashMap<WritePosition, &'a ExternalValue>,
     priority: Priority,
     limiter: EncoderLimiter,
@@ -75,7 +75,7 @@ impl<'a> SegmentBuilder<'a> {
         files: &'a FileSet,
         view: &'a View,
         positions: &'a PositionRange,
-        find_erasure: ErasureFilter<'a>,
+        erased_values: &'a ErasedValues,
     ) -> Self {
         let inputs = view.segments.iter().map(|segment| &**segment);
         let inputs = inputs.filter(|segment| segment.overlaps_positions(positions)).collect_vec();
@@ -86,7 +86,7 @@ impl<'a> SegmentBuilder<'a> {
             files,
             view,
             positions,
-            find_erasure,
+            erased_values,
             inputs,
             input_values,
             priority,
@@ -99,8 +99,7 @@ impl<'a> SegmentBuilder<'a> {
         // A merge that filled the disk would stop live writes.
         files.check_free_space(self.list_input_blocks().map(Block::estimate_copy_size).sum())?;
 
-        let input_stripes = self.inputs.iter().flat_map(|segment| list_stripes(segment));
-        let input_stripes: HashSet<Hash> = input_stripes.map(|stripe| stripe.hash).collect();
+        let input_stripes = self.list_input_stripes();
         let sink = &|hash, stripe| if input_stripes.contains(&hash) { Ok(()) } else { sink(hash, stripe) };
         let raw_bytes = self.estimate_raw_bytes();
         let is_logged = raw_bytes >= MIN_LOGGED_RAW_BYTES;
@@ -119,17 +118,32 @@ impl<'a> SegmentBuilder<'a> {
         drop(dictionary);
 
         let (blocks, values): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
-        let has_gaps = self.inputs.iter().any(|segment| segment.has_gaps);
-        let segment = Segment::assemble(self.positions.clone(), has_gaps, blocks, dictionary_parts, values.concat())?;
-        SegmentIndexer { files, view, segment: &segment, priority }.prepare_indexes(&Default::default())?;
-        let mark_reuse =
-            |stripe: BuiltStripe| BuiltStripe { is_reused: input_stripes.contains(&stripe.hash), ..stripe };
-        let stripes = list_stripes(&segment).map(mark_reuse).sorted_by_key(|stripe| stripe.is_attachment).collect();
-        let description = BuiltSegment { raw_bytes: segment.sum_raw_bytes(), stripes };
+        let (segment, description) = self.assemble_segment(blocks, dictionary_parts, values.concat())?;
         if is_logged {
             tracing::info!(stripe_count = description.stripes.len(), "built a large segment");
         }
         Ok((segment, description))
+    }
+
+    pub fn assemble_segment(
+        &self,
+        blocks: Vec<Block>,
+        dictionary_parts: Vec<DictionaryPart>,
+        values: Vec<ExternalValue>,
+    ) -> Result<(Segment, BuiltSegment)> {
+        let (Self { files, view, priority, .. }, input_stripes) = (self, self.list_input_stripes());
+        let has_gaps = self.inputs.iter().any(|segment| segment.has_gaps);
+        let segment = Segment::assemble(self.positions.clone(), has_gaps, blocks, dictionary_parts, values)?;
+        SegmentIndexer { files, view, segment: &segment, priority: *priority }.prepare_indexes(&Default::default())?;
+        let mark_reuse =
+            |stripe: BuiltStripe| BuiltStripe { is_reused: input_stripes.contains(&stripe.hash), ..stripe };
+        let stripes = list_stripes(&segment).map(mark_reuse).sorted_by_key(|stripe| stripe.is_attachment).collect();
+        let description = BuiltSegment { raw_bytes: segment.sum_raw_bytes(), stripes };
+        Ok((segment, description))
+    }
+
+    fn list_input_stripes(&self) -> HashSet<Hash> {
+        self.inputs.iter().flat_map(|segment| list_stripes(segment)).map(|stripe| stripe.hash).collect()
     }
 
     fn list_input_blocks(&self) -> impl Iterator<Item = &'a Block> {
@@ -137,7 +151,7 @@ impl<'a> SegmentBuilder<'a> {
     }
 
     /// Leaves out attachments and external values.
-    fn estimate_raw_bytes(&self) -> u64 {
+    pub fn estimate_raw_bytes(&self) -> u64 {
         let blocks = self.list_input_blocks().filter(|block| !block.summary.is_standalone);
         let tail_entries = self.view.tail.list_entries_from(*self.positions.start());
         let tail_entries = tail_entries.take_while(|entry| self.positions.contains(&entry.position));
@@ -148,7 +162,7 @@ impl<'a> SegmentBuilder<'a> {
     }
 
     /// Returns the encoded dictionary of the new segment, unless its entries are too few to gain from one.
-    fn train_dictionary(&self, raw_bytes: u64) -> Result<Option<Vec<u8>>> {
+    pub fn train_dictionary(&self, raw_bytes: u64) -> Result<Option<Vec<u8>>> {
         if raw_bytes < MIN_DICTIONARY_RAW_BYTES {
             return Ok(None);
         }
@@ -172,12 +186,14 @@ impl<'a> SegmentBuilder<'a> {
         Ok(Some(encoded))
     }
 
-    /// Returns `entry` as the new segment holds it. An erased entry becomes a `delete`, so the log keeps every position.
-    fn filter_entry(&self, mut entry: LogEntry) -> Option<LogEntry> {
-        if (self.find_erasure)(&entry.key) >= Some(entry.position) {
-            (entry.operation, entry.value) = (Operation::Delete, Default::default());
-        }
-        self.positions.contains(&entry.position).then_some(entry)
+    /// Returns `entry` as the new segment holds it.
+    ///
+    /// A later marker does not apply, because a segment in between may have edits that depend on `entry`.
+    pub fn filter_entry(&self, entry: LogEntry) -> Option<LogEntry> {
+        let is_erased = self.view.erasures.is_erased_by(&entry.key, entry.position, *self.positions.end())
+            || self.find_missing_value(&entry).is_some_and(ExternalValue::is_erased)
+            || !self.erased_values.is_empty() && self.erased_values.contains(&(entry.key.clone(), entry.position));
+        self.positions.contains(&entry.position).then(|| if is_erased { remove_value(entry) } else { entry })
     }
 
     /// Yields the new segment's entries in order of key and position. Only opaque external values are left empty.
@@ -203,7 +219,7 @@ impl<'a> SegmentBuilder<'a> {
         may_have_external_value(entry).then(|| self.input_values.get(&entry.position).copied()).flatten()
     }
 
-    fn build_block(
+    pub fn build_block(
         &self,
         BlockContent { mut entries, snapshots }: BlockContent,
         segment_raw_bytes: u64,
@@ -279,9 +295,9 @@ impl EncoderLimiter {
 }
 
 #[derive(Default)]
-struct BlockContent {
-    entries: Vec<LogEntry>,
-    snapshots: Vec<Snapshot>,
+pub(super) struct BlockContent {
+    pub entries: Vec<LogEntry>,
+    pub snapshots: Vec<Snapshot>,
 }
 
 /// An upper bound on the stored size of a growing block. No block is larger than its entries in the row layout.

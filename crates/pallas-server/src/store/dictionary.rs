@@ -22,7 +22,7 @@ const MAX_PART_BYTES: usize = if cfg!(test) { 256 } else { 1 << 20 };
 /// The root page of a part's file.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct PartSummary {
-    header: PartHeader,
+    pub header: PartHeader,
     content: PageLocation,
     pub stripe_size: u64,
 }

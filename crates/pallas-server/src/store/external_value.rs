@@ -33,6 +33,8 @@ pub(super) enum Availability {
     Pending,
     /// A forced recovery has given up the stripe. Reads omit its entry.
     Lost,
+    /// An erasure has removed the stripe of this chunk. Its entry is a `delete`.
+    Erased,
 }
 
 #[derive(Clone)]
@@ -43,11 +45,12 @@ pub(super) struct ExternalValue {
 }
 
 impl ExternalValue {
-    pub fn open(files: &FileSet, reference: ValueReference, is_listed: bool) -> Self {
+    pub fn open(files: &FileSet, reference: ValueReference, is_listed: bool, has_gaps: bool) -> Self {
         let file = files.get_handle(FileName { kind: FileKind::Value, id: reference.stripe_hash });
         let availability = match is_listed {
             true if file.has_valid_root() => Availability::Stored,
             true => Availability::Pending,
+            false if reference.is_attachment && !has_gaps => Availability::Erased,
             false => Availability::Lost,
         };
         Self { reference, availability, file }
@@ -77,6 +80,15 @@ impl ExternalValue {
 
     pub fn is_lost(&self) -> bool {
         self.availability == Availability::Lost
+    }
+
+    pub fn is_erased(&self) -> bool {
+        self.availability == Availability::Erased
+    }
+
+    /// Returns whether the segment lists the stripe.
+    pub fn is_listed(&self) -> bool {
+        !self.is_lost() && !self.is_erased()
     }
 
     /// Returns whether a merge keeps the reference without reading the value.

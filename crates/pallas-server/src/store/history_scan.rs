@@ -57,7 +57,8 @@ impl HistoryScan {
         loop {
             let page = take_entries(&mut self.sorted_entries, RESULT_PAGE_BYTES)?;
             if !page.is_empty() || self.cursor >= self.last_position.min(store.get_position()) {
-                return Ok(page);
+                let erasures = store.get_erasures();
+                return Ok(page.into_iter().map(|entry| erasures.mask_entry(entry)).collect());
             }
             (self.sorted_entries, self.cursor) = self.read_next_range(store)?;
         }

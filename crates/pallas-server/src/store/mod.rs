@@ -26,6 +26,7 @@ mod page;
 mod page_file;
 mod page_writer;
 mod query;
+mod rewriter;
 mod rows;
 mod sealing;
 mod segment;
@@ -56,7 +57,7 @@ use pallas_wire::query::{Query, QueryAnswer};
 use pallas_wire::write::{AdmittedWrite, Receipt};
 use parking_lot::Mutex;
 
-pub use builder::{BuiltSegment, BuiltStripe, ErasureFilter};
+pub use builder::{BuiltSegment, BuiltStripe};
 pub use bulk_load::SegmentLayout;
 pub use erasure::LoggedErasure;
 use error::Result;

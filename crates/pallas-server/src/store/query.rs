@@ -1,6 +1,7 @@
 //! The reads of one view that the evaluation of writes and the execution of queries need.
 
 use pallas_codec::entry::{LogEntry, RecordKey, WriteId, WritePosition};
+use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::execution::{self, QuerySource};
 use pallas_wire::index::{IndexCursor, IndexDefinition};
 use pallas_wire::query::{ChangeFilter, SortOrder};
@@ -35,6 +36,10 @@ impl LogReader for View {
 }
 
 impl QuerySource for View {
+    fn get_erasures(&self) -> ErasureIndex {
+        self.erasures.clone()
+    }
+
     fn find_receipt(&self, write_id: WriteId) -> Result<Option<Receipt>> {
         View::find_receipt(self, write_id)
     }

@@ -8,14 +8,16 @@ use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::SegmentListing;
+use pallas_server_core::erasure::ErasedValues;
 use parking_lot::Mutex;
 
-use super::builder::{BuiltSegment, ErasureFilter, SegmentBuilder};
+use super::builder::{BuiltSegment, SegmentBuilder};
 use super::dictionary::DictionaryPart;
 use super::error::Result;
 use super::external_value::ExternalValue;
 use super::file_name::{FileKind, FileName};
 use super::ingest::BlockForm;
+use super::rewriter::SegmentRewriter;
 use super::segment::{Segment, compute_segment_id};
 use super::stripe::StripeSink;
 use super::view::View;
@@ -28,17 +30,42 @@ impl RecordStore {
     /// Encodes the entries at `positions` as the stripes of one segment, whether they are sealed, saved or staged.
     /// Reads use the segment only after [`Self::install_segments`] lists it.
     pub fn build_segment(&self, positions: PositionRange, sink: StripeSink<'_>) -> Result<BuiltSegment> {
-        self.build_erasing_segment(positions, u64::MAX, sink, &|_| None)
+        self.build_bounded_segment(positions, u64::MAX, sink)
     }
 
-    /// As [`Self::build_segment`], but each entry that `find_erasure` selects becomes a `delete` without a value. No stripe
-    /// or index of the new segment derives from an erased value. No block exceeds `max_block_bytes` by more than an entry.
-    pub fn build_erasing_segment(
+    /// As [`Self::build_segment`], but no block exceeds `max_block_bytes` by more than an entry.
+    pub fn build_bounded_segment(
         &self,
         positions: PositionRange,
         max_block_bytes: u64,
         sink: StripeSink<'_>,
-        find_erasure: ErasureFilter<'_>,
+    ) -> Result<BuiltSegment> {
+        self.run_builder(positions, &ErasedValues::new(), sink, |builder, sink| {
+            builder.build_segment(max_block_bytes, sink)
+        })
+    }
+
+    /// As [`Self::build_segment`] for the sealed segment at `positions`, but it reuses the stripes without `values`. If
+    /// the new ones would exceed `max_bytes`, some of the values stay until the next call.
+    pub fn rewrite_segment(
+        &self,
+        positions: PositionRange,
+        values: &ErasedValues,
+        max_bytes: u64,
+        sink: StripeSink<'_>,
+    ) -> Result<BuiltSegment> {
+        self.run_builder(positions, values, sink, |builder, sink| match builder.inputs[..] {
+            [segment] => SegmentRewriter { shared: &self.shared, builder, segment }.rewrite_segment(max_bytes, sink),
+            _ => builder.build_segment(max_bytes, sink),
+        })
+    }
+
+    fn run_builder(
+        &self,
+        positions: PositionRange,
+        erased_values: &ErasedValues,
+        sink: StripeSink<'_>,
+        build: impl Fn(&SegmentBuilder<'_>, StripeSink<'_>) -> Result<(Segment, BuiltSegment)>,
     ) -> Result<BuiltSegment> {
         let mut view = self.shared.get_view();
         if *positions.end() > view.get_position()
@@ -51,8 +78,8 @@ impl RecordStore {
             new_stripes.lock().push(hash);
             sink(hash, stripe)
         };
-        let builder = SegmentBuilder::new(&self.shared.files, &view, &positions, find_erasure);
-        let result = self.shared.run_with_repair(|| builder.build_segment(max_block_bytes, &sink));
+        let builder = SegmentBuilder::new(&self.shared.files, &view, &positions, erased_values);
+        let result = self.shared.run_with_repair(|| build(&builder, &sink));
         if result.is_err() {
             // The server needs free space to commit, and only a commit leads to `retain_stripes`.
             for (id, kind) in itertools::iproduct!(new_stripes.into_inner(), FileKind::STRIPE_KINDS) {
@@ -156,7 +183,12 @@ impl RecordStore {
         let (listed_hashes, mut values): (HashSet<_>, Vec<_>) = (listing.stripes.iter().collect(), Vec::new());
         for block in &blocks {
             for reference in block.read_value_references()? {
-                values.push(ExternalValue::open(files, reference, listed_hashes.contains(&reference.stripe_hash)));
+                values.push(ExternalValue::open(
+                    files,
+                    reference,
+                    listed_hashes.contains(&reference.stripe_hash),
+                    listing.has_gaps,
+                ));
             }
         }
         let allows_pending = self.allows_pending_attachments.load(Ordering::Relaxed);

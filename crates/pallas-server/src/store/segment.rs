@@ -6,6 +6,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_wire::erasure::remove_value;
 use pallas_wire::index::IndexDefinition;
 use pallas_wire::query::{ChangeFilter, SortOrder};
 use pallas_wire::write::Receipt;
@@ -62,7 +63,7 @@ impl Segment {
             }
         }
         let files = blocks.iter().map(|block| &block.file).chain(dictionary_parts.iter().map(|part| &part.file));
-        let value_files = external_values.iter().filter(|value| !value.is_lost()).map(|value| &value.file);
+        let value_files = external_values.iter().filter(|value| value.is_listed()).map(|value| &value.file);
         let id = compute_segment_id(files.chain(value_files).map(|file| file.name.id));
         let entry_count: u64 = blocks.iter().map(|block| block.summary.entry_count).sum();
         let lost_entry_count = (positions.end().0 + 1).saturating_sub(positions.start().0 + entry_count)
@@ -118,6 +119,10 @@ impl Segment {
         self.external_values.values()
     }
 
+    pub fn get_external_value(&self, position: WritePosition) -> Option<&ExternalValue> {
+        self.external_values.get(&position)
+    }
+
     /// Returns this segment with the blocks that `open_block` returns for the hashes of their stripes.
     pub fn reopen_blocks(&self, open_block: impl Fn(Hash) -> Result<Block>) -> Result<Self> {
         let blocks = self.list_blocks().map(|block| open_block(block.file.name.id)).try_collect()?;
@@ -139,10 +144,11 @@ impl Segment {
         Box::new(entries.filter_map(|entry| entry.and_then(|entry| self.load_external_value(entry)).transpose()))
     }
 
-    fn load_external_value(&self, entry: LogEntry) -> Result<Option<LogEntry>> {
+    pub fn load_external_value(&self, entry: LogEntry) -> Result<Option<LogEntry>> {
         Ok(match self.external_values.get(&entry.position) {
             None => Some(entry),
             Some(external) if external.is_lost() => None,
+            Some(external) if external.is_erased() => Some(remove_value(entry)),
             Some(external) => Some(LogEntry { value: external.read_value()?, ..entry }),
         })
     }

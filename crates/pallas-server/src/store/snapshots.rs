@@ -73,6 +73,7 @@ impl<'a> SnapshotCollector<'a> {
             self.chain = Chain::default();
         }
         let (key, position) = (&entry.key, entry.position);
+        encoded_state.take_if(|_| self.view.erasures.is_erased(key, position));
         Ok(encoded_state.map(|encoded_state| Snapshot { key: key.clone(), position, is_final, encoded_state }))
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
 use pallas_codec::signing::PublicKey;
 use pallas_server_core::archive::{Manifest, Segment};
@@ -10,6 +11,8 @@ use pallas_wire::ids::BranchId;
 use pallas_wire::register::RegisterValue;
 use pallas_wire::stripe::{FragmentId, Stripe, StripeContent};
 
+use super::erasure::iter_markers;
+use super::history::History;
 use super::{Check, FAULT_BOUND};
 use crate::environment::{Counter, Environment};
 use crate::world::DeviceNode;
@@ -25,6 +28,8 @@ pub(crate) struct ArchiveMonitor {
     manifests: BTreeMap<Hash, Manifest>,
     /// The branches that have built or inherited each stripe.
     owners: BTreeMap<Hash, BTreeSet<BranchId>>,
+    /// The contents of each stripe, in seeds with erasures.
+    pub stripe_entries: BTreeMap<Hash, Vec<LogEntry>>,
 }
 
 impl ArchiveMonitor {
@@ -107,12 +112,27 @@ impl ArchiveMonitor {
             && environment.settings.archive.presence_slot > environment.now
     }
 
-    pub(super) fn check_deletion(&self, environment: &mut Environment, branch: BranchId, ids: &[FragmentId]) {
+    pub(super) fn check_deletion(
+        &self,
+        environment: &mut Environment,
+        history: &History,
+        branch: BranchId,
+        ids: &[FragmentId],
+    ) {
         for id in ids {
             let is_own = self.owners.get(&id.stripe).is_none_or(|owners| owners.contains(&branch));
+            // After an erasure, a stripe of another branch may go once this one has all its saved writes.
+            let is_salvaged = |entry: &LogEntry| {
+                history.is_logged(branch, entry.write_id)
+                    || self.owners[&id.stripe].iter().all(|&owner| !history.is_logged(owner, entry.write_id))
+            };
+            let is_redundant = || {
+                iter_markers(history.get_entries(branch)).next().is_some()
+                    && self.stripe_entries.get(&id.stripe).is_some_and(|entries| entries.iter().all(is_salvaged))
+            };
             environment.require(
                 Check::Rule("F3"),
-                is_own,
+                is_own || is_redundant(),
                 format_args!("branch {branch} deletes {id:?} of another branch"),
             );
         }
@@ -148,7 +168,17 @@ impl ArchiveMonitor {
 /// Requires that `merged` survives as many losses as each segment that it replaces, as far as its k and the targets of
 /// those segments allow.
 fn check_merge(environment: &mut Environment, parent: &Manifest, manifest: &Manifest, merged: &Segment) {
-    let inputs = parent.segments.iter().filter(|input| merged.contains(input) && input.positions != merged.positions);
+    // A rewrite cannot wait for a full device, which has room for the new fragment only without the old one.
+    let may_have_full_devices = environment.settings.storage_cap_bytes.start < 1 << 20
+        || [Fault::SpaceShrinkage, Fault::DeviceDiskFull]
+            .iter()
+            .any(|&fault| environment.counts.contains_key(&Counter::Fault(fault)));
+    if may_have_full_devices && parent.segments.iter().any(|input| input.positions == merged.positions) {
+        return;
+    }
+    let iter_replaced =
+        |input| parent.iter_segment_stripes(input).filter(|stripe| !merged.stripes.contains(&stripe.hash()));
+    let inputs = parent.segments.iter().filter(|input| merged.contains(input) && input.stripes != merged.stripes);
     // A large stripe has k = n / 4.
     let max_data_count = (environment.settings.device_count as i32 / 4).max(1);
     for stripe in manifest.iter_segment_stripes(merged).filter(|stripe| parent.get_stripe(stripe.hash()).is_none()) {
@@ -165,10 +195,9 @@ fn check_merge(environment: &mut Environment, parent: &Manifest, manifest: &Mani
             };
             input.compute_margin(|_| true).min(holder_count - max_data_count).min(target_margin)
         };
-        let input_margin =
-            inputs.clone().filter_map(|input| parent.iter_segment_stripes(input).map(compute_margin).min()).max();
+        let input_margin = inputs.clone().filter_map(|input| iter_replaced(input).map(compute_margin).min()).max();
         let margin = stripe.compute_margin(|_| true);
-        let description = format_args!("a merge lowers the margin from {input_margin:?} to {margin}");
+        let description = format_args!("a merge or rewrite lowers the margin from {input_margin:?} to {margin}");
         environment.require(Check::Rule("T5"), Some(margin) >= input_margin, description);
     }
 }

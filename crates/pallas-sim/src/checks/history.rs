@@ -15,6 +15,7 @@ use pallas_wire::register::RegisterValue;
 use pallas_wire::write::{Change, Receipt};
 
 use super::Check;
+use super::erasure::{ErasureMonitor, is_erased, is_masked_log, mask_entry};
 use crate::environment::{Environment, Situation};
 use crate::world::Summary;
 
@@ -78,6 +79,7 @@ pub(crate) struct PendingRead {
 
 #[derive(Default)]
 pub(crate) struct History {
+    pub erasures: ErasureMonitor,
     writes: BTreeMap<WriteId, IssuedWrite>,
     /// The writes that were issued after the revocation of their device had committed.
     pub forbidden_writes: Vec<WriteId>,
@@ -158,12 +160,22 @@ impl History {
         for (actual, expected) in entries.iter().zip(&log.entries).skip(start_index) {
             let description =
                 format_args!("epoch {} has replaced the saved entry {}", Summary(&epoch), expected.position.0);
-            environment.require(Check::SavedExactlyOnce, actual == expected, description);
+            environment.require(
+                Check::SavedExactlyOnce,
+                actual == expected || *actual == mask_entry(entries, expected),
+                description,
+            );
         }
-        entries.iter().skip(known_length).for_each(|entry| self.append_entry(environment, epoch, entry));
+        if entries.len() > start_index && !self.erasures.marker_writes.is_empty() {
+            self.erasures.check_completions(environment, entries);
+        }
+        entries
+            .iter()
+            .skip(known_length)
+            .for_each(|entry| self.append_entry(environment, epoch, entry, is_erased(entries, entry)));
     }
 
-    fn append_entry(&mut self, environment: &mut Environment, epoch: Epoch, entry: &LogEntry) {
+    fn append_entry(&mut self, environment: &mut Environment, epoch: Epoch, entry: &LogEntry, is_erased: bool) {
         self.check_salvaged_entry(environment, epoch.branch(), entry);
         let (log, id) = (self.logs.entry(epoch.branch()).or_default(), entry.write_id);
         let offset = log.entries.len() - log.push_entry(epoch, entry);
@@ -178,10 +190,19 @@ impl History {
             );
         }
         let change = write.and_then(|write| write.changes.get(offset));
-        let is_as_issued = change.is_some_and(|change| {
-            (&change.key, change.operation, &change.value) == (&entry.key, entry.operation, &entry.value)
+        let is_salvaged = self.salvaged_writes.contains(&(epoch.branch(), id));
+        let may_differ = self.erasures.check_last_entry(environment, &log.entries, is_salvaged)
+            || is_erased && entry.value.is_empty();
+        // Only the server's updates of markers are not issued.
+        let is_as_issued = change.map_or(may_differ && write.is_none() && offset == 0, |change| {
+            change.key == entry.key
+                && (may_differ || (change.operation, &change.value) == (entry.operation, &entry.value))
         });
-        environment.require(Check::SavedExactlyOnce, is_as_issued, format_args!("{id:?} is logged twice, or altered"));
+        environment.require(
+            Check::SavedExactlyOnce,
+            is_as_issued,
+            format_args!("{entry:?} is logged twice, or altered"),
+        );
         // A forced recovery may lose a revocation, and salvages writes after their successors.
         if epoch.branch() == 0 {
             let mut earlier =
@@ -203,7 +224,8 @@ impl History {
         let key = (branch, entry.write_id);
         let is_replacement =
             entry.outcome.is_effective() && matches!(entry.operation, Operation::Put | Operation::Delete);
-        if !is_replacement || !self.salvaged_writes.contains(&key) || self.offered_writes.contains(&key) {
+        let is_erasure = self.erasures.marker_writes.contains(&entry.write_id);
+        if !is_replacement || is_erasure || !self.salvaged_writes.contains(&key) || self.offered_writes.contains(&key) {
             return;
         }
         let mut earlier = self.logs[&branch].entries.iter().filter(|other| other.key == entry.key);
@@ -229,6 +251,11 @@ impl History {
         let logs = self.logs.iter().skip_while(|(_, log)| !log.is_forked);
         logs.filter(move |&(&id, _)| id != branch)
             .flat_map(|(_, log)| &log.entries[log.shared_length.min(log.entries.len())..])
+    }
+
+    /// Returns the entries of `branch` as they were first served.
+    pub fn get_entries(&self, branch: BranchId) -> &[LogEntry] {
+        self.logs.get(&branch).map_or(&[], |log| &log.entries)
     }
 
     pub fn is_logged(&self, branch: BranchId, id: WriteId) -> bool {
@@ -293,7 +320,9 @@ impl History {
                 let expected = state.to_record().map(|state| (state.value, Some(state.version)));
                 record.map(|record| (record.value, record.version)) == expected
             }),
-            (Query::Changes { .. }, ReadValue::Entries(page)) => prefix == Some(&page.items),
+            (Query::Changes { .. }, ReadValue::Entries(page)) => {
+                prefix.is_some_and(|prefix| is_masked_log(prefix, &page.items))
+            }
             _ => false,
         };
         let description = format_args!("{:?} does not return the log's state at position {}", read.query, position.0);

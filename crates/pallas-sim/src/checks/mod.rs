@@ -1,6 +1,7 @@
 //! The judges of a seed. [`History`] sees what apps send and receive; [`Monitor`] sees every message.
 
 mod archive;
+pub(crate) mod erasure;
 mod history;
 mod register;
 mod space;
@@ -43,6 +44,7 @@ pub enum Check {
     /// Promise 5.
     NoDroppedWrite,
     LinearizableReads,
+    ErasedForGood,
     Progress,
     TruthfulStatus,
     NoLivelock,
@@ -77,7 +79,7 @@ pub(crate) struct Monitor {
 }
 
 impl Monitor {
-    pub fn observe_effect(&mut self, environment: &mut Environment, effect: &Effect) {
+    pub fn observe_effect(&mut self, environment: &mut Environment, history: &History, effect: &Effect) {
         if let Effect::Send { message: ServerMessage::Fenced { body: ServerBody::Acceptor(request), .. }, .. } = effect
         {
             match request {
@@ -105,7 +107,7 @@ impl Monitor {
             Effect::Send {
                 message: ServerMessage::Fenced { epoch, body: ServerBody::Holder(HolderRequest::Delete { ids, .. }) },
                 ..
-            } => self.archive.check_deletion(environment, epoch.branch(), ids),
+            } => self.archive.check_deletion(environment, history, epoch.branch(), ids),
             _ => {}
         }
         self.tail.observe_effect(environment, &self.register, effect);

@@ -46,7 +46,11 @@ impl Scenario<'_> {
                 self.rejoin_first_device(&survivors, &others)?;
             }
         }
-        self.rejoin_devices()
+        self.rejoin_devices()?;
+        self.world.has_workload = false;
+        self.verify_erasures()?;
+        self.world.has_workload = true;
+        Ok(())
     }
 
     /// Signs an order while too few devices are left for its first commit.

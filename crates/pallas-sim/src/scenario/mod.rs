@@ -8,6 +8,7 @@
 
 mod backup;
 mod blocked_restore;
+mod erasure;
 mod forced_recovery;
 mod readiness;
 mod recoverability;
@@ -73,6 +74,7 @@ impl Scenario<'_> {
         self.world.end_faults();
         self.heal_enough_devices()?;
         self.heal_all_devices()?;
+        self.verify_erasures()?;
         self.verify_readiness()?;
         self.world.has_workload = true;
         let situation = if self.world.environment.settings.ends_with_flood {

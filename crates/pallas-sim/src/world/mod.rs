@@ -1,6 +1,7 @@
 //! One simulated site: servers and devices that run the production state machines, and the network between them.
 
 mod device;
+mod erasure;
 mod faults;
 mod network;
 mod process;

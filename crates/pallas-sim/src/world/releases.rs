@@ -37,6 +37,11 @@ impl ReleasePlan {
         }
     }
 
+    /// Returns whether every connection of `device` has all features.
+    pub fn is_always_current(&self, device: usize) -> bool {
+        (0..SERVER_COUNT).all(|server| self.negotiate_release(Duration::ZERO, server, device) == Release::CURRENT)
+    }
+
     /// Returns the result of a handshake at `now`. The clone of a device has the current release.
     pub fn negotiate_release(&self, now: Duration, server: usize, device: usize) -> Release {
         let device_release = self.devices.get(device).copied().unwrap_or(Release::CURRENT);

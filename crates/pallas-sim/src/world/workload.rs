@@ -54,6 +54,7 @@ impl World {
         }
         let rng = &mut environment.rng;
         match rng.random_range(0..100) {
+            40..60 if environment.settings.has_erasures => self.issue_erasable_request(index),
             0..30 => self.increment_counter(index),
             draw @ 30..50 if environment.settings.large_write_count > if draw < 35 { 0 } else { 2 } => {
                 environment.settings.large_write_count -= 1;
@@ -108,7 +109,7 @@ impl World {
         self.start_read(index, query, Consistency::Confirmed);
     }
 
-    fn submit_write(&mut self, index: usize, changes: Vec<Change>) -> Option<WriteId> {
+    pub(super) fn submit_write(&mut self, index: usize, changes: Vec<Change>) -> Option<WriteId> {
         // The wall clock is in 1970, about right, or decades ahead.
         let time_ms = choose_value(&mut self.environment.rng, &[0, 1_800_000_000_000, 4_000_000_000_000]);
         let request = WriteRequest { changes: changes.clone(), time_ms, ..WriteRequest::default() };
@@ -185,7 +186,7 @@ fn generate_shared_key(rng: &mut impl Rng) -> RecordKey {
     RecordKey { collection: "stock".into(), id: rng.random_range(0..SHARED_RECORD_COUNT).to_string() }
 }
 
-fn generate_shared_change(rng: &mut impl Rng, padding_bytes: usize) -> Change {
+pub(super) fn generate_shared_change(rng: &mut impl Rng, padding_bytes: usize) -> Change {
     let operation =
         choose_value(rng, &[Operation::Put, Operation::Put, Operation::Patch, Operation::Increment, Operation::Delete]);
     let value = if operation == Operation::Delete {

@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use pallas_codec::entry::{LogEntry, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
 
 use super::{QuerySource, Rows, execute_query, read_current};
+use crate::erasure::ErasureIndex;
 use crate::identity::Access;
 use crate::index::IndexCursor;
 use crate::query::{ChangeFilter, Query, QueryAnswer, SortOrder};
@@ -21,6 +22,10 @@ pub fn answer_from_log(log: &[LogEntry], query: &Query, producers: &[ProducerId]
 }
 
 impl QuerySource for [LogEntry] {
+    fn get_erasures(&self) -> ErasureIndex {
+        self.iter().collect()
+    }
+
     fn find_receipt(&self, write_id: WriteId) -> Result<Option<Receipt>, Infallible> {
         let mut entries = self.iter().rev().filter(|entry| entry.write_id == write_id);
         Ok(entries.next().map(|last| {

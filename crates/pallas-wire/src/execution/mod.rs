@@ -9,19 +9,25 @@ use pallas_codec::entry::{LogEntry, RecordKey, WriteId, WritePosition};
 
 pub use self::memory_log::answer_from_log;
 use self::pagination::collect_page;
+use crate::attachment::Attachment;
+use crate::erasure::ErasureIndex;
 use crate::identity::Access;
 use crate::index::{IndexCondition, IndexCursor, IndexDefinition, TermMatcher, TermRange};
 use crate::query::{
     ChangeFilter, Conflict, Query, QueryError, QueryResult, Record, RecordUpdate, Selection, SortOrder,
 };
-use crate::record::{INDEX_COLLECTION, LogReader, RESOLVED_CONFLICT_COLLECTION, get_prefix_end};
+use crate::record::{ATTACHMENT_COLLECTION, INDEX_COLLECTION, LogReader, RESOLVED_CONFLICT_COLLECTION, get_prefix_end};
 use crate::write::Receipt;
 
 /// A lazy, fallible stream.
 pub type Rows<'a, T, E> = Box<dyn Iterator<Item = Result<T, E>> + 'a>;
 
 /// The scans that queries are built from. Every `start` is inclusive, and every `after` exclusive.
+///
+/// They yield what is stored, which may include erased values.
 pub trait QuerySource: LogReader {
+    fn get_erasures(&self) -> ErasureIndex;
+
     fn find_receipt(&self, write_id: WriteId) -> Result<Option<Receipt>, Self::Error>;
 
     /// Yields each key that has an entry, from `start` on in `order`.
@@ -62,6 +68,7 @@ pub fn execute_query<S: QuerySource + ?Sized>(
     access: &Access,
 ) -> Result<Result<QueryResult, QueryError>, S::Error> {
     let is_visible = |filter: &ChangeFilter, key: &RecordKey| filter.matches_key(key) && access.can_read_key(key);
+    let erasures = source.get_erasures();
     Ok(Ok(match *query {
         Query::Position => QueryResult::Position,
         Query::Receipt(write_id) => QueryResult::Receipt(source.find_receipt(write_id)?),
@@ -78,14 +85,18 @@ pub fn execute_query<S: QuerySource + ?Sized>(
         }
         Query::History { ref key, after, limit } => {
             let entries = source.scan_history(key, after);
-            QueryResult::Entries(collect_page(source, entries, limit, |entry| Ok((entry.position, Some(entry))))?)
+            let read_row = |entry: LogEntry| Ok((entry.position, Some(erasures.mask_entry(entry))));
+            QueryResult::Entries(collect_page(source, entries, limit, read_row)?)
         }
         Query::Changes { ref filter, after, limit } => {
-            let read_row = |entry: LogEntry| Ok((entry.position, is_visible(filter, &entry.key).then_some(entry)));
+            let read_row = |entry: LogEntry| {
+                Ok((entry.position, is_visible(filter, &entry.key).then(|| erasures.mask_entry(entry))))
+            };
             QueryResult::Entries(collect_page(source, source.scan_changes(filter, after), limit, read_row)?)
         }
         Query::Conflicts { ref filter, after, limit } => {
             QueryResult::Conflicts(collect_page(source, source.scan_conflicts(filter, after), limit, |entry| {
+                let entry = erasures.mask_entry(entry);
                 Ok((entry.position, if is_visible(filter, &entry.key) { read_conflict(source, entry)? } else { None }))
             })?)
         }
@@ -118,21 +129,43 @@ fn create_key(collection: &str, id: &str) -> RecordKey {
     RecordKey { collection: collection.to_owned(), id: id.to_owned() }
 }
 
-fn read_current<S: LogReader + ?Sized>(source: &S, key: &RecordKey) -> Result<Option<Record>, S::Error> {
+fn read_current<S: QuerySource + ?Sized>(source: &S, key: &RecordKey) -> Result<Option<Record>, S::Error> {
     read_record(source, key, source.get_last_position())
 }
 
-fn read_record<S: LogReader + ?Sized>(
+fn read_record<S: QuerySource + ?Sized>(
     source: &S,
     key: &RecordKey,
     as_of: WritePosition,
 ) -> Result<Option<Record>, S::Error> {
-    let state = source.read_key_state(key, as_of)?.to_record();
-    Ok(state.map(|state| Record { id: key.id.clone(), value: state.value, version: state.version }))
+    if as_of < source.get_last_position() && source.get_erasures().is_erased(key, as_of) {
+        return Ok(None);
+    }
+    let Some(state) = source.read_key_state(key, as_of)?.to_record() else { return Ok(None) };
+    if key.collection == ATTACHMENT_COLLECTION
+        && let Some(attachment) = Attachment::parse(key, &state.value)
+        && is_attachment_removed(source, &attachment, state.version, as_of)?
+    {
+        return Ok(None);
+    }
+    Ok(Some(Record { id: key.id.clone(), value: state.value, version: state.version }))
+}
+
+/// Returns whether the upload of `attachment` is erased, or its record was deleted or erased after `version`.
+fn is_attachment_removed<S: QuerySource + ?Sized>(
+    source: &S,
+    attachment: &Attachment,
+    version: WritePosition,
+    as_of: WritePosition,
+) -> Result<bool, S::Error> {
+    let (erasures, record_key) = (source.get_erasures(), attachment.key.create_record_key());
+    Ok(erasures.find_erasure(&attachment.create_progress_key()).is_some()
+        || erasures.is_erased(&record_key, version)
+        || source.read_key_state(&record_key, as_of)?.get_deletion_position() > Some(version))
 }
 
 /// Returns `None` if `entry` is resolved, or is the marker of a resolution that failed.
-fn read_conflict<S: LogReader + ?Sized>(source: &S, entry: LogEntry) -> Result<Option<Conflict>, S::Error> {
+fn read_conflict<S: QuerySource + ?Sized>(source: &S, entry: LogEntry) -> Result<Option<Conflict>, S::Error> {
     let marker_key = create_key(RESOLVED_CONFLICT_COLLECTION, &entry.position.0.to_string());
     if entry.key.collection == RESOLVED_CONFLICT_COLLECTION || read_current(source, &marker_key)?.is_some() {
         return Ok(None);

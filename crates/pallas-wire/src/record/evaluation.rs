@@ -9,6 +9,7 @@ use super::log_reader::LogReader;
 use super::open_record::OpenRecord;
 use super::replay::KeyState;
 use super::{CHUNK_COLLECTION, MAX_RECORD_BYTES, RESOLVED_CONFLICT_COLLECTION, get_owning_collection, validate_change};
+use crate::attachment::{Attachment, is_progress_key};
 use crate::panic_guard::catch_panic;
 use crate::write::{AdmittedWrite, Authorization, Change, Receipt};
 
@@ -84,6 +85,9 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         if admitted.is_refused() {
             return Ok(Some(Outcome::Refused));
         }
+        if admitted.authorization == Authorization::Erased {
+            return Ok(Some(Outcome::Erased));
+        }
         for marker in changes.iter().filter(|change| is_resolution(admitted, change)) {
             let Some(conflict) = self.find_resolved_conflict(marker)? else { return Ok(Some(Outcome::Conflict)) };
             if let Authorization::PermittedWithin(collections) = &admitted.authorization
@@ -155,6 +159,7 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
             matches!(change.operation, Operation::Patch | Operation::Increment)
                 || change.if_version.or(change.read_version).is_some()
                 || is_resolution(admitted, change)
+                || find_upload_offset(admitted, change).is_some()
         });
         let state = needs_state.then(|| self.log.read_key_state(vacant.key(), self.log.get_last_position()));
         let record = vacant.insert(OpenRecord::new(state.transpose()?.unwrap_or_default()));
@@ -173,15 +178,19 @@ fn meets_preconditions<L: LogReader + ?Sized>(
     admitted: &AdmittedWrite,
     changes: &RecordChanges<'_>,
 ) -> Result<bool, L::Error> {
-    let mut check_change =
-        |change: &Change| record.meets_precondition(log, change, &admitted.device, admitted.has_legacy_rules());
     for &(change, _) in changes {
+        let mut check_change =
+            |change: &Change| record.meets_precondition(log, change, &admitted.device, admitted.has_legacy_rules());
         let is_met = match is_resolution(admitted, change) {
             // A conflict is resolved once.
             true => check_change(&Change { if_version: Some(WritePosition(0)), read_version: None, ..change.clone() })?,
             false => check_change(change)?,
         };
-        if !is_met {
+        let has_earlier_parts = |offset| {
+            let progress = record.read_value().and_then(|value| Attachment::parse(&change.key, &value));
+            progress.is_some_and(|progress| progress.size >= offset)
+        };
+        if !is_met || !find_upload_offset(admitted, change).is_none_or(has_earlier_parts) {
             return Ok(false);
         }
     }
@@ -230,6 +239,16 @@ impl ResultSizes {
         }
         is_within_limits(self.total_bound, records)
     }
+}
+
+/// If `change` records the progress of an upload, returns the number of bytes that earlier writes must have added.
+fn find_upload_offset(admitted: &AdmittedWrite, change: &Change) -> Option<usize> {
+    if admitted.authorization != Authorization::PermittedIfContiguous || !is_progress_key(&change.key) {
+        return None;
+    }
+    let is_chunk = |other: &&Change| other.key.collection == CHUNK_COLLECTION && other.key != change.key;
+    let added_bytes: usize = admitted.write.changes.iter().filter(is_chunk).map(|chunk| chunk.value.len()).sum();
+    Attachment::parse(&change.key, &change.value)?.size.checked_sub(added_bytes).filter(|&offset| offset > 0)
 }
 
 fn is_resolution(admitted: &AdmittedWrite, change: &Change) -> bool {

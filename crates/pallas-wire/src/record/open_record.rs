@@ -43,6 +43,10 @@ impl OpenRecord {
         self.first_change.map(|_| self.replay.into_state())
     }
 
+    pub fn read_value(&self) -> Option<bytes::Bytes> {
+        self.replay.document.clone().map(Document::into_bytes)
+    }
+
     pub fn meets_precondition<L: LogReader + ?Sized>(
         &mut self,
         log: &L,

@@ -35,6 +35,11 @@ impl KeyState {
         self.provenance.writes.last_position
     }
 
+    /// Returns `None` for a record that exists, or was never written.
+    pub fn get_deletion_position(&self) -> Option<WritePosition> {
+        Some(self.provenance.writes.last_position).filter(|position| self.value.is_none() && position.0 > 0)
+    }
+
     pub(super) fn get_value_size(&self) -> usize {
         self.value.as_ref().map_or(0, Bytes::len)
     }

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::{ArgGroup, Args};
 use pallas_codec::entry::RecordKey;
-use pallas_server::admin::{AdminClient, ErasureSummary};
+use pallas_server::admin::{AdminClient, ErasureProgress, ErasureSummary};
 use pallas_wire::erasure::ErasureTarget;
 
 use super::authority::AuthorityArguments;
@@ -19,7 +19,7 @@ pub struct EraseArguments {
     collection: Option<String>,
     /// Id of that record
     id: Option<String>,
-    /// Erase the attachments that were deleted or replaced, instead of a record
+    /// Erase the attachments that were replaced or deleted, alone or with their record, instead of a record
     #[arg(long, group = "target", requires = "older_than")]
     deleted_attachments: bool,
     /// Only those deleted or replaced at least this long ago, such as 30days
@@ -45,10 +45,16 @@ impl EraseArguments {
         };
         let order = self.authority.load_authority()?.sign_erasure(target.clone())?;
         let mut server = AdminClient::connect(&self.data_dir)?;
-        let ErasureSummary { version_count, attachment_count, value_bytes } =
+        let ErasureSummary { version_count, attachment_count, value_bytes, disputed_count, is_preemptive } =
             server.begin_erasure(order, self.dry_run)?;
         let size = ByteSize(value_bytes).display().si();
         let description = format!("record versions: {version_count}, attachments: {attachment_count}, size: {size}");
+        if disputed_count > 0 {
+            eprintln!(
+                "warning: keeping {disputed_count} deleted attachments that are old enough only by the server's clock, \
+                 and not by the devices' latest writes; check the server's date"
+            );
+        }
         if self.dry_run {
             println!("Would erase {description}.");
             return Ok(());
@@ -56,18 +62,35 @@ impl EraseArguments {
         if value_bytes > 0 {
             println!("Deleted {description}. Rewriting the history; this continues if you end the command.");
         }
-        server
-            .complete_erasures()
-            .context("the history still holds erased values; the server keeps trying to remove them")?;
+        let (progress, kept_state_count) = server.complete_erasures().context(
+            "no read returns the erased values, but they are still stored; the server keeps trying to remove them",
+        )?;
         if let ErasureTarget::Record(RecordKey { collection, id }) = target {
             ensure!(
-                value_bytes > 0,
+                value_bytes > 0 || is_preemptive,
                 "the site holds no data of record {id:?} in collection {collection:?}; it is erased already, or the name is misspelled"
             );
         }
-        println!(
-            "Erased {description}. Devices, standbys and backups drop their copies when they next reach the server."
-        );
+        if kept_state_count > 0 {
+            eprintln!(
+                "warning: the server keeps {kept_state_count} states from before a forced recovery, which may have the \
+                 values and writes that the history lacks; it deletes each once it has salvaged those writes"
+            );
+        }
+        match progress {
+            _ if is_preemptive => println!(
+                "The history has no data of this record. The erasure is logged, and applies to the writes that may yet \
+                 be salvaged after the forced recovery."
+            ),
+            ErasureProgress::Complete => println!(
+                "Erased {description}. Devices, standbys and backups drop their copies when they next reach the server."
+            ),
+            ErasureProgress::AwaitingDevices => println!(
+                "Not complete yet ({description}). No read returns the values, but they stay stored beside other records \
+                 until enough devices connect to hold those as safely as now. The server then finishes by itself, and \
+                 sets `is_complete` in the collection `_erasures`."
+            ),
+        }
         Ok(())
     }
 }

@@ -5,7 +5,7 @@ use indexmap::IndexMap;
 use pallas_codec::entry::{Operation, Outcome, RecordKey};
 use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
 use pallas_wire::record::{
-    ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, RESOLVED_CONFLICT_COLLECTION,
+    ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, ERASURE_COLLECTION, RESOLVED_CONFLICT_COLLECTION,
     is_portable_collection, is_reserved_collection,
 };
 use pallas_wire::write::Change;
@@ -17,8 +17,9 @@ use crate::export::line::ExportLine;
 
 /// Returns `None` for a line that asks for no write.
 pub fn convert_export_line(line: ExportLine<'_>, input: &Input, options: &RowOptions) -> Result<Option<Row>> {
-    // Resolved conflicts and enrolments name positions and keys of the site that exported them.
-    let is_site_state = matches!(&*line.collection, RESOLVED_CONFLICT_COLLECTION | ENROLMENT_COLLECTION);
+    // Resolved conflicts, enrolments and erasures name positions and keys of the site that exported them.
+    let is_site_state =
+        matches!(&*line.collection, RESOLVED_CONFLICT_COLLECTION | ENROLMENT_COLLECTION | ERASURE_COLLECTION);
     if !line.outcome.is_none_or(Outcome::is_effective) || is_site_state {
         return Ok(None);
     }

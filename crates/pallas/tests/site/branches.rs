@@ -9,26 +9,26 @@ use crate::harness::{Node, Site, wait_for_value, wait_until};
 
 const GROUP_SIZE: usize = 7;
 /// The first 7 devices stay the voters and the ensemble.
-const SERVER_ARGUMENTS: &str = "--seal-interval 1s --max-voters 7 --max-ensemble 7";
+pub const SERVER_ARGUMENTS: &str = "--seal-interval 1s --max-voters 7 --max-ensemble 7";
 
-fn start_phones(site: &mut Site, count: usize) -> Vec<Node> {
+pub fn start_phones(site: &mut Site, count: usize) -> Vec<Node> {
     (0..count).map(|_| site.start_device("")).collect()
 }
 
 /// Afterwards only the stripes have the writes of `author`.
-fn seal_and_release(server: &Node, author: &Node) {
+pub fn seal_and_release(server: &Node, author: &Node) {
     server.wait_until_sealed();
     wait_until("the outbox is empty", || author.get_status()["outbox_writes"] == 0);
 }
 
 /// An idle device that is no voter takes half a minute to notice that its server has died.
-fn start_spare_for(site: &mut Site, devices: &mut [Node]) -> Node {
+pub fn start_spare_for(site: &mut Site, devices: &mut [Node]) -> Node {
     devices.iter_mut().for_each(Node::kill);
     devices.iter_mut().for_each(Node::start);
     start_connected_spare(site, devices.len())
 }
 
-fn force_recovery(site: &Site) {
+pub fn force_recovery(site: &Site) {
     create_order(site);
     site.run_command("restore force order --data-dir spare");
 }

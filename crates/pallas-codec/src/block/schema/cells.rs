@@ -183,8 +183,8 @@ impl ColumnGroup {
 
 /// An operation's or outcome's cell is its index here.
 pub const OPERATIONS: [Operation; 4] = [Operation::Put, Operation::Patch, Operation::Increment, Operation::Delete];
-pub const OUTCOMES: [Outcome; 5] =
-    [Outcome::Applied, Outcome::Overwrote, Outcome::Conflict, Outcome::Lost, Outcome::Refused];
+pub const OUTCOMES: [Outcome; 6] =
+    [Outcome::Applied, Outcome::Overwrote, Outcome::Conflict, Outcome::Lost, Outcome::Refused, Outcome::Erased];
 
 impl Schema {
     /// Observes whether a record's metadata announced the identifier in its id, and returns the scope of the id.

@@ -104,6 +104,10 @@ impl Schema {
         Self::with_column_counts(cells, BlockColumn::IsInTimeline as usize, PathColumn::CopyDistance as usize)
     }
 
+    pub fn iter_member_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.paths.iter().map(|path| &*path.key)
+    }
+
     fn with_column_counts(cells: &mut impl CellCoder, block_column_count: usize, columns_per_path: usize) -> Self {
         let mut schema = Self { columns_per_path, ..Self::default() };
         schema.allocate_columns(ColumnKey::default(), block_column_count);

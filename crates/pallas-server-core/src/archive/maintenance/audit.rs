@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::Epoch;
+use pallas_wire::register::Version;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stamp};
 use pallas_wire::time::Instant;
 
+use super::arrivals::Arrivals;
 use super::edit::Edit;
-use super::garbage::request_deletion;
+use super::garbage::Garbage;
 use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
 
@@ -49,6 +51,9 @@ pub(super) struct Auditor {
     unaudited_holders: BTreeSet<HolderId>,
     /// What the last audit of each holder did not find. It stays listed until the next commit.
     missing_fragments: BTreeMap<HolderId, BTreeSet<FragmentId>>,
+    suspects_new_devices: bool,
+    /// The states whose fragments the audits so far could delete.
+    released_states: Vec<Version>,
 }
 
 impl Auditor {
@@ -63,6 +68,8 @@ impl Auditor {
             has_suspected_all: false,
             unaudited_holders: stripes.flat_map(|stripe| &stripe.locations).map(|location| location.holder).collect(),
             missing_fragments: BTreeMap::new(),
+            suspects_new_devices: false,
+            released_states: Vec::new(),
         }
     }
 
@@ -89,7 +96,7 @@ impl Auditor {
     /// Audits every device promptly, once in an epoch, to free the fragments that earlier servers left unlisted.
     pub fn suspect_all_once(&mut self, context: &Context) {
         if !std::mem::replace(&mut self.has_suspected_all, true) {
-            self.suspects.extend(context.presence.iter().map(|(holder, _)| holder));
+            self.suspect_all(context);
         }
     }
 
@@ -98,26 +105,41 @@ impl Auditor {
         self.missing_fragments.retain(|&holder, ids| ids.iter().any(|&id| manifest.is_listed(holder, id)));
     }
 
-    pub fn on_offline(&mut self, holder: HolderId) {
-        self.current.take_if(|audit| audit.holder == holder);
+    pub fn suspect_all(&mut self, context: &Context) {
+        self.suspects.extend(context.presence.iter().map(|(holder, _)| holder));
+        self.suspects_new_devices = true;
     }
 
-    pub fn start_due_audits(&mut self, context: &mut Context, manifest: &Manifest) {
+    pub fn on_online(&mut self, holder: HolderId) {
+        self.suspects.extend((self.suspects_new_devices && !self.audited_at.contains_key(&holder)).then_some(holder));
+    }
+
+    pub fn on_offline(&mut self, holder: HolderId) {
+        self.suspects.extend(self.current.take_if(|audit| audit.holder == holder).map(|_| holder));
+    }
+
+    pub fn start_due_audits(&mut self, context: &mut Context, manifest: &Manifest, arrivals: &Arrivals) {
+        if !context.state.quarantine.iter_released_states().eq(&self.released_states) {
+            self.released_states = context.state.quarantine.iter_released_states().copied().collect();
+            self.suspect_all(context);
+        }
         self.current.take_if(|audit| context.is_due(audit.expires_at));
         if self.current.is_none()
-            && let Some(holder) = self.select_holder(context)
+            && let Some(holder) = self.select_holder(context, arrivals)
         {
             self.audited_at.insert(holder, context.now);
             self.request_page(context, holder, manifest.iter_fragments_of(holder).collect(), FragmentId::default());
         }
     }
 
-    fn select_holder(&mut self, context: &mut Context) -> Option<HolderId> {
+    fn select_holder(&mut self, context: &mut Context, arrivals: &Arrivals) -> Option<HolderId> {
         if let Some(holder) = self.find_unaudited_holder(context) {
             return Some(holder);
         }
         context.is_due(context.state.drained_at).then_some(())?;
-        if let Some(suspect) = self.suspects.extract_if(.., |&holder| context.presence.is_online(holder)).next() {
+        let is_ready =
+            |&holder: &HolderId| context.presence.is_online(holder) && !arrivals.is_awaiting_repair(context, holder);
+        if let Some(suspect) = self.suspects.extract_if(.., is_ready).next() {
             return Some(suspect);
         }
         let spacing = context.config.audit_interval / context.presence.device_count().max(1) as u32;
@@ -127,6 +149,7 @@ impl Auditor {
         self.last_started_at = context.now;
         self.audited_at.retain(|&holder, _| context.presence.get_device(holder).is_some());
         let online = context.presence.iter().filter(|(_, device)| device.is_online()).map(|(holder, _)| holder);
+        let online = Vec::from_iter(online.filter(|&holder| !arrivals.is_awaiting_repair(context, holder))).into_iter();
         // The random tie-break keeps a server that restarts daily from auditing the same devices each time.
         online.min_by_key(|holder| (self.audited_at.get(holder), rand::Rng::random::<u32>(&mut context.state.rng)))
     }
@@ -148,6 +171,7 @@ impl Auditor {
         &mut self,
         context: &mut Context,
         manifest: &Manifest,
+        garbage: &mut Garbage,
         floor: Stamp,
         holder: HolderId,
         page: Inventory,
@@ -160,13 +184,14 @@ impl Auditor {
         for (id, stamp) in page.fragments {
             audit.unseen.remove(&id);
             // Fragments from before a forced recovery may be all that is left of some writes.
-            let is_quarantined =
-                stamp.epoch.generation < self.epoch.generation && !Mutation::NoStripeQuarantine.is_enabled();
+            let is_quarantined = stamp.epoch.generation < self.epoch.generation
+                && context.state.quarantine.keeps_fragment(id.stripe, stamp)
+                && !Mutation::NoStripeQuarantine.is_enabled();
             if stamp < floor && !is_quarantined && !manifest.is_listed(holder, id) {
                 unlisted.push(id);
             }
         }
-        request_deletion(context, holder, floor, unlisted);
+        garbage.request_deletion(context, holder, floor, unlisted);
         if let Some(next) = page.next.filter(|&next| next > page.start) {
             self.request_page(context, holder, audit.unseen, next);
             return Vec::new();

@@ -1,5 +1,6 @@
 //! The changes that jobs make to the manifest.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -30,6 +31,8 @@ pub(super) enum Edit {
     /// Replaces the inputs of a merge with its staged result.
     Promote(RangeInclusive<WritePosition>),
     Unstage(RangeInclusive<WritePosition>),
+    /// Removes the stripes of erased chunks. The blocks that name them stay valid (rule E3).
+    RemoveAttachments(BTreeSet<Hash>),
     Relocate {
         hash: Hash,
         data_count: u8,
@@ -53,7 +56,7 @@ impl Edit {
             Self::Append { placed, .. } | Self::Stage(placed) => {
                 placed.new_stripes.iter().map(|stripe| Stripe::clone(stripe)).collect()
             }
-            Self::Promote(_) | Self::Unstage(_) => Vec::new(),
+            Self::Promote(_) | Self::Unstage(_) | Self::RemoveAttachments(_) => Vec::new(),
             Self::Relocate { hash, data_count, added, .. } => {
                 Vec::from_iter(manifest.get_stripe(*hash).map(|listed| Stripe {
                     content: listed.content,
@@ -83,6 +86,10 @@ impl Edit {
             }
             Self::Promote(positions) => promote_segment(manifest, positions).is_some(),
             Self::Unstage(positions) => take_staged_segment(manifest, positions).is_some(),
+            Self::RemoveAttachments(hashes) => {
+                manifest.iter_all_segments_mut().for_each(|segment| segment.remove_stripes(hashes));
+                true
+            }
             Self::Relocate { hash, data_count, added, removed } => {
                 let Some(listed) = manifest.get_stripe(*hash).filter(|listed| listed.data_count == *data_count) else {
                     return false;

@@ -1,14 +1,16 @@
 //! The deletion of fragments that this server has stopped listing (rule D2).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use pallas_codec::hash::Hash;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::Epoch;
 use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stamp, Stripe};
 use pallas_wire::time::Instant;
 
+use super::arrivals::Arrivals;
 use crate::archive::context::Context;
 use crate::archive::effect::JobId;
 use crate::archive::manifest::Manifest;
@@ -26,6 +28,10 @@ struct UnlistedFragment {
     /// The device deletes the fragment only under a floor of at least this placement number.
     min_floor: JobId,
     unlisted_at: Instant,
+    /// Whether the device was offline then, so that it got no part of the replacement.
+    is_from_absence: bool,
+    /// Whether it may hold erased values.
+    is_expedited: bool,
 }
 
 /// The fragments of an absent device wait here for its return, so the size is bounded by what the devices hold.
@@ -35,12 +41,19 @@ pub(super) struct Garbage {
     by_holder: BTreeMap<HolderId, Vec<UnlistedFragment>>,
     next_burst_at: Option<Instant>,
     is_backlogged: bool,
-    expedited_at: Option<Instant>,
+    /// The fragments of each request without a response, oldest first.
+    unconfirmed: BTreeMap<HolderId, VecDeque<Vec<UnlistedFragment>>>,
 }
 
 impl Garbage {
     pub fn new(epoch: Epoch) -> Self {
-        Self { epoch, by_holder: BTreeMap::new(), next_burst_at: None, is_backlogged: false, expedited_at: None }
+        Self {
+            epoch,
+            by_holder: BTreeMap::new(),
+            next_burst_at: None,
+            is_backlogged: false,
+            unconfirmed: BTreeMap::new(),
+        }
     }
 
     /// Returns whether requests that are due are waiting for their burst.
@@ -58,9 +71,28 @@ impl Garbage {
         }
     }
 
-    /// Has the fragments that are unlisted now deleted without waiting for others.
-    pub fn expedite_deletions(&mut self, context: &mut Context) {
-        self.expedited_at = Some(context.now);
+    /// Queues the fragments of the unconfirmed requests again.
+    pub fn on_offline(&mut self, holder: HolderId) {
+        let unconfirmed = self.unconfirmed.remove(&holder).into_iter().flatten().flatten();
+        let fragments = self.by_holder.entry(holder).or_default();
+        // Their space already counts as free, and may be.
+        fragments.splice(..0, unconfirmed.map(|fragment| UnlistedFragment { size: 0, ..fragment }));
+        // The device may have left before they were unlisted.
+        fragments.iter_mut().for_each(|fragment| fragment.is_from_absence = true);
+    }
+
+    pub fn on_deleted(&mut self, holder: HolderId) {
+        self.unconfirmed.entry(holder).and_modify(|requests| drop(requests.pop_front()));
+    }
+
+    /// Has the unlisted fragments of `stripes` deleted without waiting for others.
+    pub fn expedite_deletions(&mut self, stripes: &BTreeSet<Hash>) {
+        for fragment in self.by_holder.values_mut().flatten() {
+            fragment.is_expedited |= stripes.contains(&fragment.id.stripe);
+        }
+    }
+
+    pub fn schedule_next_burst(&mut self, context: &mut Context) {
         self.schedule_burst(context.now + BURST_INTERVAL);
         context.schedule_timer(context.now + BURST_INTERVAL);
     }
@@ -75,7 +107,7 @@ impl Garbage {
     /// Adds the fragments of an abandoned placement.
     pub fn add_stripes<'a>(&mut self, context: &Context, stripes: impl IntoIterator<Item = &'a Stripe>) {
         for stripe in stripes {
-            self.add_fragments(context.now, stripe, stripe.locations.iter(), context.next_job());
+            self.add_fragments(context, stripe, stripe.locations.iter(), context.next_job());
         }
     }
 
@@ -95,7 +127,7 @@ impl Garbage {
                     !current.is_listed(location.holder, stripe.get_fragment_id(location.index))
                 };
                 self.add_fragments(
-                    context.now,
+                    context,
                     stripe,
                     stripe.locations.iter().filter(is_unlisted),
                     root_job.unwrap_or_default(),
@@ -107,7 +139,7 @@ impl Garbage {
 
     fn add_fragments<'a>(
         &mut self,
-        now: Instant,
+        context: &Context,
         stripe: &Stripe,
         locations: impl Iterator<Item = &'a FragmentLocation>,
         min_floor: JobId,
@@ -118,29 +150,30 @@ impl Garbage {
                 id,
                 size,
                 min_floor,
-                unlisted_at: now,
+                unlisted_at: context.now,
+                is_from_absence: !context.presence.is_online(location.holder),
+                is_expedited: false,
             });
         }
     }
 
     /// `manifest` and `floor` must be those of the last committed value.
-    pub fn send_deletions(&mut self, context: &mut Context, manifest: &Manifest, floor: Stamp) {
+    pub fn send_deletions(&mut self, context: &mut Context, manifest: &Manifest, arrivals: &Arrivals, floor: Stamp) {
         if floor.epoch != self.epoch || !self.next_burst_at.is_some_and(|time| context.is_due(time)) {
             return;
         }
         let mut remaining_count = BURST_FRAGMENT_COUNT;
         for (&holder, fragments) in &mut self.by_holder {
-            let is_expedited = fragments.first().is_some_and(|oldest| Some(oldest.unlisted_at) <= self.expedited_at);
-            if remaining_count > 0
-                && (is_expedited && context.presence.is_online(holder) || is_deletion_due(context, holder, fragments))
-            {
+            if remaining_count > 0 && is_deletion_due(context, arrivals, holder, fragments) {
                 let deletable = fragments.extract_if(.., |fragment| fragment.min_floor.0 <= floor.placement);
                 let mut deletable: Vec<_> = deletable.take(remaining_count).collect();
                 remaining_count -= deletable.len();
                 // A later placement may have listed a fragment again.
                 deletable.retain(|fragment| !manifest.is_listed(holder, fragment.id));
                 context.presence.add_free_bytes(holder, deletable.iter().map(|fragment| fragment.size).sum());
-                request_deletion(context, holder, floor, deletable.iter().map(|fragment| fragment.id).collect());
+                if send_deletion(context, holder, floor, deletable.iter().map(|fragment| fragment.id).collect()) {
+                    self.unconfirmed.entry(holder).or_default().push_back(deletable);
+                }
             }
         }
         self.by_holder
@@ -151,23 +184,42 @@ impl Garbage {
         self.next_burst_at.into_iter().for_each(|time| context.schedule_timer(time));
     }
 
+    /// Has `holder` delete fragments that an audit found. The next audit repeats a request that is lost.
+    pub fn request_deletion(&mut self, context: &mut Context, holder: HolderId, floor: Stamp, ids: Vec<FragmentId>) {
+        if send_deletion(context, holder, floor, ids) {
+            self.unconfirmed.entry(holder).or_default().push_back(Vec::new());
+        }
+    }
+
     fn schedule_burst(&mut self, time: Instant) {
         self.next_burst_at = Some(self.next_burst_at.map_or(time, |scheduled| scheduled.min(time)));
     }
 }
 
-pub(super) fn request_deletion(context: &mut Context, holder: HolderId, floor: Stamp, ids: Vec<FragmentId>) {
-    if !ids.is_empty() {
+/// Returns false if `ids` is empty.
+fn send_deletion(context: &mut Context, holder: HolderId, floor: Stamp, ids: Vec<FragmentId>) -> bool {
+    let has_ids = !ids.is_empty();
+    if has_ids {
         context.send_request(holder, HolderRequest::Delete { floor, ids });
     }
+    has_ids
 }
 
-fn is_deletion_due(context: &Context, holder: HolderId, fragments: &[UnlistedFragment]) -> bool {
-    context.presence.get_device(holder).filter(|device| device.is_online()).is_some_and(|device| {
-        context.state.space.is_some_and(|space| space.shortage.is_some() || space.waiting_device_count > 0)
-            || fragments.len() >= PROMPT_FRAGMENT_COUNT
-            || fragments.iter().map(|fragment| fragment.size).sum::<u64>()
-                >= device.free_bytes / PROMPT_FREE_SPACE_DIVISOR
-            || fragments.first().is_some_and(|oldest| context.now - oldest.unlisted_at >= context.config.deletion_delay)
-    })
+fn is_deletion_due(context: &Context, arrivals: &Arrivals, holder: HolderId, fragments: &[UnlistedFragment]) -> bool {
+    let Some(device) = context.presence.get_device(holder).filter(|device| device.is_online()) else { return false };
+    if context.state.space.is_some_and(|space| space.shortage.is_some() || space.waiting_device_count > 0) {
+        return true;
+    }
+    let byte_count: u64 = fragments.iter().map(|fragment| fragment.size).sum();
+    // A device that has no room for both copies has to give up the old one first.
+    if byte_count < device.free_bytes
+        && arrivals.is_awaiting_repair(context, holder)
+        && fragments.iter().any(|fragment| fragment.is_from_absence)
+    {
+        return false;
+    }
+    fragments.len() >= PROMPT_FRAGMENT_COUNT
+        || byte_count >= device.free_bytes / PROMPT_FREE_SPACE_DIVISOR
+        || fragments.iter().any(|fragment| fragment.is_expedited)
+        || fragments.first().is_some_and(|oldest| context.now - oldest.unlisted_at >= context.config.deletion_delay)
 }

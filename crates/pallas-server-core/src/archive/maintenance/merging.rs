@@ -4,7 +4,7 @@
 //! several shifts, while its result can go only to the devices that are online. The result is therefore *staged*
 //! beside its inputs, and replaces them once repair has widened it as far.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
@@ -145,7 +145,7 @@ fn sum_rewritten_bytes(manifest: &Manifest, inputs: &[Segment]) -> u64 {
 }
 
 /// Returns the lowest k with which the result can be as durable as `inputs`, or `None` if it cannot be placed now.
-pub(super) fn choose_merge_data_count(
+fn choose_merge_data_count(
     context: &Context,
     manifest: &Manifest,
     planner: &Planner,
@@ -187,9 +187,12 @@ fn is_as_durable_as_inputs<'a>(
         planner.compute_durable_margin(stripe).min(target_margin.max(2 * FAULT_BOUND as i32)).min(site_margin)
     };
     let inputs = || manifest.segments.iter().filter(|input| merged.contains(input));
-    let input_margins = inputs().filter_map(|input| manifest.iter_segment_stripes(input).map(compute_margin).min());
+    let merged_hashes = BTreeSet::from_iter(&merged.stripes);
+    let iter_replaced =
+        |input| manifest.iter_segment_stripes(input).filter(|stripe| !merged_hashes.contains(&stripe.hash()));
+    let input_margins = inputs().filter_map(|input| iter_replaced(input).map(compute_margin).min());
     let required_margin = input_margins.max().unwrap_or(0);
-    let input_stripes = || inputs().flat_map(|input| manifest.iter_segment_stripes(input));
+    let input_stripes = || inputs().flat_map(iter_replaced);
     if input_stripes()
         .flat_map(|stripe| &stripe.locations)
         .any(|location| context.presence.is_unobserved(location.holder))
@@ -205,6 +208,6 @@ fn is_as_durable_as_inputs<'a>(
 }
 
 /// Returns the k of a large stripe when every device is online.
-fn get_site_data_count(context: &Context, planner: &Planner) -> u8 {
+pub(super) fn get_site_data_count(context: &Context, planner: &Planner) -> u8 {
     planner.redundancy.choose_data_count(context.config, u64::MAX, planner.device_count())
 }

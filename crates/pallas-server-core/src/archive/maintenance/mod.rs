@@ -2,6 +2,7 @@
 //!
 //! It exists only once this server has committed a value and verified its whole manifest, as rule D2 requires.
 
+mod arrivals;
 mod audit;
 mod deferred_restore;
 mod drill;
@@ -14,17 +15,20 @@ mod merging;
 mod publisher;
 mod readiness_monitor;
 mod repair;
+mod rewrite_steps;
 mod rewriting;
 mod sealing;
 
 use std::sync::Arc;
 
+use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::Epoch;
 use pallas_wire::stripe::{ArchiveRoot, HolderId, Stripe};
 use pallas_wire::time::Instant;
 
+use self::arrivals::Arrivals;
 use self::audit::{Auditor, Inventory};
 use self::deferred_restore::DeferredRestore;
 use self::drill::DrillRunner;
@@ -37,7 +41,7 @@ use self::merging::Merger;
 use self::publisher::{Commit, Publisher};
 use self::readiness_monitor::ReadinessMonitor;
 use self::repair::Repairer;
-use self::rewriting::{RewriteRequest, Rewriter};
+use self::rewriting::Rewriter;
 use self::sealing::Sealer;
 use super::context::Context;
 use super::effect::{AdminError, AdminRequest, JobId, RequestId, WorkError, WorkOutput};
@@ -45,6 +49,7 @@ use super::manifest::{Manifest, Segment};
 use super::placement::{PlacementOutcome, Placer, Planner, Redundancy};
 use super::pull::Puller;
 use super::restore::Restore;
+use super::space::SpaceUse;
 use super::space::get_safe_holder_count;
 use super::status::{ArchiveStatus, JobKind};
 use crate::membership::presence::Presence;
@@ -60,6 +65,7 @@ pub(super) struct Maintenance {
     jobs: Jobs,
     publisher: Publisher,
     garbage: Garbage,
+    arrivals: Arrivals,
     auditor: Auditor,
     local_files: LocalFiles,
     deferred: Option<DeferredRestore>,
@@ -90,6 +96,7 @@ impl Maintenance {
             jobs: Jobs::new(Placer::new(context.now, epoch)),
             publisher,
             garbage: Garbage::new(epoch),
+            arrivals: Arrivals::new(context),
             auditor,
             local_files: LocalFiles::new(context),
             deferred: DeferredRestore::start(context, restore.deferred_stripes, restore.local),
@@ -107,8 +114,9 @@ impl Maintenance {
     /// Refuses every request that still waits.
     pub fn stop(mut self, context: &mut Context) {
         self.importer.answer_request(context, Err(AdminError::NotServing));
-        let rewrites = self.rewriter.requests.iter().map(|request| request.id).collect();
-        for request in [rewrites, self.readiness.into_waiting_requests(), self.drills.stop(context)].concat() {
+        for request in
+            [self.rewriter.requests, self.readiness.into_waiting_requests(), self.drills.stop(context)].concat()
+        {
             context.send_reply(request, Err(AdminError::NotServing));
         }
     }
@@ -126,14 +134,31 @@ impl Maintenance {
                 self.jobs.start_segment_build(context, &self.manifest, purpose, positions);
             }
             AdminRequest::EndImport { session } => self.importer.end_session(context.now, &mut self.jobs, session),
-            AdminRequest::RewriteSegment { position, marker_position } => {
-                self.rewriter.requests.push_back(RewriteRequest { id: request, position, marker_position })
+            AdminRequest::CompleteErasures => {
+                self.rewriter.requests.push(request);
+                self.rewriter.schedule_survey(context.now);
             }
             AdminRequest::CheckReadiness => self.readiness.request_check(context, &self.manifest, request),
             AdminRequest::RunDrill if self.has_deferred_stripes() => return Err(AdminError::RestoringAttachments),
             AdminRequest::RunDrill => self.drills.request_drill(context, &self.root, Some(request)),
         }
         Ok(())
+    }
+
+    pub fn on_markers_restored(&mut self, context: &mut Context, position: WritePosition) {
+        self.on_markers_changed(context, position);
+        self.rewriter.schedule_survey(context.state.drained_at);
+        // An earlier server may have ended before it had every erased fragment deleted.
+        self.auditor.suspect_all(context);
+    }
+
+    pub fn on_markers_changed(&mut self, context: &mut Context, position: WritePosition) {
+        (self.rewriter.marker_position, context.state.quarantine.has_erasures) = (position, true);
+        self.rewriter.schedule_survey(context.now);
+    }
+
+    pub fn request_publication(&mut self) {
+        self.publisher.request_publication();
     }
 
     pub fn has_deferred_stripes(&self) -> bool {
@@ -158,12 +183,15 @@ impl Maintenance {
 
     pub fn on_online(&mut self, context: &Context, holder: HolderId) {
         self.garbage.on_online(context.now, holder);
+        self.arrivals.on_online(context.now, holder);
+        self.auditor.on_online(holder);
         self.iter_pullers().for_each(Puller::on_online);
     }
 
     pub fn on_offline(&mut self, holder: HolderId) {
         self.jobs.placer.on_offline(holder);
         self.auditor.on_offline(holder);
+        self.garbage.on_offline(holder);
         self.iter_pullers().for_each(|puller| puller.on_offline(holder));
     }
 
@@ -185,10 +213,18 @@ impl Maintenance {
             }
             HolderResponse::Inventory { start, fragments, next, .. } => {
                 let page = Inventory { start, fragments, next };
-                let edits = self.auditor.on_inventory(context, &self.manifest, self.root.deletion_floor, holder, page);
+                let edits = self.auditor.on_inventory(
+                    context,
+                    &self.manifest,
+                    &mut self.garbage,
+                    self.root.deletion_floor,
+                    holder,
+                    page,
+                );
                 self.publisher.queue_edits(None, edits);
             }
-            HolderResponse::Capacity { .. } | HolderResponse::Deleted { .. } | HolderResponse::Padding(_) => {}
+            HolderResponse::Deleted { .. } => self.garbage.on_deleted(holder),
+            HolderResponse::Capacity { .. } | HolderResponse::Padding(_) => {}
         }
     }
 
@@ -204,6 +240,7 @@ impl Maintenance {
         }
         match result {
             result if self.local_files.owns_job(job) => self.local_files.on_finished(context, job, result),
+            result if self.rewriter.owns_job(job) => self.rewriter.on_finished(context, result),
             Ok(WorkOutput::Built { stripes, attachment_count, raw_bytes }) => {
                 let outcome = self.jobs.on_built(context, &self.manifest, job, stripes, attachment_count, raw_bytes);
                 self.handle_build_outcome(context, job, outcome);
@@ -266,11 +303,27 @@ impl Maintenance {
             Purpose::Seal { positions, sealed } | Purpose::Import { positions, sealed } => {
                 vec![Edit::Append { placed: PlacedSegment { segment: create_segment(positions), new_stripes }, sealed }]
             }
-            Purpose::Merge { positions, .. } => {
+            Purpose::Merge { positions, space_use, .. } => {
                 let placed = PlacedSegment { segment: create_segment(positions), new_stripes };
-                self.rewriter
-                    .finish_rewrite(&placed)
-                    .unwrap_or_else(|| self.merger.finish_merge(context, &self.manifest, &self.jobs, placed))
+                if space_use == SpaceUse::Erasure {
+                    let sizes =
+                        placed.new_stripes.iter().map(|stripe| stripe.fragment_size() * stripe.locations.len() as u64);
+                    tracing::info!(fragment_bytes = sizes.sum::<u64>(), "placed stripes that replace erased ones");
+                }
+                let is_short = context.state.space.is_some_and(|space| space.shortage.is_some());
+                if is_short
+                    && rewrite_steps::is_rewrite_final(
+                        context,
+                        &self.manifest,
+                        &placed.segment,
+                        placed.new_stripes.iter(),
+                    )
+                {
+                    let promotion = Edit::Promote(placed.segment.positions.clone());
+                    vec![Edit::Stage(placed), promotion]
+                } else {
+                    self.merger.finish_merge(context, &self.manifest, &self.jobs, placed)
+                }
             }
             Purpose::Repair { originals } => repair::finish_repair(&originals, &new_stripes),
         };
@@ -318,6 +371,13 @@ impl Maintenance {
         let previous = std::mem::replace(&mut self.manifest, manifest);
         self.garbage.add_unlisted(context, &previous, &self.manifest, jobs.last().copied());
         self.auditor.on_committed(&self.manifest);
+        if self.rewriter.has_unsettled_markers() {
+            let stripes = previous.iter_all_segments().flat_map(|segment| &segment.stripes);
+            self.garbage.expedite_deletions(&stripes.copied().collect());
+            if previous.staged_segments != self.manifest.staged_segments {
+                self.next_scan_at = context.now;
+            }
+        }
         self.local_files.on_manifest_changed(previous.list_segments() != self.manifest.list_segments());
         if let Some(deferred) = &mut self.deferred {
             deferred.on_manifest_changed(&self.manifest);
@@ -338,7 +398,7 @@ impl Maintenance {
         }
         // A drill reads the fragments of an older manifest.
         if !self.drills.is_running() {
-            self.garbage.send_deletions(context, &self.manifest, self.root.deletion_floor);
+            self.garbage.send_deletions(context, &self.manifest, &self.arrivals, self.root.deletion_floor);
         }
         loop {
             self.local_files.reconcile_files(context, &self.manifest, !self.jobs.is_idle());
@@ -355,9 +415,7 @@ impl Maintenance {
     }
 
     fn start_due_jobs(&mut self, context: &mut Context) {
-        if self.rewriter.run_due_work(context, &mut self.jobs, &mut self.publisher, &self.manifest) {
-            self.garbage.expedite_deletions(context);
-        }
+        self.rewriter.run_due_work(context, &mut self.jobs, &mut self.publisher, &self.manifest);
         sealing::start_seal_if_due(
             context,
             &mut self.jobs,
@@ -373,19 +431,29 @@ impl Maintenance {
             self.reclaim_space(context);
         }
         if context.is_due(context.state.drained_at) {
-            self.scan_manifest_if_due(context);
-            if !self.importer.expects_chunks(context.now) && self.rewriter.requests.is_empty() {
+            if self.arrivals.is_scan_urgent(context, &self.manifest) {
+                self.next_scan_at = context.now;
+            }
+            if !self.rewriter.is_rewriting(&self.jobs) {
+                self.scan_manifest_if_due(context);
+            }
+            let is_repaired = context.now < self.next_scan_at && !self.jobs.has_unfinished(JobKind::Repair);
+            if is_repaired && self.arrivals.on_repairs_finished() {
+                self.garbage.schedule_next_burst(context);
+            }
+            if !self.importer.expects_chunks(context.now) && !self.rewriter.is_busy(context.now) {
                 self.merger.start_merge_if_due(context, &mut self.jobs, &self.manifest);
             }
         }
         if !self.drills.is_running() {
-            self.auditor.start_due_audits(context, &self.manifest);
+            self.auditor.start_due_audits(context, &self.manifest, &self.arrivals);
         }
         self.publisher.start_publication(context, &mut self.jobs, &self.manifest, self.root.sealed);
     }
 
     /// Audits delete the fragments of earlier epochs only under a deletion floor of this one.
     fn reclaim_space(&mut self, context: &mut Context) {
+        self.arrivals.on_shortage();
         self.garbage.on_shortage(context);
         let is_space_needed = || {
             context.state.space.is_some_and(|space| space.is_blocking_writes())
@@ -423,6 +491,7 @@ impl Maintenance {
         self.next_scan_at = context.now + context.config.scan_interval;
         context.schedule_timer(self.next_scan_at);
         self.merger.is_check_due = true;
+        self.arrivals.on_scan();
 
         let redundancy = Redundancy::measure(context.presence, &self.manifest);
         let planner = Planner::new(context, &self.manifest, redundancy);

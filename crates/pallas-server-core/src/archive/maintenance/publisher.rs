@@ -71,7 +71,7 @@ impl Publisher {
         self.queued.is_none() && self.current.is_none()
     }
 
-    /// Returns whether an uncommitted edit stages, promotes or drops a segment.
+    /// Returns whether an uncommitted edit stages, promotes or drops a segment, or removes attachments.
     pub fn has_staging_edits(&self) -> bool {
         let mut edits = self.queued.iter().chain(self.current.iter().map(|current| &current.edits)).flatten();
         edits.any(|queued| !matches!(queued.edit, Edit::Append { .. } | Edit::Relocate { .. }))

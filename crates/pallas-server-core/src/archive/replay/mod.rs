@@ -7,6 +7,7 @@
 //! The *successors* of a write from a lost stripe are the later entries of its record up to the fork position. They
 //! followed it in its own branch, so they are applied on top of it again.
 
+mod erasures;
 mod queries;
 mod successors;
 #[cfg(test)]
@@ -16,10 +17,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use pallas_codec::entry::{LogEntry, Operation, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_wire::erasure::{WriteFilter, is_marker_write};
+use pallas_wire::ids::BranchId;
 use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryResult};
 use pallas_wire::record::RESOLVED_CONFLICT_COLLECTION;
 use pallas_wire::simulation::{Mutation, RareState};
-use pallas_wire::write::{AdmittedWrite, Change, Write};
+use pallas_wire::write::{AdmittedWrite, Authorization, Change, Write};
 
 pub use self::queries::{QueryFailure, QueryRunner, SalvagedWrite, read_writes};
 use self::queries::{query_entries, read_entry_page};
@@ -57,6 +60,10 @@ pub struct Replay {
     /// The highest sequence of each producer that has left `queue`.
     last_sequences: BTreeMap<ProducerId, u64>,
     records: BTreeMap<RecordKey, RecordState>,
+    branch: BranchId,
+    /// Has this log's markers up to `marker_cursor`.
+    erasures: WriteFilter,
+    marker_cursor: WritePosition,
 }
 
 impl Effects {
@@ -90,12 +97,13 @@ fn list_edited_members(operation: Operation, value: &[u8]) -> Option<Vec<String>
 }
 
 impl Replay {
-    pub(super) fn new(fork_position: WritePosition) -> Self {
-        Self { fork_position, ..Self::default() }
+    pub(super) fn new(branch: BranchId, fork_position: WritePosition) -> Self {
+        Self { branch, fork_position, ..Self::default() }
     }
 
     /// Returns the next writes to admit. All of them must be applied before the next call. A failure loses no write.
     pub fn plan_writes(&mut self, run_query: QueryRunner<'_>) -> Result<Vec<AdmittedWrite>, QueryFailure> {
+        self.read_new_markers(run_query)?;
         let mut dequeued = Vec::new();
         let result = self.dequeue_writes(run_query, &mut dequeued);
         result.inspect_err(|_| dequeued.into_iter().rev().for_each(|salvaged| self.queue.push_front(salvaged)))
@@ -123,7 +131,16 @@ impl Replay {
             let is_effective = self.track_branch_versions(&salvaged);
             if let QueryResult::Receipt(Some(receipt)) = run_query(Query::Receipt(salvaged.admitted.write.id))? {
                 self.queue_missing_changes(run_query, salvaged, receipt.position)?;
-            } else if let Some(admitted) = self.guard_write(run_query, salvaged, is_effective)? {
+                continue;
+            }
+            if is_marker_write(&salvaged.admitted.write) {
+                // The next plan reads this marker from the log.
+                planned.push(self.convert_marker_write(salvaged));
+                break;
+            }
+            let salvaged = self.apply_markers(salvaged);
+            let is_effective = is_effective && !salvaged.is_conflict;
+            if let Some(admitted) = self.guard_write(run_query, salvaged, is_effective)? {
                 planned_keys.extend(admitted.write.changes.iter().map(|change| change.key.clone()));
                 byte_count += admitted.write.size_bytes();
                 planned.push(admitted);
@@ -136,7 +153,7 @@ impl Replay {
     fn track_branch_versions(&mut self, salvaged: &SalvagedWrite) -> bool {
         let changes = &salvaged.admitted.write.changes;
         let is_effective = !salvaged.is_conflict
-            && !salvaged.admitted.is_refused()
+            && !matches!(salvaged.admitted.authorization, Authorization::Refused | Authorization::Erased)
             && changes.iter().all(|change| {
                 let actual = self.records.get(&change.key).and_then(|record| record.branch_version);
                 change.if_version.is_none_or(|expected| match actual {

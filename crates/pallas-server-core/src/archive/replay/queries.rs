@@ -35,10 +35,10 @@ impl SalvagedWrite {
             admitted: AdmittedWrite {
                 write,
                 device: first.device.clone(),
-                authorization: if first.outcome == Outcome::Refused {
-                    Authorization::Refused
-                } else {
-                    Authorization::Permitted
+                authorization: match first.outcome {
+                    Outcome::Refused => Authorization::Refused,
+                    Outcome::Erased => Authorization::Erased,
+                    _ => Authorization::Permitted,
                 },
             },
             positions: Some(first.position..=entries[entries.len() - 1].position),

@@ -79,7 +79,8 @@ fn replay_branch(
     fork_position: u64,
     first_position: u64,
 ) -> Vec<(String, Outcome)> {
-    let (mut replay, initial_length, mut next) = (Replay::new(WritePosition(fork_position)), log.len(), first_position);
+    let (mut replay, initial_length, mut next) =
+        (Replay::new(0, WritePosition(fork_position)), log.len(), first_position);
     loop {
         let writes =
             read_writes(&|query| run_query(branch, query), &(WritePosition(next)..=WritePosition(99))).unwrap();

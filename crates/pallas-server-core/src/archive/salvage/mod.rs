@@ -10,7 +10,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_codec::hash::Hash;
 use pallas_wire::branch::{Branch, SalvageCounts};
+use pallas_wire::ids::BranchId;
 use pallas_wire::register::Version;
 use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
@@ -43,8 +45,8 @@ pub struct Salvager {
     next_pass_check_at: Instant,
     /// Whether the salvage workspace may hold files.
     is_workspace_used: bool,
-    /// By source, with its fork position.
-    unsealed_writes: BTreeMap<Version, (WritePosition, Vec<SalvagedWrite>)>,
+    /// By source, with its branch and fork position.
+    unsealed_writes: BTreeMap<Version, ((BranchId, WritePosition), Vec<SalvagedWrite>)>,
     replays: BTreeMap<Version, Replay>,
     /// The source of `job` and of the last plan.
     current_version: Version,
@@ -95,9 +97,14 @@ impl Salvager {
         self.pass.take_if(|pass| !self.sources.contains_key(&pass.version));
     }
 
-    pub fn push_unsealed_writes(&mut self, version: Version, fork_position: WritePosition, writes: Vec<SalvagedWrite>) {
+    pub fn push_unsealed_writes(
+        &mut self,
+        version: Version,
+        fork: (BranchId, WritePosition),
+        writes: Vec<SalvagedWrite>,
+    ) {
         if !writes.is_empty() {
-            self.unsealed_writes.entry(version).or_insert((fork_position, Vec::new())).1.extend(writes);
+            self.unsealed_writes.entry(version).or_insert((fork, Vec::new())).1.extend(writes);
         }
     }
 
@@ -131,6 +138,18 @@ impl Salvager {
     pub fn iter_finished(&self) -> impl Iterator<Item = (Version, SalvageCounts)> {
         let finished = self.sources.iter().filter(|(_, source)| source.is_finished);
         finished.map(|(&version, source)| (version, source.branch.counts + self.get_counts(version)))
+    }
+
+    /// Returns the stripes that the unfinished ones of `branches` need, or `None` unless their manifests have been read.
+    pub(super) fn list_source_stripes(&self, branches: &[Branch]) -> Option<BTreeSet<Hash>> {
+        let mut hashes = BTreeSet::new();
+        for branch in branches.iter().filter(|branch| !branch.missing_ranges.is_empty()) {
+            let restore = self.sources.get(&branch.version)?.restore.as_ref().filter(|restore| {
+                restore.is_root_read() && restore.manifest.segments.iter().all(|segment| !segment.stripes.is_empty())
+            })?;
+            hashes.extend(restore.manifest.iter_stripes().map(|stripe| stripe.hash()));
+        }
+        Some(hashes)
     }
 
     pub(super) fn iter_pullers(&mut self) -> impl Iterator<Item = &mut Puller> {
@@ -204,8 +223,8 @@ impl Salvager {
                 }
             } else if let Some(pass) = self.start_pass(now) {
                 self.pass = Some(pass);
-            } else if let Some((version, (fork_position, writes))) = self.unsealed_writes.pop_first() {
-                self.replays.entry(version).or_insert_with(|| Replay::new(fork_position)).queue.extend(writes);
+            } else if let Some((version, ((branch, fork_position), writes))) = self.unsealed_writes.pop_first() {
+                self.replays.entry(version).or_insert_with(|| Replay::new(branch, fork_position)).queue.extend(writes);
             } else {
                 let is_obsolete = self.sources.is_empty() && std::mem::take(&mut self.is_workspace_used);
                 return is_obsolete.then_some((Workspace::Salvage, Work::DiscardScratch));
@@ -222,7 +241,7 @@ impl Salvager {
         let stripes = listings.iter().flat_map(|listing| &listing.stripes);
         let mut setup = VecDeque::from_iter(stripes.copied().map(Work::IngestStripe));
         setup.push_back(Work::InstallSegments(listings));
-        self.replays.insert(branch.version, Replay::new(branch.fork_position));
+        self.replays.insert(branch.version, Replay::new(branch.version.epoch.branch(), branch.fork_position));
         let unread_ranges = branch.missing_ranges.clone().into();
         Some(Pass { version: branch.version, readability, setup, unread_ranges, has_gaps: false })
     }

@@ -180,7 +180,11 @@ impl Cluster {
     }
 
     pub fn run_for_seconds(&mut self, seconds: u64) {
-        let end = self.now + Duration::from_secs(seconds);
+        self.run_for(Duration::from_secs(seconds));
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
         while self.now < end {
             self.run_step();
         }

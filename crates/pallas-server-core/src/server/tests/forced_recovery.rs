@@ -1,5 +1,7 @@
 //! A flood destroys the server together with every voter and every ensemble member.
 
+use std::time::Duration;
+
 use pallas_codec::signing::SigningKey;
 use pallas_wire::client_message::ClientRequest;
 
@@ -120,9 +122,9 @@ fn a_second_order_rolls_back_to_an_older_value_if_the_manifest_root_is_lost() {
     cluster.disconnect_devices(&survivors);
     cluster.save_write(flooded[0]);
     cluster.wait_until_sealed(0);
-    // This device becomes a witness of a value whose manifest only the flooded devices hold.
+    // This device becomes a witness of a value whose manifest only the flooded devices hold. Repair has not started yet.
     cluster.connect_devices(0, &survivors[..1]);
-    cluster.run_for_seconds(1);
+    cluster.run_for(Duration::from_millis(400));
     let spare = start_blocked_spare(&mut cluster, &survivors);
 
     for is_rollback in [false, true] {

@@ -174,12 +174,7 @@ impl Block {
         }
         let metadata = BlockMetadata {
             value_references: self.read_value_references()?,
-            snapshots: self
-                .summary
-                .snapshots
-                .iter()
-                .flat_map(|table| table.scan_all(&self.file))
-                .collect::<Result<_>>()?,
+            snapshots: self.read_snapshots(self.summary.lost_entry_count)?,
             lost_entry_count: self.summary.lost_entry_count,
             ..BlockMetadata::default()
         };
@@ -248,6 +243,12 @@ impl Block {
 
     pub fn read_value_references(&self) -> Result<Vec<ValueReference>> {
         self.file.read_page(self.summary.value_references)
+    }
+
+    /// Returns the snapshots that are valid in a log with `lost_entry_count` lost entries.
+    pub fn read_snapshots(&self, lost_entry_count: u64) -> Result<Vec<Snapshot>> {
+        let tables = self.summary.snapshots.iter().filter(|_| self.summary.lost_entry_count == lost_entry_count);
+        tables.flat_map(|table| table.scan_all(&self.file)).collect()
     }
 
     /// Returns the newest snapshot of `key` up to `as_of` that is valid in a log with `lost_entry_count` lost entries.

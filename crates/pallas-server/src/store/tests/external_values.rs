@@ -12,6 +12,7 @@ use pallas_wire::record::{CHUNK_COLLECTION, INDEX_COLLECTION};
 use rand::Rng;
 use rand::distr::{Alphanumeric, SampleString};
 
+use super::erasure::{erase_keys, survey_erasures};
 use super::fixture::{DATA_KEY, Fixture};
 use super::writes::{create_change, create_key};
 use crate::store::{BuiltSegment, StoreError};
@@ -126,26 +127,42 @@ fn an_entry_whose_value_is_lost_stays_omitted_after_a_merge() {
 }
 
 #[test]
-fn an_erasing_merge_keeps_no_value_up_to_the_erasure() {
+fn a_merge_keeps_no_value_up_to_its_marker() {
     let mut fixture = Fixture::new(0);
     put_chunk(&mut fixture, "erased");
     put_photo(&mut fixture, "erased", "Ana", "");
-    let erasure_position = fixture.get_position();
-    put_photo(&mut fixture, "erased", "Eva", "");
     put_chunk(&mut fixture, "kept");
     fixture.seal_tail();
+    erase_keys(&mut fixture, &[create_key(CHUNK_COLLECTION, "erased"), create_key("patients", "erased")]);
+    put_photo(&mut fixture, "erased", "Eva", "");
+    fixture.seal_tail();
 
-    let find_erasure = |key: &pallas_codec::entry::RecordKey| (key.id == "erased").then_some(erasure_position);
-    let merged = fixture.commit_erasing_segment(WritePosition(1)..=fixture.get_position(), &find_erasure);
-    assert_eq!(count_stripes(&merged), (2, 1));
-    for entry in &mut fixture.log[..2] {
-        (entry.operation, entry.value) = (Operation::Delete, Default::default());
-    }
-    fixture.states.insert(create_key(CHUNK_COLLECTION, "erased"), Default::default());
+    assert_eq!(count_stripes(&fixture.merge_segments(0..2)), (2, 1));
+
     fixture.reopen_store();
     fixture.store.install_segments(&fixture.listings).unwrap();
     fixture.store.retain_stripes(&HashSet::new()).unwrap();
     assert_eq!(["blocks", "values"].map(|directory| fixture.list_files(directory).len()), [1, 1]);
+    assert_eq!(survey_erasures(&fixture).stored_values, [].into());
+    fixture.assert_store_matches_model();
+}
+
+#[test]
+fn a_segment_is_restored_and_merged_without_the_stripe_of_an_erased_chunk() {
+    let mut fixture = Fixture::new(0);
+    put_chunk(&mut fixture, "erased");
+    put_chunk(&mut fixture, "kept");
+    fixture.seal_tail();
+    erase_keys(&mut fixture, &[create_key(CHUNK_COLLECTION, "erased")]);
+    let erased_stripes = survey_erasures(&fixture).attachment_stripes;
+    assert_eq!(erased_stripes.len(), 1);
+
+    fixture.listings[0].stripes.retain(|hash| !erased_stripes.contains(hash));
+
+    fixture.rebuild_store();
+    fixture.assert_store_matches_model();
+    assert_eq!(count_stripes(&fixture.merge_segments(0..2)), (2, 1));
+    fixture.rebuild_store();
     fixture.assert_store_matches_model();
 }
 

@@ -21,7 +21,7 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 use super::writes::generate_change;
-use crate::store::{BuiltSegment, ErasureFilter, PositionRange, RecordStore, SegmentListing, get_next_position};
+use crate::store::{BuiltSegment, PositionRange, RecordStore, SegmentListing, StripeSink, get_next_position};
 
 pub const DATA_KEY: DataKey = DataKey([7; 32]);
 
@@ -137,13 +137,16 @@ impl Fixture {
     }
 
     pub fn commit_segment(&mut self, positions: PositionRange) -> BuiltSegment {
-        self.commit_erasing_segment(positions, &|_| None)
+        let max_block_bytes = self.max_block_bytes;
+        self.commit_build(positions.clone(), |store, sink| {
+            store.build_bounded_segment(positions, max_block_bytes, sink).unwrap()
+        })
     }
 
-    pub fn commit_erasing_segment(
+    pub fn commit_build(
         &mut self,
         positions: PositionRange,
-        find_erasure: ErasureFilter<'_>,
+        build: impl FnOnce(&RecordStore, StripeSink<'_>) -> BuiltSegment,
     ) -> BuiltSegment {
         let has_gaps =
             self.listings.iter().any(|listing| listing.has_gaps && positions.contains(&listing.last_position));
@@ -151,8 +154,7 @@ impl Fixture {
             self.stripes.lock().insert(hash, stripe);
             Ok(())
         };
-        let built =
-            self.store.build_erasing_segment(positions.clone(), self.max_block_bytes, &sink, find_erasure).unwrap();
+        let built = build(&self.store, &sink);
         let stripes = built.stripes.iter().map(|stripe| stripe.hash).collect();
         self.listings.retain(|listing| !positions.contains(&listing.last_position));
         self.listings.push(SegmentListing { last_position: *positions.end(), stripes, has_gaps });

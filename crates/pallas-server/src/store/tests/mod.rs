@@ -4,6 +4,7 @@ mod bulk_load;
 mod compact_blocks;
 mod damage;
 mod dictionaries;
+mod erasure;
 mod external_values;
 pub(super) mod fixture;
 mod history_scan;

@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_server_core::erasure::read_markers;
+use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::query::{ChangeFilter, SortOrder};
 use pallas_wire::record::Evaluator;
 use pallas_wire::write::{AdmittedWrite, Receipt};
@@ -30,13 +32,16 @@ pub(super) struct View {
     /// The secondary indexes by name.
     pub indexes: BTreeMap<String, Index>,
     pub checkpoints: Arc<Checkpoints>,
+    pub erasures: ErasureIndex,
 }
 
 impl View {
     /// Returns the view of `segments` with an empty tail.
     pub fn new(segments: Arc<[Arc<Segment>]>, checkpoints: Arc<Checkpoints>) -> Result<Self> {
         let tail = Tail::new(segments.last().map(|segment| *segment.positions.end()).unwrap_or_default());
-        let mut view = Self { segments, tail, indexes: BTreeMap::new(), checkpoints };
+        let mut view =
+            Self { segments, tail, indexes: BTreeMap::new(), checkpoints, erasures: ErasureIndex::default() };
+        view.erasures = read_markers(&view)?.iter().collect();
         view.reload_indexes()?;
         Ok(view)
     }
@@ -66,6 +71,7 @@ impl View {
                 self.tail.set_state(key, Some(Checkpoint { position, state }));
             }
         }
+        self.erasures.add_entries(self.tail.list_entries_from(start).map(Arc::as_ref));
         self.update_indexes(start)?;
         Ok(receipts)
     }
@@ -80,6 +86,7 @@ impl View {
             self.tail.push_entry(entry.clone());
             self.tail.set_state(entry.key.clone(), source.get_state(&entry.key).cloned());
         }
+        self.erasures.add_entries(self.tail.list_entries_from(start).map(Arc::as_ref));
         self.update_indexes(start)
     }
 

@@ -56,6 +56,7 @@ impl World {
             }
         }
         node.storage.sync_changes();
+        self.history.erasures.damaged_devices.extend((fault != Fault::BitFlip).then_some(index));
         let outbox = node.storage.list_outbox();
         self.history.waive_writes(|id, _, _| former_outbox.contains(&id) && !outbox.contains(&id));
         node.app.counter_key.take_if(|_| fault == Fault::StoreWipe || outbox != former_outbox);

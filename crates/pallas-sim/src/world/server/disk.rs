@@ -256,6 +256,10 @@ impl World {
                 let branch = workers.job_branches[&job];
                 match &result {
                     Ok(WorkOutput::Built { stripes, .. }) => {
+                        for stripe in stripes.iter().filter(|_| environment.settings.has_erasures) {
+                            let entries = workers.live.get_stripe_entries(stripe.hash).to_vec();
+                            self.monitor.archive.stripe_entries.insert(stripe.hash, entries);
+                        }
                         self.monitor.archive.record_stripes(branch, stripes, payloads)
                     }
                     Ok(WorkOutput::Planned { result: Ok(writes), .. }) => {

@@ -210,7 +210,7 @@ impl World {
     }
 
     fn start_effect(&mut self, index: usize, effect: Effect) {
-        self.monitor.observe_effect(&mut self.environment, &effect);
+        self.monitor.observe_effect(&mut self.environment, &self.history, &effect);
         if let Some(process) = &mut self.servers[index].process {
             process.stall_monitor.observe_effect(&effect);
             process.space_monitor.observe_effect(&effect);

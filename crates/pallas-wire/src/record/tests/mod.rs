@@ -221,3 +221,20 @@ proptest! {
         prop_assert_eq!(validate_change(&create_key("a"), Put, &text), Ok(()));
     }
 }
+
+#[test]
+fn an_upload_with_a_missing_part_is_not_published() {
+    use crate::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey};
+    for (chunk_indexes, expected) in
+        [([0, 1, 2], Applied), ([0, 0, 1], Applied), ([0, 2, 3], Conflict), ([1, 2, 3], Conflict)]
+    {
+        let mut log = Log { authorization: Some(Authorization::PermittedIfContiguous), ..Log::default() };
+        let outcomes = chunk_indexes.map(|index| {
+            let (key, size) = (AttachmentKey::new("cards", "1", "scan"), (index + 1) * ATTACHMENT_CHUNK_BYTES);
+            let upload = Attachment { key, content_type: String::new(), size, upload_id: "upload".into() };
+            let chunk = Change::new(upload.create_chunk_key(size - 1), Put, vec![0; ATTACHMENT_CHUNK_BYTES]);
+            log.append_write("ana", [chunk, upload.create_change(upload.create_progress_key())])
+        });
+        assert_eq!(outcomes[2], expected, "{chunk_indexes:?}");
+    }
+}

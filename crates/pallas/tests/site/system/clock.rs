@@ -77,3 +77,25 @@ fn headquarters_shows_the_reports_of_a_server_whose_fast_clock_was_corrected() {
     devices[0].enqueue_write("PUT", "patients/1", &json!({}));
     wait_for_row("electing", true);
 }
+
+#[test]
+#[ignore = "needs faketime"]
+fn a_deleted_attachment_is_old_enough_only_if_the_server_and_most_devices_say_so() {
+    let (site, mut primary, mut devices) = Site::start(7);
+    devices[0].save_attachment("patients/1/attachments/photo", "photo".into());
+    devices[0].save_write("DELETE", "patients/1/attachments/photo", &json!(null));
+    let save_and_erase = |devices: &[Node]| {
+        devices.iter().for_each(|device| drop(device.save_write("PUT", "visits/1", &json!({}))));
+        site.run_command(
+            "erase --deleted-attachments --older-than 90d --fleet-dir fleet --site north --data-dir primary",
+        )
+    };
+    assert!(save_and_erase(&devices).contains("attachments: 0,"));
+
+    start_at_date(&mut primary, "2099-01-01");
+    start_at_date(&mut devices[0], "2099-01-01");
+    assert!(save_and_erase(&devices).contains("attachments: 0,"));
+
+    devices[1..4].iter_mut().for_each(|device| start_at_date(device, "2099-01-01"));
+    assert!(save_and_erase(&devices).contains("attachments: 1,"));
+}

@@ -20,6 +20,7 @@ use self::segmentation::WordIndex;
 pub use self::stored::StoredLanguageModel;
 pub use self::training::train_model;
 pub use self::version_1::{END_OF_RUN_MARKER, UNKNOWN_WORD_MARKER, WordStream};
+use crate::block::text::words::split_words;
 
 const MAX_CLASS_COUNT: usize = 15;
 const MAX_WORD_LENGTH: usize = u8::MAX as usize;
@@ -79,6 +80,23 @@ pub struct LanguageModel {
     classes: Vec<Class>,
     /// Only encoders need it.
     word_index: OnceLock<WordIndex>,
+}
+
+impl LanguageModel {
+    /// Yields each word of each context, after the last word of that context.
+    pub fn visit_texts(&self, visit_text: &mut impl FnMut(&[u8])) {
+        for class in &self.classes {
+            let transitions =
+                class.slot_indexes.iter().map(|(&(_, word), &index)| (class.slots[index as usize].next, word));
+            let last_words: HashMap<_, _> = transitions.filter(|&(next, _)| next != ContextId::ROOT).collect();
+            for &(context, word) in class.slot_indexes.keys() {
+                let previous = last_words.get(&context).copied().unwrap_or(Word::UNKNOWN);
+                visit_text(&[previous, word].map(|word| &self.vocabulary[word.get_range()]).concat());
+            }
+        }
+        // Neighbours in the vocabulary are no phrase.
+        split_words(&self.vocabulary).for_each(visit_text);
+    }
 }
 
 impl Class {

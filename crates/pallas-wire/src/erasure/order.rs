@@ -1,13 +1,12 @@
-//! Erasure: the signed order that asks for it, and the marker that records it in the log (rules E1 to E3).
+//! The signed order that asks for an erasure.
 
 use std::time::Duration;
 
 use pallas_codec::entry::RecordKey;
-use pallas_codec::hash::Hash;
 use pallas_codec::signing::{Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{Certificate, CertificateError, Site};
+use crate::identity::{Access, Certificate, CertificateError, Site};
 
 const SIGNATURE_DOMAIN: &str = "pallas erasure 1";
 
@@ -15,7 +14,7 @@ const SIGNATURE_DOMAIN: &str = "pallas erasure 1";
 pub enum ErasureTarget {
     /// With its history and attachments.
     Record(RecordKey),
-    /// The attachments that were deleted or replaced at least this long ago.
+    /// The attachments that were replaced or deleted, alone or with their record, at least this long ago.
     DeletedAttachments { min_age: Duration },
 }
 
@@ -41,6 +40,11 @@ impl ErasureOrder {
         }
     }
 
+    /// Returns the role of the signer, who may erase only in the collections that it may write.
+    pub fn get_access(&self) -> Access {
+        self.administrator.as_ref().map(|signer| signer.subject.access.clone()).unwrap_or_default()
+    }
+
     pub fn verify(&self, site: &Site) -> Result<(), CertificateError> {
         site.verify_authority(
             &self.administrator,
@@ -53,26 +57,4 @@ impl ErasureOrder {
 
 fn encode_for_signature(site: &Site, target: &ErasureTarget) -> Vec<u8> {
     postcard::to_stdvec(&(site.id, target)).expect("postcard supports every field of a target")
-}
-
-/// The last change of a write whose other changes delete the erased keys, in the order of `key_digests`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ErasureMarker {
-    pub reason: ErasureReason,
-    /// Every device may read the marker, so it names no key.
-    pub key_digests: Vec<String>,
-    /// Whether the sealed history has been rewritten without the values.
-    pub is_complete: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ErasureReason {
-    Record,
-    DeletedAttachments,
-    AbandonedUploads,
-}
-
-pub fn compute_key_digest(key: &RecordKey) -> String {
-    Hash::compute(format!("{}\0{}", key.collection, key.id).as_bytes()).to_string()[..16].to_owned()
 }

@@ -1,5 +1,10 @@
 //! `pallas erase`, and the removal of abandoned uploads.
 
+mod attachments;
+mod recoveries;
+mod returning_data;
+mod rewrites;
+
 use std::io::Write;
 
 use serde_json::json;
@@ -23,6 +28,32 @@ fn measure_stripe_files(site: &Site, directory: &str) -> usize {
 fn set_suspended(device: &Node, is_suspended: bool) {
     device.send_request("POST", "/v1/host", &json!({"suspended": is_suspended}));
     device.wait_for_state(if is_suspended { "offline" } else { "online" });
+}
+
+fn erase_patient(site: &Site, server: &Node, id: &str) -> String {
+    site.run_command(&format!("erase patients {id} --data-dir {} {FLEET_AUTHORITY}", server.name))
+}
+
+fn has_secret_in_log(reader: &Node) -> bool {
+    ["/v1/changes?limit=1000", "/v1/conflicts"].iter().any(|path| {
+        let (code, body) = reader.retry_get(path);
+        assert_eq!(code, 200, "{path}: {body}");
+        body.to_string().contains(SECRET)
+    })
+}
+
+/// Returns `is_complete` of each marker.
+fn list_completions(reader: &Node) -> Vec<bool> {
+    let (_, body) = reader.retry_get("/v1/records/_erasures?consistency=confirmed");
+    body["items"].as_array().unwrap().iter().map(|item| item["value"]["is_complete"] == true).collect()
+}
+
+fn wait_until_complete(reader: &Node) {
+    wait_until("every erasure is complete", || list_completions(reader).into_iter().min() == Some(true));
+}
+
+fn has_photo_fragments(device: &Node) -> bool {
+    device.get_status()["storage"]["fragment_bytes"].as_u64().unwrap() > PHOTO_BYTES as u64 / 4
 }
 
 /// An online read would itself refresh the cache.

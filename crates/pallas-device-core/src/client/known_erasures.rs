@@ -1,0 +1,48 @@
+//! Which erasures the device knew of when it accepted each write of its outbox (rule E4).
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use pallas_wire::erasure::BranchPosition;
+
+use crate::rows::{load_row, store_row, try_store_row};
+use crate::storage::{Storage, StorageError, Table};
+
+const ROW_KEY: &[u8] = b"known erasures";
+
+/// The newest announced marker, by the first outbox index that followed its announcement.
+#[derive(Debug)]
+pub(super) struct KnownErasures(BTreeMap<u64, BranchPosition>);
+
+impl KnownErasures {
+    /// The indexes of a new outbox start at 0 again.
+    pub fn load(storage: &mut dyn Storage, is_outbox_new: bool) -> Result<Self, StorageError> {
+        let mut known = Self(load_row(storage, Table::ClientState, ROW_KEY)?.unwrap_or_default());
+        if is_outbox_new && !known.0.keys().eq(&[0]) {
+            known.0 = [(0, known.find_marker(u64::MAX).unwrap_or_default())].into();
+            try_store_row(storage, Table::ClientState, ROW_KEY, &known.0)?;
+        }
+        Ok(known)
+    }
+
+    /// Returns `None` for a write that release 0.2 has accepted, or if the row was damaged.
+    pub fn find_marker(&self, outbox_index: u64) -> Option<BranchPosition> {
+        self.0.range(..=outbox_index).next_back().map(|(_, &marker)| marker)
+    }
+
+    pub fn record_announcement(
+        &mut self,
+        storage: &mut dyn Storage,
+        outbox_indexes: Range<u64>,
+        marker: BranchPosition,
+    ) -> Result<(), StorageError> {
+        let known = self.find_marker(outbox_indexes.end);
+        if known.is_some_and(|known| known.branch == marker.branch && known.position >= marker.position) {
+            return Ok(());
+        }
+        let oldest = self.find_marker(outbox_indexes.start).map(|oldest| (outbox_indexes.start, oldest));
+        self.0.retain(|index, _| outbox_indexes.contains(index));
+        self.0.extend(oldest.into_iter().chain([(outbox_indexes.end, marker)]));
+        store_row(storage, Table::ClientState, ROW_KEY, &self.0)
+    }
+}

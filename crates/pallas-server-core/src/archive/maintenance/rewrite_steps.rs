@@ -1,0 +1,117 @@
+//! The steps that remove erased values from the sealed history. None of them gives up a holder that is absent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use pallas_codec::hash::Hash;
+use pallas_wire::compatibility::FormatLevel;
+use pallas_wire::quorum::FAULT_BOUND;
+use pallas_wire::simulation::RareState;
+use pallas_wire::stripe::Stripe;
+
+use super::edit::Edit;
+use super::jobs::{Jobs, Purpose};
+use super::merging::get_site_data_count;
+use crate::archive::context::Context;
+use crate::archive::effect::Work;
+use crate::archive::manifest::{Manifest, Segment};
+use crate::archive::placement::Planner;
+use crate::archive::space::{Redundancy, SpaceUse};
+use crate::erasure::ErasedValues;
+
+/// The limit on the new stripes of one rewrite, for which repair waits.
+const MAX_STEP_BYTES: u64 = 32 << 20;
+
+/// Returns the edits that keep staged segments from delaying the removal of `stored_values`. A merge is dropped.
+/// A rewrite stops waiting for full devices once `is_overdue`.
+pub(super) fn resolve_staged_segments(
+    context: &Context,
+    manifest: &Manifest,
+    stored_values: &ErasedValues,
+    is_overdue: bool,
+) -> Vec<Edit> {
+    let resolve_segment = |staged: &Segment| {
+        stored_values.iter().find(|(_, position)| staged.positions.contains(position))?;
+        if manifest.segments.iter().all(|input| input.positions != staged.positions) {
+            return Some(Edit::Unstage(staged.positions.clone()));
+        }
+        (is_overdue && is_rewrite_final(context, manifest, staged, manifest.iter_segment_stripes(staged)))
+            .then(|| Edit::Promote(staged.positions.clone()))
+    };
+    manifest.staged_segments.iter().filter_map(resolve_segment).collect()
+}
+
+/// Returns whether `result` is a rewrite that waiting cannot widen: no holder of a replaced stripe is absent, and the
+/// new ones of its `stripes` lack only devices that are full. Those have room once their old fragments are deleted.
+pub(super) fn is_rewrite_final<'a>(
+    context: &Context,
+    manifest: &Manifest,
+    result: &Segment,
+    stripes: impl Iterator<Item = &'a Arc<Stripe>>,
+) -> bool {
+    let Some(input) = manifest.segments.iter().find(|input| input.positions == result.positions) else { return false };
+    let (presence, mut planner) = (&*context.presence, create_planner(context, manifest));
+    let is_absent = |holder| match presence.get_device(holder) {
+        Some(device) => !device.is_online() && !presence.is_lost(device),
+        None => presence.is_unobserved(holder),
+    };
+    let [old_hashes, new_hashes] = [input, result].map(|segment| BTreeSet::from_iter(&segment.stripes));
+    let replaced = old_hashes.difference(&new_hashes).filter_map(|&&hash| manifest.get_stripe(hash));
+    !replaced.flat_map(|stripe| &stripe.locations).any(|location| is_absent(location.holder))
+        && stripes.filter(|stripe| !old_hashes.contains(&stripe.hash())).all(|stripe| {
+            stripe.is_placed() && planner.plan_additions(stripe, SpaceUse::Surplus, &BTreeSet::new()).is_empty()
+        })
+}
+
+fn create_planner(context: &Context, manifest: &Manifest) -> Planner {
+    Planner::new(context, manifest, Redundancy::measure(context.presence, manifest))
+}
+
+/// Frees the erased chunks in `hashes` ahead of their blocks. That replaces the page of their segment, so it is done
+/// only while three quarters as many devices are connected as hold that page.
+pub(super) fn remove_attachments(context: &Context, manifest: &Manifest, hashes: &BTreeSet<Hash>) -> Option<Edit> {
+    let online_count = context.presence.iter().filter(|(_, device)| device.is_eligible()).count();
+    let segments = manifest.segments.iter().filter(|segment| {
+        let page = segment.page.and_then(|hash| manifest.get_stripe(hash));
+        page.is_some_and(|page| 4 * online_count >= 3 * page.count_fragments_by_holder(|_| true).len())
+    });
+    let removed = BTreeSet::from_iter(
+        segments.flat_map(|segment| &segment.stripes).copied().filter(|hash| hashes.contains(hash)),
+    );
+    (!removed.is_empty() && context.state.format_level >= FormatLevel::V0_3).then_some(Edit::RemoveAttachments(removed))
+}
+
+/// Returns false if every segment with some of `stored_values` has to wait.
+///
+/// A key loses its newest values first, so that no edit is left without the version that it applies to.
+pub(super) fn start_rewrite(
+    context: &mut Context,
+    jobs: &mut Jobs,
+    manifest: &Manifest,
+    stored_values: &ErasedValues,
+) -> bool {
+    let (balances, space_use) = (context.compute_balances(manifest), SpaceUse::Erasure);
+    let site_data_count = get_site_data_count(context, &create_planner(context, manifest));
+    let newest_positions = BTreeMap::from_iter(stored_values.iter().map(|(key, position)| (key, position)));
+    let is_staged = |input: &Segment| manifest.staged_segments.iter().any(|staged| staged.contains(input));
+    for segment in manifest.segments.iter().rev().filter(|segment| !is_staged(segment)) {
+        let positions = segment.positions.clone();
+        let values = stored_values
+            .iter()
+            .filter(|(key, position)| positions.contains(position) && positions.contains(newest_positions[key]));
+        let values = ErasedValues::from_iter(values.cloned());
+        let blocks = segment.split_stripes().0.iter().filter_map(|&hash| manifest.get_stripe(hash));
+        let data_count = blocks.map(|stripe| stripe.data_count).max().unwrap_or(1);
+        let min_data_count = data_count.min(site_data_count);
+        if !values.is_empty()
+            && balances.count_writable_devices(space_use) >= usize::from(min_data_count) + 2 * FAULT_BOUND
+        {
+            RareState::SegmentRewritten.record();
+            let purpose = Purpose::Merge { positions: positions.clone(), min_data_count, space_use };
+            let max_bytes = (balances.compute_max_bytes(space_use) / 2).min(MAX_STEP_BYTES);
+            jobs.start_build(context, purpose, Work::RewriteSegment { positions, values, max_bytes });
+            return true;
+        }
+    }
+    false
+}

@@ -1,0 +1,225 @@
+//! Applies the markers to the writes that enter the log (rule E4).
+//!
+//! A write to an erased record takes effect only if its author knew of the erasure. Such writes are rare, so an offer
+//! does not say what the author knew: the write waits while the server asks.
+
+use std::collections::BTreeMap;
+
+use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_wire::attachment::is_progress_key;
+use pallas_wire::compatibility::{Feature, FormatLevel};
+use pallas_wire::erasure::{BranchPosition, Erasure, ErasureIndex, ErasureMarker, WriteFilter, is_marker_write};
+use pallas_wire::identity::Peer;
+use pallas_wire::ids::ConnectionId;
+use pallas_wire::simulation::{Mutation, RareState};
+use pallas_wire::write::{AdmittedWrite, Authorization, Change, Receipt, Write};
+
+use crate::archive::UNMATCHED_VERSION;
+use crate::effect::Source;
+
+/// The position of a marker between its admission and its receipt. No author knows of it yet.
+const UNAPPLIED_POSITION: WritePosition = WritePosition(u64::MAX);
+
+/// The newest marker that an author knew of, and the position up to which that marker's branch equals this log.
+pub type Knowledge = (BranchPosition, WritePosition);
+
+#[derive(Debug, Default)]
+struct Author {
+    /// Whether the device lacks [`Feature::ErasedWrites`].
+    is_legacy: bool,
+    asked_write: Option<WriteId>,
+    answer: Option<(WriteId, Option<Knowledge>)>,
+    /// The last of the writes that the device may have accepted before this session.
+    backlog_end: Option<WriteId>,
+    last_dequeued: Option<WriteId>,
+    is_backlog_admitted: bool,
+}
+
+impl Author {
+    /// Returns whether the author knew of `erasure` when it made `change`, or `None` if it has to be asked.
+    fn knows_erasure(&self, write_id: WriteId, time_ms: i64, change: &Change, erasure: &Erasure) -> Option<bool> {
+        let includes_marker = |(known, shared_position)| erasure.is_logged_before(known, shared_position);
+        match self.answer {
+            Some((id, Some(knowledge))) if id == write_id => Some(includes_marker(knowledge)),
+            Some((id, Some(knowledge))) if id.producer == write_id.producer && id < write_id => {
+                includes_marker(knowledge).then_some(true)
+            }
+            answer if self.is_legacy || answer == Some((write_id, None)) => {
+                Some(self.infer_knowledge(time_ms, change, erasure))
+            }
+            _ => None,
+        }
+    }
+
+    /// Decides for a write of release 0.2. No one of the three indications is reliable, so it takes two.
+    fn infer_knowledge(&self, time_ms: i64, change: &Change, erasure: &Erasure) -> bool {
+        let version = change.if_version.max(change.read_version).unwrap_or_default();
+        let indications = [version.0 > 0, !self.is_backlog_admitted, time_ms < erasure.time_ms];
+        erasure.position != UNAPPLIED_POSITION
+            && (version >= erasure.position || indications.into_iter().filter(|&is_met| is_met).count() < 2)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct ErasureGate {
+    filter: WriteFilter,
+    pub format_level: FormatLevel,
+    /// The position of the newest marker that is applied.
+    pub erased_position: WritePosition,
+    /// The value of `erased_position` when salvage began its current plan, which applies those markers itself.
+    pub planned_position: WritePosition,
+    /// The admitted writes to the collection of markers that have no receipt yet, in order.
+    unapplied_writes: Vec<Write>,
+    authors: BTreeMap<ConnectionId, Author>,
+    /// The writes whose authors have to be asked.
+    pub questions: Vec<(ConnectionId, WriteId)>,
+}
+
+impl ErasureGate {
+    pub fn new(index: ErasureIndex) -> Self {
+        Self { erased_position: index.find_last_position(), filter: WriteFilter::new(index), ..Self::default() }
+    }
+
+    pub fn record_offer(&mut self, connection: ConnectionId, peer: &Peer, writes: &[Write], has_backlog: bool) {
+        let author = self.authors.entry(connection).or_default();
+        author.is_legacy = !peer.supports(Feature::ErasedWrites);
+        author.backlog_end = author.backlog_end.or(writes.last().filter(|_| !has_backlog).map(|write| write.id));
+    }
+
+    /// Records that `write_id` has left the queue of `source`, as a new write or as a duplicate.
+    pub fn record_dequeued(&mut self, source: Source, write_id: WriteId) {
+        if let Source::Device(connection) = source
+            && let Some(author) = self.authors.get_mut(&connection)
+        {
+            author.is_backlog_admitted |= author.last_dequeued.is_some() && author.last_dequeued == author.backlog_end;
+            author.last_dequeued = Some(write_id);
+        }
+    }
+
+    pub fn record_answer(&mut self, connection: ConnectionId, write_id: WriteId, knowledge: Option<Knowledge>) {
+        if let Some(author) = self.authors.get_mut(&connection)
+            && author.asked_write.take_if(|asked| *asked == write_id).is_some()
+        {
+            author.answer = Some((write_id, knowledge));
+        }
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.authors.remove(&connection);
+    }
+
+    /// Returns whether `write` has to wait for an answer of its author, and queues the question once.
+    pub fn await_answer(&mut self, source: Source, write: &Write) -> bool {
+        let Source::Device(connection) = source else { return false };
+        let mut erasures = write.changes.iter().filter_map(|change| Some((change, self.filter.find_erasure(change)?)));
+        erasures.any(|(change, erasure)| {
+            let author = self.authors.entry(connection).or_default();
+            let is_undecided = author.knows_erasure(write.id, write.time_ms, change, erasure).is_none();
+            if is_undecided && author.asked_write.is_none() {
+                self.questions.push((connection, *author.asked_write.insert(write.id)));
+            }
+            is_undecided
+        })
+    }
+
+    /// Gives `admitted`, the next write of the log, its final form, and returns whether that differs.
+    pub fn filter_write(&mut self, source: Source, admitted: &mut AdmittedWrite) -> bool {
+        let (id, time_ms) = (admitted.write.id, admitted.write.time_ms);
+        if is_marker_write(&admitted.write) && !admitted.is_refused() {
+            insert_marker(&mut self.filter.index, &admitted.write, None);
+            self.unapplied_writes.push(admitted.write.clone());
+            return false;
+        }
+        let is_filtered = self.filter.filter_write(admitted, |change, erasure| match source {
+            _ if Mutation::NoErasureFilter.is_enabled() => true,
+            Source::Device(connection) => {
+                self.authors.get(&connection).and_then(|author| author.knows_erasure(id, time_ms, change, erasure))
+                    == Some(true)
+            }
+            _ => erasure.position <= self.planned_position,
+        });
+        let has_new_rules = self.format_level >= FormatLevel::V0_3;
+        let changes = &mut admitted.write.changes;
+        match admitted.authorization {
+            Authorization::Erased if has_new_rules => RareState::ErasedWriteLogged.record(),
+            Authorization::Erased => {
+                changes.iter_mut().for_each(|change| change.if_version = Some(UNMATCHED_VERSION));
+                admitted.authorization = Authorization::Permitted;
+            }
+            Authorization::Permitted if has_new_rules && changes.iter().any(|change| is_progress_key(&change.key)) => {
+                admitted.authorization = Authorization::PermittedIfContiguous;
+            }
+            _ => return is_filtered,
+        }
+        true
+    }
+
+    /// Returns whether one of `receipts` is that of a write to the collection of markers.
+    pub fn record_receipts(&mut self, receipts: &[Receipt]) -> bool {
+        let unapplied_count = self.unapplied_writes.len();
+        self.unapplied_writes.retain(|write| {
+            let receipt = receipts.iter().find(|receipt| receipt.write_id == write.id);
+            if insert_marker(&mut self.filter.index, write, receipt) {
+                self.erased_position = receipt.map_or(self.erased_position, |receipt| receipt.position);
+            }
+            receipt.is_none()
+        });
+        self.unapplied_writes.len() < unapplied_count
+    }
+}
+
+/// Returns whether `write` creates a marker and has taken effect, or is certain to.
+fn insert_marker(index: &mut ErasureIndex, write: &Write, receipt: Option<&Receipt>) -> bool {
+    let (position, is_effective) = match receipt {
+        Some(receipt) => (receipt.position, receipt.outcome.is_effective()),
+        None => (UNAPPLIED_POSITION, write.changes.iter().all(|change| change.if_version.is_none())),
+    };
+    let marker = ErasureMarker::from_write(write).filter(|_| is_effective);
+    marker.inspect(|marker| index.insert_marker(marker, position, write.id, write.time_ms)).is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use pallas_codec::entry::{Operation, Outcome, ProducerId, RecordKey};
+    use pallas_wire::erasure::ErasureReason;
+    use pallas_wire::record::append_writes;
+
+    use super::*;
+
+    fn create_write(producer: u8, time_ms: i64, changes: Vec<Change>) -> AdmittedWrite {
+        let id = WriteId { producer: ProducerId([producer; 12]), sequence: 1 };
+        AdmittedWrite::new(Write { id, previous_producer_write: None, time_ms, changes }, "ana".into())
+    }
+
+    #[test]
+    fn a_write_of_release_0_2_loses_its_value_only_if_two_indications_agree() {
+        let key = RecordKey { collection: "patients".into(), id: "1".into() };
+        let marker_changes =
+            ErasureMarker::create_changes("marker".into(), ErasureReason::Record, std::slice::from_ref(&key));
+        for (read_version, is_backlog_admitted, time_ms, expected) in [
+            (1, false, 200, Outcome::Conflict),
+            (0, false, 50, Outcome::Conflict),
+            (1, true, 50, Outcome::Conflict),
+            (1, true, 200, Outcome::Applied),
+            (0, false, 200, Outcome::Applied),
+            (0, true, 50, Outcome::Applied),
+            (3, false, 50, Outcome::Applied),
+        ] {
+            let mut log = Vec::new();
+            append_writes(&mut log, &[create_write(0, 100, marker_changes.clone())]);
+            let mut gate = ErasureGate { format_level: FormatLevel::V0_2, ..ErasureGate::new(log.iter().collect()) };
+            gate.authors.insert(ConnectionId(1), Author { is_legacy: true, is_backlog_admitted, ..Author::default() });
+            let change = Change {
+                read_version: Some(WritePosition(read_version)),
+                ..Change::new(key.clone(), Operation::Put, "{}")
+            };
+            let mut admitted = create_write(1, time_ms, vec![change]);
+
+            assert!(!gate.await_answer(Source::Device(ConnectionId(1)), &admitted.write));
+            gate.filter_write(Source::Device(ConnectionId(1)), &mut admitted);
+
+            append_writes(&mut log, &[admitted]);
+            assert_eq!((log[2].outcome, log[2].value.is_empty()), (expected, expected == Outcome::Conflict));
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Logs the erasures that an administrator orders, and those of abandoned uploads (rule E1). The archive does the rest.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use pallas_server_core::erasure::{ErasurePlan, ErasureSummary, SERVER_AUTHOR};
+use pallas_server_core::{Server, ServerState};
+use pallas_wire::erasure::{ErasureOrder, ErasureTarget};
+use pallas_wire::ids::Epoch;
+use pallas_wire::record::is_reserved_collection;
+
+use super::error::{AdminError, Result};
+use crate::copy::CopyWriter;
+use crate::handle::ServerHandle;
+use crate::store::RecordStore;
+
+const RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const EPOCH_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(60 * 60);
+/// Applies to the first sweep of an epoch, after a failure, and while space is short.
+const URGENT_SWEEP_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Clone)]
+pub(super) struct Eraser {
+    store: Arc<RecordStore>,
+    copy: CopyWriter,
+    server: ServerHandle,
+    runtime: tokio::runtime::Handle,
+}
+
+impl Eraser {
+    /// Must be called within the server's runtime.
+    pub fn new(store: Arc<RecordStore>, copy: CopyWriter, server: ServerHandle) -> Self {
+        Self { store, copy, server, runtime: tokio::runtime::Handle::current() }
+    }
+
+    /// Returns once the markers are saved. No read returns the values from then on.
+    pub fn begin_erasure(&self, order: ErasureOrder, is_dry_run: bool) -> Result<ErasureSummary> {
+        let (epoch, signed_order, access) = (self.get_serving_epoch()?, order.clone(), order.get_access());
+        if !self.call_server(move |server| server.is_erasure_authorized(&signed_order))? {
+            return Err(AdminError::UnauthorizedErasure);
+        }
+        match &order.target {
+            ErasureTarget::Record(key) if is_reserved_collection(&key.collection) => {
+                return Err(AdminError::ReservedCollection(key.collection.clone()));
+            }
+            ErasureTarget::Record(key) if !access.can_write(&key.collection) => {
+                return Err(AdminError::ErasureOutsideRole(key.collection.clone()));
+            }
+            _ => {}
+        }
+        let mut plan = self.store.plan_erasure(&order.target, &access, get_time_ms())?;
+        if let ErasureTarget::Record(key) = &order.target
+            && self.store.get_erasures().find_erasure(key).is_none()
+            && self.call_server(|server| server.has_other_branches())?
+        {
+            plan.include_record(key);
+        }
+        let (summary, author) =
+            (plan.summary, order.administrator.as_ref().map_or("fleet key", |signer| &signer.subject.name));
+        if !is_dry_run {
+            self.log_plan(epoch, plan, author)?;
+        }
+        self.require_epoch(epoch).map(|()| summary)
+    }
+
+    /// Frees abandoned uploads and salvaged states, until the server stops.
+    pub fn run_sweeps(&self) {
+        let (mut known_epoch, mut swept_at, mut is_urgent) = (None, Instant::now(), false);
+        while let Ok(status) = self.runtime.block_on(self.server.get_status()) {
+            let is_short = status.archive.space.is_some_and(|space| space.shortage.is_some());
+            let is_serving = status.state == ServerState::Serving;
+            if is_serving && known_epoch.replace(status.epoch) != Some(status.epoch) {
+                (swept_at, is_urgent) = (Instant::now(), true);
+            } else if is_serving
+                && swept_at.elapsed() >= if is_urgent || is_short { URGENT_SWEEP_INTERVAL } else { SWEEP_INTERVAL }
+                && (is_short || self.call_server(|server| server.may_start_sweep()).unwrap_or(false))
+            {
+                let result = self.erase_abandoned_uploads();
+                if let Err(error) = &result {
+                    tracing::warn!(%error, "cannot erase abandoned uploads; the server tries again in {URGENT_SWEEP_INTERVAL:?}");
+                }
+                (swept_at, is_urgent) = (Instant::now(), result.is_err());
+            }
+            if is_serving && let Err(error) = self.delete_salvaged_states() {
+                tracing::debug!(%error, "cannot delete the salvaged states");
+            }
+            thread::sleep(EPOCH_POLL_INTERVAL);
+        }
+    }
+
+    /// If the log has erasures, deletes each state from before a forced recovery whose writes it has all (rule C2).
+    /// Returns the number of states that remain, and that may hold erased values.
+    pub fn delete_salvaged_states(&self) -> Result<usize> {
+        if self.store.get_erasures().is_empty() {
+            return Ok(0);
+        }
+        let mut kept_count = 0;
+        for state in self.copy.list_earlier_states() {
+            match state.unsealed_writes {
+                Some(write_ids) if self.store.find_receipts(&write_ids)?.len() == write_ids.len() => {
+                    self.copy.mark_state_salvaged(state.summary);
+                    self.runtime.block_on(self.server.call(|server, now| server.request_commit(now)))?;
+                }
+                _ => kept_count += 1,
+            }
+        }
+        Ok(kept_count)
+    }
+
+    fn erase_abandoned_uploads(&self) -> Result<()> {
+        self.log_plan(self.get_serving_epoch()?, self.store.plan_abandoned_uploads(get_time_ms())?, SERVER_AUTHOR)
+    }
+
+    /// Returns once the writes of `plan` are saved.
+    fn log_plan(&self, epoch: Epoch, plan: ErasurePlan, author: &str) -> Result<()> {
+        let (summary, writes) = (plan.summary, plan.create_writes(&mut rand::rng(), author, get_time_ms()));
+        let write_ids = Vec::from_iter(writes.iter().map(|admitted| admitted.write.id));
+        if write_ids.is_empty() {
+            return Ok(());
+        }
+        self.call_server(move |server| server.log_erasure(epoch, writes))?;
+        while self.store.find_receipts(&write_ids)?.len() < write_ids.len() {
+            self.require_epoch(epoch)?;
+            thread::sleep(RECEIPT_POLL_INTERVAL);
+        }
+        tracing::info!(author, ?summary, "logged an erasure");
+        Ok(())
+    }
+
+    fn require_epoch(&self, epoch: Epoch) -> Result<()> {
+        if self.get_serving_epoch()? == epoch { Ok(()) } else { Err(AdminError::EpochChanged) }
+    }
+
+    fn get_serving_epoch(&self) -> Result<Epoch> {
+        match self.call_server(|server| (server.get_state(), server.get_restored_epoch()))? {
+            (ServerState::Serving, Some(epoch)) => Ok(epoch),
+            (state, _) => Err(AdminError::NotServing(state)),
+        }
+    }
+
+    fn call_server<T: Send + 'static>(&self, function: impl FnOnce(&mut Server) -> T + Send + 'static) -> Result<T> {
+        Ok(self.runtime.block_on(self.server.call(|server, _| function(server)))?)
+    }
+}
+
+fn get_time_ms() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as i64)
+}

@@ -1,0 +1,108 @@
+//! Erased values never return, and an erasure changes nothing else. These checks use keys, and none of the digests.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
+use pallas_wire::record::{ERASURE_COLLECTION, LogReader};
+
+use super::Check;
+use crate::environment::{Environment, Situation};
+
+/// The operator erases records of this collection only.
+pub(crate) const ERASABLE_COLLECTION: &str = "patients";
+
+/// Yields each marker of `log` with the key that it erases.
+pub(crate) fn iter_markers(log: &[LogEntry]) -> impl Iterator<Item = (&RecordKey, &LogEntry)> {
+    let is_marker = |entry: &LogEntry| entry.key.collection == ERASURE_COLLECTION && entry.operation == Operation::Put;
+    log.windows(2).filter(move |pair| is_marker(&pair[1])).map(|pair| (&pair[0].key, &pair[1]))
+}
+
+pub(crate) fn is_erased(log: &[LogEntry], entry: &LogEntry) -> bool {
+    entry.key.collection == ERASABLE_COLLECTION
+        && iter_markers(log).any(|(key, marker)| *key == entry.key && entry.position < marker.position)
+}
+
+pub(crate) fn is_marked_complete(log: &[LogEntry], marker: &LogEntry) -> bool {
+    let Ok(state) = log.read_key_state(&marker.key, WritePosition(u64::MAX));
+    let value = state.to_record().and_then(|record| serde_json::from_slice::<serde_json::Value>(&record.value).ok());
+    value.is_some_and(|value| value["is_complete"] == true)
+}
+
+/// Returns `entry` as a reader of `log` must see it.
+pub(super) fn mask_entry(log: &[LogEntry], entry: &LogEntry) -> LogEntry {
+    match is_erased(log, entry) {
+        true => LogEntry { operation: Operation::Delete, value: Default::default(), ..entry.clone() },
+        false => entry.clone(),
+    }
+}
+
+/// Returns whether a reader may get `entries` for `log`. One of release 0.2 gets `conflict` for the outcome `erased`.
+pub(super) fn is_masked_log(log: &[LogEntry], entries: &[LogEntry]) -> bool {
+    [Outcome::Erased, Outcome::Conflict].into_iter().any(|outcome| {
+        let convert_entry =
+            |entry: LogEntry| if entry.outcome == Outcome::Erased { LogEntry { outcome, ..entry } } else { entry };
+        log.iter().map(|entry| convert_entry(mask_entry(log, entry))).eq(entries.iter().cloned())
+    })
+}
+
+#[derive(Default)]
+pub(crate) struct ErasureMonitor {
+    /// The device and time of each write to an erasable record. A device of release 0.2 cannot tell the server what it knew,
+    /// so its writes are omitted.
+    pub issued_at: BTreeMap<WriteId, (usize, Duration)>,
+    /// The devices in which a fault has damaged both copies of rows. They may have forgotten what they knew.
+    pub damaged_devices: BTreeSet<usize>,
+    /// The keys for which any branch has a marker.
+    erased_keys: BTreeSet<RecordKey>,
+    /// The writes that the operator has ordered.
+    pub marker_writes: BTreeSet<WriteId>,
+    /// When any server first served each of those.
+    served_at: BTreeMap<WriteId, Duration>,
+}
+
+impl ErasureMonitor {
+    /// Checks the last entry of `log`. Returns whether an erasure explains that it differs from what was issued.
+    pub(super) fn check_last_entry(
+        &mut self,
+        environment: &mut Environment,
+        log: &[LogEntry],
+        is_salvaged: bool,
+    ) -> bool {
+        let Some(entry) = log.last() else { return false };
+        let is_erased_in_other_branch = is_salvaged && entry.value.is_empty() && self.erased_keys.contains(&entry.key);
+        if self.marker_writes.contains(&entry.write_id) {
+            environment.record_situation(Situation::ErasureLogged);
+            self.erased_keys.insert(entry.key.clone());
+            self.served_at.entry(entry.write_id).or_insert(environment.now);
+            let description = format_args!("the erasure {:?} is logged without effect", entry.write_id);
+            environment.require(Check::ErasedForGood, entry.outcome.is_effective(), description);
+        } else if entry.key.collection == ERASABLE_COLLECTION
+            && let Some((_, marker)) = iter_markers(log).filter(|(key, _)| **key == entry.key).last()
+        {
+            let is_older = self.issued_at.get(&entry.write_id).is_some_and(|(device, time)| {
+                !self.damaged_devices.contains(device) && *time < self.served_at[&marker.write_id]
+            });
+            let is_filtered = entry.value.is_empty() && !entry.outcome.is_effective();
+            let description =
+                format_args!("{:?} is older than the erasure of {}, but follows it", entry.write_id, entry.key.id);
+            environment.require(Check::ErasedForGood, is_filtered || !is_older, description);
+            if entry.outcome.is_effective() && entry.operation == Operation::Put {
+                environment.record_situation(Situation::ErasedRecordRecreated);
+            }
+            return is_filtered || is_erased_in_other_branch;
+        }
+        entry.key.collection == ERASURE_COLLECTION || is_erased_in_other_branch
+    }
+
+    /// Requires that the `stored` entries of a server have no value whose erasure they call complete.
+    pub(super) fn check_completions(&self, environment: &mut Environment, stored: &[LogEntry]) {
+        for (key, marker) in iter_markers(stored) {
+            let has_value = |entry: &LogEntry| entry.key == *key && !entry.value.is_empty();
+            let is_false =
+                stored[..marker.position.0 as usize].iter().any(has_value) && is_marked_complete(stored, marker);
+            let description = format_args!("the erasure of {} is marked complete, but a value is stored", key.id);
+            environment.require(Check::ErasedForGood, !is_false, description);
+        }
+    }
+}

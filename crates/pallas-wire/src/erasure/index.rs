@@ -1,0 +1,91 @@
+//! The erased keys of one log. It depends only on the markers, so it applies to any copy of an entry (rule E2).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
+
+use super::marker::{BranchPosition, ErasureMarker, hash_key};
+
+/// The write that logged a marker.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Erasure {
+    pub position: WritePosition,
+    pub write_id: WriteId,
+    pub time_ms: i64,
+    origins: Vec<BranchPosition>,
+}
+
+impl Erasure {
+    /// Returns whether the log that ends at `end` has the marker. That log equals this one up to `shared_position`.
+    pub fn is_logged_before(&self, end: BranchPosition, shared_position: WritePosition) -> bool {
+        self.position <= end.position.min(shared_position)
+            || self.origins.iter().any(|origin| origin.branch == end.branch && origin.position <= end.position)
+    }
+}
+
+/// A clone takes constant time.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ErasureIndex {
+    /// The newest erasure of each key, by its digest.
+    erasures: Arc<BTreeMap<u64, Arc<Erasure>>>,
+}
+
+impl ErasureIndex {
+    pub fn is_empty(&self) -> bool {
+        self.erasures.is_empty()
+    }
+
+    /// Returns the position of the newest marker, or 0.
+    pub fn find_last_position(&self) -> WritePosition {
+        self.erasures.values().map(|erasure| erasure.position).max().unwrap_or_default()
+    }
+
+    /// Makes `marker` the newest of each of its keys.
+    pub fn insert_marker(&mut self, marker: &ErasureMarker, position: WritePosition, write_id: WriteId, time_ms: i64) {
+        let erasure = Arc::new(Erasure { position, write_id, time_ms, origins: marker.origins.clone() });
+        let digests = marker.key_digests.iter().filter_map(|digest| u64::from_str_radix(digest, 16).ok());
+        Arc::make_mut(&mut self.erasures).extend(digests.map(|digest| (digest, erasure.clone())));
+    }
+
+    /// Adds the markers among `entries`, which continue the log in commit order.
+    pub fn add_entries<'a>(&mut self, entries: impl IntoIterator<Item = &'a LogEntry>) {
+        for entry in entries.into_iter().filter(|entry| entry.outcome.is_effective()) {
+            if let Some(marker) = ErasureMarker::parse(&entry.key, entry.operation, &entry.value) {
+                self.insert_marker(&marker, entry.position, entry.write_id, entry.time_ms);
+            }
+        }
+    }
+
+    pub fn find_erasure(&self, key: &RecordKey) -> Option<&Erasure> {
+        if self.is_empty() { None } else { self.erasures.get(&hash_key(key)).map(Arc::as_ref) }
+    }
+
+    /// Returns whether the entry or the state of `key` at `position` is erased.
+    pub fn is_erased(&self, key: &RecordKey, position: WritePosition) -> bool {
+        self.is_erased_by(key, position, WritePosition(u64::MAX))
+    }
+
+    /// As [`Self::is_erased`], but false if the newest marker of `key` follows `last_position`.
+    pub fn is_erased_by(&self, key: &RecordKey, position: WritePosition, last_position: WritePosition) -> bool {
+        self.find_erasure(key).is_some_and(|erasure| position < erasure.position && erasure.position <= last_position)
+    }
+
+    /// Returns `entry` as readers see it, whether or not its segment has been rewritten.
+    pub fn mask_entry(&self, entry: LogEntry) -> LogEntry {
+        if self.is_erased(&entry.key, entry.position) { remove_value(entry) } else { entry }
+    }
+}
+
+impl<'a> FromIterator<&'a LogEntry> for ErasureIndex {
+    fn from_iter<Entries: IntoIterator<Item = &'a LogEntry>>(entries: Entries) -> Self {
+        let mut index = Self::default();
+        index.add_entries(entries);
+        index
+    }
+}
+
+/// An erased entry becomes a `delete`, so the log keeps every position and write id.
+pub fn remove_value(entry: LogEntry) -> LogEntry {
+    LogEntry { operation: Operation::Delete, value: Default::default(), ..entry }
+}

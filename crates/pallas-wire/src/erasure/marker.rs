@@ -1,0 +1,75 @@
+//! The record of an erasure in the log (rule E1).
+
+use pallas_codec::entry::{Operation, RecordKey, WritePosition};
+use pallas_codec::hash::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::BranchId;
+use crate::record::ERASURE_COLLECTION;
+use crate::write::{Change, Write};
+
+/// The last change of a write whose other changes delete the erased keys, in the order of `key_digests`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErasureMarker {
+    pub reason: ErasureReason,
+    /// Every device may read the marker, so it names no key.
+    pub key_digests: Vec<String>,
+    /// Whether the last survey found none of the values in the history. No decision depends on it.
+    pub is_complete: bool,
+    /// For a salvaged marker, its positions in the branches that logged it earlier.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub origins: Vec<BranchPosition>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErasureReason {
+    Record,
+    DeletedAttachments,
+    AbandonedUploads,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchPosition {
+    pub branch: BranchId,
+    pub position: WritePosition,
+}
+
+impl ErasureMarker {
+    /// Returns the changes of the write that erases `keys`.
+    pub fn create_changes(marker_id: String, reason: ErasureReason, keys: &[RecordKey]) -> Vec<Change> {
+        let key_digests = keys.iter().map(compute_key_digest).collect();
+        let marker = Self { reason, key_digests, is_complete: false, origins: Vec::new() };
+        let marker_key = RecordKey { collection: ERASURE_COLLECTION.into(), id: marker_id };
+        let deletions = keys.iter().map(|key| Change::new(key.clone(), Operation::Delete, ""));
+        deletions.chain([Change::new(marker_key, Operation::Put, marker.encode())]).collect()
+    }
+
+    /// Returns the marker that a change or an entry with these fields creates.
+    pub fn parse(key: &RecordKey, operation: Operation, value: &[u8]) -> Option<Self> {
+        (key.collection == ERASURE_COLLECTION && operation == Operation::Put)
+            .then(|| serde_json::from_slice(value).ok())?
+    }
+
+    pub fn from_write(write: &Write) -> Option<Self> {
+        write.changes.last().and_then(|change| Self::parse(&change.key, change.operation, &change.value))
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("a marker has only strings, integers and a flag")
+    }
+}
+
+/// Returns whether `write` creates or updates a marker.
+pub fn is_marker_write(write: &Write) -> bool {
+    write.changes.last().is_some_and(|change| change.key.collection == ERASURE_COLLECTION)
+}
+
+pub fn compute_key_digest(key: &RecordKey) -> String {
+    format!("{:016x}", hash_key(key))
+}
+
+pub(super) fn hash_key(key: &RecordKey) -> u64 {
+    let hash = Hash::compute(&[key.collection.as_bytes(), b"\0", key.id.as_bytes()].concat());
+    u64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer than a key digest"))
+}

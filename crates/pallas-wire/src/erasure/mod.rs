@@ -1,0 +1,11 @@
+//! Erasure: the order that asks for it, the marker that records it in the log, and what markers imply (rules E1 to E6).
+
+mod index;
+mod marker;
+mod order;
+mod write_filter;
+
+pub use self::index::{Erasure, ErasureIndex, remove_value};
+pub use self::marker::{BranchPosition, ErasureMarker, ErasureReason, compute_key_digest, is_marker_write};
+pub use self::order::{ErasureOrder, ErasureTarget};
+pub use self::write_filter::WriteFilter;

@@ -1,0 +1,66 @@
+//! Keeps erased values from entering the log again, from an outbox, a salvage or an import (rule E4).
+
+use std::collections::BTreeSet;
+
+use pallas_codec::entry::{Operation, RecordKey};
+
+use super::index::{Erasure, ErasureIndex};
+use crate::attachment::{Attachment, get_progress_id};
+use crate::record::CHUNK_COLLECTION;
+use crate::write::{AdmittedWrite, Authorization, Change};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WriteFilter {
+    pub index: ErasureIndex,
+    /// The progress keys of the uploads from which this filter has removed a part.
+    filtered_uploads: BTreeSet<RecordKey>,
+}
+
+impl WriteFilter {
+    pub fn new(index: ErasureIndex) -> Self {
+        Self { index, filtered_uploads: BTreeSet::new() }
+    }
+
+    /// Returns the newest erasure of the record that `change` edits, or to which it adds an attachment.
+    pub fn find_erasure(&self, change: &Change) -> Option<&Erasure> {
+        if self.index.is_empty() {
+            return None;
+        }
+        match Attachment::parse(&change.key, &change.value) {
+            Some(attachment) => self.index.find_erasure(&attachment.key.create_record_key()),
+            None => self.index.find_erasure(&change.key),
+        }
+    }
+
+    /// Removes the value of each change whose author did not know of its record's erasure, according to `is_known`, and
+    /// of each part of an erased upload. Returns whether there was such a change; the whole write then has no effect.
+    pub fn filter_write(&mut self, admitted: &mut AdmittedWrite, is_known: impl Fn(&Change, &Erasure) -> bool) -> bool {
+        if self.index.is_empty() {
+            return false;
+        }
+        let mut is_filtered = false;
+        // Only the progress record names the record of an upload, and it follows the chunk in the same write.
+        for change in admitted.write.changes.iter_mut().rev() {
+            let upload = find_progress_key(change);
+            let is_erased_upload = |key| self.filtered_uploads.contains(key) || self.index.find_erasure(key).is_some();
+            if upload.as_ref().is_some_and(is_erased_upload)
+                || self.find_erasure(change).is_some_and(|erasure| !is_known(change, erasure))
+            {
+                self.filtered_uploads.extend(upload);
+                (*change, is_filtered) = (Change::new(change.key.clone(), Operation::Delete, ""), true);
+            }
+        }
+        if is_filtered && !admitted.is_refused() {
+            admitted.authorization = Authorization::Erased;
+        }
+        is_filtered
+    }
+}
+
+/// Returns the progress key of the upload that `change` continues or publishes.
+fn find_progress_key(change: &Change) -> Option<RecordKey> {
+    if change.key.collection == CHUNK_COLLECTION && change.operation == Operation::Put {
+        return Some(RecordKey { collection: CHUNK_COLLECTION.into(), id: get_progress_id(&change.key).into() });
+    }
+    Attachment::parse(&change.key, &change.value).map(|attachment| attachment.create_progress_key())
+}
