@@ -36,6 +36,7 @@ impl From<&ServerMessage> for ExchangeRole {
         let ServerMessage::Fenced { body, .. } = message else { return Self::default() };
         match body {
             ServerBody::Acceptor(AcceptorRequest::Append { .. }) => Self { is_unordered: true, ..Self::REQUEST },
+            ServerBody::Client(ClientReply::AskKnownErasures(_)) => Self::REQUEST,
             ServerBody::Client(ClientReply::Saved { receipts, .. }) => Self::for_reply(receipts.len()),
             ServerBody::Client(ClientReply::Read { .. } | ClientReply::Logged { .. }) => Self::for_reply(1),
             _ => Self::default(),
@@ -50,6 +51,7 @@ impl From<&DeviceMessage> for ExchangeRole {
             DeviceBody::Client(ClientRequest::Offer { .. } | ClientRequest::Read(_) | ClientRequest::Inquire(_)) => {
                 Self::REQUEST
             }
+            DeviceBody::Client(ClientRequest::KnownErasures { .. }) => Self::for_reply(1),
             DeviceBody::Acceptor(AcceptorResponse::Appended { .. }) => {
                 Self { is_unordered: true, ..Self::for_reply(1) }
             }

@@ -10,6 +10,7 @@ mod bundler;
 mod congestion;
 mod credit;
 mod enrolment;
+mod erasure_gate;
 mod growth;
 mod offer_queue;
 mod producer_table;
@@ -28,6 +29,7 @@ use std::time::Duration;
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_wire::airtime::ByteCost;
 use pallas_wire::client_message::{ClientReply, ClientRequest, SiteSpace};
+use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::identity::{Peer, RevocationList};
 use pallas_wire::ids::{BatchPosition, ConnectionId, LogPoint};
 use pallas_wire::register::RegisterValue;
@@ -39,6 +41,7 @@ use self::allowance::Allowance;
 use self::congestion::CongestionControl;
 pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
 use self::enrolment::Enrolments;
+use self::erasure_gate::Knowledge;
 use self::reads::Reads;
 use self::salvage::Salvage;
 use self::space_budget::SpaceBudget;
@@ -117,12 +120,13 @@ impl Service {
         value: &RegisterValue,
         tail: &RecoveredTail,
         last_writes: &[WriteId],
+        erasures: ErasureIndex,
     ) -> Self {
         let mut budget = SpaceBudget::default();
         tail.batches.iter().for_each(|batch| budget.record_batch(batch));
         let startup_duration = MAX_STARTUP_DURATION.min(STARTUP_AIRTIME_PER_DEVICE * context.sessions.len() as u32);
         Self {
-            admission: Admission::new(last_writes, !value.loss_reports.is_empty()),
+            admission: Admission::new(last_writes, erasures, !value.loss_reports.is_empty()),
             enrolments: Enrolments::default(),
             congestion: CongestionControl::new(),
             turns: UploadTurns::new(),
@@ -187,7 +191,7 @@ impl Service {
             ClientRequest::Read(request) => {
                 self.reads.push_read(context, roster, replicator.rounds().last_started() + 1, connection, request);
             }
-            ClientRequest::WatchSaved(_) | ClientRequest::WatchSealed(_) => {}
+            ClientRequest::WatchSaved(_) | ClientRequest::WatchSealed(_) | ClientRequest::KnownErasures { .. } => {}
         }
     }
 
@@ -202,8 +206,17 @@ impl Service {
         }
     }
 
-    pub fn push_erasure(&mut self, write: AdmittedWrite) {
-        self.admission.push_recovered(Source::Erasure, vec![write]);
+    pub fn push_erasure_writes(&mut self, writes: Vec<AdmittedWrite>) {
+        self.admission.push_recovered(Source::Erasure, writes);
+    }
+
+    /// Returns the position of the newest marker.
+    pub fn get_erased_position(&self) -> WritePosition {
+        self.admission.erasures.erased_position
+    }
+
+    pub fn record_known_erasures(&mut self, connection: ConnectionId, write_id: WriteId, knowledge: Option<Knowledge>) {
+        self.admission.record_known_erasures(connection, write_id, knowledge);
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
@@ -262,6 +275,7 @@ impl Service {
             self.apply_batch(context, roster, batch);
         }
         self.salvage.admit_planned_writes(context, &mut self.admission);
+        self.push_erasure_writes(context.archive.take_erasure_writes());
         self.reads.answer_confirmed(context, roster, replicator.rounds().last_confirmed());
         if self.get_next_round_time(context, replicator).is_some_and(|time| time <= context.now) {
             self.start_round(context, roster, replicator);
@@ -270,6 +284,9 @@ impl Service {
         self.advance_uploads(context, roster, replicator);
         while let Some((connection, bytes)) = self.admission.grants.pop_grant() {
             roster.send_reply(context, connection, ClientReply::Credit { bytes });
+        }
+        for (connection, write_id) in self.admission.erasures.questions.drain(..) {
+            roster.send_reply(context, connection, ClientReply::AskKnownErasures(write_id));
         }
         let is_drained = replicator.is_drained()
             && self.unapplied.is_empty()
@@ -331,6 +348,7 @@ impl Service {
         if !self.admission.has_started_chunks() {
             self.first_chunk_position = end.batch.next();
         }
+        self.admission.erasures.format_level = context.archive.get_format_level();
         let Selection { chunk, chunked_writes, writes, segment_bytes, duplicates } =
             self.admission.select_batch(chunk_size, self.admits_offers(context), allowance);
         context.archive.ledger_mut().large_write_segment_bytes = self.admission.get_large_write_segment_bytes();
@@ -379,6 +397,9 @@ impl Service {
         let UnappliedBatch { end, raw_bytes, is_sealable } = self.unapplied.pop_front()?;
         self.last_progress_at = context.now;
         self.salvage.record_receipts(context, &receipts);
+        if self.admission.erasures.record_receipts(&receipts) {
+            context.archive.on_markers_changed(context.now, &mut context.presence, self.get_erased_position());
+        }
         for (connection, receipts) in self.admission.route_receipts(receipts) {
             self.send_receipts(context, roster, connection, receipts);
         }

@@ -80,7 +80,7 @@ impl Service {
         has_backlog: bool,
     ) {
         let is_large = writes.iter().any(Write::needs_credit_request);
-        self.queue_writes(context, connection, Some(writes), is_outbox_start, false);
+        self.queue_writes(context, connection, Some(writes), is_outbox_start, has_backlog, false);
         if is_large {
             self.turns.finish_turn(context, connection, UploadKind::LargeWrite);
         } else if !has_turns(context, connection) {
@@ -107,7 +107,7 @@ impl Service {
         if remaining_write_count > 0 {
             self.turns.push_upload(context, connection, Upload::Backlog { write_count: remaining_write_count });
         }
-        self.queue_writes(context, connection, writes, is_outbox_start, true);
+        self.queue_writes(context, connection, writes, is_outbox_start, remaining_write_count > 0, true);
         self.bundle_backlog(context, connection);
     }
 
@@ -118,9 +118,16 @@ impl Service {
         connection: ConnectionId,
         writes: Option<Vec<Write>>,
         is_outbox_start: bool,
+        has_backlog: bool,
         is_granted: bool,
     ) {
         let Some(session) = context.sessions.get(&connection) else { return };
+        self.admission.erasures.record_offer(
+            connection,
+            &session.peer,
+            writes.as_deref().unwrap_or_default(),
+            has_backlog,
+        );
         let push_offer =
             |writes| self.admission.push_offer(connection, &session.peer, writes, is_outbox_start, is_granted).ok();
         if writes.and_then(push_offer).is_none() {
