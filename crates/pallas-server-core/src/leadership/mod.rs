@@ -177,7 +177,7 @@ impl Leadership {
             Phase::RecoveringTail(recovery) => recovery.next_deadline(),
             _ => None,
         };
-        phase_deadline.into_iter().chain(self.link_prober.next_deadline()).min()
+        phase_deadline.into_iter().chain(self.link_prober.next_deadline()).chain(self.roster.next_deadline()).min()
     }
 
     /// Shows the certificate on `connection`, once its device has reported (rule S4).
@@ -270,6 +270,9 @@ impl Leadership {
     }
 
     fn handle_client_request(&mut self, context: &mut Context, connection: ConnectionId, request: ClientRequest) {
+        if matches!(request, ClientRequest::Offer { has_backlog: true, .. }) {
+            self.notices.record_first_write(context, connection);
+        }
         let is_revoked = self.is_revoked(context, connection);
         let is_refused =
             is_revoked || matches!(request, ClientRequest::Read(_)) && self.is_awaiting_salvage(context, connection);
@@ -360,6 +363,7 @@ impl Leadership {
             self.link_prober.abandon_probe(member);
             self.resend_requests(context, member);
         }
+        self.roster.send_queued_heartbeats(context);
         if let Some(change) = self.proposer.poll_commit(context.now) {
             self.on_committed(context, change);
         }

@@ -1,6 +1,6 @@
 //! Decides which device uploads its backlog or its large write next, in a turn of the airtime scheduler.
 //!
-//! Devices get equal airtime, and a short upload goes first. journal/backlog-drain.md has the alternatives.
+//! Short uploads and the longest backlogs go first. journal/backlog-drain.md has the alternatives.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,13 +17,16 @@ use crate::status::BacklogStatus;
 /// Below this queue the link is idle, and a turn waits only for the one before it.
 const IDLE_QUEUE_DELAY: Duration = Duration::from_millis(10);
 /// A longer queue delays the next turn at once, because a cell collapses faster than the period adapts.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(70);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(140);
 /// The limit on the periods of all running turns.
 const MAX_PLANNED_DURATION: Duration = Duration::from_millis(180);
 /// The channel accesses of a turn's grant, receipts and acknowledgements.
 const TURN_OVERHEAD: Duration = Duration::from_millis(1);
 /// Replies queue during a turn, because the access point gets only one transmission for each of its aggregate frames.
 const MAX_BACKLOG_AIRTIME: Duration = Duration::from_millis(40);
+/// Longer backlogs of fast devices get more turns, so that the busiest device does not finish last.
+const LONG_BACKLOG_WRITE_COUNT: f64 = 500.0;
+const MAX_WEIGHT: f64 = 40.0;
 /// One large write holds back the other uploads for at most this many turns.
 const MAX_LARGE_WRITE_TURNS: u64 = 4;
 /// The assumed compressed size of a write, until turns have arrived.
@@ -123,7 +126,10 @@ impl UploadTurns {
     /// Queues `upload`, unless `connection` already waits with one of its kind.
     pub fn push_upload(&mut self, context: &Context, connection: ConnectionId, upload: Upload) {
         let airtime = context.get_link_cost(connection).get_airtime(self.estimate_bytes(&upload));
-        let finish_time = self.virtual_time + airtime.min(MAX_BACKLOG_AIRTIME) + TURN_OVERHEAD;
+        let is_slow = context.find_holder(connection).is_some_and(|holder| context.presence.link_costs.is_slow(holder));
+        let weight = (upload.count_known_writes() as f64 / LONG_BACKLOG_WRITE_COUNT).powi(2).clamp(1.0, MAX_WEIGHT);
+        let duration = (airtime.min(MAX_BACKLOG_AIRTIME) + TURN_OVERHEAD).div_f64(if is_slow { 1.0 } else { weight });
+        let finish_time = self.virtual_time + duration;
         let id = (connection, upload.get_kind());
         self.order.insert((self.waiting.entry(id).or_insert((finish_time, upload)).0, id));
     }
@@ -169,7 +175,10 @@ impl UploadTurns {
         let (max_bytes, (_, upload)) = (grant.ok()?, self.waiting.remove(&id)?);
         self.order.remove(&(finish_time, id));
 
+        let costs = &context.presence.link_costs;
         let max_bytes = match kind {
+            // A long burst of a slow station would starve the access point for seconds.
+            UploadKind::Backlog if costs.has_slow_devices() => max_bytes.min(costs.get_message_limit(request.holder)),
             UploadKind::Backlog => {
                 max_bytes.min(request.cost.get_byte_count(MAX_BACKLOG_AIRTIME).max(LONG_SAMPLE_BYTES))
             }
@@ -201,6 +210,13 @@ impl UploadTurns {
             }
             !is_late
         });
+    }
+
+    /// Delays the next turn by what the backlog of `connection` has grown since its request.
+    pub fn charge_excess(&mut self, context: &Context, connection: ConnectionId, byte_count: usize, turn_period: f64) {
+        let Some(turn) = self.running.get(&(connection, UploadKind::Backlog)) else { return };
+        let airtime = context.get_link_cost(connection).get_airtime(byte_count as u64).min(2 * MAX_BACKLOG_AIRTIME);
+        self.next_turn_time = self.next_turn_time + airtime.saturating_sub(turn.airtime).mul_f64(turn_period);
     }
 
     pub fn record_turn_size(&mut self, writes: &[Write], byte_count: usize) {

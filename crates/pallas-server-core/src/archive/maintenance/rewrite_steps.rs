@@ -11,7 +11,6 @@ use pallas_wire::stripe::Stripe;
 
 use super::edit::Edit;
 use super::jobs::{Jobs, Purpose};
-use super::merging::get_site_data_count;
 use crate::archive::context::Context;
 use crate::archive::effect::Work;
 use crate::archive::manifest::{Manifest, Segment};
@@ -91,7 +90,7 @@ pub(super) fn start_rewrite(
     stored_values: &ErasedValues,
 ) -> bool {
     let (balances, space_use) = (context.compute_balances(manifest), SpaceUse::Erasure);
-    let site_data_count = get_site_data_count(context, &create_planner(context, manifest));
+    let site_data_count = create_planner(context, manifest).layout.data_count;
     let newest_positions = BTreeMap::from_iter(stored_values.iter().map(|(key, position)| (key, position)));
     let is_staged = |input: &Segment| manifest.staged_segments.iter().any(|staged| staged.contains(input));
     for segment in manifest.segments.iter().rev().filter(|segment| !is_staged(segment)) {
