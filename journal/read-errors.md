@@ -27,7 +27,7 @@ The price: bad sectors that hide records of both logs keep the store closed, eve
 | One copy of the store key | The device did not start | The other copy is used; no key is generated |
 | The credential's `stat` | A new key replaced it | An error |
 | The SQLite store of 0.1.0 | SQLite reports EIO as `SQLITE_CORRUPT`, so the readable rows were kept and the file was deleted | Corruption counts only if the files are readable, and a second attempt agrees |
-| The server's batch log | The same | The files are set aside, and read again at each load until the next seal |
+| The server's batch log | The same | The files are set aside, and read again at each load. After a forced recovery they are never deleted |
 | A stripe file in a restore | Pulled from the devices. Without them the restore was blocked until a restart | Read again every 15 s while blocked |
 | The record store, the genesis file | Recomputed, ignored | Unchanged: nothing irreplaceable is deleted |
 

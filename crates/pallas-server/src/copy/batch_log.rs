@@ -13,7 +13,7 @@ use super::CopyError;
 
 const DIRECTORY_NAME: &str = "batches";
 const FILE_NAME: &str = "log.sqlite";
-/// The directory with this extension has one subdirectory for each replaced log whose rows are not copied yet.
+/// The directory with this extension has one subdirectory for each replaced log whose files were unreadable.
 const REPLACED_EXTENSION: &str = "replaced";
 
 /// With `synchronous = FULL`, SQLite fsyncs the write-ahead log at each commit. On macOS, only `fullfsync` makes an
@@ -50,21 +50,20 @@ impl BatchLog {
     /// Deletes the batches up to `position`.
     pub fn trim_batches(&mut self, position: BatchPosition) -> Result<(), CopyError> {
         let statement = "DELETE FROM batches WHERE position <= ?";
-        let mut row_count = 0;
-        self.run_transaction(|connection| {
-            connection.execute(statement, [position.0.cast_signed()]).map(|count| row_count = count)
-        })?;
-        // Each epoch appends the batches that it recovers (rule S5), so its seal supersedes the replaced logs.
-        if row_count > 0 { remove_directory(&self.directory.with_extension(REPLACED_EXTENSION)) } else { Ok(()) }
+        self.run_transaction(|connection| connection.execute(statement, [position.0.cast_signed()]).map(drop))
+    }
+
+    pub fn remove_replaced_logs(&self) -> Result<(), CopyError> {
+        remove_directory(&self.directory.with_extension(REPLACED_EXTENSION))
     }
 
     pub fn load_batches(&mut self) -> Result<BTreeSet<StoredBatch>, CopyError> {
-        self.copy_replaced_logs()?;
         let mut batches = BTreeSet::new();
         self.run_transaction(|connection| {
             batches.clear();
             read_rows(connection, &mut batches)
         })?;
+        read_replaced_logs(&self.directory, &mut batches);
         Ok(batches)
     }
 
@@ -76,27 +75,16 @@ impl BatchLog {
                 // SQLite reports EIO as corruption, so the files may be intact.
                 let parent = self.directory.with_extension(REPLACED_EXTENSION);
                 create_private_directory(&parent)?;
-                std::fs::rename(&self.directory, parent.join(format!("{:016x}", rand::random::<u64>())))
-                    .map_err(FileError::wrap("rename", &self.directory))?;
-                self.try_transaction(&mut |_| Ok(()))?;
-                self.copy_replaced_logs()?;
+                let replaced = parent.join(format!("{:016x}", rand::random::<u64>()));
+                std::fs::rename(&self.directory, &replaced).map_err(FileError::wrap("rename", &self.directory))?;
+                if let Ok((batches, _)) = read_log(&replaced) {
+                    self.try_transaction(&mut |connection| insert_rows(connection, &batches))?;
+                    remove_directory(&replaced)?;
+                }
                 self.try_transaction(&mut run)
             }
             result => result,
         }
-    }
-
-    /// Moves the intact rows of each replaced log into this one, unless its files are unreadable.
-    fn copy_replaced_logs(&mut self) -> Result<(), CopyError> {
-        for directory in list_replaced_logs(&self.directory) {
-            match read_log(&directory) {
-                Ok((batches, _)) => {
-                    self.append_batches(&Vec::from_iter(batches)).and_then(|()| remove_directory(&directory))?
-                }
-                Err(error) => tracing::warn!(%error, "keeping an unreadable batch log"),
-            }
-        }
-        Ok(())
     }
 
     /// Closes the database, and returns the rows before its first damage and whether there is any damage.
@@ -131,17 +119,20 @@ pub(super) fn has_database(data_directory: &Path) -> bool {
 /// Returns the readable batches of a stopped server, and whether its log is damaged.
 pub(super) fn read_without_changes(data_directory: &Path) -> Result<(BTreeSet<StoredBatch>, bool), CopyError> {
     let directory = data_directory.join(DIRECTORY_NAME);
-    let (mut batches, mut is_damaged) = read_log(&directory)?;
-    for replaced in list_replaced_logs(&directory) {
-        let (replaced_batches, is_replaced_damaged) = read_log(&replaced).unwrap_or((BTreeSet::new(), true));
-        batches.extend(replaced_batches);
-        is_damaged |= is_replaced_damaged;
-    }
-    Ok((batches, is_damaged))
+    let (mut batches, is_damaged) = read_log(&directory)?;
+    let is_replaced_damaged = read_replaced_logs(&directory, &mut batches);
+    Ok((batches, is_damaged || is_replaced_damaged))
 }
 
-fn list_replaced_logs(log_directory: &Path) -> Vec<PathBuf> {
-    list_directory(&log_directory.with_extension(REPLACED_EXTENSION)).unwrap_or_default()
+/// Adds the readable rows of the replaced logs to `batches`, and returns whether any is damaged or unreadable.
+fn read_replaced_logs(log_directory: &Path, batches: &mut BTreeSet<StoredBatch>) -> bool {
+    let mut has_damage = false;
+    for directory in list_directory(&log_directory.with_extension(REPLACED_EXTENSION)).unwrap_or_default() {
+        let (replaced_batches, is_damaged) = read_log(&directory).unwrap_or((BTreeSet::new(), true));
+        batches.extend(replaced_batches);
+        has_damage |= is_damaged;
+    }
+    has_damage
 }
 
 fn remove_directory(directory: &Path) -> Result<(), CopyError> {

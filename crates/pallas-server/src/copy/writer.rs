@@ -255,6 +255,10 @@ impl LocalCopy {
         // An unreadable value of another branch may need the batches.
         if local.summary.is_complete && self.values.require_readable().is_ok() {
             self.batch_log.trim_batches(local.summary.last_batch)?;
+            // Only a forced recovery can have gone on without their batches.
+            if local.summary.version.epoch.branch() == 0 {
+                self.batch_log.remove_replaced_logs()?;
+            }
         }
         self.unwritten_value = None;
         Ok(())

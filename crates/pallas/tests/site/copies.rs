@@ -12,7 +12,7 @@ use crate::harness::{Node, Site, wait_until};
 const DEVICE_COUNT: usize = 7;
 const SEALED_COUNT: usize = 100;
 
-fn import_rows(site: &Site, collection: &str) {
+pub fn import_rows(site: &Site, collection: &str) {
     let rows = String::from_iter((0..SEALED_COUNT).map(|id| format!("{{\"id\":{id},\"name\":\"Amina\"}}\n")));
     fs::write(site.get_path(&format!("{collection}.ndjson")), rows).unwrap();
     site.run_command(&format!("import --data-dir primary {collection}.ndjson"));

@@ -72,16 +72,28 @@ fn a_server_keeps_the_last_copy_of_batches_and_stripes_that_it_could_not_read() 
         let (mut site, mut primary, devices) = crate::copies::start_site("");
         let shim = install_shim(&site, &mut primary, 0);
         drop(devices);
-        shim.set_read_errors(pattern, if pattern == "/batches" { 32..u32::MAX } else { ALL_OFFSETS }).unwrap();
+        // Moves the rows into the second page of the database, where SQLite reports EIO as corruption.
+        let database = rusqlite::Connection::open(site.get_path("primary/batches/log.sqlite")).unwrap();
+        database.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(())).unwrap();
+        drop(database);
+        shim.set_read_errors(pattern, if pattern == "/batches" { 4096..8192 } else { ALL_OFFSETS }).unwrap();
         primary.start();
         let devices = crate::copies::start_new_devices(&mut site, &primary);
         site.run_command("restore request --data-dir primary --output request");
         site.run_command("restore sign request --fleet-dir fleet --output order --accept-loss");
         let mut command = site.create_command("restore force order --data-dir primary").spawn().unwrap();
         wait_until("the order has taken effect", || devices[0].get_status()["epoch"].as_u64() > Some(1 << 32));
+        if pattern == "/batches" {
+            devices[0].save_write("PUT", "stock/gauze", &json!({}));
+            crate::copies::import_rows(&site, "visits");
+            primary.kill();
+        }
         shim.set_read_errors(pattern, NO_OFFSETS).unwrap();
+        if primary.process.is_none() {
+            primary.start();
+        }
         primary.wait_for_state("serving");
-        command.wait().unwrap();
+        command.kill().and_then(|()| command.wait()).unwrap();
         assert_eq!(devices[0].read_confirmed("patients/7")["name"], "Amina");
         wait_until("the unsealed write is back", || devices[0].read_confirmed("stock/ors") == json!({"count": 1}));
     }
