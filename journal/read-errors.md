@@ -17,7 +17,7 @@ destroyed 20 of 20 pending writes: an upload logged them as `lost`, and a start 
 Only the chosen option was built. Opening is now a scan that changes no file, a verdict, and then the repair; `open_without_repair`
 is the scan alone. The verdict reads each failed sector once more, because an outage that ends during the scan would otherwise
 look like bad sectors in one log. A file with a bad sector is compacted and deleted, or each start would wait 8 s again.
-The price: bad sectors in both logs keep the store closed, even if they hold different rows.
+The price: bad sectors that hide records of both logs keep the store closed, even if those are different rows.
 
 ## The audit
 
@@ -27,7 +27,7 @@ The price: bad sectors in both logs keep the store closed, even if they hold dif
 | One copy of the store key | The device did not start | The other copy is used; no key is generated |
 | The credential's `stat` | A new key replaced it | An error |
 | The SQLite store of 0.1.0 | SQLite reports EIO as `SQLITE_CORRUPT`, so the readable rows were kept and the file was deleted | Corruption counts only if the files are readable, and a second attempt agrees |
-| The server's batch log | The same | The files are set aside, and read again at each load until the next seal |
+| The server's batch log | The same | The files are set aside, and read again at each load. After a forced recovery they are never deleted |
 | A stripe file in a restore | Pulled from the devices. Without them the restore was blocked until a restart | Read again every 15 s while blocked |
 | The record store, the genesis file | Recomputed, ignored | Unchanged: nothing irreplaceable is deleted |
 

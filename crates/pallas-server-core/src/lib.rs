@@ -13,6 +13,7 @@ mod bundle;
 mod config;
 mod context;
 mod effect;
+pub mod erasure;
 mod leadership;
 pub mod local_copy;
 pub mod membership;

@@ -44,6 +44,8 @@ pub enum Feature {
     ReadCancellation,
     /// `ClientRequest::{RequestTurn, Turn}` and `ClientReply::{TurnGranted, SetPace}`.
     BacklogTurns,
+    /// `Outcome::Erased`, and `ClientReply::AskKnownErasures` with its answer.
+    ErasedWrites,
 }
 
 impl Feature {

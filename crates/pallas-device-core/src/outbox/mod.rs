@@ -13,6 +13,7 @@ use std::ops::Range;
 
 use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
 use pallas_codec::versioned::{Format, migrate};
+use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
@@ -153,11 +154,9 @@ impl Outbox {
         Some(Receipt { write_id: self.get_write_id(index), position, outcome })
     }
 
-    /// Returns whether the log up to `position` may lack a write below `end_index`, although it has the last of them.
     /// After a forced recovery, salvage may log a write before its predecessor.
-    pub fn may_have_gap(&self, end_index: u64, position: WritePosition) -> bool {
-        let is_logged = |index| self.get_receipt(index).is_some_and(|receipt| receipt.position <= position);
-        self.head.generation > 0 && !(self.head.first_index..end_index).all(is_logged)
+    pub fn may_have_gaps(&self) -> bool {
+        self.head.generation > 0
     }
 
     /// Returns the stored receipt of a write, which may have been released.
@@ -179,6 +178,11 @@ impl Outbox {
         self.saved_results.truncate((index - self.head.first_index) as usize);
         self.saved_results.push_back((receipt.position, receipt.outcome));
         store_receipt_row(storage, index, &ReceiptRow { generation: self.head.generation, receipt, key_digests: None })
+    }
+
+    /// Returns the branch of the newest server.
+    pub fn get_branch(&self) -> BranchId {
+        Epoch { generation: self.head.generation, number: 0 }.branch()
     }
 
     /// Adopts the `generation` of a server, and returns whether it changed.

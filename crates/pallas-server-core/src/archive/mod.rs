@@ -9,6 +9,7 @@ mod config;
 mod context;
 mod coverage;
 mod effect;
+mod erasures;
 pub(crate) mod local_manifest;
 mod lost_stripes;
 mod maintenance;
@@ -19,6 +20,7 @@ mod placement;
 mod prefetch;
 mod progress;
 mod pull;
+mod quarantine;
 mod readiness;
 mod replay;
 mod restore;
@@ -132,6 +134,7 @@ impl Archive {
         (self.restore_failure_count, self.salvager) = Default::default();
         (self.state.space, self.state.ledger) = Default::default();
         self.state.messages.clear();
+        (self.state.erasure_writes, self.state.quarantine.has_erasures) = Default::default();
         self.state.deadline = None;
     }
 
@@ -144,9 +147,9 @@ impl Archive {
         }
     }
 
-    /// Returns the bytes of fragments that the running restore still lacks.
-    pub(crate) fn sum_unpulled_bytes(&self) -> Option<u64> {
-        if let Phase::Restoring(restore) = &self.phase { Some(restore.puller.sum_missing_bytes()) } else { None }
+    /// Returns the bytes of fragments that the running restore has pulled.
+    pub(crate) fn get_received_bytes(&self) -> Option<u64> {
+        if let Phase::Restoring(restore) = &self.phase { Some(restore.puller.received_bytes()) } else { None }
     }
 
     /// Returns the last error, once this epoch's restore has failed too often to try again.
@@ -235,6 +238,8 @@ impl Archive {
             self.salvager
                 .iter_pullers()
                 .for_each(|puller| puller.on_data(now, &mut presence.airtime, holder, *request_id, data.as_ref()));
+        } else if matches!(response, HolderResponse::Inventory { .. }) && self.state.quarantine.has_erasures {
+            self.state.quarantine.salvage_stripes = self.salvager.list_source_stripes(&self.state.quarantine.branches);
         }
         self.handle_input(now, presence, |context, phase| {
             response
@@ -376,6 +381,7 @@ impl Archive {
     /// Records the voters and ensembles of a committed value, which a readiness check takes into account.
     pub fn set_register_value(&mut self, value: &RegisterValue) {
         self.state.is_readiness_outdated = true;
+        self.state.quarantine.branches.clone_from(&value.branches);
         self.state.quorum_needs = readiness::list_quorum_needs(value);
         self.state.format_level = value.membership.format_level;
     }

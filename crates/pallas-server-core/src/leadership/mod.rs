@@ -36,10 +36,10 @@ use pallas_wire::write::AdmittedWrite;
 use self::link_advice::LinkAdvisor;
 use self::link_probes::LinkProber;
 use self::notices::Notices;
-use self::progress::LinkMeter;
 use self::proposer::Proposer;
 use self::reconfiguration::Reconfiguration;
 use crate::StoreEvent;
+use crate::archive::ProgressMeter;
 use crate::context::Context;
 use crate::roster::Roster;
 use crate::service::Service;
@@ -71,6 +71,8 @@ pub(crate) struct Leadership {
     replicator: Option<Replicator>,
     /// Saves the recovered batches in an extent that no value lists yet.
     tail_copy: Option<Replicator>,
+    /// The end of the last such copy, or `started_at`.
+    tail_copied_at: Instant,
     reconfiguration: Reconfiguration,
     notices: Notices,
     link_prober: LinkProber,
@@ -83,7 +85,8 @@ pub(crate) struct Leadership {
     value_requests: BTreeMap<ConnectionId, bool>,
     /// For each connection of a device that has rejoined from another branch, that branch.
     previous_branches: BTreeMap<ConnectionId, BranchId>,
-    link_meter: LinkMeter,
+    /// Measures all traffic of the rebuild.
+    link_meter: ProgressMeter,
     /// When the heartbeats that are due will be sent.
     heartbeat_time: Option<Instant>,
     started_at: Instant,
@@ -116,6 +119,7 @@ impl Leadership {
             proposer: Proposer::new(adopted_value),
             replicator: None,
             tail_copy: None,
+            tail_copied_at: context.now,
             notices: Notices::new(context.now),
             link_prober: LinkProber::default(),
             link_advisor: LinkAdvisor::default(),
@@ -123,7 +127,7 @@ impl Leadership {
             retry_times: BTreeMap::new(),
             value_requests: BTreeMap::new(),
             previous_branches: BTreeMap::new(),
-            link_meter: LinkMeter::default(),
+            link_meter: ProgressMeter::default(),
             heartbeat_time: None,
             started_at: context.now,
             unblocked_at: context.now,
@@ -285,6 +289,11 @@ impl Leadership {
             (ClientRequest::WatchSealed(position), ..) => {
                 self.notices.watch_sealed(context, &self.roster, connection, position);
             }
+            (ClientRequest::KnownErasures { write_id, known }, Phase::Serving(service), _) => {
+                let knowledge =
+                    known.map(|known| (known, self.proposer.newest_value().find_shared_position(known.branch)));
+                service.record_known_erasures(connection, write_id, knowledge);
+            }
             (request, Phase::Serving(service), Some(replicator)) if !is_refused => {
                 service.handle_request(context, &self.roster, replicator, connection, request);
             }
@@ -307,14 +316,10 @@ impl Leadership {
         }
     }
 
-    pub fn push_erasure(&mut self, write: AdmittedWrite) {
+    pub fn push_erasure_writes(&mut self, writes: Vec<AdmittedWrite>) {
         if let Phase::Serving(service) = &mut self.phase {
-            service.push_erasure(write);
+            service.push_erasure_writes(writes);
         }
-    }
-
-    pub fn announce_erasure(&mut self, context: &mut Context, position: WritePosition) {
-        self.notices.raise_erased_position(context, &self.roster, position);
     }
 
     pub fn on_batch_durable(&mut self, hash: Hash) {
@@ -333,9 +338,12 @@ impl Leadership {
 
     pub fn on_store_event(&mut self, context: &mut Context, event: StoreEvent) {
         match (event, &mut self.phase) {
-            (StoreEvent::TailRestored { last_writes }, _) => self.start_serving(context, &last_writes),
+            (StoreEvent::TailRestored { last_writes, erasures }, _) => {
+                self.start_serving(context, &last_writes, erasures)
+            }
             (StoreEvent::Applied(receipts), Phase::Serving(service)) => {
                 if let Some(position) = service.on_applied(context, &self.roster, receipts) {
+                    self.notices.raise_erased_position(context, &self.roster, service.get_erased_position());
                     self.notices.raise_saved_position(context, &self.roster, position);
                 }
             }

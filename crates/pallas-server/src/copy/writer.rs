@@ -13,10 +13,12 @@ use pallas_server_core::{EncryptedBatch, Event};
 use pallas_wire::ids::{BatchPosition, Epoch};
 
 use super::batch_log::{BatchLog, StoredBatch, read_without_changes};
+use super::earlier_states::{EarlierState, list_earlier_states};
 use super::high_water_mark::{MarkWriter, get_newest_version};
+use super::transfer::{exclude_truncated_stripes, is_transferred_backup};
 use super::value_directory::ValueDirectory;
 use super::value_file::ValueFile;
-use super::{CopyError, CopySnapshot, is_transferred_backup, list_stripes};
+use super::{CopyError, CopySnapshot, list_stripes};
 use crate::archive::StripeFiles;
 use crate::timing::run_timed_step;
 
@@ -85,6 +87,18 @@ impl CopyWriter {
         })
     }
 
+    pub fn list_earlier_states(&self) -> Vec<EarlierState> {
+        list_earlier_states(&self.call(|copy| copy.values.values.clone()), &self.data_key)
+    }
+
+    /// Makes the next stored value supersede the state with `summary`, here and in backups.
+    pub fn mark_state_salvaged(&self, summary: ValueSummary) {
+        self.call(move |copy| {
+            copy.salvaged_states.retain(|other| *other != summary);
+            copy.salvaged_states.push(summary);
+        })
+    }
+
     /// Blocks until all earlier commands have run.
     pub fn flush(&self) {
         self.call(|_| ());
@@ -115,6 +129,8 @@ struct LocalCopy {
     unwritten_value: Option<Box<LocalValue>>,
     /// The stripes of a directory that had no value at the start, until it has one.
     unlisted_stripes: BTreeSet<Hash>,
+    /// The states whose writes the newest value's branch has, although that value does not say so.
+    salvaged_states: Vec<ValueSummary>,
 }
 
 impl LocalCopy {
@@ -131,6 +147,7 @@ impl LocalCopy {
             mark_writer: MarkWriter::open(directory),
             epoch: get_newest_version(&values.values).epoch,
             unwritten_value: None,
+            salvaged_states: Vec::new(),
             unlisted_stripes: if values.values.is_empty() { list_stripes(directory)? } else { BTreeSet::new() },
             values,
         })
@@ -192,7 +209,7 @@ impl LocalCopy {
 
     fn list_value_files(&mut self) -> Vec<ValueFile> {
         self.reread_values();
-        let seed_files = self.seed_directory.iter().flat_map(|directory| read_seed_values(directory));
+        let seed_files = self.seed_directory.iter().flat_map(|directory| read_seed_values(directory, &self.data_key));
         seed_files.chain(self.values.values.clone()).rev().collect()
     }
 
@@ -217,7 +234,12 @@ impl LocalCopy {
     }
 
     fn flush_value(&mut self) -> Result<(), CopyError> {
-        let Some(local) = self.unwritten_value.clone() else { return Ok(()) };
+        let Some(mut local) = self.unwritten_value.clone() else { return Ok(()) };
+        let salvaged_states = std::mem::take(&mut self.salvaged_states);
+        if let Some(previous) = self.values.values.last().filter(|file| file.summary.has_same_branch(&local.summary)) {
+            local.summary.inherit_salvaged_states(&previous.summary);
+            salvaged_states.iter().for_each(|state| local.summary.add_salvaged_state(state));
+        }
         let file = ValueFile::encrypt(&self.data_key, &local);
         self.reread_values();
         self.values.create_directory()?;
@@ -233,6 +255,10 @@ impl LocalCopy {
         // An unreadable value of another branch may need the batches.
         if local.summary.is_complete && self.values.require_readable().is_ok() {
             self.batch_log.trim_batches(local.summary.last_batch)?;
+            // Only a forced recovery can have gone on without their batches.
+            if local.summary.version.epoch.branch() == 0 {
+                self.batch_log.remove_replaced_logs()?;
+            }
         }
         self.unwritten_value = None;
         Ok(())
@@ -266,9 +292,9 @@ impl LocalCopy {
 }
 
 /// Returns the values of a seed directory, oldest first. A checkpoint counts only if no later value is whole.
-fn read_seed_values(directory: &Path) -> Vec<ValueFile> {
+fn read_seed_values(directory: &Path, data_key: &DataKey) -> Vec<ValueFile> {
     let mut values = ValueDirectory::read(directory);
-    let present_stripes = match values.require_readable().and_then(|()| list_stripes(directory)) {
+    let mut present_stripes = match values.require_readable().and_then(|()| list_stripes(directory)) {
         Ok(stripes) => stripes,
         Err(error) => {
             tracing::warn!(%error, "cannot read all of the seed directory");
@@ -276,6 +302,7 @@ fn read_seed_values(directory: &Path) -> Vec<ValueFile> {
         }
     };
     if is_transferred_backup(directory) {
+        exclude_truncated_stripes(directory, &values.values, data_key, &mut present_stripes);
         values.ignore_partial_states(&present_stripes);
     }
     let mut selected = Vec::<ValueFile>::new();

@@ -75,10 +75,10 @@ impl Admission {
         if self.bundler.is_empty() && !self.has_bundle() {
             self.bundler.bundled = ProducerTable::default();
         }
-        while let Some(offered) = self
-            .queues
-            .take_write(source, |offered| self.bundler.accepts_write(&self.producers, &offered.admitted.write))
-        {
+        while let Some(offered) = self.queues.take_write(source, |offered| {
+            let write = &offered.admitted.write;
+            self.bundler.accepts_write(&self.producers, write) && !self.erasures.may_alter_write(write)
+        }) {
             self.bundler.push_write(now, max_raw_bytes, source, offered);
         }
     }
@@ -138,7 +138,7 @@ impl Admission {
         self.queues.schedule_all();
     }
 
-    /// With the last chunk, admits those of the bundle's writes that are new, in order, and have space (rule T6).
+    /// With the last chunk, admits those of the bundle's writes that are new, in order, not erased, and have space (rule T6).
     fn take_bundle_chunk(&mut self, chunk_size: usize, selection: &mut Selection, allowance: &mut Allowance) {
         let Some((chunks, _)) = &mut self.bundle else { return };
         let mut chunk = chunks.take_chunk(chunk_size);
@@ -148,6 +148,7 @@ impl Admission {
             for (index, (source, offered)) in writes.into_iter().enumerate() {
                 if self.producers.is_next(&offered.admitted.write)
                     && allowance.covers_demand(offered.get_demand(source))
+                    && !self.erasures.may_alter_write(&offered.admitted.write)
                 {
                     RareState::BundledWriteAdmitted.record();
                     self.admit_write(source, offered, selection, allowance);

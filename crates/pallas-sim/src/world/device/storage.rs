@@ -6,6 +6,8 @@ use pallas_codec::hash::Hash;
 use pallas_device_core::space::SpaceUsage;
 use pallas_device_core::storage::{Storage, StorageError, Table, Transaction};
 use pallas_device_store::{Damage, FileName, LogConfig, LogStorage, MemoryDisk, Side};
+use pallas_wire::ids::BatchPosition;
+use pallas_wire::register::ExtentId;
 use pallas_wire::stripe::FragmentId;
 use rand::Rng;
 
@@ -106,8 +108,17 @@ impl SimulatedStorage {
         let is_repairable = matches!(damage, Damage::FlipBit { .. })
             || matches!(file, FileName::Segment(id) if id.side() == Side::Mirror);
         (may_lose_rows || is_repairable).then_some(())?;
+        // The sector may hide the only intact copy of such a row, so the store rightly waits until it is readable again.
+        if matches!(damage, Damage::BadSector { .. }) && self.has_corrupt_irreplaceable_row() {
+            LogStorage::open(disk.clone(), LOG_CONFIG).ok()?;
+        }
         *self = Self::open(disk, self.cap_bytes, self.fragment_capacity_bytes);
         Some((file, damage))
+    }
+
+    fn has_corrupt_irreplaceable_row(&self) -> bool {
+        let mut tables = Table::ALL.into_iter().filter(|table| table.is_irreplaceable());
+        tables.any(|table| self.list_rows(table).iter().any(|key| self.get(table, key).is_err()))
     }
 
     /// Returns what a copy of the store's files would contain.
@@ -146,6 +157,11 @@ impl SimulatedStorage {
             Some((FragmentId { stripe: Hash(*hash), data_count, index }, self.get_value_length(Table::Fragments, &key)))
         };
         self.list_rows(Table::Fragments).into_iter().filter_map(describe_row).collect()
+    }
+
+    pub fn has_tail_fragment(&self, extent: ExtentId, position: BatchPosition) -> bool {
+        let key = [extent.epoch.into(), extent.counter, position.0].map(u64::to_be_bytes).concat();
+        self.log.get_value_length(Table::Tail, &key).is_some()
     }
 
     fn get_value_length(&self, table: Table, key: &[u8]) -> u64 {
