@@ -24,8 +24,8 @@ const MAX_GROWTH_QUEUE_DELAY: Duration = Duration::from_millis(40);
 /// rarely fills its window is slow to leave that floor.
 const MIN_WINDOW_BYTES: u64 = 32 << 10;
 
-/// About 30 ms of a 50 Mbit/s link, so that one large upload cannot fill the queue that all devices share.
-pub const MAX_WINDOW_BYTES: u64 = 192 << 10;
+/// About 50 ms of a 50 Mbit/s link, so that one large upload cannot fill the queue that all devices share.
+pub const MAX_WINDOW_BYTES: u64 = 320 << 10;
 
 /// quinn paces a window over one round trip, so a burst raises the window by this multiple of its size.
 const BURST_WINDOW_MULTIPLE: u64 = 4;

@@ -34,8 +34,8 @@ const EVENT_CHANNEL_CAPACITY: usize = 1024;
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 const CLOSE_CODE: VarInt = VarInt::from_u32(0);
 
-/// About 170 ms of a 50 Mbit/s link.
-const SATURATION_BYTES: u64 = 8 * MAX_WINDOW_BYTES;
+/// About 200 ms of a 50 Mbit/s link.
+const SATURATION_BYTES: u64 = 4 * MAX_WINDOW_BYTES;
 
 /// Shared by all endpoints, because a device replaces its endpoint on resume and must not see an id twice.
 static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(1);

@@ -24,8 +24,11 @@ const BLACK_HOLE_COOLDOWN: Duration = Duration::from_secs(2);
 const INITIAL_RTT: Duration = Duration::from_millis(80);
 /// The receiver acknowledges at once when more than this many packets are unacknowledged. Each acknowledgement
 /// may collide with a burst, so up to 50 Mbit/s only the timer sends one, and a gap sends none.
-const ACK_ELICITING_THRESHOLD: u32 = 120;
-const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
+const ACK_ELICITING_THRESHOLD: u32 = 200;
+/// How long the peer may delay an acknowledgement. quinn lowers this to the round trip, but not below 25 ms, so the
+/// longer delay applies during the bursts of a device.
+const DOWNLINK_ACK_DELAY: Duration = Duration::from_millis(25);
+const UPLINK_ACK_DELAY: Duration = Duration::from_millis(50);
 /// Limits the data that quinn buffers for one connection while the event channel is full.
 const RECEIVE_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_ID_BYTES: usize = 5;
@@ -52,7 +55,7 @@ pub fn build_server_config(
     let crypto = QuicServerConfig::try_from(tls::build_server_config(credential, versions))
         .expect("the provider has QUIC's initial cipher suite");
     let mut config = quinn::ServerConfig::with_crypto(Arc::new(crypto));
-    config.transport_config(build_transport_config(is_ipv4, INITIAL_RTT));
+    config.transport_config(build_transport_config(is_ipv4, INITIAL_RTT, DOWNLINK_ACK_DELAY));
     config
 }
 
@@ -64,17 +67,17 @@ pub fn build_client_config(
     let crypto = QuicClientConfig::try_from(tls::build_client_config(credential, versions))
         .expect("the provider has QUIC's initial cipher suite");
     let mut config = quinn::ClientConfig::new(Arc::new(crypto));
-    config.transport_config(build_transport_config(is_ipv4, INITIAL_RTT));
+    config.transport_config(build_transport_config(is_ipv4, INITIAL_RTT, UPLINK_ACK_DELAY));
     config
 }
 
 /// Returns `config` for a repeated handshake, which resends its first packet only once within `timeout`.
 pub fn build_retry_config(mut config: quinn::ClientConfig, is_ipv4: bool, timeout: Duration) -> quinn::ClientConfig {
-    config.transport_config(build_transport_config(is_ipv4, timeout / 8));
+    config.transport_config(build_transport_config(is_ipv4, timeout / 8, UPLINK_ACK_DELAY));
     config
 }
 
-fn build_transport_config(is_ipv4: bool, initial_rtt: Duration) -> Arc<TransportConfig> {
+fn build_transport_config(is_ipv4: bool, initial_rtt: Duration, max_ack_delay: Duration) -> Arc<TransportConfig> {
     // A connection starts at the upper bound, so it sends MTU probes only after it has detected a smaller path.
     let payload_bytes = if is_ipv4 { IPV4_PAYLOAD_BYTES } else { IPV6_PAYLOAD_BYTES };
     let mut mtu_discovery = MtuDiscoveryConfig::default();
@@ -82,7 +85,7 @@ fn build_transport_config(is_ipv4: bool, initial_rtt: Duration) -> Arc<Transport
     let mut ack_frequency = AckFrequencyConfig::default();
     ack_frequency
         .ack_eliciting_threshold(ACK_ELICITING_THRESHOLD.into())
-        .max_ack_delay(Some(MAX_ACK_DELAY))
+        .max_ack_delay(Some(max_ack_delay))
         .reordering_threshold(0_u8.into());
 
     let mut config = TransportConfig::default();
