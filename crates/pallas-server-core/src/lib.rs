@@ -23,7 +23,6 @@ mod roster;
 mod saved_log;
 mod server;
 mod service;
-mod status;
 mod succession;
 mod tail;
 
@@ -32,9 +31,9 @@ pub use self::effect::{Effect, Event, ReceiptLookup, StopReason, StoreEffect, St
 pub use self::membership::presence::BackupRecord;
 pub use self::saved_log::{SavedLog, run_store_effect};
 pub use self::server::{AdministrationError, Server};
-pub use self::status::{
+pub use self::tail::EncryptedBatch;
+pub use self::tail::LocalTail;
+pub use pallas_wire::status::{
     BranchStatus, ForcedRecoveryStatus, MemberStatus, NeededDevices, ReleaseStatus, ServerFault, ServerState,
     ServerStatus,
 };
-pub use self::tail::EncryptedBatch;
-pub use self::tail::LocalTail;

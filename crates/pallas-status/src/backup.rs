@@ -1,10 +1,9 @@
 //! The state of a server's backup.
 
-use pallas_server_core::ServerState;
+use pallas_wire::status::ServerState;
 use serde::{Deserialize, Serialize};
 
 use crate::finding::{Finding, Headline, format_duration};
-use crate::server::ServerOverview;
 
 /// `backup_dir` is updated at least every 5 minutes.
 const MAX_SCHEDULED_AGE_SECONDS: u64 = 30 * 60;
@@ -36,7 +35,7 @@ impl BackupStatus {
         self.age_seconds.map_or("none".to_owned(), |seconds| format!("{} ago{location}", format_duration(seconds)))
     }
 
-    fn describe_problem(&self, state: ServerState) -> Option<Finding> {
+    pub(crate) fn describe_problem(&self, state: ServerState) -> Option<Finding> {
         if let Some(error) = &self.error {
             let details = [Headline::BackupFailing.get_definition().action, &format!("Cause: {error}.")];
             return Some(Finding::new(Headline::BackupFailing).with_details(details));
@@ -59,12 +58,5 @@ impl BackupStatus {
             _ => return None,
         };
         Some(Finding::new(Headline::BackupStale).with_details([&cause, advice]))
-    }
-}
-
-impl ServerOverview {
-    pub fn with_backup(mut self, backup: BackupStatus) -> Self {
-        self.findings.extend(backup.describe_problem(self.status.state));
-        Self { backup, ..self }
     }
 }

@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::time::{Duration, SystemTime};
 
-use pallas_server_core::ServerState;
 use pallas_wire::identity::Site;
+use pallas_wire::status::ServerState;
 use serde::Serialize;
 
 use crate::backup::MAX_MANUAL_AGE_SECONDS;
@@ -157,9 +157,9 @@ impl SiteRow {
 #[cfg(test)]
 mod tests {
     use pallas_codec::signing::PublicKey;
-    use pallas_server_core::ServerStatus;
-    use pallas_server_core::archive::status::Shortage;
     use pallas_wire::identity::{Peer, Role, SiteId};
+    use pallas_wire::status::ServerStatus;
+    use pallas_wire::status::archive::Shortage;
 
     use super::*;
     use crate::server::ServerOverview;

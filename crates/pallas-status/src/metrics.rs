@@ -1,9 +1,8 @@
 //! The server's metrics, in the OpenMetrics text format that Prometheus reads.
 
 use pallas_net::NetworkStatistics;
-use pallas_server_core::archive::ArchiveStatus;
-use pallas_server_core::archive::status::DrillOutcome;
-use pallas_server_core::{MemberStatus, ServerState, ServerStatus};
+use pallas_wire::status::archive::{ArchiveStatus, DrillOutcome};
+use pallas_wire::status::{MemberStatus, ServerState, ServerStatus};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};

@@ -1,7 +1,7 @@
 //! What a server shows to a client that has no credential. Device names and presence reveal who is on site.
 
-use pallas_server_core::ServerStatus;
-use pallas_server_core::archive::status::{Advice, DrillOutcome};
+use pallas_wire::status::ServerStatus;
+use pallas_wire::status::archive::{Advice, DrillOutcome};
 
 pub(crate) const REDACTED_NAME: &str = "(hidden)";
 

@@ -7,8 +7,8 @@ use pallas_codec::signing::{PublicKey, Signature};
 use pallas_codec::versioned::{Format, Migration, migrate};
 use pallas_net::Credential;
 use pallas_net::document::Document;
-use pallas_server_core::ServerState;
 use pallas_wire::identity::{Certificate, CertificateError, Peer, Role, Site};
+use pallas_wire::status::ServerState;
 use serde::{Deserialize, Serialize};
 
 use crate::finding::{Headline, Level};

@@ -1,11 +1,12 @@
 //! A server's status, and what it means.
 
-use pallas_server_core::archive::status::{
+use pallas_wire::status::archive::{
     Advice, DrillOutcome, HolderStatus, PrefetchStatus, ReadinessReport, Shortage, Verdict,
 };
-use pallas_server_core::{BranchStatus, MemberStatus, ReleaseStatus, ServerState, ServerStatus};
+use pallas_wire::status::{BranchStatus, MemberStatus, ReleaseStatus, ServerState, ServerStatus};
 use serde::{Deserialize, Serialize};
 
+use crate::backup::BackupStatus;
 use crate::finding::{Finding, Headline, format_bytes, format_count, format_duration};
 
 /// A page reloads over the link that a rebuild needs, so it lists every device only on request.
@@ -22,7 +23,7 @@ pub struct ServerOverview {
     /// The first says whether work is being saved.
     pub findings: Vec<Finding>,
     #[serde(default)]
-    pub backup: crate::backup::BackupStatus,
+    pub backup: BackupStatus,
     #[serde(flatten)]
     pub status: ServerStatus,
 }
@@ -122,6 +123,11 @@ impl ServerOverview {
             figures.extend(list_release_figures(&status.releases));
         }
         figures
+    }
+
+    pub fn with_backup(mut self, backup: BackupStatus) -> Self {
+        self.findings.extend(backup.describe_problem(self.status.state));
+        Self { backup, ..self }
     }
 }
 
@@ -274,8 +280,8 @@ fn describe_faults(status: &ServerStatus) -> Vec<Finding> {
 #[cfg(test)]
 mod tests {
     use pallas_net::Refusal;
-    use pallas_server_core::NeededDevices;
-    use pallas_server_core::archive::RestoreStatus;
+    use pallas_wire::status::NeededDevices;
+    use pallas_wire::status::archive::RestoreStatus;
 
     use super::*;
 

@@ -26,6 +26,7 @@ pub mod quorum;
 pub mod record;
 pub mod register;
 pub mod simulation;
+pub mod status;
 pub mod stripe;
 pub mod time;
 pub mod transport;

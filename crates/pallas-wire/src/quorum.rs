@@ -9,6 +9,7 @@ use crate::simulation::Mutation;
 
 /// f: how many members of one voter set or ensemble may silently forget what they acknowledged.
 pub const FAULT_BOUND: usize = 2;
+pub const MIN_ENSEMBLE_SIZE: usize = 1 + 2 * FAULT_BOUND;
 
 /// The number of devices that the genesis value names as voters (rule I3).
 pub const GENESIS_VOTER_COUNT: usize = 7;

@@ -26,7 +26,6 @@ mod replay;
 mod restore;
 mod salvage;
 mod space;
-pub mod status;
 #[cfg(test)]
 mod tests;
 pub mod worker;
@@ -39,6 +38,7 @@ use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::holder_message::{HolderRequest, HolderResponse};
 use pallas_wire::ids::{Epoch, LogPoint, Member};
 use pallas_wire::register::RegisterValue;
+pub use pallas_wire::status::archive as status;
 use pallas_wire::stripe::{ArchiveRoot, HolderId};
 use pallas_wire::time::Instant;
 

@@ -9,11 +9,12 @@ use pallas_wire::ids::{ConnectionId, Member};
 use pallas_wire::message::ServerBody;
 use pallas_wire::quorum::{GENESIS_VOTER_COUNT, QUORUM_CONTACT_TIMEOUT};
 use pallas_wire::simulation::{Mutation, RareState};
+use pallas_wire::status::BacklogStatus;
 use pallas_wire::time::Instant;
 
 use super::{Leadership, Phase};
 use crate::context::Context;
-use crate::status::{BacklogStatus, find_needed_voters, list_member_statuses};
+use crate::membership::member_status::{find_needed_voters, list_member_statuses};
 use crate::{NeededDevices, ServerState};
 
 /// The ensemble is pinged once a round has been unconfirmed for this long, so that absent members are replaced early.

@@ -2,6 +2,7 @@
 
 pub mod ensemble_rank;
 pub mod link_costs;
+pub(crate) mod member_status;
 pub mod presence;
 pub mod selection;
 #[cfg(test)]

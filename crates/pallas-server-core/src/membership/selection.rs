@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use pallas_wire::ids::Member;
-use pallas_wire::quorum::{Ensemble, FAULT_BOUND, GENESIS_VOTER_COUNT, get_voter_quorum};
+use pallas_wire::quorum::{Ensemble, FAULT_BOUND, GENESIS_VOTER_COUNT, MIN_ENSEMBLE_SIZE, get_voter_quorum};
 use pallas_wire::time::Instant;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -15,7 +15,6 @@ use super::presence::{DeviceRecord, Presence};
 /// With this many stable devices online, a set consists of stable devices, padded to [`PADDED_SIZE`].
 const MIN_STABLE_COUNT: usize = 5;
 const PADDED_SIZE: usize = GENESIS_VOTER_COUNT;
-pub(crate) const MIN_ENSEMBLE_SIZE: usize = 1 + 2 * FAULT_BOUND;
 /// A member that has been absent for this long is replaced even if its set has enough margin.
 const ABSENCE_LIMIT: Duration = Duration::from_secs(60);
 /// At the start of an epoch, members need this long to connect. Until then their absence says nothing.

@@ -161,10 +161,6 @@ impl Server {
     }
 
     fn check_blocked(&self) -> Result<(), AdministrationError> {
-        if self.get_state() == crate::status::ServerState::Serving {
-            Err(AdministrationError::NotBlocked)
-        } else {
-            Ok(())
-        }
+        if self.get_state() == crate::ServerState::Serving { Err(AdministrationError::NotBlocked) } else { Ok(()) }
     }
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use pallas_wire::ids::Member;
 use pallas_wire::simulation::RareState;
+use pallas_wire::status::{ServerFault, ServerState};
 use pallas_wire::time::Instant;
 
 use super::Server;
-use crate::status::{ServerFault, ServerState};
 use crate::succession::election::Election;
 
 /// Two servers whose restores are both blocked take turns, at intervals that double up to 16 minutes.

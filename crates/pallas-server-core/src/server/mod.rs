@@ -21,6 +21,7 @@ use pallas_wire::identity::RevocationList;
 use pallas_wire::ids::{ConnectionId, Epoch};
 use pallas_wire::message::{DeviceBody, DeviceMessage};
 use pallas_wire::simulation::RareState;
+use pallas_wire::status::ServerFault;
 use pallas_wire::time::Instant;
 
 pub use self::administration::AdministrationError;
@@ -30,7 +31,6 @@ use crate::config::{GenesisState, ServerConfig};
 use crate::context::{Context, Session};
 use crate::effect::{Effect, Event};
 use crate::leadership::Leadership;
-use crate::status::ServerFault;
 use crate::succession::bootstrap::Bootstrap;
 use crate::succession::discovery::Discovery;
 use crate::succession::election::Election;

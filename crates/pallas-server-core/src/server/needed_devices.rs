@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pallas_wire::ids::Member;
+use pallas_wire::status::NeededDevices;
 use pallas_wire::stripe::HolderId;
 
 use super::Server;
 use crate::archive::{Shortfall, list_quorum_needs, select_needed_holders};
-use crate::status::NeededDevices;
 
 impl Server {
     /// Extends `immediate`, which the current step waits for, by what the later steps lack.

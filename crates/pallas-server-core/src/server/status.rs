@@ -8,6 +8,9 @@ use pallas_wire::compatibility::Release;
 use pallas_wire::forced_recovery::LossReport;
 use pallas_wire::ids::Member;
 use pallas_wire::register::VoterSet;
+use pallas_wire::status::{
+    BranchStatus, ForcedRecoveryStatus, NeededDevices, ReleaseStatus, ServerState, ServerStatus,
+};
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 
@@ -16,24 +19,19 @@ use crate::BackupRecord;
 use crate::archive::Archive;
 use crate::archive::status::HolderStatus;
 use crate::leadership::Leadership;
-use crate::status::{
-    BranchStatus, ForcedRecoveryStatus, NeededDevices, ReleaseStatus, ServerState, ServerStatus, find_needed_voters,
-    list_member_statuses,
-};
+use crate::membership::member_status::{find_needed_voters, list_member_statuses};
 
 const FORK_REPORT_DURATION: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
-impl ForcedRecoveryStatus {
-    fn new(report: &LossReport, leadership: Option<&Leadership>) -> Self {
-        let holders: BTreeSet<_> = report.quarantined_extents.iter().flat_map(|extent| &extent.member_names).collect();
-        Self {
-            epoch: report.epoch.into(),
-            excluded_devices: report.excluded_devices.clone(),
-            restore_point: report.restore_point,
-            salvage_devices: holders.into_iter().cloned().collect(),
-            salvaged_write_count: leadership.map_or(0, |leadership| leadership.count_salvaged_writes(report)),
-            incomplete_ranges: report.incomplete_ranges.clone(),
-        }
+fn create_forced_recovery_status(report: &LossReport, leadership: Option<&Leadership>) -> ForcedRecoveryStatus {
+    let holders: BTreeSet<_> = report.quarantined_extents.iter().flat_map(|extent| &extent.member_names).collect();
+    ForcedRecoveryStatus {
+        epoch: report.epoch.into(),
+        excluded_devices: report.excluded_devices.clone(),
+        restore_point: report.restore_point,
+        salvage_devices: holders.into_iter().cloned().collect(),
+        salvaged_write_count: leadership.map_or(0, |leadership| leadership.count_salvaged_writes(report)),
+        incomplete_ranges: report.incomplete_ranges.clone(),
     }
 }
 
@@ -164,7 +162,7 @@ impl Server {
             status.forced_recoveries = value
                 .loss_reports
                 .iter()
-                .map(|report| ForcedRecoveryStatus::new(report, self.leadership.as_ref()))
+                .map(|report| create_forced_recovery_status(report, self.leadership.as_ref()))
                 .collect();
         }
         if order.is_some() {

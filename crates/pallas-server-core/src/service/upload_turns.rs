@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use pallas_wire::airtime::LONG_SAMPLE_BYTES;
 use pallas_wire::ids::ConnectionId;
+use pallas_wire::status::BacklogStatus;
 use pallas_wire::time::Instant;
 use pallas_wire::write::{Receipt, Write};
 
 use crate::airtime::{TurnId, Urgency};
 use crate::context::Context;
-use crate::status::BacklogStatus;
 
 /// Below this queue the link is idle, and a turn waits only for the one before it.
 const IDLE_QUEUE_DELAY: Duration = Duration::from_millis(10);

@@ -7,6 +7,7 @@ use pallas_wire::backlog::CompressedWrites;
 use pallas_wire::client_message::{ClientReply, MAX_UNREQUESTED_WRITE_BYTES};
 use pallas_wire::compatibility::{Feature, FormatLevel};
 use pallas_wire::ids::ConnectionId;
+use pallas_wire::status::BacklogStatus;
 use pallas_wire::write::{Receipt, Write};
 
 use super::bundler::MIN_CHANGE_BYTES;
@@ -16,7 +17,6 @@ use super::{MAX_UNSEALED_BYTES, Service};
 use crate::context::Context;
 use crate::effect::Source;
 use crate::roster::Roster;
-use crate::status::BacklogStatus;
 use crate::tail::Replicator;
 use crate::{Effect, StoreEffect};
 

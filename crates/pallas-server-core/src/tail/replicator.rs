@@ -8,14 +8,13 @@ use pallas_codec::erasure::FragmentAuthenticator;
 use pallas_codec::hash::Hash;
 use pallas_wire::acceptor_message::{AcceptorRequest, TailFragment};
 use pallas_wire::ids::{BatchPosition, LogPoint, Member};
-use pallas_wire::quorum::Ensemble;
+use pallas_wire::quorum::{Ensemble, MIN_ENSEMBLE_SIZE};
 use pallas_wire::register::{Extent, ExtentId};
 use pallas_wire::simulation::{Mutation, RareState};
 
 use super::batch::LoggedBatch;
 use super::rounds::Rounds;
 use crate::context::Context;
-use crate::membership::selection::MIN_ENSEMBLE_SIZE;
 use crate::roster::Roster;
 
 /// The limit on unsaved fragment bytes: enough to fill a 50 Mbit/s link, yet only about 40 ms of queueing on it.

@@ -1,9 +1,9 @@
 //! The server's page: findings for staff, then details for an engineer.
 
 use maud::{Markup, html};
-use pallas_server_core::ServerStatus;
-use pallas_server_core::archive::status::{AbsenceBound, HolderStatus};
 use pallas_wire::quorum::FAULT_BOUND;
+use pallas_wire::status::ServerStatus;
+use pallas_wire::status::archive::{AbsenceBound, HolderStatus};
 
 use super::{render_figures, render_live_page, render_table};
 use crate::finding::{Level, format_bytes, format_count, format_duration};

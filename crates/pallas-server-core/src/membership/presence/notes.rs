@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use pallas_codec::versioned::{DecodeError, Format, migrate};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::ids::Member;
+use pallas_wire::status::archive::AbsenceBound;
 use serde::{Deserialize, Serialize};
 
 use super::{DeviceRecord, Presence, PresenceSnapshot};
-use crate::archive::status::AbsenceBound;
 
 const PAGE_FORMAT: Format = Format::new("presence statistics", 2);
 

@@ -5,6 +5,7 @@ use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::backlog::TurnBuilder;
 use pallas_wire::client_message::{ClientReply, ClientRequest, RequestPace};
 use pallas_wire::compatibility::Release;
+use pallas_wire::status::BacklogStatus;
 use pallas_wire::write::Write;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
@@ -13,7 +14,6 @@ use super::cluster::Cluster;
 use super::server_node::DATA_KEY;
 use crate::EncryptedBatch;
 use crate::ServerState::Serving;
-use crate::status::BacklogStatus;
 use crate::tail::Batch;
 
 const BACKLOG_WRITE_COUNT: usize = 400;

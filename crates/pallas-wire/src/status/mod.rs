@@ -1,18 +1,17 @@
-//! What a [`Server`](crate::Server) reports to its operators.
+//! What a server reports to its operators.
+
+pub mod archive;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
-use pallas_wire::ids::Member;
-use pallas_wire::quorum::get_voter_quorum;
-use pallas_wire::register::{EpochStart, Membership};
 use serde::{Deserialize, Serialize};
 
-use crate::archive::ArchiveStatus;
-use crate::archive::status::PrefetchStatus;
-use crate::membership::selection::MIN_ENSEMBLE_SIZE;
+use self::archive::{ArchiveStatus, PrefetchStatus};
+use crate::quorum::MIN_ENSEMBLE_SIZE;
+use crate::register::EpochStart;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -84,16 +83,6 @@ pub struct MemberStatus {
     pub is_online: bool,
 }
 
-pub(crate) fn list_member_statuses<'a>(
-    members: impl IntoIterator<Item = (&'a Member, &'a Arc<str>)>,
-    is_online: impl Fn(&Member) -> bool,
-) -> Vec<MemberStatus> {
-    members
-        .into_iter()
-        .map(|(member, name)| MemberStatus { name: name.clone(), is_online: is_online(member) })
-        .collect()
-}
-
 /// Why a server is unfit to serve.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
@@ -125,7 +114,7 @@ impl NeededDevices {
     }
 
     /// Returns the shortfall if fewer than `quorum` of `members` are online.
-    pub(crate) fn find_shortfall(members: Vec<MemberStatus>, quorum: usize) -> Option<Self> {
+    pub fn find_shortfall(members: Vec<MemberStatus>, quorum: usize) -> Option<Self> {
         let (online, offline): (Vec<_>, Vec<_>) = members.into_iter().partition(|member| member.is_online);
         let count = quorum.saturating_sub(online.len());
         (count > 0).then(|| Self {
@@ -169,15 +158,6 @@ pub struct BranchStatus {
     pub conflict_count: u64,
     /// The absent devices that hold the remaining writes, the most useful first.
     pub needed_devices: Vec<String>,
-}
-
-pub(crate) fn find_needed_voters(
-    membership: &Membership,
-    is_online: impl Fn(&Member) -> bool,
-) -> Option<NeededDevices> {
-    membership.voter_sets.iter().find_map(|voters| {
-        NeededDevices::find_shortfall(list_member_statuses(voters, &is_online), get_voter_quorum(voters.len()))
-    })
 }
 
 /// The work that connected devices have announced, and that is not saved yet.
