@@ -15,9 +15,9 @@ use crate::discovery::admission::request_grant;
 use crate::discovery::device_socket::{DeviceSocket, REBIND_INTERVAL, SocketError};
 use crate::discovery::dial_schedule::{BeaconAction, DialOutcome, DialSchedule, FIRST_CONNECT_TIMEOUT};
 use crate::discovery::dns_sd::Browser;
-use crate::discovery::packet::{Packet, PacketKind};
 use crate::discovery::socket::{BoundEndpoint, bind_beacon_socket, create_endpoint};
 use crate::discovery::subnet::list_subnets;
+use crate::discovery_packet::{Packet, PacketKind};
 use crate::transport::{ConnectionTable, quic};
 use crate::{BEACON_PORT, Credential, DEFAULT_SERVER_PORT, Endpoint, Event, NetworkError, PROTOCOL_VERSIONS, Refusal};
 

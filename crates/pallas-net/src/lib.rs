@@ -7,6 +7,7 @@ mod credential;
 mod data_directory;
 mod device;
 mod discovery;
+mod discovery_packet;
 pub mod document;
 pub mod files;
 pub mod fleet;
@@ -14,10 +15,16 @@ pub mod rate_limit;
 mod server;
 mod transport;
 
+use std::ops::RangeInclusive;
+
+pub use self::discovery::announcer::ServerNetworkOptions;
 pub use credential::{Credential, CredentialError, validate_name};
 pub use data_directory::{DataDirectory, DataDirectoryError};
 pub use device::{DeviceNetworkOptions, Discovery, start_device};
 pub use discovery::device_socket::SocketError;
 pub use discovery::{BEACON_PORT, DEFAULT_SERVER_PORT};
-pub use server::{ServerNetworkOptions, start_server};
-pub use transport::{Endpoint, Event, NetworkError, NetworkStatistics, PROTOCOL_VERSIONS, Refusal, StatusQuery};
+pub use server::start_server;
+pub use transport::{Endpoint, Event, NetworkError, NetworkStatistics, Refusal, StatusQuery};
+
+/// The protocol versions that this build speaks. A handshake selects the highest one that both peers support.
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 2..=2;

@@ -1,6 +1,6 @@
 //! The server's endpoint: it announces itself and accepts the devices of its site.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,9 +9,10 @@ use quinn::Incoming;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::discovery::admission::Admission;
-use crate::discovery::packet::{Packet, PacketKind};
+use crate::discovery::announcer::ServerNetworkOptions;
 use crate::discovery::socket::{BoundEndpoint, bind_endpoint};
 use crate::discovery::{announcer, dns_sd};
+use crate::discovery_packet::{Packet, PacketKind};
 use crate::rate_limit::RateLimiter;
 use crate::transport::{ConnectionTable, quic};
 use crate::{Credential, Endpoint, Event, NetworkError, PROTOCOL_VERSIONS};
@@ -22,15 +23,6 @@ const HANDSHAKE_BURST: u32 = 1024;
 const HANDSHAKE_REFILL_INTERVAL: Duration = Duration::from_millis(50);
 /// Half of these are reserved for sources that have proved their address.
 const MAX_PENDING_HANDSHAKES: usize = 4096;
-
-#[derive(Clone, Debug)]
-pub struct ServerNetworkOptions {
-    pub listen: SocketAddr,
-    /// Whether to announce the server by DNS-SD and broadcast.
-    pub multicast: bool,
-    /// Addresses that receive each beacon by unicast.
-    pub beacon_targets: Vec<SocketAddr>,
-}
 
 /// Starts a server endpoint on the current tokio runtime. Devices refuse it unless `credential` is a server's.
 pub fn start_server(

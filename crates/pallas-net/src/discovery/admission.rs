@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::packet::{Packet, PacketKind};
-use super::socket::SharedSocket;
+use crate::discovery_packet::{Packet, PacketKind};
 use crate::transport::QueueMonitor;
+use crate::transport::shared_socket::SharedSocket;
 
 /// The number of concurrent handshakes grows by a step with each that finishes in time, and shrinks with each other one.
 const MIN_WINDOW: f64 = 2.0;

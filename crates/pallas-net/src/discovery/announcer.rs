@@ -1,16 +1,17 @@
 //! The server's side of discovery: periodic beacons, and replies to probes.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tokio::sync::{Notify, mpsc};
 
 use super::BEACON_PORT;
 use super::admission::Admission;
-use super::packet::{Packet, PacketKind};
-use super::socket::{ReceivedPacket, SharedSocket};
 use super::subnet::{Subnet, list_subnets};
+use crate::Refusal;
+use crate::discovery_packet::{Packet, PacketKind};
 use crate::transport::ConnectionTable;
-use crate::{Refusal, ServerNetworkOptions};
+use crate::transport::shared_socket::{ReceivedPacket, SharedSocket};
 
 /// The interval doubles from this value, so that the loss of a first beacon costs little time.
 const FIRST_BEACON_INTERVAL: Duration = Duration::from_millis(100);
@@ -31,6 +32,15 @@ const MIN_SWEEP_PASS_DURATION: Duration = Duration::from_secs(2);
 const BUSY_SWEEP_PACKET_INTERVAL: Duration = Duration::from_millis(240);
 /// The link is busy if the server's messages between two packets of a sweep exceed this size, which heartbeats do not.
 const BUSY_LINK_BYTES: u64 = 4_000;
+
+#[derive(Clone, Debug)]
+pub struct ServerNetworkOptions {
+    pub listen: SocketAddr,
+    /// Whether to announce the server by DNS-SD and broadcast.
+    pub multicast: bool,
+    /// Addresses that receive each beacon by unicast.
+    pub beacon_targets: Vec<SocketAddr>,
+}
 
 pub async fn send_beacons(socket: &SharedSocket, beacon: &Packet, options: &ServerNetworkOptions) {
     socket.wait_until_writable().await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use mdns_sd::{IfKind, Receiver, ServiceDaemon, ServiceEvent, ServiceInfo};
 use pallas_wire::identity::SiteId;
 
-use super::packet::Packet;
+use crate::discovery_packet::Packet;
 
 const SERVICE_TYPE: &str = "_pallas._udp.local.";
 const SITE_PROPERTY: &str = "site";

@@ -10,7 +10,6 @@ pub mod announcer;
 pub mod device_socket;
 pub mod dial_schedule;
 pub mod dns_sd;
-pub mod packet;
 pub mod socket;
 pub mod subnet;
 

@@ -136,12 +136,6 @@ async fn transmit_message(
     Ok(acknowledgement.await.map(drop)?)
 }
 
-/// An empty datagram is the smallest packet that the peer must acknowledge.
-pub fn send_keep_alive(connection: &Connection) {
-    // Sending fails only if the connection has ended, which its task reports.
-    let _ = connection.send_datagram(Bytes::new());
-}
-
 async fn write_stream(connection: &Connection, priority: Priority, bytes: &Bytes) -> std::io::Result<SendStream> {
     let mut stream = connection.open_uni().await?;
     stream.set_priority(-(priority as i32))?;

@@ -21,12 +21,13 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::AbortHandle;
 
 use super::congestion::MAX_WINDOW_BYTES;
-use super::connection::{self, ConnectionFailure, MAX_QUEUED_BYTES, SendQueue, send_keep_alive};
+use super::connection::{self, ConnectionFailure, MAX_QUEUED_BYTES, SendQueue};
 use super::exchange::{Exchange, ExchangeQueue};
-use super::liveness::{self, Liveness, PacketCounts, Verdict};
+use super::liveness::{self, Liveness, PacketCounts, Verdict, send_keep_alive};
+use super::shared_socket::SharedSocket;
+use super::statistics::NetworkStatistics;
 use super::status_query::{self, StatusQuery};
 use super::{QueueMonitor, Refusal};
-use crate::discovery::socket::SharedSocket;
 
 /// While the channel is full, connections stop reading and QUIC's flow control stops the senders.
 const EVENT_CHANNEL_CAPACITY: usize = 1024;
@@ -46,21 +47,6 @@ pub enum Event {
     Connected { id: ConnectionId, peer: Box<Peer>, address: SocketAddr },
     Message { id: ConnectionId, bytes: Bytes },
     Disconnected { id: ConnectionId },
-}
-
-/// Totals since the start of an endpoint.
-#[derive(Clone, Debug, Default)]
-pub struct NetworkStatistics {
-    pub established_connections: u64,
-    pub refused_handshakes: u64,
-    pub rate_limited_handshakes: u64,
-    pub sent_message_bytes: u64,
-    /// Packets of established connections, counted at each liveness check.
-    pub sent_packets: u64,
-    pub received_packets: u64,
-    pub received_message_bytes: u64,
-    /// The newest refusal since the last established connection.
-    pub last_refusal: Option<Refusal>,
 }
 
 struct OpenConnection {

@@ -5,6 +5,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use quinn::Connection;
+
 /// How often [`Liveness::check`] is called. Time is counted in calls, so a paused process does not blame its peers.
 pub const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Exceeds the longest keep-alive interval, which is that of a device with [`MAX_KEEP_ALIVE_FACTOR`] connections.
@@ -59,6 +62,12 @@ impl Liveness {
             Verdict::Alive
         }
     }
+}
+
+/// An empty datagram is the smallest packet that the peer must acknowledge.
+pub fn send_keep_alive(connection: &Connection) {
+    // Sending fails only if the connection has ended, which its task reports.
+    let _ = connection.send_datagram(Bytes::new());
 }
 
 #[cfg(test)]

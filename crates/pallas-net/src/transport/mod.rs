@@ -10,20 +10,20 @@ mod liveness;
 mod queue_monitor;
 pub mod quic;
 mod refusal;
+mod router;
+mod service_time;
+pub mod shared_socket;
+mod statistics;
 mod status_query;
 mod tls;
 
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
 
-pub use endpoint::{ConnectionTable, Endpoint, Event, NetworkStatistics};
-pub use exchange::{Router, ServiceTime};
+pub use self::statistics::NetworkStatistics;
+pub use endpoint::{ConnectionTable, Endpoint, Event};
 pub use queue_monitor::QueueMonitor;
 pub use refusal::Refusal;
 pub use status_query::StatusQuery;
-
-/// The protocol versions that this build speaks. A handshake selects the highest one that both peers support.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 2..=2;
 
 /// Why an endpoint could not start.
 #[derive(Debug, thiserror::Error)]

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use quinn::{ConnectionError, TransportErrorCode};
 use rustls::AlertDescription;
 
-use super::PROTOCOL_VERSIONS;
+use crate::PROTOCOL_VERSIONS;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {

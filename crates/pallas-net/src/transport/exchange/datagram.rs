@@ -2,41 +2,23 @@
 //!
 //! A datagram is [`MARKER`], the receiver's route id, a packet number, and the ChaCha20-Poly1305 ciphertext of a packet.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use quinn::udp::Transmit;
 use quinn::{AsyncUdpSocket, Connection, Side};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use tokio::sync::mpsc;
 
 use super::reliability::Packet;
-use crate::discovery::socket::SharedSocket;
+use crate::transport::router::{MARKER, RouteId};
+use crate::transport::shared_socket::SharedSocket;
 
-/// QUIC's fixed bit is clear, so quinn discards these datagrams. Discovery packets start with 0.
-const MARKER: u8 = 1;
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-pallas-exchange";
 /// Datagrams beyond this backlog count as lost.
 const ROUTE_CAPACITY: usize = 128;
 
-type RouteId = [u8; 4];
 type PacketNumber = u32;
-
-/// Passes the datagrams of a socket to their connections.
-#[derive(Debug, Default)]
-pub struct Router(Mutex<HashMap<RouteId, mpsc::Sender<Vec<u8>>>>);
-
-impl Router {
-    pub fn route_datagram(&self, datagram: &[u8]) {
-        if let Some((route_id, body)) = datagram.strip_prefix(&[MARKER]).and_then(<[u8]>::split_first_chunk)
-            && let Some(sender) = self.0.lock().get::<RouteId>(route_id)
-        {
-            let _ = sender.try_send(body.to_vec());
-        }
-    }
-}
 
 struct Direction {
     route_id: RouteId,

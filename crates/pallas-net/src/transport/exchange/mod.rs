@@ -8,7 +8,6 @@ mod history;
 mod queue;
 mod reliability;
 mod retry_timer;
-mod service_time;
 #[cfg(test)]
 mod tests;
 
@@ -20,16 +19,14 @@ use parking_lot::Mutex;
 use quinn::Connection;
 
 use self::datagram::DatagramLink;
-pub use self::datagram::Router;
 use self::history::History;
 pub use self::queue::ExchangeQueue;
 use self::queue::{MessageGroup, split_group};
 use self::reliability::{Channel, Packet, WindowViolation};
 use self::retry_timer::RetryTimer;
-pub use self::service_time::ServiceTime;
-use super::connection::send_keep_alive;
+use super::liveness::send_keep_alive;
+use super::shared_socket::SharedSocket;
 use super::{NetworkStatistics, QueueMonitor};
-use crate::discovery::socket::SharedSocket;
 
 /// From this many unanswered retries, QUIC tests the path too. It detects a restarted or absent peer and a new address.
 const KEEP_ALIVE_RETRY_COUNT: u32 = 4;

@@ -13,7 +13,7 @@ use pallas_wire::exchange_role::ExchangeRole;
 use serde::{Deserialize, Serialize};
 
 use super::retry_timer::{RetryTimer, Timestamps};
-use super::service_time::ServiceTime;
+use crate::transport::service_time::ServiceTime;
 
 /// With its header and tag, a segment fits the 1,200 bytes that every QUIC path carries.
 const MAX_SEGMENT_BYTES: usize = 1_150;
