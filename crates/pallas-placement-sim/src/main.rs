@@ -4,6 +4,7 @@
 mod attendance;
 mod device;
 mod rebuild;
+mod reconfiguration;
 mod register;
 mod report;
 mod run;

@@ -98,17 +98,16 @@ impl Context {
     /// Returns the voters that should replace `current`, or `None` to keep them.
     pub fn select_voters(&mut self, current: &[Member]) -> Option<Vec<Member>> {
         let selector =
-            SetSelector { presence: &self.presence, now: self.now, has_statistics: self.archive.has_statistics() };
+            SetSelector { presence: &mut self.presence, now: self.now, has_statistics: self.archive.has_statistics() };
         selector.select_voters(current, self.config.archive.max_voter_count, &mut self.rng)
     }
 
     /// Returns the ensemble that should replace `current`, or `None` to keep it or if too few devices are online.
     pub fn select_ensemble(&mut self, current: Option<&Ensemble>) -> Option<Ensemble> {
         let (members, max_size) = (current.map_or(&[][..], AsRef::as_ref), self.config.archive.max_ensemble_size);
-        self.presence.ensemble_ranking.update_ranks(self.now, members, self.archive.saved_point().batch, max_size);
-        let selector =
-            SetSelector { presence: &self.presence, now: self.now, has_statistics: self.archive.has_statistics() };
-        selector.select_ensemble(members, max_size, &mut self.rng)
+        let mut selector =
+            SetSelector { presence: &mut self.presence, now: self.now, has_statistics: self.archive.has_statistics() };
+        selector.select_ensemble(members, self.archive.saved_point().batch, max_size, &mut self.rng)
     }
 
     /// Orders `members` at random within three classes: measured as fast, unmeasured, and slow.

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use pallas_wire::ids::Member;
+use pallas_wire::ids::{BatchPosition, Member};
 use pallas_wire::quorum::{Ensemble, FAULT_BOUND, GENESIS_VOTER_COUNT, MIN_ENSEMBLE_SIZE, get_voter_quorum};
 use pallas_wire::time::Instant;
 use rand::Rng;
@@ -46,7 +46,7 @@ struct SetRules<'a> {
 
 /// One decision about a set.
 pub struct SetSelector<'a> {
-    pub presence: &'a Presence,
+    pub presence: &'a mut Presence,
     pub now: Instant,
     /// False while a rebuilding server lacks the site's statistics. It then only replaces absent members.
     pub has_statistics: bool,
@@ -154,7 +154,15 @@ impl SetSelector<'_> {
     }
 
     /// Returns the ensemble that should replace `current`, or `None` to keep it or if too few devices are online.
-    pub fn select_ensemble(&self, current: &[Member], max_size: usize, rng: &mut impl Rng) -> Option<Ensemble> {
+    /// The batches up to `saved_position` are first charged to the ranks of `current`.
+    pub fn select_ensemble(
+        &mut self,
+        current: &[Member],
+        saved_position: BatchPosition,
+        max_size: usize,
+        rng: &mut impl Rng,
+    ) -> Option<Ensemble> {
+        self.presence.ensemble_ranking.update_ranks(self.now, current, saved_position, max_size);
         let min_size = MIN_ENSEMBLE_SIZE;
         let rules = SetRules {
             min_online_count: min_size,

@@ -34,9 +34,12 @@ fn connect_unmeasured_devices() -> (Presence, Vec<Member>) {
 fn select_after_survey(presence: &mut Presence, current: &[Member], batch_count: u64) -> Option<Vec<Member>> {
     let now = NOW + SURVEY_DURATION;
     presence.ensemble_ranking.start_survey(NOW);
-    presence.ensemble_ranking.update_ranks(now, current, BatchPosition(batch_count), ENSEMBLE_SIZE);
-    let selector = SetSelector { presence, now, has_statistics: true };
-    Some(selector.select_ensemble(current, ENSEMBLE_SIZE, &mut ChaCha8Rng::seed_from_u64(0))?.members)
+    let mut selector = SetSelector { presence, now, has_statistics: true };
+    Some(
+        selector
+            .select_ensemble(current, BatchPosition(batch_count), ENSEMBLE_SIZE, &mut ChaCha8Rng::seed_from_u64(0))?
+            .members,
+    )
 }
 
 #[test]

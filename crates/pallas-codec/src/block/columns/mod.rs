@@ -12,6 +12,7 @@ pub mod plan;
 mod reader;
 mod state;
 pub mod static_model;
+pub mod symbol_counter;
 mod writer;
 
 use serde::{Deserialize, Serialize};

@@ -6,7 +6,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::block::columns::static_model::{StoredModels, SymbolCounter};
+use crate::block::columns::static_model::StoredModels;
+use crate::block::columns::symbol_counter::SymbolCounter;
 use crate::block::columns::{CellCoder, CellReader, CellWriter, ColumnId};
 use crate::block::parallel::map_in_parallel;
 use crate::block::planner::{PlanCache, Planner, Sampling, SectionCache};

@@ -11,6 +11,8 @@ pub mod recognizer;
 pub mod timestamp;
 pub mod words;
 
+use self::number::MAX_DECIMAL_DIGITS;
+
 /// Appends `source[range]`. Copying a fixed size and truncating is faster than a call of `memcpy` for a short range.
 #[inline(always)]
 pub fn append_range(output: &mut Vec<u8>, source: &[u8], range: std::ops::Range<usize>) {
@@ -22,4 +24,10 @@ pub fn append_range(output: &mut Vec<u8>, source: &[u8], range: std::ops::Range<
         }
         _ => output.extend_from_slice(&source[range]),
     }
+}
+
+/// Parses all of `digits`. An empty slice is 0.
+pub fn parse_digits(digits: &[u8]) -> Option<i64> {
+    let append_digit = |value: i64, byte: &u8| byte.is_ascii_digit().then(|| value * 10 + i64::from(byte - b'0'));
+    (digits.len() <= MAX_DECIMAL_DIGITS).then(|| digits.iter().try_fold(0, append_digit))?
 }

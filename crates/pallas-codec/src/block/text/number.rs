@@ -1,5 +1,6 @@
 //! The ways in which one integer is written as text.
 
+use super::parse_digits;
 use super::timestamp::TimestampFormat;
 
 /// Every number with this many decimal digits fits in an `i64`.
@@ -98,12 +99,6 @@ fn parse_decimal(text: &[u8], scale: usize, min_scale: usize) -> Option<(i64, us
         (true, _) => Some((-magnitude, length)),
         (false, _) => Some((magnitude, length)),
     }
-}
-
-/// Parses all of `digits`. An empty slice is 0.
-pub fn parse_digits(digits: &[u8]) -> Option<i64> {
-    let append_digit = |value: i64, byte: &u8| byte.is_ascii_digit().then(|| value * 10 + i64::from(byte - b'0'));
-    (digits.len() <= MAX_DECIMAL_DIGITS).then(|| digits.iter().try_fold(0, append_digit))?
 }
 
 fn parse_hex(digits: &[u8], is_uppercase: bool) -> Option<i64> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use jiff::SignedDuration;
 use jiff::civil::{Date, date};
 
-use super::number::parse_digits;
+use super::parse_digits;
 
 /// Every format is a prefix of this pattern.
 const PATTERN: [u8; 29] = *b"0000-00-00T00:00:00.000000000";

@@ -3,7 +3,8 @@
 use super::Sample;
 use crate::block::Dictionary;
 use crate::block::columns::CellWriter;
-use crate::block::columns::static_model::{StoredModels, SymbolCounter};
+use crate::block::columns::static_model::StoredModels;
+use crate::block::columns::symbol_counter::SymbolCounter;
 use crate::block::encoder::Encoder;
 use crate::block::planner::Sampling;
 

@@ -53,8 +53,8 @@ impl Observer {
         self.connect(indexes);
     }
 
-    fn select_voters(&self, current: &[Member], max_size: usize) -> Option<Vec<Member>> {
-        let selector = SetSelector { presence: &self.presence, now: self.now, has_statistics: true };
+    fn select_voters(&mut self, current: &[Member], max_size: usize) -> Option<Vec<Member>> {
+        let selector = SetSelector { presence: &mut self.presence, now: self.now, has_statistics: true };
         selector.select_voters(current, max_size, &mut ChaCha8Rng::seed_from_u64(0))
     }
 }
@@ -154,13 +154,13 @@ fn before_an_empty_night_the_quorum_stays_with_the_devices_of_the_morning() {
         observer.connect(evening.clone());
         observer.advance_seconds(8 * HOUR_SECONDS - 5);
     }
-    let select_voters = |observer: &Observer, current: &[Member]| {
-        let selector = SetSelector { presence: &observer.presence, now: observer.now, has_statistics: true };
+    let select_voters = |observer: &mut Observer, current: &[Member]| {
+        let selector = SetSelector { presence: &mut observer.presence, now: observer.now, has_statistics: true };
         selector.select_voters(current, 51, &mut ChaCha8Rng::seed_from_u64(1))
     };
-    let voters = select_voters(&observer, &create_members(0..late.end)).unwrap();
+    let voters = select_voters(&mut observer, &create_members(0..late.end)).unwrap();
     let evening_count = create_members(evening).iter().filter(|member| voters.contains(member)).count();
     assert_eq!((voters.len(), evening_count), (7, 2));
     observer.disconnect(late);
-    assert_eq!(select_voters(&observer, &voters), None);
+    assert_eq!(select_voters(&mut observer, &voters), None);
 }

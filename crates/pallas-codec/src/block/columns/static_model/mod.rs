@@ -1,13 +1,11 @@
 //! Models with fixed probabilities, which a dictionary stores for all sections of its segment.
 
-mod counting;
 mod fitting;
 mod mapper;
 mod stored;
 
 use foldhash::HashMap;
 
-pub use self::counting::SymbolCounter;
 pub use self::fitting::{Occurrence, fit_tables};
 use self::mapper::FIRST_BUCKET;
 pub use self::mapper::SymbolMapper;

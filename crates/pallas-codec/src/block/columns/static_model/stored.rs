@@ -25,7 +25,7 @@ pub struct StoredModels {
 
 impl StoredModels {
     /// `models` are in ascending order of column.
-    pub(super) fn encode(models: impl Iterator<Item = (ColumnId, ModelPlan, Vec<FittedTable>)>) -> Self {
+    pub fn encode(models: impl Iterator<Item = (ColumnId, ModelPlan, Vec<FittedTable>)>) -> Self {
         let (mut coder, mut plans, mut column_count) = (TableCoder::new(RangeEncoder::default()), Vec::new(), 0);
         for (column, plan, tables) in models {
             coder.code_model(plan.clone(), &tables).expect("SymbolCounter bounds the number of symbols");

@@ -3,9 +3,9 @@
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-use super::{Occurrence, StoredModels, SymbolMapper, fit_tables};
-use crate::block::columns::plan::{ModelPlan, Source};
-use crate::block::columns::{CellWriter, ColumnId};
+use super::plan::{ModelPlan, Source};
+use super::static_model::{Occurrence, StoredModels, SymbolMapper, fit_tables};
+use super::{CellWriter, ColumnId};
 use crate::block::entropy::{CostEstimator, SlotBudget};
 
 /// Bounds the memory of the counts, and with it the size of the models.
