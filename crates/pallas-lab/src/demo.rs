@@ -8,13 +8,13 @@ use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 
 use crate::checker::{ServerState, ServerStatus};
-use crate::load::Load;
-use crate::progress::{Observer, format_bytes};
-use crate::report::{LinkSample, SiteReport};
+use crate::progress::format_bytes;
+use crate::report::SiteReport;
 use crate::run::{RunOptions, run_site};
 use crate::runtime::{COORDINATOR_THREADS, run_async};
 use crate::scenario::{Action, Event, PRIMARY_NAME, ServerAction, SiteSpec};
-use crate::site::Site;
+use crate::site::{LinkSample, Observer, Site};
+use crate::statistics::LoadCounters;
 
 const SCENARIO: &str = include_str!("../../../scenarios/demo.toml");
 const BAR_TEMPLATE: &str = "         [{bar:40}] {decimal_bytes} of {decimal_total_bytes} verified";
@@ -98,8 +98,8 @@ impl Observer for Narrator {
         self.on_message(site, &message);
     }
 
-    fn on_second(&self, load: &Load, _sample: &LinkSample) {
-        let Some(restore) = load.site.find_restore_progress() else { return };
+    fn on_second(&self, site: &Site, _counters: LoadCounters, _sample: &LinkSample) {
+        let Some(restore) = site.find_restore_progress() else { return };
         let style = ProgressStyle::with_template(BAR_TEMPLATE).expect("the template is valid").progress_chars("=> ");
         let mut bar = self.bar.lock();
         let bar = bar.get_or_insert_with(|| ProgressBar::no_length().with_style(style));

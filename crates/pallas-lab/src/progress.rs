@@ -6,21 +6,11 @@ use bytesize::ByteSize;
 use parking_lot::Mutex;
 
 use crate::checker::ServerStatus;
-use crate::load::Load;
-use crate::report::LinkSample;
 use crate::scenario::Event;
-use crate::site::Site;
+use crate::site::{LinkSample, Observer, Site};
+use crate::statistics::LoadCounters;
 
 const PROGRESS_PERIOD: Duration = Duration::from_secs(10);
-
-pub trait Observer: Send + Sync {
-    fn on_message(&self, site: &Site, message: &str);
-    fn on_preload_progress(&self, site: &Site, imported_bytes: u64, history_bytes: u64);
-    fn on_event(&self, site: &Site, event: &Event);
-    fn on_server_state(&self, site: &Site, server: &str, status: ServerStatus);
-    /// Called after each second of the live phase.
-    fn on_second(&self, load: &Load, sample: &LinkSample);
-}
 
 /// Prints lines to stderr, each with the site and the scenario's time.
 pub struct LogObserver {
@@ -60,23 +50,23 @@ impl Observer for LogObserver {
         self.on_message(site, &format!("{server}: {state}, epoch {}", status.epoch));
     }
 
-    fn on_second(&self, load: &Load, sample: &LinkSample) {
+    fn on_second(&self, site: &Site, counters: LoadCounters, sample: &LinkSample) {
         if !sample.time_s.is_multiple_of(PROGRESS_PERIOD.as_secs()) {
             return;
         }
-        let (counters, megabits) = (*load.counters.lock(), sample.counters.sum_bytes() as f64 * 8e-6);
+        let megabits = sample.counters.sum_bytes() as f64 * 8e-6;
         let mut line = format!(
             "{} of {} writes saved, link {megabits:.1} Mbit/s",
             counters.saved_writes, counters.scheduled_writes
         );
-        if let Some(restore) = load.site.find_restore_progress() {
+        if let Some(restore) = site.find_restore_progress() {
             line += &format!(
                 ", restored {} of {}",
                 format_bytes(restore.verified_bytes),
                 format_bytes(restore.total_bytes)
             );
         }
-        self.on_message(&load.site, &line);
+        self.on_message(site, &line);
     }
 }
 

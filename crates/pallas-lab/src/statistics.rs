@@ -59,6 +59,18 @@ pub fn draw_exponential(mean: Duration, rng: &mut impl Rng) -> Duration {
     mean.mul_f64((1.0 - rng.random::<f64>()).ln().abs())
 }
 
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct LoadCounters {
+    pub scheduled_writes: u64,
+    pub sent_writes: u64,
+    pub saved_writes: u64,
+    pub answered_reads: u64,
+    /// Writes that were refused, got no response, or vanished with their device's store.
+    pub failed_writes: u64,
+    /// Requests that the lab dropped because its queues were full. They count as unfinished.
+    pub dropped_requests: u64,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -23,7 +23,7 @@ pub use directories::SiteDirectories;
 use process::ProcessGroup;
 pub use resources::HostLoad;
 pub use shim::{DiskFault, Shim};
-pub use step::{DEVICE_NAME_PREFIX, HostEvent, HttpEndpoint, Launch, NodeAction, NodeAddresses, NodeId, Step};
+pub use step::{HostEvent, HttpEndpoint, Launch, NodeAction, NodeAddresses, NodeId, Step};
 use supervisor::Supervisor;
 
 const TOKEN_FILE: &str = "http-token";

@@ -5,9 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use super::resources::HostLoad;
-
-/// A device's name is this prefix and its number.
-pub const DEVICE_NAME_PREFIX: &str = "device-";
+use crate::scenario::DEVICE_NAME_PREFIX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum NodeId {

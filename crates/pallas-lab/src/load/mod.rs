@@ -13,13 +13,12 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use serde::Serialize;
 use tokio::sync::{Semaphore, watch};
 
 use crate::checker::Consistency;
 use crate::scenario::Backlog;
 use crate::site::{Device, Node, Site};
-use crate::statistics::Histogram;
+use crate::statistics::{Histogram, LoadCounters};
 use crate::workload::{Key, TraceLine};
 pub use client::Client;
 pub use latency::PhaseReport;
@@ -39,18 +38,6 @@ pub struct LoadSettings {
     pub reads_per_second: f64,
     /// The numbers of the devices that carry the load.
     pub devices: Arc<[usize]>,
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct LoadCounters {
-    pub scheduled_writes: u64,
-    pub sent_writes: u64,
-    pub saved_writes: u64,
-    pub answered_reads: u64,
-    /// Writes that were refused, got no response, or vanished with their device's store.
-    pub failed_writes: u64,
-    /// Requests that the lab dropped because its queues were full. They count as unfinished.
-    pub dropped_requests: u64,
 }
 
 pub struct Load {

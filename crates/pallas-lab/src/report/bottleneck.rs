@@ -2,42 +2,14 @@
 
 use serde::Serialize;
 
-use crate::host::HostLoad;
+use crate::site::HostUsage;
 use crate::statistics::Percentiles;
 
-const SATURATED_CPU_UTILIZATION: f64 = 0.95;
 const MAX_SATURATED_SHARE: f64 = 0.05;
 const MAX_MEMORY_UTILIZATION: f64 = 0.95;
 /// Half of the smallest round-trip time of the reference link.
 const MAX_LINK_LATENESS_MS: f64 = 5.0;
 const MAX_LOAD_LAG_MS: f64 = 20.0;
-
-/// The resource use of one machine, by all its processes. Samples are one second apart.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct HostUsage {
-    /// How often the shard was started again during the run.
-    pub restart_count: u64,
-    core_count: usize,
-    total_memory_bytes: u64,
-    /// The only figure that covers the preload too.
-    peak_used_memory_bytes: u64,
-    mean_cpu_utilization: f64,
-    cpu_sample_count: u64,
-    saturated_sample_count: u64,
-}
-
-impl HostUsage {
-    pub fn add_sample(&mut self, load: HostLoad, is_live: bool) {
-        (self.core_count, self.total_memory_bytes) = (load.core_count, load.total_memory_bytes);
-        self.peak_used_memory_bytes = self.peak_used_memory_bytes.max(load.used_memory_bytes);
-        if is_live {
-            self.cpu_sample_count += 1;
-            self.mean_cpu_utilization +=
-                (load.cpu_utilization - self.mean_cpu_utilization) / self.cpu_sample_count as f64;
-            self.saturated_sample_count += u64::from(load.cpu_utilization >= SATURATED_CPU_UTILIZATION);
-        }
-    }
-}
 
 #[derive(Debug, Serialize)]
 pub struct HostReport {
@@ -93,6 +65,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+    use crate::host::HostLoad;
     use crate::statistics::Histogram;
 
     fn is_bottleneck(preload_utilization: f64, live_utilization: f64, lateness_ms: u64) -> bool {

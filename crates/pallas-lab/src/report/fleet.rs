@@ -6,9 +6,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use super::summary::{write_bottlenecks, write_rebuild_table};
-use super::{FORMAT_VERSION, REPORT_FILE};
+use super::{FORMAT_VERSION, REPORT_FILE, RebuildReport};
 use crate::files;
-use crate::run::RebuildReport;
 use crate::statistics::Percentiles;
 
 #[derive(Serialize)]

@@ -6,21 +6,20 @@ mod fleet;
 mod plot;
 mod summary;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::checker::Verdict;
 use crate::link::LinkCounters;
-use crate::load::{LoadCounters, PhaseReport};
-use crate::run::{LiveRun, RebuildReport};
-use crate::site::{EpochStart, Site};
-use crate::statistics::Percentiles;
+use crate::load::{Load, PhaseReport};
+use crate::site::{EpochStart, LinkSample, Site};
+use crate::statistics::{LoadCounters, Percentiles};
 use bottleneck::HostReport;
-pub use bottleneck::HostUsage;
 pub use device_costs::DeviceCounters;
 use device_costs::RoleCosts;
 pub use fleet::FleetReport;
@@ -63,14 +62,10 @@ pub struct Measurements {
     link_use: Vec<LinkSample>,
 }
 
-/// The traffic of the second that ends at `time_s`.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct LinkSample {
-    pub time_s: u64,
-    pub saved_writes: u64,
-    pub answered_reads: u64,
-    #[serde(flatten)]
-    pub counters: LinkCounters,
+pub struct PreloadReport {
+    pub write_count: u64,
+    pub duration: Duration,
+    pub archive: Option<serde_json::Value>,
 }
 
 #[derive(Serialize)]
@@ -118,18 +113,23 @@ impl SiteReport {
 }
 
 impl Measurements {
-    pub fn collect(run: &LiveRun, preload_time: Duration) -> Self {
-        let (site, load) = (&run.site, &run.load);
+    pub fn collect(
+        load: &Load,
+        preload: PreloadReport,
+        rebuilds: Vec<RebuildReport>,
+        link_use: Vec<LinkSample>,
+    ) -> Self {
+        let site = &load.site;
         let group_names: Vec<&str> = site.spec.scenario.devices.iter().map(|group| group.group.as_str()).collect();
         let phases = load.latencies.lock().build_reports(&group_names);
         let groups = build_group_reports(site);
         let (lateness, lag) = (site.link.compute_lateness(), load.schedule_lag.lock().compute_percentiles());
         Self {
-            rebuilds: run.rebuilds.lock().iter().map(|rebuild| rebuild.report.lock().clone()).collect(),
+            rebuilds,
             time_to_saved_ms: phases[0].time_to_saved_ms,
             read_ms: phases[0].read_ms,
-            preloaded_writes: run.preload.write_count,
-            preload_s: preload_time.as_secs_f64(),
+            preloaded_writes: preload.write_count,
+            preload_s: preload.duration.as_secs_f64(),
             live_s: site.get_live_time().as_secs_f64(),
             requests: *load.counters.lock(),
             max_device_storage_bytes: groups.iter().map(|group| group.storage_bytes.max).max().unwrap_or(0),
@@ -137,12 +137,12 @@ impl Measurements {
             host: HostReport::new(site.host_usage.lock().clone(), lateness, lag, site.link.count_socket_drops()),
             epochs: site.epochs.lock().clone(),
             archive: site.get_last_serving_observation().map(|observation| observation.archive.details.clone()),
-            preload_archive: run.preload.archive.clone(),
+            preload_archive: preload.archive,
             groups,
             device_costs: Vec::new(),
             phases,
             link: site.link.get_counters(),
-            link_use: run.link_samples.lock().clone(),
+            link_use,
         }
     }
 }
@@ -162,4 +162,32 @@ fn build_group_reports(site: &Site) -> Vec<GroupReport> {
             }
         })
         .collect()
+}
+
+/// Times count from the start of the server's process, and are `None` if they were never reached.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RebuildReport {
+    pub site: String,
+    pub server: String,
+    /// When the server started, since the start of live load.
+    pub start_s: f64,
+    /// When the server first reported `restoring` or `serving`: the end of discovery and election.
+    pub time_to_elected_s: Option<f64>,
+    pub time_to_serving_s: Option<f64>,
+    pub time_to_devices_saved_s: Option<f64>,
+    pub time_to_keys_read_s: Option<f64>,
+    pub time_to_ready_s: Option<f64>,
+    /// When searches by the scenario's `workload.index` were answered.
+    pub time_to_search_s: Option<f64>,
+    /// When a sample of the history's attachments had been downloaded, which starts once the site is ready and drained.
+    pub time_to_attachments_read_s: Option<f64>,
+    /// Counts from serving.
+    pub time_to_drain_s: Option<f64>,
+    #[serde(default)]
+    pub time_to_drain_s_by_group: BTreeMap<String, f64>,
+    pub stored_bytes: Option<u64>,
+    pub link_bytes: Option<u64>,
+    pub server_peak_rss_bytes: Option<u64>,
+    /// The CPU time of the server in the first sample after it was ready.
+    pub server_cpu_s: Option<f64>,
 }

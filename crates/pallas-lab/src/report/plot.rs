@@ -5,8 +5,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use plotters::prelude::*;
 
-use super::LinkSample;
-use crate::run::RebuildReport;
+use super::RebuildReport;
+use crate::site::LinkSample;
 
 pub const PLOT_FILE: &str = "link-use.svg";
 const SIZE_PIXELS: (u32, u32) = (960, 360);

@@ -2,9 +2,8 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::SiteReport;
+use super::{RebuildReport, SiteReport};
 use crate::progress::format_bytes;
-use crate::run::RebuildReport;
 use crate::statistics::Percentiles;
 
 const NEVER_REACHED: &str = "-";

@@ -13,7 +13,7 @@ use rand::{Rng, RngCore, SeedableRng};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::rebuild::choose_connected_device;
+use super::device_choice::choose_connected_device;
 use crate::load::api::format_record_path;
 use crate::polling::POLL_PERIOD;
 use crate::site::{Request, Server, Site};

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 
+use super::device_choice::choose_connected_device;
 use super::live::LiveRun;
-use super::rebuild::{choose_connected_device, read_confirmed_keys};
+use super::rebuild::read_confirmed_keys;
 use crate::checker::{DeviceState, Event, LogPage};
 use crate::load::api;
 use crate::polling::POLL_PERIOD;

@@ -13,9 +13,9 @@ use super::status_claims::check_status_claims;
 use crate::checker::ServerState;
 use crate::load::Load;
 use crate::polling::wait_until;
-use crate::report::LinkSample;
+use crate::report::{Measurements, PreloadReport};
 use crate::scenario::{Action, DeviceAction, LinkConfig, ServerAction};
-use crate::site::{Device, Server, Site};
+use crate::site::{Device, LinkSample, Server, Site};
 
 /// An action that takes longer, as on a machine that is down, no longer holds up the events after it.
 const ACTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -59,6 +59,17 @@ impl LiveRun {
         result
     }
 
+    pub fn collect_measurements(&self, preload_time: Duration) -> Measurements {
+        let preload = PreloadReport {
+            write_count: self.preload.write_count,
+            duration: preload_time,
+            archive: self.preload.archive.clone(),
+        };
+        let rebuilds = self.rebuilds.lock().iter().map(|rebuild| rebuild.report.lock().clone()).collect();
+        let link_use = self.link_samples.lock().clone();
+        Measurements::collect(&self.load, preload, rebuilds, link_use)
+    }
+
     async fn run_events(self: &Arc<Self>) -> Result<()> {
         let scenario = &self.site.spec.scenario;
         if scenario.list_live_events().next().is_none() {
@@ -95,7 +106,8 @@ impl LiveRun {
                 counters: link - previous_link,
             };
             (previous_link, previous_load) = (link, load);
-            self.site.observer.on_second(&self.load, &sample);
+            let load_counters = *self.load.counters.lock();
+            self.site.observer.on_second(&self.site, load_counters, &sample);
             self.link_samples.lock().push(sample);
         }
     }
@@ -170,7 +182,8 @@ impl LiveRun {
         let rebuild = Arc::new(Rebuild::new(&self.site, server.clone()));
         self.rebuilds.lock().push(rebuild.clone());
         self.site.apply_server_action(server, action).await?;
-        self.site.spawn_task(rebuild.follow_process(self.clone()));
+        let run = self.clone();
+        self.site.spawn_task(async move { rebuild.follow_process(&run.load, &run.preload).await });
         Ok(())
     }
 

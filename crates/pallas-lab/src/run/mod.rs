@@ -3,6 +3,7 @@
 mod attachments;
 mod audit;
 mod cache;
+mod device_choice;
 mod import;
 mod live;
 mod preload;
@@ -20,19 +21,17 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::task::block_in_place;
 
+use self::live::LiveRun;
 use crate::load::{LiveTrace, Load};
 use crate::polling::require_within;
-use crate::progress::Observer;
 use crate::report::{DeviceCounters, Measurements, SiteReport};
 use crate::runtime::Signals;
 use crate::scenario::{LinkConfig, SiteSpec};
-use crate::site::{Coordination, Site};
+use crate::site::{Coordination, Observer, Site};
 use crate::workload::TraceReader;
 use crate::{checker, files};
 use cache::CacheEntry;
-pub use live::LiveRun;
 use preload::PreloadSummary;
-pub use rebuild::RebuildReport;
 pub use trace_source::STDIN_PATH;
 
 /// On a follower, the primary begins the live phase with an empty disk and restores the whole history.
@@ -94,7 +93,7 @@ async fn run_phases(site: &Arc<Site>, options: &RunOptions) -> Result<Measuremen
     let run = LiveRun::new(Load::start(site, trace, preload.history_sample.clone()), preload);
     let live_result = run.run_scenario().await;
     // Taken before the audit undoes the faults, so that nothing that it speeds up is reported.
-    let mut measurements = Measurements::collect(&run, preload_time);
+    let mut measurements = run.collect_measurements(preload_time);
     if let Err(error) = live_result {
         site.record_failure(format!("{error:#}"));
         // The other promises can be checked only on a site that drains.

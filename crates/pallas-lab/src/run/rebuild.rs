@@ -1,21 +1,20 @@
 //! Measures each start of a server, up to the moment at which the site is ready and drained.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, future, stream};
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
-use serde::{Deserialize, Serialize};
 
-use super::live::LiveRun;
+use super::device_choice::choose_connected_device;
+use super::preload::PreloadSummary;
 use super::search::search_sampled_records;
 use crate::checker::Consistency;
 use crate::load::{Load, api};
 use crate::polling::{POLL_PERIOD, wait_until};
-use crate::site::{Device, Server, Site};
+use crate::report::RebuildReport;
+use crate::site::{Server, Site};
 use crate::workload::Key;
 
 /// The share of the connected devices that must have had a write saved.
@@ -25,34 +24,6 @@ const CONCURRENT_READS: usize = 250;
 const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 const CPU_SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_RETRY_PERIOD: Duration = Duration::from_secs(1);
-
-/// Times count from the start of the server's process, and are `None` if they were never reached.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct RebuildReport {
-    pub site: String,
-    pub server: String,
-    /// When the server started, since the start of live load.
-    pub start_s: f64,
-    /// When the server first reported `restoring` or `serving`: the end of discovery and election.
-    pub time_to_elected_s: Option<f64>,
-    pub time_to_serving_s: Option<f64>,
-    pub time_to_devices_saved_s: Option<f64>,
-    pub time_to_keys_read_s: Option<f64>,
-    pub time_to_ready_s: Option<f64>,
-    /// When searches by the scenario's `workload.index` were answered.
-    pub time_to_search_s: Option<f64>,
-    /// When a sample of the history's attachments had been downloaded, which starts once the site is ready and drained.
-    pub time_to_attachments_read_s: Option<f64>,
-    /// Counts from serving.
-    pub time_to_drain_s: Option<f64>,
-    #[serde(default)]
-    pub time_to_drain_s_by_group: BTreeMap<String, f64>,
-    pub stored_bytes: Option<u64>,
-    pub link_bytes: Option<u64>,
-    pub server_peak_rss_bytes: Option<u64>,
-    /// The CPU time of the server in the first sample after it was ready.
-    pub server_cpu_s: Option<f64>,
-}
 
 pub struct Rebuild {
     pub server: Arc<Server>,
@@ -82,7 +53,7 @@ impl Rebuild {
     }
 
     /// Fills in the report for as long as the process that has just started runs.
-    pub async fn follow_process(self: Arc<Self>, run: Arc<LiveRun>) {
+    pub async fn follow_process(&self, load: &Arc<Load>, preload: &PreloadSummary) {
         let node = &self.server.node;
         let stop_count = node.get_process().stop_count;
         let track_memory_until_stop = wait_until(|| {
@@ -93,7 +64,7 @@ impl Rebuild {
         });
         tokio::select! {
             () = track_memory_until_stop => {}
-            _ = async { tokio::join!(self.measure_times(&run), std::future::pending::<()>()) } => {}
+            _ = async { tokio::join!(self.measure_times(load, preload), std::future::pending::<()>()) } => {}
         }
     }
 
@@ -101,7 +72,7 @@ impl Rebuild {
         Some(self.start.elapsed().as_secs_f64())
     }
 
-    async fn measure_times(&self, run: &LiveRun) {
+    async fn measure_times(&self, load: &Arc<Load>, preload: &PreloadSummary) {
         wait_until(|| self.server.is_elected()).await;
         self.report.lock().time_to_elected_s = self.get_elapsed_seconds();
         wait_until(|| self.server.is_serving()).await;
@@ -111,8 +82,8 @@ impl Rebuild {
             self.server.get_observation().map(|observation| observation.archive.stored_bytes);
 
         let measure_drain = async {
-            future::join_all(run.site.spec.scenario.devices.iter().enumerate().map(|(index, group)| async move {
-                wait_until_drained(&run.load, &self.server, Some(index)).await;
+            future::join_all(load.site.spec.scenario.devices.iter().enumerate().map(|(index, group)| async move {
+                wait_until_drained(load, &self.server, Some(index)).await;
                 self.report
                     .lock()
                     .time_to_drain_s_by_group
@@ -122,22 +93,22 @@ impl Rebuild {
             self.report.lock().time_to_drain_s = Some(serving_since.elapsed().as_secs_f64());
         };
         let measure_readiness = async {
-            self.measure_readiness(run, serving_since).await;
+            self.measure_readiness(load, preload, serving_since).await;
             self.measure_cpu_time().await;
         };
-        tokio::join!(measure_drain, measure_readiness, self.measure_search(run));
-        read_own_writes(&run.load);
-        if !run.preload.attachments.is_empty() {
-            run.preload.attachments.verify_downloads(&run.site, &self.server).await;
+        tokio::join!(measure_drain, measure_readiness, self.measure_search(load, preload));
+        read_own_writes(load);
+        if !preload.attachments.is_empty() {
+            preload.attachments.verify_downloads(&load.site, &self.server).await;
             self.report.lock().time_to_attachments_read_s = self.get_elapsed_seconds();
         }
         self.is_complete.store(true, Ordering::Relaxed);
     }
 
-    async fn measure_search(&self, run: &LiveRun) {
-        if let Some(index) = &run.site.spec.scenario.workload.index {
-            let choose_device = || choose_connected_device(&run.site, &self.server);
-            search_sampled_records(&run.site, index, &run.preload.sampled_keys, choose_device).await;
+    async fn measure_search(&self, load: &Arc<Load>, preload: &PreloadSummary) {
+        if let Some(index) = &load.site.spec.scenario.workload.index {
+            let choose_device = || choose_connected_device(&load.site, &self.server);
+            search_sampled_records(&load.site, index, &preload.sampled_keys, choose_device).await;
             self.report.lock().time_to_search_s = self.get_elapsed_seconds();
         }
     }
@@ -149,20 +120,20 @@ impl Rebuild {
         self.report.lock().server_cpu_s = Some(get_cpu_ms() as f64 / 1000.0).filter(|seconds| *seconds > 0.0);
     }
 
-    async fn measure_readiness(&self, run: &LiveRun, serving_since: Instant) {
+    async fn measure_readiness(&self, load: &Arc<Load>, preload: &PreloadSummary, serving_since: Instant) {
         let measure_saves = async {
-            self.wait_until_devices_have_saved(&run.load, serving_since).await;
+            self.wait_until_devices_have_saved(load, serving_since).await;
             self.report.lock().time_to_devices_saved_s = self.get_elapsed_seconds();
         };
         let measure_reads = async {
-            read_confirmed_keys(&run.site, &self.server, run.preload.sampled_keys.clone()).await;
+            read_confirmed_keys(&load.site, &self.server, preload.sampled_keys.clone()).await;
             self.report.lock().time_to_keys_read_s = self.get_elapsed_seconds();
         };
         tokio::join!(measure_saves, measure_reads);
         let mut report = self.report.lock();
         report.time_to_ready_s = self.get_elapsed_seconds();
-        report.link_bytes = Some(run.site.link.get_counters().sum_bytes() - self.link_bytes_at_start);
-        run.site.print_message(&format!("{} is ready {:.1?} after its start", report.server, self.start.elapsed()));
+        report.link_bytes = Some(load.site.link.get_counters().sum_bytes() - self.link_bytes_at_start);
+        load.site.print_message(&format!("{} is ready {:.1?} after its start", report.server, self.start.elapsed()));
     }
 
     /// The load is skewed, so a device without a write on its way is given one.
@@ -217,18 +188,6 @@ pub async fn read_confirmed_keys(site: &Site, server: &Server, keys: Vec<Key>) {
         }
     };
     stream::iter(keys).for_each_concurrent(CONCURRENT_READS, read_key).await;
-}
-
-/// Returns a random device that is connected to `server`, as soon as there is one.
-pub async fn choose_connected_device(site: &Site, server: &Server) -> Arc<Device> {
-    loop {
-        let devices = site.list_devices();
-        let mut shuffled = devices.choose_multiple(&mut rand::rng(), devices.len());
-        if let Some(device) = shuffled.find(|device| site.is_connected_to(device, &server.node)) {
-            return device.clone();
-        }
-        tokio::time::sleep(POLL_PERIOD).await;
-    }
 }
 
 /// Has each device read the record of its latest saved write, which tests promise 4 across the rebuild.

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::device_choice::choose_connected_device;
 use crate::checker::DeviceState;
 use crate::site::{Server, Site};
-
-use super::rebuild::choose_connected_device;
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
 /// A claim is false once this many consecutive samples have contradicted it.

@@ -22,6 +22,9 @@ pub use fleet::{Fleet, SiteSpec};
 pub use link::{LinkConfig, LossScope};
 pub use units::{BitRate, Interval, TimeOffset};
 
+/// A device's name is this prefix and its number.
+pub const DEVICE_NAME_PREFIX: &str = "device-";
+
 /// The name of the server that a site starts with.
 pub const PRIMARY_NAME: &str = "primary";
 /// The value of `server` that selects the server that is serving when the event is due.

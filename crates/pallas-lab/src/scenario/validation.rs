@@ -111,6 +111,6 @@ pub(super) fn validate_name(name: &str) -> Result<()> {
     let has_valid_characters = name.starts_with(char::is_alphanumeric)
         && name.chars().all(|character| character.is_alphanumeric() || "-_".contains(character));
     ensure!(has_valid_characters, "name {name:?} must consist of letters, digits, '-' and '_'");
-    ensure!(!name.starts_with(crate::host::DEVICE_NAME_PREFIX), "name {name:?} is reserved for devices");
+    ensure!(!name.starts_with(super::DEVICE_NAME_PREFIX), "name {name:?} is reserved for devices");
     Ok(())
 }

@@ -11,7 +11,6 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::host_app::SleepCounters;
 use super::{Node, Site};
 use crate::checker::{DeviceStatus, Event, Fault};
 use crate::host::{Launch, NodeAction, NodeId};
@@ -265,4 +264,10 @@ impl Site {
     pub(super) fn forget_snapshot(&self, number: usize) {
         self.get_device(number).settings.lock().has_snapshot = false;
     }
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct SleepCounters {
+    pub wake_up_count: u64,
+    pub frozen_time: Duration,
 }

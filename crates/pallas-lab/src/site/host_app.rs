@@ -24,12 +24,6 @@ const JOB_POLL_PERIOD: Duration = Duration::from_millis(250);
 const LOCK_POLL_PERIOD: Duration = Duration::from_secs(1);
 const WAKE_TIMEOUT: Duration = Duration::from_secs(120);
 
-#[derive(Clone, Copy, Default)]
-pub struct SleepCounters {
-    pub wake_up_count: u64,
-    pub frozen_time: Duration,
-}
-
 #[derive(Default, Deserialize)]
 struct PowerNeeds {
     needs_wake_lock: bool,

@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::corruption::{CorruptedOutbox, Corruptions};
 use super::log::Log;
-use super::reads::{OwnWrite, Read};
+use super::read::{OwnWrite, Read};
 use super::servers::Servers;
 use super::writes::{Write, WriteIndex, Writes};
 use crate::checker::history::{History, Timestamp};

@@ -5,6 +5,7 @@ mod devices;
 mod frontier;
 mod log;
 mod overlay;
+mod read;
 mod reads;
 mod record_history;
 mod servers;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use super::reads::OwnWrite;
+use super::read::OwnWrite;
 use super::versions::Version;
 use super::writes::{Write, Writes};
 use crate::checker::ReadAnswer;

@@ -9,9 +9,10 @@ use std::collections::HashMap;
 use super::frontier::Frontier;
 use super::log::Log;
 use super::overlay::judge_overlay;
+use super::read::Read;
 use super::servers::Servers;
 use super::versions::{Version, Versions};
-use super::writes::{Write, WriteIndex, Writes};
+use super::writes::{Write, Writes};
 use crate::checker::history::Timestamp;
 use crate::checker::model::Content;
 use crate::checker::verdict::{Judgement, Observations};
@@ -20,28 +21,6 @@ use crate::workload::Key;
 
 /// Reads this close to the first serving sample of a rebuilt server also count toward promise 3.
 const REBUILD_MARGIN_US: u64 = 10_000_000;
-
-/// A write of the reading device to the key that it read.
-pub struct OwnWrite {
-    pub index: WriteIndex,
-    /// Whether the reading store had certainly accepted the write before the read began.
-    pub is_certain: bool,
-    /// Whether corruption, before or after the read, may have let the write's successors enter the log without it.
-    pub may_be_skipped: bool,
-}
-
-pub struct Read<'a> {
-    pub node: &'a str,
-    /// Empty if the node has not written yet.
-    pub device: &'a str,
-    pub key: &'a Key,
-    pub consistency: Consistency,
-    pub sent: Timestamp,
-    pub received: Timestamp,
-    pub reply: &'a ReadReply,
-    /// Empty for a confirmed read, which has no overlay.
-    pub own_writes: Vec<OwnWrite>,
-}
 
 pub struct ReadJudge<'a> {
     log: &'a Log<'a>,

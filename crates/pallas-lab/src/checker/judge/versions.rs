@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::log::Log;
-use super::reads::Read;
+use super::read::Read;
 use super::writes::Writes;
 use crate::checker::history::Timestamp;
 use crate::checker::model::{Content, Prediction, RecordState};

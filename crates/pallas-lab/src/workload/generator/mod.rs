@@ -4,10 +4,10 @@ pub(super) mod clock;
 pub(super) mod json_writer;
 pub(super) mod language;
 pub(super) mod population;
+pub(super) mod profiles;
 pub(super) mod random;
 pub(super) mod revision;
 mod schedule;
-pub(super) mod schema;
 mod sizing;
 #[cfg(test)]
 mod tests;

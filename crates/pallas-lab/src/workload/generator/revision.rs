@@ -3,19 +3,13 @@
 use super::clock::convert_tick;
 use super::json_writer::{JsonWriter, UNNAMED};
 use super::language::Language;
-use super::population::Record;
+use super::population::Revision;
+use super::population::schema::{Renderer, Section};
 use super::random::Random;
-use super::schema::{Renderer, Section};
 use crate::workload::Operation;
 
 /// Bounds the cost of [`Revision::sum_deltas`] for hot keys, whose puts thereby act as recounts.
 const MAX_SUMMED_REVISIONS: u64 = 32;
-
-#[derive(Clone, Copy)]
-pub struct Revision<'a> {
-    pub record: &'a Record<'a>,
-    pub number: u64,
-}
 
 impl<'a> Revision<'a> {
     /// A stream that differs in each revision.

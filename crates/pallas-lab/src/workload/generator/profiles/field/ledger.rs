@@ -2,7 +2,7 @@
 
 use super::common::{add_date, add_flags, add_header, add_notes, add_product, add_status, get_user};
 use super::transfer::TRANSFERS;
-use crate::workload::profiles::prelude::*;
+use crate::workload::generator::profiles::prelude::*;
 
 pub const LEDGERS: Collection = Collection {
     name: "supply_ledgers",

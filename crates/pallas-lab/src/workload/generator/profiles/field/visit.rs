@@ -4,7 +4,7 @@ use super::catalog::DIAGNOSES;
 use super::common::{add_flags, add_gps, add_header, add_notes, add_product, add_status};
 use super::ledger::LEDGERS;
 use super::patient::PATIENTS;
-use crate::workload::profiles::prelude::*;
+use crate::workload::generator::profiles::prelude::*;
 
 pub const VISITS: Collection = Collection {
     name: "visits",

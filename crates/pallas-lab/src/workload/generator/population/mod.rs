@@ -1,10 +1,11 @@
 //! The records of a trace. Everything about a record is a pure function of the seed and its index.
 
+pub mod schema;
+
+use self::schema::{Collection, Schema};
 use super::clock::{DAY_MS, HISTORY_TICKS};
 use super::language::{Language, build_languages};
 use super::random::Random;
-use super::revision::Revision;
-use super::schema::{Collection, Schema};
 
 /// Indexes below the schema's hot key count are the hot keys. The other records are created in index order.
 pub struct Population {
@@ -140,4 +141,10 @@ impl Record<'_> {
             .find(|record| record.collection.name == collection.name)
             .unwrap_or_else(|| self.population.get_record(0))
     }
+}
+
+#[derive(Clone, Copy)]
+pub struct Revision<'a> {
+    pub record: &'a Record<'a>,
+    pub number: u64,
 }

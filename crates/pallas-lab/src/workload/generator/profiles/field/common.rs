@@ -1,7 +1,7 @@
 //! Members that all collections of the field profile share.
 
 use super::catalog::{FACILITIES, PRODUCTS, ROLES};
-use crate::workload::profiles::prelude::*;
+use crate::workload::generator::profiles::prelude::*;
 
 const STATUS: Section = Section::new_patched("status", 30);
 const NOTES: Section = Section::new("notes", 30);

@@ -13,9 +13,11 @@ mod prelude {
     pub use crate::workload::generator::clock::{DAY_MS, HOUR_MS};
     pub use crate::workload::generator::json_writer::{HEXADECIMAL, JsonWriter, UNNAMED};
     pub use crate::workload::generator::language::Language;
+    pub use crate::workload::generator::population::Revision;
+    pub use crate::workload::generator::population::schema::{
+        Collection, HotKeys, PartialWrite, Schema, Section, render_uuid,
+    };
     pub use crate::workload::generator::random::Random;
-    pub use crate::workload::generator::revision::Revision;
-    pub use crate::workload::generator::schema::{Collection, HotKeys, PartialWrite, Schema, Section, render_uuid};
 }
 
 use serde::{Deserialize, Serialize};

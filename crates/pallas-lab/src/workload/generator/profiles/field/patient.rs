@@ -2,7 +2,7 @@
 
 use super::catalog::{DIAGNOSES, VACCINES};
 use super::common::{add_date, add_flags, add_gps, add_header, add_notes, add_status, get_user};
-use crate::workload::profiles::prelude::*;
+use crate::workload::generator::profiles::prelude::*;
 
 pub const PATIENTS: Collection = Collection {
     name: "patients",

@@ -2,7 +2,7 @@
 
 use super::common::{add_facility, add_flags, add_gps, add_header, add_notes, add_product, add_status, get_user};
 use super::patient::PATIENTS;
-use crate::workload::profiles::prelude::*;
+use crate::workload::generator::profiles::prelude::*;
 
 pub const TRANSFERS: Collection = Collection {
     name: "transfers",

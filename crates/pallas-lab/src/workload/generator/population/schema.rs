@@ -1,7 +1,7 @@
 //! The description of a profile: its collections, their share of the records, and how their records change.
 
-use super::json_writer::JsonWriter;
-use super::revision::Revision;
+use super::Revision;
+use crate::workload::generator::json_writer::JsonWriter;
 
 /// Appends members to the open object of a write's `value`, or characters to the open string of its `id`.
 pub type Renderer = fn(&mut JsonWriter, Revision<'_>);
