@@ -7,6 +7,7 @@ use std::time::Duration;
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::client_message::ClientReply;
 use pallas_wire::compatibility::Feature;
+use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::{ConnectionId, Epoch, Member};
 use pallas_wire::message::ServerBody;
 use pallas_wire::quorum::QUORUM_CONTACT_TIMEOUT;
@@ -194,6 +195,8 @@ impl Roster {
             if contact.is_online && contact.ping.is_some_and(|ping| ping.deadline <= context.now) {
                 contact.is_online = false;
                 context.archive.on_offline(context.now, &mut context.presence, member);
+                // The archive has dropped its requests, and their responses may be what delays the answer.
+                context.send_fenced(contact.connection, self.epoch, ServerBody::Holder(HolderRequest::CancelReads));
             }
         }
     }

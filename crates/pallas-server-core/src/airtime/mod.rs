@@ -42,6 +42,8 @@ const DURATION_TOLERANCE: f64 = 1.3;
 const MAX_HIDDEN_COST: u32 = 600;
 /// How long others are preferred to a device whose turn has failed. The transport ends a dead connection sooner.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(6);
+/// The first turn of a device measures it. Seven packets are the fewest that yield a long sample after a loss.
+const PROBE_TURN_BYTES: u64 = 9_600;
 /// Once this many devices in a row were as fast as expected, the first turns of others grow, by the square of the excess.
 const MIN_CONFIRMATION_COUNT: u64 = 20;
 /// The grant and the acknowledgements of a turn, and the error of its start time.
@@ -161,6 +163,12 @@ impl AirtimeScheduler {
         self.paused_until = self.paused_until.max(now + delay.saturating_sub(MAX_QUEUE_DELAY).min(MAX_PAUSE));
     }
 
+    /// Starts every device with a short turn again.
+    pub fn forget_rates(&mut self) {
+        self.devices.values_mut().for_each(|device| (device.is_rate_confirmed, device.observation) = (false, None));
+        self.consecutive_confirmation_count = 0;
+    }
+
     /// Records that `holder` is far slower than expected.
     pub fn record_slow_sender(&mut self, holder: HolderId) {
         if let Some(turn) = self.turns.values_mut().find(|turn| turn.request.holder == holder) {
@@ -169,10 +177,6 @@ impl AirtimeScheduler {
             }
             tracing::debug!(%holder, "a sender is slower than expected");
             self.consecutive_confirmation_count = 0;
-            // Rates change for many devices at once, as when an access point fails.
-            if self.get_device(holder).is_rate_confirmed {
-                self.devices.values_mut().for_each(|device| device.is_rate_confirmed = false);
-            }
         }
     }
 
@@ -211,9 +215,9 @@ impl AirtimeScheduler {
             && request.cost.get_byte_count(airtime).min(2 * byte_count) >= MAX_BURST_BYTES * 2 / 3;
         let excess_count = self.consecutive_confirmation_count.saturating_sub(MIN_CONFIRMATION_COUNT);
         let max_bytes = match self.is_rate_confirmed(request.holder) {
-            _ if has_handshakes => request.sample_bytes,
+            _ if has_handshakes => PROBE_TURN_BYTES,
             true => MAX_TURN_BYTES,
-            false => MAX_TURN_BYTES.min(request.sample_bytes + excess_count.pow(2) * SHORT_SAMPLE_BYTES),
+            false => MAX_TURN_BYTES.min(PROBE_TURN_BYTES + excess_count.pow(2) * SHORT_SAMPLE_BYTES),
         };
         Ok((byte_count * if is_long { LONG_TURN_MULTIPLE } else { 1 }).clamp(SHORT_SAMPLE_BYTES, max_bytes))
     }

@@ -29,8 +29,6 @@ pub struct TurnId(pub(super) u64);
 pub struct TurnRequest {
     pub holder: HolderId,
     pub cost: ByteCost,
-    /// The limit on the turn if the cost is in doubt.
-    pub sample_bytes: u64,
     /// Whether the turn arrives as many messages, whose progress its owner records.
     pub reports_progress: bool,
     pub urgency: Urgency,

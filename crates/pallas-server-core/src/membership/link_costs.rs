@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use pallas_wire::airtime::{ByteCost, CostSample, LONG_SAMPLE_BYTES, LinkAdvice, SHORT_SAMPLE_BYTES, SampleKind};
+use pallas_wire::airtime::{ByteCost, CostSample, LONG_SAMPLE_BYTES, SHORT_SAMPLE_BYTES, SampleKind};
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 /// A device is slow if it costs more than this multiple of the site's base cost.
 const SLOW_COST_RATIO: f64 = 3.0;
@@ -82,8 +82,6 @@ impl Estimate {
 
 pub struct LinkCosts {
     estimates: FxHashMap<HolderId, Estimate>,
-    /// The devices that an earlier server found to be fast.
-    fast_holders: FxHashSet<HolderId>,
     base_cost: ByteCost,
     /// The smoothed airtime of the first messages of devices.
     first_probe_airtime: Duration,
@@ -98,7 +96,6 @@ impl Default for LinkCosts {
     fn default() -> Self {
         Self {
             estimates: FxHashMap::default(),
-            fast_holders: FxHashSet::default(),
             base_cost: ByteCost::MIN,
             first_probe_airtime: Duration::from_millis(2),
             samples_since_refresh: 0,
@@ -109,7 +106,8 @@ impl Default for LinkCosts {
 }
 
 impl LinkCosts {
-    pub fn record_sample(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
+    /// Returns whether it has discarded every estimate.
+    pub fn record_sample(&mut self, now: Instant, holder: HolderId, sample: CostSample) -> bool {
         tracing::trace!(%holder, ?sample, "measured a link");
         let (is_slow, is_first) = (self.is_slow(holder), !self.estimates.contains_key(&holder));
         // Aggregation, or a pause of this process, can make many slow devices look fast at once, so that does not count.
@@ -132,7 +130,7 @@ impl LinkCosts {
         if self.slowdown_count >= RESET_SLOWDOWN_COUNT {
             tracing::info!("the link rates of many devices have changed; measuring all again");
             *self = Self { first_probe_airtime: sample.cost.get_airtime(SHORT_SAMPLE_BYTES), ..Self::default() };
-            return;
+            return true;
         }
         self.samples_since_refresh += 1;
         if self.samples_since_refresh > self.estimates.len() / BASE_COST_REFRESH_DIVISOR {
@@ -142,20 +140,12 @@ impl LinkCosts {
             self.base_cost = costs.get(costs.len() / 10).copied().unwrap_or(ByteCost::MIN);
             self.samples_since_refresh = 0;
         }
+        false
     }
 
-    /// Takes what an earlier server measured, unless this one has its own estimate.
-    pub fn record_advice(&mut self, now: Instant, holder: HolderId, advice: LinkAdvice) {
-        match advice.slow_cost {
-            Some(cost) => _ = self.estimates.entry(holder).or_insert(Estimate::new(now, cost, Evidence::ShortSample)),
-            None => self.fast_holders.extend(advice.is_measured.then_some(holder)),
-        }
-    }
-
-    /// Returns the size of the message that should measure `holder` next.
-    pub fn get_sample_bytes(&self, holder: HolderId) -> u64 {
-        let is_known = self.estimates.contains_key(&holder) || self.fast_holders.contains(&holder);
-        if is_known { LONG_SAMPLE_BYTES } else { SHORT_SAMPLE_BYTES }
+    /// Takes the cost that an earlier server measured, unless this one has its own estimate.
+    pub fn record_hint(&mut self, now: Instant, holder: HolderId, cost: ByteCost) {
+        self.estimates.entry(holder).or_insert(Estimate::new(now, cost, Evidence::ShortSample));
     }
 
     /// The cost of a device with a good signal on this site: the lowest decile.
@@ -226,7 +216,7 @@ pub(crate) mod tests {
 
     fn record_rates(costs: &mut LinkCosts, indexes: std::ops::Range<u8>, megabits_per_second: u64) {
         let sample = create_sample(megabits_per_second);
-        indexes.for_each(|index| costs.record_sample(Instant::default(), HolderId([index; 8]), sample));
+        indexes.for_each(|index| _ = costs.record_sample(Instant::default(), HolderId([index; 8]), sample));
     }
 
     #[test]

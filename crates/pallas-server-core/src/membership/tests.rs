@@ -18,7 +18,7 @@ const ENSEMBLE_SIZE: usize = 12;
 
 fn connect_devices() -> (Presence, Vec<Member>) {
     let (mut presence, members) = connect_unmeasured_devices();
-    members.iter().for_each(|&member| presence.link_costs.record_sample(NOW, member.into(), create_sample(50)));
+    members.iter().for_each(|&member| presence.record_link_cost(NOW, member.into(), create_sample(50)));
     (presence, members)
 }
 
@@ -69,7 +69,7 @@ fn members_on_battery_are_replaced_after_their_turn() {
 fn slow_members_are_replaced_by_devices_that_are_known_to_be_fast() {
     let (mut presence, members) = connect_unmeasured_devices();
     for (index, &member) in members[..15].iter().enumerate() {
-        presence.link_costs.record_sample(NOW, member.into(), create_sample(if index < 3 { 2 } else { 50 }));
+        presence.record_link_cost(NOW, member.into(), create_sample(if index < 3 { 2 } else { 50 }));
     }
     assert_eq!(select_after_survey(&mut presence, &members[..12], 0).unwrap(), members[3..15]);
 }

@@ -206,15 +206,17 @@ impl Server {
     fn handle_report(&mut self, connection: ConnectionId, report: DeviceReport) {
         let (round, is_granted) = (report.round, report.is_pre_vote_granted);
         let value = report.value.clone();
-        let link_advice = report.link_advice;
+        let slow_cost = report.link_advice.slow_cost;
         self.discovery.record_report(&mut self.context, connection, report);
         if let Some(bootstrap) = &mut self.bootstrap {
             bootstrap.check_devices(&mut self.context);
         }
         let session = self.context.sessions.get(&connection);
         let Some(member) = session.and_then(|session| self.discovery.get_member(session)) else { return };
-        let holder = self.context.presence.get_holder_id(member);
-        self.context.presence.link_costs.record_advice(self.context.now, holder, link_advice);
+        if let Some(cost) = slow_cost {
+            let holder = self.context.presence.get_holder_id(member);
+            self.context.presence.link_costs.record_hint(self.context.now, holder, cost);
+        }
         self.standby.on_report(&self.context, connection, member);
         if round == self.discovery.round {
             self.election.record_pre_vote(&mut self.context, member, is_granted);

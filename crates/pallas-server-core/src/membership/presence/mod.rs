@@ -260,8 +260,9 @@ impl Presence {
 
     pub fn record_link_cost(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
         let previous_cost = self.link_costs.get_cost(holder);
-        self.link_costs.record_sample(now, holder, sample);
-        if self.link_costs.get_cost(holder).get_ratio(previous_cost) > OUTLIER_RATIO {
+        if self.link_costs.record_sample(now, holder, sample) {
+            self.airtime.forget_rates();
+        } else if self.link_costs.get_cost(holder).get_ratio(previous_cost) > OUTLIER_RATIO {
             self.airtime.record_slow_sender(holder);
         } else if sample.kind == SampleKind::Long && sample.cost.get_ratio(previous_cost) <= OUTLIER_RATIO {
             self.airtime.confirm_rate(holder, self.link_costs.is_slow(holder));
@@ -269,13 +270,7 @@ impl Presence {
     }
 
     pub fn create_turn_request(&self, holder: HolderId, urgency: Urgency) -> TurnRequest {
-        TurnRequest {
-            holder,
-            cost: self.link_costs.get_cost(holder),
-            sample_bytes: self.link_costs.get_sample_bytes(holder),
-            reports_progress: false,
-            urgency,
-        }
+        TurnRequest { holder, cost: self.link_costs.get_cost(holder), reports_progress: false, urgency }
     }
 
     pub fn set_free_bytes(&mut self, holder: HolderId, free_bytes: u64) {
