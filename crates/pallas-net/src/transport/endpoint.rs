@@ -198,8 +198,7 @@ impl ConnectionTable {
             self.statistics.lock().sent_packets += counts.sent - std::mem::replace(&mut counted_sent, counts.sent);
             self.statistics.lock().received_packets +=
                 counts.received - std::mem::replace(&mut counted_received, counts.received);
-            let is_restoring = self.is_site_restoring.load(Ordering::Relaxed)
-                && self.get_link_advice().dial_window > LinkAdvice::MIN_DIAL_WINDOW;
+            let is_restoring = self.is_site_restoring.load(Ordering::Relaxed);
             let connection_count = self.connections.lock().len();
             match liveness.check(counts, if is_restoring { liveness::MAX_KEEP_ALIVE_FACTOR } else { connection_count })
             {
@@ -338,7 +337,7 @@ impl Endpoint {
         self.0.table.connections.lock().get_mut(&id)?.cost_sample.take()
     }
 
-    /// On a device of a large site, sends keep-alives rarely while they would collide with the turns of a rebuild.
+    /// On a device, sends keep-alives rarely while they would collide with the turns of a rebuild.
     pub fn set_site_restoring(&self, is_restoring: bool) {
         self.0.table.is_site_restoring.store(is_restoring, Ordering::Relaxed);
     }

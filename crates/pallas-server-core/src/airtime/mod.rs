@@ -38,6 +38,8 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 8;
 const OBSERVATION_LIFETIME: Duration = Duration::from_secs(60);
 /// A turn may be this much slower than usual by chance.
 const DURATION_TOLERANCE: f64 = 1.3;
+/// A turn that shares its cell takes at least twice its airtime.
+const LONE_SENDER_DURATION_RATIO: f64 = 1.6;
 /// In nanoseconds per byte. Above 13 Mbit/s a sample fits into one aggregate frame, and shows no rate.
 const MAX_HIDDEN_COST: u32 = 600;
 /// How long others are preferred to a device whose turn has failed. The transport ends a dead connection sooner.
@@ -51,6 +53,8 @@ const TURN_OVERHEAD: Duration = Duration::from_millis(1);
 /// An unanswered small turn counts as this much airtime in flight, so that many of them cannot congest the link.
 const MAX_SMALL_TURN_BYTES: u64 = 16 << 10;
 const MIN_UNANSWERED_AIRTIME: Duration = Duration::from_millis(16);
+/// The same for a probe, which takes this long at 2 Mbit/s.
+const UNANSWERED_PROBE_AIRTIME: Duration = Duration::from_millis(36);
 /// The lead time moves by this much with each turn, and so settles at the median of the delays.
 const LEAD_TIME_STEP: Duration = Duration::from_micros(500);
 /// No large turn starts for this long after a device has connected. The pauses add up to at most the second value.
@@ -268,10 +272,10 @@ impl AirtimeScheduler {
         self.sender_limit.record_delivery(now, airtime);
     }
 
-    /// Returns when turn `id` should be cancelled. One that is mostly through has time for its retransmissions.
+    /// Returns when turn `id` should be cancelled. One with few bytes left has time for its retransmissions.
     pub fn get_deadline(&self, id: TurnId) -> Instant {
         self.turns.get(&id).map_or(Instant::default(), |turn| {
-            let is_mostly_through = turn.count_remaining_bytes() <= turn.byte_count / 2;
+            let is_mostly_through = turn.count_remaining_bytes() <= MAX_SMALL_TURN_BYTES.max(turn.byte_count / 2);
             turn.deadline + (turn.deadline - turn.granted_at) * 2 * u32::from(is_mostly_through)
         })
     }
@@ -325,24 +329,31 @@ impl AirtimeScheduler {
 
     /// Returns how long a byte of the next turn of `holder` is expected to take.
     pub fn estimate_seconds_per_byte(&self, now: Instant, holder: HolderId, cost: ByteCost) -> f64 {
-        match self.get_recent_device(now, holder) {
+        let usual_ratio = self.sender_limit.get_duration_ratio();
+        let relative_duration = match self.get_recent_device(now, holder) {
             Some(&DeviceState { observation: Some((seconds_per_byte, previous_cost)), duration_ratio, .. }) => {
-                seconds_per_byte * cost.get_ratio(previous_cost).min(1.0) * self.sender_limit.get_duration_ratio()
-                    / duration_ratio
+                seconds_per_byte / cost.max(previous_cost).get_airtime(1).as_secs_f64() / duration_ratio
             }
-            _ => cost.get_airtime(1).as_secs_f64() * self.sender_limit.get_duration_ratio(),
-        }
+            _ => 1.0,
+        };
+        let is_significant = relative_duration.max(relative_duration.recip()) > DURATION_TOLERANCE;
+        cost.get_airtime(1).as_secs_f64() * usual_ratio * if is_significant { relative_duration } else { 1.0 }
     }
 
-    /// Returns the sender whose turn leaves the air next, unless that turn is slower than most. A further turn of that
-    /// device collides with nothing, and keeps a cell busy that few others use.
+    /// Returns a sender that has a cell to itself and whose turn is about to end. Any other may be in a busy cell.
     pub fn find_preferred_sender(&self, now: Instant) -> Option<HolderId> {
-        let mut on_air = Vec::from_iter(self.turns.values().filter(|turn| turn.get_end_time() > now));
-        on_air.sort_by_cached_key(|turn| std::cmp::Reverse(turn.get_end_time()));
-        let turn = on_air.get(self.get_sender_limit() - 1).filter(|_| self.get_sender_limit() > 2)?;
-        let usual_seconds_per_byte =
-            turn.request.cost.get_airtime(1).as_secs_f64() * self.sender_limit.get_duration_ratio();
-        (turn.measured_seconds_per_byte? <= usual_seconds_per_byte * 1.1).then_some(turn.request.holder)
+        let is_preferred = |turn: &&Turn| {
+            let (holder, end_time) = (turn.request.holder, turn.get_end_time());
+            let max_seconds_per_byte = turn.request.cost.get_airtime(1).as_secs_f64() * LONE_SENDER_DURATION_RATIO;
+            turn.measured_seconds_per_byte.is_some_and(|seconds_per_byte| seconds_per_byte <= max_seconds_per_byte)
+                && end_time > now
+                && end_time <= now + self.get_device(holder).round_trip + self.lead_time
+                && !self
+                    .turns
+                    .values()
+                    .any(|other| other.request.holder == holder && other.granted_at > turn.granted_at)
+        };
+        self.turns.values().filter(|_| self.get_sender_limit() > 2).find(is_preferred).map(|turn| turn.request.holder)
     }
 
     /// Returns when fewer turns will be on the air than the sender limit allows.
@@ -355,7 +366,7 @@ impl AirtimeScheduler {
             let idle_time = idle_times.iter_mut().min().expect("the sender limit is positive");
             *idle_time = turn.get_ready_time().max(*idle_time)
                 + turn.get_remaining_airtime()
-                + TURN_OVERHEAD * u32::from(turn.arrivals.is_none());
+                + TURN_OVERHEAD * u32::from(turn.byte_count < MAX_SMALL_TURN_BYTES);
         }
         idle_times.into_iter().min().unwrap_or_default()
     }
@@ -363,6 +374,9 @@ impl AirtimeScheduler {
     fn find_start_time(&self, now: Instant, request: TurnRequest, airtime: Duration) -> Instant {
         let (sender_limit, round_trip) =
             (self.get_sender_limit(), self.get_device(request.holder).round_trip + self.lead_time);
+        if self.find_preferred_sender(now) == Some(request.holder) {
+            return now;
+        }
         // The predicted ends are too early on a congested link, so the airtime in flight has a limit too.
         let in_flight =
             self.turns.values().filter(|turn| turn.deadline > now && turn.request.urgency == request.urgency);
@@ -371,14 +385,15 @@ impl AirtimeScheduler {
             Urgency::Background => airtime,
         };
         let get_airtime = |turn: &Turn| {
-            turn.get_remaining_airtime().min(airtime).max(
-                MIN_UNANSWERED_AIRTIME
-                    * u32::from(
-                        turn.arrivals.is_none()
-                            && turn.byte_count < MAX_SMALL_TURN_BYTES
-                            && turn.request.urgency != Urgency::Background,
-                    ),
-            )
+            let min_airtime = match turn.request {
+                _ if turn.arrivals.is_some() || turn.byte_count >= MAX_SMALL_TURN_BYTES => Duration::ZERO,
+                TurnRequest { urgency: Urgency::Background, .. } => Duration::ZERO,
+                TurnRequest { holder, reports_progress: true, .. } if !self.is_rate_confirmed(holder) => {
+                    UNANSWERED_PROBE_AIRTIME
+                }
+                _ => MIN_UNANSWERED_AIRTIME,
+            };
+            turn.get_remaining_airtime().min(airtime).max(min_airtime)
         };
         if in_flight.clone().map(get_airtime).sum::<Duration>() > max_airtime {
             return in_flight.map(|turn| turn.deadline).fold(now + airtime / 4, Instant::min);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pallas_wire::time::Instant;
 
-const LIMITS: [usize; 6] = [1, 2, 4, 8, 14, 24];
+const LIMITS: [usize; 6] = [1, 2, 4, 7, 11, 17];
 const INTERVAL: Duration = Duration::from_millis(300);
 /// The turns that were granted under the previous limit arrive for this long.
 const SETTLING_TIME: Duration = Duration::from_millis(100);
@@ -15,6 +15,10 @@ const SETTLING_TIME: Duration = Duration::from_millis(100);
 /// throughput of one cell, a gain is more likely to be noise and must reach the second factor.
 const MIN_GAIN: f64 = 1.06;
 const MIN_SINGLE_CELL_GAIN: f64 = 1.15;
+/// The first intervals are disturbed by handshakes and probes, so the mean of one sender starts here.
+const USUAL_CELL_THROUGHPUT: f64 = 0.85;
+/// A lone sender with this duration ratio leaves much of the airtime idle, as a device of 0.2 does.
+const MIN_IDLE_DURATION_RATIO: f64 = 1.6;
 /// The weight of one interval in the mean throughput of the accepted limit, and of a limit on trial.
 const ACCEPTED_WEIGHT: f64 = 0.15;
 const TRIAL_WEIGHT: f64 = 0.6;
@@ -97,21 +101,31 @@ impl SenderLimit {
     }
 
     fn finish_interval(&mut self, sample: f64) {
+        let initial_mean = if self.trial_index.is_some() { sample } else { USUAL_CELL_THROUGHPUT };
         let weight = if self.trial_index.is_some() { TRIAL_WEIGHT } else { ACCEPTED_WEIGHT };
-        let mean = self.statistics[self.get_current_index()].throughput.get_or_insert(sample);
+        let mean = self.statistics[self.get_current_index()].throughput.get_or_insert(initial_mean);
         *mean += weight * (sample - *mean);
-        let (was_trial, best_index) = (self.trial_index.take().is_some(), self.find_best_index());
+        // A collapse must not make the old mean of a higher limit look better, so only a trial raises the limit.
+        let best_index = self.find_best_index().min(self.get_current_index().max(self.index));
+        let was_trial = self.trial_index.take().is_some();
         self.elapsed_interval_count += 1;
         if best_index != self.index {
             (self.tries_lower_next, self.index) = (best_index < self.index, best_index);
             self.wait_interval_count *= u32::from(self.tries_lower_next);
         } else if was_trial {
-            let max_count = if self.index == 0 { MAX_LONE_SENDER_WAIT_INTERVALS } else { MAX_WAIT_INTERVALS };
-            self.wait_interval_count = (WAIT_GROWTH_FACTOR * self.wait_interval_count.max(1)).min(max_count);
+            let (min_count, max_count) = if self.index == 0 {
+                (MAX_WAIT_INTERVALS, MAX_LONE_SENDER_WAIT_INTERVALS)
+            } else {
+                (2, MAX_WAIT_INTERVALS)
+            };
+            self.wait_interval_count = (WAIT_GROWTH_FACTOR * self.wait_interval_count).clamp(min_count, max_count);
             (self.tries_lower_next, self.elapsed_interval_count) = (!self.tries_lower_next, 0);
         }
         if self.elapsed_interval_count >= self.wait_interval_count {
-            self.tries_lower_next = self.index > 0 && (self.tries_lower_next || self.index == LIMITS.len() - 1);
+            let may_gain = self.statistics[self.index].throughput > Some(1.0)
+                || self.statistics[0].duration_ratio > Some(MIN_IDLE_DURATION_RATIO);
+            self.tries_lower_next =
+                self.index > 0 && (self.tries_lower_next || !may_gain || self.index == LIMITS.len() - 1);
             self.trial_index = Some(if self.tries_lower_next { self.index - 1 } else { self.index + 1 });
         }
     }

@@ -18,6 +18,8 @@ const DISTRUST_BOUND_COUNT: u32 = 4;
 /// Each upper bound raises an otherwise unsupported estimate by this factor, at most to the cost at 1 Mbit/s.
 const BOUND_STEP_FACTOR: u32 = 5;
 const MAX_ASSUMED_BYTE_AIRTIME: Duration = Duration::from_micros(8);
+/// From this mean airtime of a short sample, it is cheaper to take that before a long one.
+const MIN_COSTLY_PROBE_AIRTIME: Duration = Duration::from_millis(4);
 /// One message should occupy the link no longer than this, because on a shared queue all others wait for it.
 const MAX_MESSAGE_AIRTIME: Duration = Duration::from_millis(40);
 /// The base cost is computed again once this share of the devices has been sampled.
@@ -83,6 +85,8 @@ impl Estimate {
 pub struct LinkCosts {
     estimates: FxHashMap<HolderId, Estimate>,
     base_cost: ByteCost,
+    /// The base cost before all estimates were discarded.
+    previous_base_cost: Option<ByteCost>,
     /// The smoothed airtime of the first messages of devices.
     first_probe_airtime: Duration,
     samples_since_refresh: usize,
@@ -97,6 +101,7 @@ impl Default for LinkCosts {
         Self {
             estimates: FxHashMap::default(),
             base_cost: ByteCost::MIN,
+            previous_base_cost: None,
             first_probe_airtime: Duration::from_millis(2),
             samples_since_refresh: 0,
             slowdown_count: 0,
@@ -129,7 +134,11 @@ impl LinkCosts {
         }
         if self.slowdown_count >= RESET_SLOWDOWN_COUNT {
             tracing::info!("the link rates of many devices have changed; measuring all again");
-            *self = Self { first_probe_airtime: sample.cost.get_airtime(SHORT_SAMPLE_BYTES), ..Self::default() };
+            *self = Self {
+                first_probe_airtime: sample.cost.get_airtime(SHORT_SAMPLE_BYTES),
+                previous_base_cost: Some(self.get_untried_cost()),
+                ..Self::default()
+            };
             return true;
         }
         self.samples_since_refresh += 1;
@@ -153,16 +162,26 @@ impl LinkCosts {
         self.base_cost
     }
 
-    /// A device without an estimate has the base cost, so that it is tried.
+    /// The cost of a device without an estimate is low, so that it is tried.
+    fn get_untried_cost(&self) -> ByteCost {
+        self.previous_base_cost.map_or(self.base_cost, |cost| cost.min(self.base_cost))
+    }
+
     pub fn get_cost(&self, holder: HolderId) -> ByteCost {
         let estimate = self.estimates.get(&holder);
-        estimate.map_or(self.base_cost, |estimate| estimate.cost)
+        estimate.map_or(self.get_untried_cost(), |estimate| estimate.cost)
     }
 
     /// Unlike [`Self::get_cost`], this expects an unmeasured device to be like the others that were measured lately.
     pub fn estimate_airtime(&self, holder: HolderId, byte_count: u64) -> Duration {
         let expected_cost = ByteCost::from_transfer(SHORT_SAMPLE_BYTES, self.first_probe_airtime);
         self.estimates.get(&holder).map_or(expected_cost, |estimate| estimate.cost).get_airtime(byte_count)
+    }
+
+    /// Returns whether `holder` is unmeasured, and the devices that were measured lately were often slow.
+    pub fn is_probably_slow(&self, holder: HolderId) -> bool {
+        let max_airtime = self.get_untried_cost().get_airtime(SHORT_SAMPLE_BYTES).mul_f64(SLOW_COST_RATIO);
+        !self.estimates.contains_key(&holder) && self.first_probe_airtime > max_airtime.max(MIN_COSTLY_PROBE_AIRTIME)
     }
 
     pub fn get_bit_rate(&self, holder: HolderId) -> Option<u64> {

@@ -21,8 +21,9 @@ use crate::airtime::{TurnId, Urgency};
 use crate::context::Context;
 use crate::roster::Roster;
 
-/// Until a response has shown the size of this extent's fragments, they are assumed to be large.
-const INITIAL_FRAGMENT_BYTES: u64 = 4_000;
+/// Assumed until a response has shown the size of this extent's fragments.
+const INITIAL_FRAGMENT_BYTES: u64 = 300;
+const INITIAL_POSITION_COUNT: u64 = 32;
 /// The position and the hash that come with each fragment.
 const FRAGMENT_HEADER_BYTES: u64 = 40;
 
@@ -260,6 +261,7 @@ impl ExtentReader {
             let request =
                 context.presence.create_turn_request(context.presence.get_holder_id(member), Urgency::Critical);
             let position_count = match context.presence.airtime.request_turn(now, request) {
+                Ok(_) if self.received_count == 0 => INITIAL_POSITION_COUNT,
                 Ok(max_bytes) => (max_bytes / self.mean_fragment_bytes).max(1),
                 Err(retry_time) => return self.retry_time = Some(retry_time),
             };

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
+use pallas_wire::airtime::{LONG_SAMPLE_BYTES, SHORT_SAMPLE_BYTES};
 use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId};
 
 use super::transfer::Transfer;
@@ -22,6 +23,7 @@ const EFFICIENT_TURN_BYTES: u64 = 400 << 10;
 /// A turn takes at most this fraction of the remaining bytes, so that the last stripes do not all finish together and
 /// leave their decoding until after the transfer.
 const REMAINING_BYTES_DIVISOR: u64 = 40;
+const MIN_MESSAGES_PER_TURN: u64 = 8;
 /// Adjacent stripes have the same holders, so the search for a long turn tries one in this many.
 const STRIPE_SEARCH_STEP: usize = 24;
 
@@ -39,6 +41,8 @@ impl Puller {
             let request =
                 TurnRequest { reports_progress: true, ..context.presence.create_turn_request(holder, self.urgency) };
             let Some(granted_bytes) = context.request_turn(request) else { return false };
+            let max_bytes =
+                if context.presence.link_costs.is_probably_slow(holder) { SHORT_SAMPLE_BYTES } else { max_bytes };
             self.next_sender.take_if(|(other, _)| *other == holder);
             let ranges =
                 self.take_ranges(context, holder, self.choose_turn_bytes(holder, granted_bytes.min(max_bytes)));
@@ -53,7 +57,11 @@ impl Puller {
 
     /// Takes about `max_bytes` of the fragments of `holder`, oldest stripe first.
     fn take_ranges(&mut self, context: &Context, holder: HolderId, max_bytes: u64) -> Vec<(FragmentId, Range<u32>)> {
-        let max_range_bytes = max_bytes.min(context.config.max_range_bytes);
+        // Several messages show the progress of a turn.
+        let max_range_bytes = (max_bytes / MIN_MESSAGES_PER_TURN)
+            .max(LONG_SAMPLE_BYTES)
+            .min(max_bytes)
+            .min(context.config.max_range_bytes);
         let (mut ranges, mut byte_count) = (Vec::new(), 0);
         for OpenTransfer { transfer, .. } in &mut self.open {
             while transfer.sum_unrequested_bytes(holder) > 0
