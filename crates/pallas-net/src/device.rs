@@ -22,6 +22,8 @@ use crate::transport::{ConnectionTable, quic};
 use crate::{BEACON_PORT, Credential, DEFAULT_SERVER_PORT, Endpoint, Event, NetworkError, PROTOCOL_VERSIONS, Refusal};
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// A connected server may have lost its quorum only to an overload, which frequent probes would sustain.
+const CONNECTED_PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The probe interval is the length of the search so far divided by this value, so it adds little to any outage.
 const PROBE_BACKOFF_DIVISOR: u32 = 64;
@@ -261,7 +263,11 @@ impl Dialer {
             DiscoveryMode::Searching => {
                 // The probes of a large site would otherwise take a quarter of the link.
                 let extension = (self.get_dial_window() - LinkAdvice::MIN_DIAL_WINDOW).min(self.wake_time.elapsed());
-                let min_interval = MIN_PROBE_INTERVAL + extension;
+                let min_interval = if self.connections.is_empty() || self.was_voter {
+                    MIN_PROBE_INTERVAL
+                } else {
+                    CONNECTED_PROBE_INTERVAL
+                } + extension;
                 (self.mode_start_time.elapsed() / PROBE_BACKOFF_DIVISOR).max(min_interval).min(MAX_PROBE_INTERVAL)
             }
             DiscoveryMode::Voter | DiscoveryMode::Settled => VOTER_PROBE_INTERVAL,

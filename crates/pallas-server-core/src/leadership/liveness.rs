@@ -199,7 +199,7 @@ impl Leadership {
 
     fn probe_links(&mut self, context: &mut Context) {
         let ensemble = self.replicator.as_ref().map_or(&[][..], |replicator| &replicator.extent().ensemble.members);
-        let is_serving = matches!(&self.phase, Phase::Serving(service) if !service.is_in_startup_period(context.now) && !service.is_draining);
+        let is_serving = matches!(&self.phase, Phase::Serving(service) if !service.needs_whole_link(context.now));
         self.link_prober.select_due_devices(context, ensemble, is_serving);
         if is_serving {
             self.link_advisor.send_changed_advice(context, &self.roster);

@@ -14,8 +14,8 @@ use pallas_wire::ids::ConnectionId;
 const TURN_QUEUE_DELAY: Duration = Duration::from_millis(150);
 /// Turns start a multiple of their airtime apart. The upper bound keeps reads from starving writes.
 const MIN_TURN_PERIOD: f64 = 0.1;
-const INITIAL_TURN_PERIOD: f64 = 3.5;
-const MAX_TURN_PERIOD: f64 = 8.0;
+const INITIAL_TURN_PERIOD: f64 = 3.0;
+const MAX_TURN_PERIOD: f64 = 5.5;
 
 /// A mild interval hardly delays fast devices, so it starts at a short queue, and before uploads have yielded.
 const MAX_MILD_INTERVAL: Duration = Duration::from_millis(130);
@@ -58,7 +58,7 @@ impl CongestionControl {
         };
         let can_slow_uploads =
             has_uploads && self.turn_period < MAX_TURN_PERIOD && queue_delay < 4 * OVERLOAD_QUEUE_DELAY;
-        let is_mild = self.interval.is_none_or(|interval| interval < MAX_MILD_INTERVAL);
+        let is_mild = !self.is_overloaded();
         let factor = compute_correction(queue_delay, if is_mild { MILD_QUEUE_DELAY } else { OVERLOAD_QUEUE_DELAY });
         if factor < 1.0 || is_mild || !can_slow_uploads {
             // At this interval the requests fit the link, so a remaining delay has another cause.
@@ -67,6 +67,10 @@ impl CongestionControl {
             self.interval = (interval > MIN_INTERVAL).then_some(interval);
         }
         tracing::trace!(?queue_delay, interval = ?self.interval, period = self.turn_period, "adapted the pace");
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.interval.is_some_and(|interval| interval >= MAX_MILD_INTERVAL)
     }
 
     pub fn is_pacing(&self) -> bool {

@@ -155,12 +155,17 @@ impl Service {
     }
 
     /// Returns whether the link is still reserved for the first write of each device, and for reads.
-    pub fn is_in_startup_period(&self, now: Instant) -> bool {
+    fn is_in_startup_period(&self, now: Instant) -> bool {
         now < self.startup_end
     }
 
+    /// Returns whether optional traffic, such as probes and advice, should wait.
+    pub fn needs_whole_link(&self, now: Instant) -> bool {
+        self.is_in_startup_period(now) || self.is_draining || self.congestion.is_overloaded()
+    }
+
     pub fn expects_congestion(&self, now: Instant) -> bool {
-        self.is_in_startup_period(now) || self.is_draining || self.congestion.is_pacing()
+        self.needs_whole_link(now) || self.congestion.is_pacing()
     }
 
     pub fn handle_request(

@@ -28,7 +28,7 @@ use super::liveness::send_keep_alive;
 use super::shared_socket::SharedSocket;
 use super::{NetworkStatistics, QueueMonitor};
 
-/// From this many unanswered retries, QUIC tests the path too. It detects a restarted or absent peer and a new address.
+/// Each time after this many unanswered retries, QUIC tests the path too. It detects a restarted or absent peer and a new address.
 const KEEP_ALIVE_RETRY_COUNT: u32 = 4;
 const MAX_RETRY_COUNT: u32 = 16;
 
@@ -118,7 +118,7 @@ impl Exchange {
                 session.channel.handle_timeout(Instant::now());
                 match session.channel.timer.retry_count() {
                     MAX_RETRY_COUNT.. => return Err(ExchangeFailure::Unanswered),
-                    KEEP_ALIVE_RETRY_COUNT.. => send_keep_alive(&link.connection),
+                    count @ 1.. if count.is_multiple_of(KEEP_ALIVE_RETRY_COUNT) => send_keep_alive(&link.connection),
                     _ => {}
                 }
             }
