@@ -1,5 +1,8 @@
 //! The one interpreter of [`StoreEffect`], for the record store and for simulated logs alike.
 
+use std::sync::Arc;
+
+use pallas_codec::block::Dictionary;
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_wire::client_message::{ReadAnswer, ReadRequest};
 use pallas_wire::erasure::ErasureIndex;
@@ -27,6 +30,11 @@ pub trait SavedLog {
     /// Caches the records that applying `writes` will read.
     fn prefetch_records(&self, _writes: &[AdmittedWrite]) {}
 
+    /// Returns an empty dictionary. One that bundles share encodes them faster.
+    fn get_bundle_dictionary(&self) -> Arc<Dictionary> {
+        Arc::default()
+    }
+
     /// Returns the last write of every producer (rule W2).
     fn list_last_writes(&self) -> Vec<WriteId>;
 
@@ -49,9 +57,12 @@ pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Re
         StoreEffect::Apply { first_position, writes } => {
             StoreEvent::Applied(log.apply_writes(first_position, &writes)?)
         }
-        StoreEffect::PrepareBundle { number, writes } => {
+        StoreEffect::PrepareBundle { number, writes, is_columnar } => {
             log.prefetch_records(&writes);
-            StoreEvent::BundlePrepared { number, encoded: encode_bundle(&writes) }
+            StoreEvent::BundlePrepared {
+                number,
+                encoded: encode_bundle(&writes, is_columnar.then(|| log.get_bundle_dictionary()).as_deref()),
+            }
         }
         StoreEffect::FindReceipts(lookup) => {
             StoreEvent::ReceiptsFound { receipts: log.find_receipts(&lookup.write_ids)?, lookup }

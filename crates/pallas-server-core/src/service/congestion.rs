@@ -50,8 +50,15 @@ impl CongestionControl {
     }
 
     /// `device_weight` counts each device by the cost of its link.
-    pub fn on_tick(&mut self, queue_delay: Duration, device_weight: f64, has_uploads: bool) {
-        let factor = compute_correction(queue_delay, TURN_QUEUE_DELAY).clamp(0.97, 1.08);
+    pub fn on_tick(
+        &mut self,
+        queue_delay: Duration,
+        device_weight: f64,
+        has_uploads: bool,
+        were_uploads_blocked: bool,
+    ) {
+        let factor = compute_correction(queue_delay, TURN_QUEUE_DELAY)
+            .clamp(if has_uploads && were_uploads_blocked { 1.0 } else { 0.97 }, 1.08);
         self.turn_period = match has_uploads {
             true => (self.turn_period * factor).clamp(MIN_TURN_PERIOD, MAX_TURN_PERIOD),
             false => (self.turn_period * factor).clamp(INITIAL_TURN_PERIOD, MAX_TURN_PERIOD),

@@ -245,7 +245,12 @@ impl Service {
             let queue_delay = replicator.rounds().estimate_queue_delay(context.now);
             let costs = context.sessions.keys().map(|&connection| context.get_link_cost(connection));
             let device_weight = costs.map(|cost| cost.get_ratio(ByteCost::MIN)).sum();
-            self.congestion.on_tick(queue_delay, device_weight, !self.turns.is_empty());
+            self.congestion.on_tick(
+                queue_delay,
+                device_weight,
+                !self.turns.is_empty(),
+                std::mem::take(&mut self.turns.was_blocked),
+            );
         }
         if !self.admission.has_unanswered_offers() {
             self.last_progress_at = context.now;

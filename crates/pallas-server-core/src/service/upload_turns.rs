@@ -91,6 +91,8 @@ pub struct UploadTurns {
     /// From this time, the next turn leaves enough of the link to other traffic.
     next_turn_time: Instant,
     pub next_deadline: Option<Instant>,
+    /// Set when a turn is due but no upload is ready, so that a shorter period would gain nothing.
+    pub was_blocked: bool,
 }
 
 impl UploadTurns {
@@ -104,6 +106,7 @@ impl UploadTurns {
             raw_bytes_per_write: INITIAL_BYTES_PER_WRITE,
             next_turn_time: Instant::default(),
             next_deadline: None,
+            was_blocked: false,
         }
     }
 
@@ -167,8 +170,9 @@ impl UploadTurns {
         {
             return None;
         }
-        let &(finish_time, id @ (connection, kind)) =
-            self.order.iter().find(|(_, id)| is_ready(id.0, &self.waiting[id].1))?;
+        let next = self.order.iter().find(|(_, id)| is_ready(id.0, &self.waiting[id].1));
+        self.was_blocked |= next.is_none();
+        let &(finish_time, id @ (connection, kind)) = next?;
         let request = context.presence.create_turn_request(context.find_holder(connection)?, Urgency::Foreground);
         let grant = context.presence.airtime.request_turn(now, request);
         self.next_deadline = grant.err();

@@ -14,11 +14,11 @@ use super::bundler::MIN_CHANGE_BYTES;
 use super::credit::{INITIAL_CREDIT_BYTES, MAX_CREDIT_BYTES};
 use super::upload_turns::{Upload, UploadKind};
 use super::{MAX_UNSEALED_BYTES, Service};
+use crate::Effect;
 use crate::context::Context;
 use crate::effect::Source;
 use crate::roster::Roster;
 use crate::tail::Replicator;
-use crate::{Effect, StoreEffect};
 
 /// No turn starts while the writes of this many full bundles wait, or this many encoded bytes.
 const MAX_WAITING_BUNDLES: usize = 6;
@@ -152,12 +152,8 @@ impl Service {
 
     /// Starts to encode the bundles that are due, and grants the turns that are.
     pub(super) fn advance_uploads(&mut self, context: &mut Context, roster: &Roster, replicator: &Replicator) {
-        while let Some((number, writes)) = self.admission.bundler.close_due_bundle(context.now, !self.turns.is_empty())
-        {
-            context.emit_effect(Effect::Store {
-                epoch: roster.epoch(),
-                effect: StoreEffect::PrepareBundle { number, writes },
-            });
+        while let Some(effect) = self.admission.bundler.close_due_bundle(context.now, !self.turns.is_empty()) {
+            context.emit_effect(Effect::Store { epoch: roster.epoch(), effect });
         }
         self.turns.next_deadline = None;
         if !self.turns.has_waiting_uploads() {

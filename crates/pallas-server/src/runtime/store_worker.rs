@@ -6,6 +6,7 @@
 use std::sync::{Arc, mpsc};
 
 use anyhow::Result;
+use pallas_codec::block::Dictionary;
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_server_core::archive::ArchiveEvent;
 use pallas_server_core::{Event, SavedLog, StoreEffect, StoreEvent, run_store_effect};
@@ -141,6 +142,10 @@ impl SavedLog for &RecordStore {
 
     fn prefetch_records(&self, writes: &[AdmittedWrite]) {
         RecordStore::prefetch_records(self, writes)
+    }
+
+    fn get_bundle_dictionary(&self) -> Arc<Dictionary> {
+        self.bundle_dictionary.clone()
     }
 
     fn list_last_writes(&self) -> Vec<WriteId> {

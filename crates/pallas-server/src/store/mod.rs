@@ -91,6 +91,7 @@ pub struct RecordStore {
     built_segments: Mutex<VecDeque<Arc<Segment>>>,
     staging: Mutex<Option<Staging>>,
     maintenance: Maintenance,
+    pub(crate) bundle_dictionary: Arc<pallas_codec::block::Dictionary>,
 }
 
 impl RecordStore {
@@ -103,6 +104,7 @@ impl RecordStore {
             allows_pending_attachments: AtomicBool::new(false),
             built_segments: Mutex::default(),
             staging: Mutex::default(),
+            bundle_dictionary: Arc::default(),
         })
     }
 
