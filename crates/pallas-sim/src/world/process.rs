@@ -1,5 +1,6 @@
 //! The clock, the timer and the pauses of one simulated process.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pallas_wire::time::Instant;
@@ -19,7 +20,8 @@ pub(crate) struct ProcessClock {
     /// The virtual time at which the local time is `local_origin`.
     origin: Duration,
     local_origin: Instant,
-    paused_until: Duration,
+    /// Tasks wait for each end of overlapping pauses in turn, so that none overtakes an earlier one.
+    pause_ends: BTreeSet<Duration>,
     timer_time: Option<Duration>,
 }
 
@@ -32,7 +34,7 @@ impl ProcessClock {
             rate_per_mille: if has_drift { choose_value(rng, &[200, 700, 1_000, 1_000, 1_400, 4_000]) } else { 1_000 },
             origin: environment.now,
             local_origin: Instant(Duration::from_secs(choose_value(rng, &[0, 1_000_000]))),
-            paused_until: Duration::ZERO,
+            pause_ends: BTreeSet::new(),
             timer_time: None,
         }
     }
@@ -51,14 +53,15 @@ impl ProcessClock {
 
     /// With `is_suspended`, the local clock stops too, so the process cannot notice the pause.
     pub fn pause_process(&mut self, now: Duration, duration: Duration, is_suspended: bool) {
-        self.paused_until = self.paused_until.max(now + duration);
+        let pause_end = self.pause_ends.last().copied().unwrap_or_default().max(now + duration);
+        self.pause_ends.insert(pause_end);
         if is_suspended {
-            (self.local_origin, self.origin) = (self.get_local_time(now), self.paused_until);
+            (self.local_origin, self.origin) = (self.get_local_time(now), pause_end);
         }
     }
 
     pub fn get_remaining_pause(&self, now: Duration) -> Option<Duration> {
-        (now < self.paused_until).then(|| self.paused_until - now)
+        self.pause_ends.iter().find(|&&pause_end| pause_end > now).map(|&pause_end| pause_end - now)
     }
 
     /// Returns the delay of a timer to schedule for `deadline`, unless an earlier one is pending.
