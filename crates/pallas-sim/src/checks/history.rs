@@ -228,11 +228,16 @@ impl History {
         if !is_replacement || is_erasure || !self.salvaged_writes.contains(&key) || self.offered_writes.contains(&key) {
             return;
         }
+        // The server's updates of markers are not issued, and belong to the first branch that logs them.
+        let find_branch = |id: WriteId| {
+            let find_log = || self.logs.keys().copied().find(|&branch| self.is_logged(branch, id));
+            self.writes.get(&id).map(|write| write.branch).or_else(find_log)
+        };
         let mut earlier = self.logs[&branch].entries.iter().filter(|other| other.key == entry.key);
         let newer = earlier.find(|other| {
             other.outcome.is_effective()
-                && self.writes[&other.write_id].branch == branch
-                && self.writes[&entry.write_id].branch < branch
+                && find_branch(other.write_id) == Some(branch)
+                && find_branch(entry.write_id) < Some(branch)
                 && !self.salvaged_writes.contains(&(branch, other.write_id))
                 && self.logs.iter().all(|(&id, log)| id == branch || !log.first_indexes.contains_key(&other.write_id))
         });
