@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use pallas_wire::backlog::TurnBuilder;
-use pallas_wire::client_message::{ClientRequest, MAX_INQUIRY_COUNT, MAX_UNREQUESTED_WRITE_BYTES};
-use pallas_wire::write::{Receipt, Write};
+use pallas_wire::client_message::{ClientRequest, MAX_INQUIRY_COUNT};
+use pallas_wire::write::{MAX_UNREQUESTED_WRITE_BYTES, Receipt, Write};
 
 use super::outbox::Outbox;
 use crate::storage::{Storage, StorageError};

@@ -22,6 +22,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::archive::Archive;
 use crate::local_copy::{LocalValue, StripeList};
 use crate::membership::presence::Presence;
+use crate::membership::roster::RosterContext;
 use crate::membership::selection::SetSelector;
 use crate::{Effect, ServerConfig};
 
@@ -167,6 +168,39 @@ impl Context {
             self.presence.airtime.reserve_airtime(self.now, airtime);
         }
         self.emit_effect(Effect::Send { connection, message: ServerMessage::Fenced { epoch, body } });
+    }
+}
+
+impl RosterContext for Context {
+    fn now(&self) -> Instant {
+        self.now
+    }
+
+    fn get_peer(&self, connection: ConnectionId) -> Option<&Peer> {
+        self.sessions.get(&connection).map(|session| &session.peer)
+    }
+
+    fn send_fenced(&mut self, connection: ConnectionId, epoch: Epoch, body: ServerBody) {
+        Context::send_fenced(self, connection, epoch, body);
+    }
+
+    fn set_online(&mut self, connection: ConnectionId, member: Member) {
+        let Session { peer, report, .. } = &self.sessions[&connection];
+        let report = report.as_ref();
+        if let Some(store_id) = report.and_then(|report| report.original_store_id) {
+            self.archive.transfer_fragments(self.now, &mut self.presence, Member { store_id, ..member }, member);
+        }
+        self.archive.on_online(self.now, &mut self.presence, member, peer.name.clone());
+        let is_in_background = report.is_some_and(|report| report.is_in_background);
+        self.presence.set_background(self.presence.get_holder_id(member), is_in_background);
+    }
+
+    fn set_offline(&mut self, member: Member) {
+        self.archive.on_offline(self.now, &mut self.presence, member);
+    }
+
+    fn record_round_trip(&mut self, member: Member, round_trip: Duration) {
+        self.presence.ensemble_ranking.record_round_trip(self.now, member, round_trip);
     }
 }
 

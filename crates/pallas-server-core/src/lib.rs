@@ -19,7 +19,6 @@ pub mod local_copy;
 pub mod membership;
 pub mod merge_policy;
 mod queue_delay;
-mod roster;
 mod saved_log;
 mod server;
 mod service;

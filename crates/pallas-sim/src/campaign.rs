@@ -9,10 +9,10 @@ use pallas_wire::simulation::{set_mutation, take_rare_state_counts};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 use crate::answers::check_answers;
-use crate::checks::{Check, Violation};
 use crate::environment::Counter;
 use crate::scenario::run_scenario;
 use crate::settings::{Bug, Options};
+use crate::violation::{Check, Violation};
 use crate::world::World;
 
 thread_local! {

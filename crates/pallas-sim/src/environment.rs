@@ -9,10 +9,11 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use strum::VariantArray;
 
-use crate::checks::{Check, Violation};
+use crate::action::Action;
+use crate::fault::Fault;
+use crate::phase::Phase;
 use crate::settings::{Options, Settings};
-use crate::world::Fault;
-use crate::world::{Action, Phase};
+use crate::violation::{Check, Violation};
 
 const MAX_STALL: Duration = Duration::from_secs(3);
 

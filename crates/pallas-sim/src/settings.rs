@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use pallas_codec::cipher::DataKey;
 use pallas_server_core::archive::ArchiveConfig;
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::simulation::Mutation;
@@ -10,7 +11,9 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, index};
 use strum::VariantArray;
 
-use crate::world::Fault;
+use crate::fault::Fault;
+
+pub(crate) const DATA_KEY: DataKey = DataKey([7; 32]);
 
 pub(crate) const SERVER_COUNT: usize = 4;
 

@@ -4,7 +4,7 @@ use pallas_codec::entry::{Operation, RecordKey};
 use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
+use crate::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use crate::write::Change;
 
 pub const ATTACHMENT_CHUNK_BYTES: usize = 256 << 10;

@@ -19,15 +19,12 @@ use crate::write::{Receipt, Write};
 /// The limit on the ids in one [`ClientRequest::Inquire`].
 pub const MAX_INQUIRY_COUNT: usize = 512;
 
-/// A write up to this size may be offered alone, whatever the credit. A larger one needs a grant and travels alone.
-pub const MAX_UNREQUESTED_WRITE_BYTES: usize = 64 << 10;
-
 /// A message from a device.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientRequest {
     /// Asks which of these writes are saved, so that a new session does not upload them again (rule W3).
     Inquire(#[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_INQUIRY_COUNT>")] Vec<WriteId>),
-    /// Asks for permission to offer one write that is larger than [`MAX_UNREQUESTED_WRITE_BYTES`].
+    /// Asks for permission to offer one write that is larger than `MAX_UNREQUESTED_WRITE_BYTES`.
     RequestCredit {
         bytes: u32,
     },

@@ -1,7 +1,6 @@
 //! The order that lets a spare go on without devices that are gone for good, and the report of what that cost.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
@@ -11,8 +10,9 @@ use pallas_codec::versioned::Format;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::Revocation;
-use crate::ids::{BranchId, CandidateId, Epoch, Member};
-use crate::register::{Extent, Version};
+use crate::ids::{BranchId, CandidateId, Member};
+use crate::register::Version;
+use crate::register::branch::LostStripes;
 
 const FORMAT: Format = Format::new("the recovery request", 1);
 const SIGNATURE_DOMAIN: &str = "pallas recovery order";
@@ -37,14 +37,6 @@ pub struct RecoveryRequest {
     pub sealed_position: WritePosition,
     /// For the signer's review.
     pub connected_device_count: usize,
-}
-
-/// Stripes of the sealed history that the connected devices cannot complete.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LostStripes {
-    pub hashes: BTreeSet<Hash>,
-    /// The positions of the segments that contain those stripes.
-    pub segment_ranges: Vec<RangeInclusive<WritePosition>>,
 }
 
 impl RecoveryRequest {
@@ -95,18 +87,4 @@ impl From<RecoveryOrder> for OrderWithRevocations {
     fn from(order: RecoveryOrder) -> Self {
         Self { order, revocations: Vec::new() }
     }
-}
-
-/// What a forced recovery may have lost.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LossReport {
-    /// The epoch that the order began.
-    pub epoch: Epoch,
-    pub excluded_devices: Vec<Arc<str>>,
-    /// Writes that were saved after this position are lost, unless their author or a later salvage supplies them.
-    pub restore_point: WritePosition,
-    /// The positions of the segments whose stripes the order gave up.
-    pub incomplete_ranges: Vec<RangeInclusive<WritePosition>>,
-    /// The unrecovered parts of the tail. Their holders keep them for salvage.
-    pub quarantined_extents: Vec<Extent>,
 }

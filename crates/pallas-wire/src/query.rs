@@ -54,7 +54,7 @@ pub enum Query {
     /// Yields [`QueryResult::Entries`] in commit order.
     Changes { filter: ChangeFilter, after: WritePosition, limit: u32 },
     /// Yields [`QueryResult::Conflicts`] in commit order: the entries whose outcome is not `applied`, and that have no record
-    /// in [`crate::record::RESOLVED_CONFLICT_COLLECTION`].
+    /// in [`crate::collection::RESOLVED_CONFLICT_COLLECTION`].
     Conflicts { filter: ChangeFilter, after: WritePosition, limit: u32 },
     /// Yields [`QueryResult::Matches`] in index order.
     Index { name: String, condition: IndexCondition, after: Option<IndexCursor>, limit: u32, order: SortOrder },
@@ -78,7 +78,7 @@ impl ChangeFilter {
     pub fn matches_key(&self, key: &RecordKey) -> bool {
         let matches_collection = match &self.collection {
             Some(collection) => key.collection == *collection,
-            None => key.collection != crate::record::CHUNK_COLLECTION,
+            None => key.collection != crate::collection::CHUNK_COLLECTION,
         };
         matches_collection && key.id.starts_with(&self.id_prefix)
     }

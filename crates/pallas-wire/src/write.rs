@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounded::deserialize_bounded;
 
+/// A write up to this size may be offered alone, whatever the credit. A larger one needs a grant and travels alone.
+pub const MAX_UNREQUESTED_WRITE_BYTES: usize = 64 << 10;
+
 /// The limit on the total size of one write's values.
 pub const MAX_WRITE_BYTES: usize = 16 << 20;
 
@@ -90,12 +93,13 @@ impl Write {
     }
 
     pub fn needs_credit_request(&self) -> bool {
-        self.size_bytes() > crate::client_message::MAX_UNREQUESTED_WRITE_BYTES
+        self.size_bytes() > MAX_UNREQUESTED_WRITE_BYTES
     }
 
     /// Returns whether this is a large write or carries an attachment's data. It cannot use the records' share (rule B3).
     pub fn is_bulk(&self) -> bool {
-        let has_chunk = || self.changes.iter().any(|change| change.key.collection == crate::record::CHUNK_COLLECTION);
+        let has_chunk =
+            || self.changes.iter().any(|change| change.key.collection == crate::collection::CHUNK_COLLECTION);
         self.needs_credit_request() || (self.size_bytes() > MAX_SMALL_ATTACHMENT_BYTES && has_chunk())
     }
 
@@ -107,7 +111,7 @@ impl Write {
         let compute_bytes = |Change { key, operation, value, .. }: &Change| {
             let is_measured = is_large
                 && value.len() >= MIN_MEASURED_VALUE_BYTES
-                && key.collection != crate::record::CHUNK_COLLECTION;
+                && key.collection != crate::collection::CHUNK_COLLECTION;
             let value_bytes = if is_measured { compress(value).len() } else { value.len() };
             let snapshot_bytes = if *operation == Operation::Put { 0 } else { value.len() / SNAPSHOT_DIVISOR };
             key.collection.len() + key.id.len() + value_bytes + value_bytes / COMPRESSION_SLACK_DIVISOR + snapshot_bytes

@@ -1,8 +1,9 @@
 //! Adding, removing, storing and updating the subscriptions of a cache.
 
 use pallas_codec::entry::{LogEntry, Operation, WritePosition};
+use pallas_wire::collection::{INDEX_COLLECTION, is_reserved_collection};
 use pallas_wire::query::{QueryResult, Selection};
-use pallas_wire::record::{INDEX_COLLECTION, is_reserved_collection, validate_collection};
+use pallas_wire::record::validate_collection;
 use pallas_wire::time::Instant;
 
 use super::format::load_progress_row;

@@ -2,7 +2,7 @@
 
 use pallas_codec::entry::RecordKey;
 use pallas_codec::hash::Hash;
-use pallas_wire::record::INDEX_COLLECTION;
+use pallas_wire::collection::INDEX_COLLECTION;
 
 use super::format::{FORMAT, load_entry_row};
 use super::{Cache, CacheEntry};

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use pallas_codec::entry::{Operation, WritePosition};
 use pallas_wire::client_message::{SiteNotice, SiteState};
+use pallas_wire::collection::ERASURE_COLLECTION;
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, compute_key_digest};
 use pallas_wire::query::{ChangeFilter, Query, QueryResult};
-use pallas_wire::record::ERASURE_COLLECTION;
 use pallas_wire::time::Instant;
 
 use super::Client;

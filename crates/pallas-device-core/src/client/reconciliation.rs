@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey};
+use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::IndexDefinition;
 use pallas_wire::query::{Conflict, Page, Query, QueryResult};
-use pallas_wire::record::{INDEX_COLLECTION, apply_operations};
+use pallas_wire::record::apply_operations;
 use pallas_wire::simulation::Mutation;
 
 use super::Client;

@@ -1,7 +1,7 @@
 //! Refuses bulk data for which the site has no space (rule B3). In the outbox, it would delay every later write.
 
 use pallas_wire::client_message::SiteSpace;
-use pallas_wire::record::CHUNK_COLLECTION;
+use pallas_wire::collection::CHUNK_COLLECTION;
 use pallas_wire::write::Write;
 
 use super::Client;

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::{IndexCursor, IndexDefinition};
 use pallas_wire::query::{Page, Query, QueryError, Selection, SortOrder};
-use pallas_wire::record::INDEX_COLLECTION;
 use pallas_wire::simulation::Mutation;
 
 use super::Client;

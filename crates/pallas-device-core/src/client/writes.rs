@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use pallas_codec::entry::{Operation, WriteId, WritePosition};
+use pallas_wire::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use pallas_wire::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page};
-use pallas_wire::record::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, validate_change};
+use pallas_wire::record::validate_change;
 use pallas_wire::simulation::Mutation;
 use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt};
 

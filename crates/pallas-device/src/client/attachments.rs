@@ -8,8 +8,9 @@ use pallas_codec::entry::{Operation, RecordKey, WriteId};
 use pallas_device_core::{ClientError, Consistency, RecordView};
 pub use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey, MAX_ATTACHMENT_BYTES};
 use pallas_wire::attachment::{MAX_NAME_BYTES, create_descriptor_prefix};
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::query::Page;
-use pallas_wire::record::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, validate_key};
+use pallas_wire::record::validate_key;
 use pallas_wire::write::{Change, MAX_SMALL_ATTACHMENT_BYTES};
 
 use super::writes::refuse_reserved_collection;

@@ -4,7 +4,7 @@ use pallas_status::finding::{Finding, Headline, format_bytes, format_count};
 use pallas_status::page::render_device_page;
 use pallas_status::server::ServerSnapshot;
 use pallas_wire::attachment::Attachment;
-use pallas_wire::record::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::status::ServerState;
 
 use super::Device;

@@ -2,9 +2,9 @@
 
 use pallas_codec::entry::{Operation, WriteId};
 use pallas_device_core::{ClientError, SubscriptionStatus};
+use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::{IndexCondition, IndexCursor, IndexDefinition};
 use pallas_wire::query::{Query, QueryError, Selection};
-use pallas_wire::record::INDEX_COLLECTION;
 use pallas_wire::write::Change;
 
 use super::{Answer, Device, ListOptions, RecordPage, create_key};

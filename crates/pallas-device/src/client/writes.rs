@@ -5,8 +5,8 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, WriteId, WritePosition};
 use pallas_device_core::{ClientError, Consistency, ReadValue, WriteFilter, WriteRequest, WriteState, WriteSummary};
+use pallas_wire::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, is_reserved_collection};
 use pallas_wire::query::{Page, Query};
-use pallas_wire::record::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, is_reserved_collection};
 use pallas_wire::write::{Change, Receipt};
 
 use super::reads::report_unexpected_answer;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
-use pallas_wire::forced_recovery::LostStripes;
+use pallas_wire::register::branch::LostStripes;
 
 use super::context::Context;
 use super::coverage::StripeShortfalls;

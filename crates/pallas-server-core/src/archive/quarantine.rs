@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use pallas_codec::hash::Hash;
-use pallas_wire::branch::Branch;
 use pallas_wire::register::Version;
+use pallas_wire::register::branch::Branch;
 use pallas_wire::stripe::Stamp;
 
 #[derive(Default)]

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_wire::collection::{ENROLMENT_COLLECTION, ERASURE_COLLECTION};
 use pallas_wire::execution::QuerySource;
 use pallas_wire::query::ChangeFilter;
-use pallas_wire::record::{ENROLMENT_COLLECTION, ERASURE_COLLECTION};
 use pallas_wire::write::IMPORT_DEVICE_NAME;
 
 use super::log_scans::read_headers;

@@ -1,9 +1,9 @@
 //! Scans that, unlike queries, include deleted keys and erased values.
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
+use pallas_wire::collection::ERASURE_COLLECTION;
 use pallas_wire::execution::QuerySource;
 use pallas_wire::query::{ChangeFilter, SortOrder};
-use pallas_wire::record::ERASURE_COLLECTION;
 
 /// Lists the keys of `collection` whose ids start with `prefix`.
 pub(super) fn list_keys<S: QuerySource + ?Sized>(

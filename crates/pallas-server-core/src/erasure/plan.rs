@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_wire::attachment::{Attachment, create_descriptor_prefix, get_progress_id, is_progress_key};
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, get_owning_collection, is_reserved_collection};
 use pallas_wire::erasure::{ErasureIndex, ErasureMarker, ErasureReason, ErasureTarget};
 use pallas_wire::execution::QuerySource;
 use pallas_wire::identity::Access;
-use pallas_wire::record::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, get_owning_collection, is_reserved_collection};
 use pallas_wire::write::{AdmittedWrite, Change, Write};
 use rand::Rng;
 use serde::{Deserialize, Serialize};

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_wire::collection::{CHUNK_COLLECTION, is_reserved_collection};
 use pallas_wire::erasure::ErasureMarker;
 use pallas_wire::execution::QuerySource;
 use pallas_wire::query::ChangeFilter;
-use pallas_wire::record::{CHUNK_COLLECTION, is_reserved_collection};
 use pallas_wire::write::{AdmittedWrite, Change};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;

@@ -8,7 +8,7 @@ use pallas_wire::airtime::LinkAdvice;
 use pallas_wire::ids::Member;
 
 use crate::context::Context;
-use crate::roster::Roster;
+use crate::membership::roster::Roster;
 
 /// A handshake, a report and a certificate, with a margin.
 const CONNECTION_BYTES: u64 = 9_000;

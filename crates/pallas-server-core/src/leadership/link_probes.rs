@@ -13,7 +13,7 @@ use pallas_wire::time::Instant;
 
 use crate::airtime::{TurnId, Urgency};
 use crate::context::Context;
-use crate::roster::Roster;
+use crate::membership::roster::Roster;
 
 /// The age at which the estimate of an ensemble member, a device with client requests, and any other is renewed.
 const MEMBER_LIFETIME: Duration = Duration::from_secs(10);

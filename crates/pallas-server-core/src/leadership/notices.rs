@@ -11,7 +11,7 @@ use pallas_wire::ids::ConnectionId;
 use pallas_wire::time::Instant;
 
 use crate::context::Context;
-use crate::roster::Roster;
+use crate::membership::roster::Roster;
 use crate::service::INITIAL_CREDIT_BYTES;
 
 /// A large site hears of progress less often, because its notices take airtime from the rebuild.

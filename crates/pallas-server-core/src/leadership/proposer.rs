@@ -11,7 +11,7 @@ use pallas_wire::register::{RegisterValue, Version};
 use pallas_wire::time::Instant;
 
 use crate::context::Context;
-use crate::roster::Roster;
+use crate::membership::roster::Roster;
 
 /// How many devices outside the voter set get a copy of each value.
 ///

@@ -18,8 +18,8 @@ use super::proposer::Change;
 use super::{Leadership, Phase};
 use crate::archive::Archive;
 use crate::context::Context;
+use crate::membership::roster::Roster;
 use crate::membership::selection::{create_drain_ensemble, create_ensemble, is_seal_urgent};
-use crate::roster::Roster;
 
 /// Each commit takes up to a second of a large site's rebuild, so an ensemble that can still save is changed only this often.
 const RESTORE_CHANGE_INTERVAL: Duration = Duration::from_secs(45);

@@ -3,11 +3,11 @@
 use std::mem::take;
 
 use pallas_codec::entry::WriteId;
-use pallas_wire::branch::Branch;
 use pallas_wire::erasure::ErasureIndex;
-use pallas_wire::forced_recovery::{LossReport, RecoveryRequest};
+use pallas_wire::forced_recovery::RecoveryRequest;
 use pallas_wire::quorum::Ensemble;
-use pallas_wire::register::{EpochStart, VoterSet};
+use pallas_wire::register::branch::Branch;
+use pallas_wire::register::{EpochStart, LossReport, VoterSet};
 use pallas_wire::simulation::{Mutation, RareState};
 
 use super::proposer::Change;

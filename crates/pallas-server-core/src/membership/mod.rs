@@ -4,6 +4,7 @@ pub mod ensemble_rank;
 pub mod link_costs;
 pub(crate) mod member_status;
 pub mod presence;
+pub(crate) mod roster;
 pub mod selection;
 #[cfg(test)]
 mod tests;

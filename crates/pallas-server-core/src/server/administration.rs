@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use pallas_wire::compatibility::FormatLevel;
-use pallas_wire::forced_recovery::{LostStripes, OrderWithRevocations, RecoveryRequest};
+use pallas_wire::forced_recovery::{OrderWithRevocations, RecoveryRequest};
 use pallas_wire::identity::{CertificateError, Revocation};
 use pallas_wire::ids::Member;
+use pallas_wire::register::branch::LostStripes;
 use pallas_wire::register::{RegisterValue, Version};
 
 use super::Server;

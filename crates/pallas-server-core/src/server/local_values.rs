@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use pallas_wire::forced_recovery::LostStripes;
 use pallas_wire::ids::Epoch;
 use pallas_wire::register::RegisterValue;
+use pallas_wire::register::branch::LostStripes;
 
 use super::Server;
 use crate::local_copy::LocalValue;

@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pallas_wire::branch::Branch;
 use pallas_wire::compatibility::Release;
-use pallas_wire::forced_recovery::LossReport;
 use pallas_wire::ids::Member;
-use pallas_wire::register::VoterSet;
+use pallas_wire::register::branch::Branch;
+use pallas_wire::register::{LossReport, VoterSet};
 use pallas_wire::status::{
     BranchStatus, ForcedRecoveryStatus, NeededDevices, ReleaseStatus, ServerState, ServerStatus,
 };

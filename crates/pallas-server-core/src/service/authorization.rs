@@ -1,9 +1,9 @@
 //! What the role of a device lets it read and write.
 
 use pallas_codec::entry::RecordKey;
+use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
 use pallas_wire::identity::{Access, Collections};
 use pallas_wire::query::{ChangeFilter, Query, QueryResult, Selection};
-use pallas_wire::record::RESOLVED_CONFLICT_COLLECTION;
 use pallas_wire::write::{Authorization, Write};
 
 pub fn authorize_write(access: &Access, write: &Write) -> Authorization {
@@ -46,10 +46,11 @@ pub fn is_result_permitted(access: &Access, result: &QueryResult) -> bool {
 #[cfg(test)]
 mod tests {
     use pallas_codec::entry::{Operation, WriteId, WritePosition};
+    use pallas_wire::collection::{CHUNK_COLLECTION, INDEX_COLLECTION};
     use pallas_wire::execution::answer_from_log;
     use pallas_wire::index::IndexCondition;
     use pallas_wire::query::SortOrder;
-    use pallas_wire::record::{CHUNK_COLLECTION, INDEX_COLLECTION, append_writes};
+    use pallas_wire::record::append_writes;
     use pallas_wire::write::{AdmittedWrite, Change};
 
     use super::*;

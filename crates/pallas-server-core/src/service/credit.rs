@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use pallas_wire::client_message::MAX_UNREQUESTED_WRITE_BYTES;
 use pallas_wire::ids::ConnectionId;
+use pallas_wire::write::MAX_UNREQUESTED_WRITE_BYTES;
 
 /// A device's credit until its first receipt. It is small so that, when 600 outboxes start to drain in the same
 /// second, every device has a write saved before any has its whole backlog on the link.

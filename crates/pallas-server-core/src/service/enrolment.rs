@@ -9,8 +9,8 @@ use std::collections::HashMap;
 use pallas_codec::entry::{Operation, ProducerId, RecordKey, WriteId};
 use pallas_codec::hash::Hash;
 use pallas_codec::signing::PublicKey;
+use pallas_wire::collection::ENROLMENT_COLLECTION;
 use pallas_wire::identity::{Peer, RevocationList};
-use pallas_wire::record::ENROLMENT_COLLECTION;
 use pallas_wire::write::{AdmittedWrite, Change, Write};
 
 use super::producer_table::ProducerTable;

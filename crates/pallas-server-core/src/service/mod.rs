@@ -49,8 +49,8 @@ use self::upload_turns::{Upload, UploadTurns};
 use crate::context::Context;
 use crate::effect::LookupPurpose;
 use crate::effect::Source;
+use crate::membership::roster::Roster;
 use crate::merge_policy;
-use crate::roster::Roster;
 use crate::tail::{Batch, LogBuilder, LoggedBatch, RecoveredTail, Replicator};
 use crate::{Effect, ReceiptLookup, StoreEffect};
 

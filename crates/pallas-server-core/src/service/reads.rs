@@ -9,7 +9,7 @@ use pallas_wire::simulation::{Mutation, RareState};
 
 use super::authorization::{is_query_permitted, is_result_permitted};
 use crate::context::Context;
-use crate::roster::Roster;
+use crate::membership::roster::Roster;
 use crate::{Effect, StoreEffect};
 
 const MAX_READS: usize = 16_384;

@@ -18,7 +18,7 @@ use super::admission::Admission;
 use crate::archive::{SalvagedWrite, Salvager};
 use crate::context::Context;
 use crate::effect::{Effect, Source};
-use crate::roster::Roster;
+use crate::membership::roster::Roster;
 use crate::tail::{ExtentReader, LogBuilder, decrypt_batches, insert_local_batches};
 
 /// The salvage of sealed writes counts as stalled this long after it last found a branch, pulled a stripe or logged a write.

@@ -17,7 +17,7 @@ use super::tail_space::{get_required_member_bytes, measure_tail_free_bytes};
 use crate::archive::status::{Shortage, SpaceStatus};
 use crate::archive::{Balances, SpaceUse};
 use crate::context::Context;
-use crate::roster::Roster;
+use crate::membership::roster::Roster;
 use crate::tail::{LoggedBatch, Replicator};
 
 /// Bulk data waits for a seal beyond this, which bounds the tail that a spare has to recover.

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_wire::backlog::CompressedWrites;
-use pallas_wire::client_message::{ClientReply, MAX_UNREQUESTED_WRITE_BYTES};
+use pallas_wire::client_message::ClientReply;
 use pallas_wire::compatibility::{Feature, FormatLevel};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::status::BacklogStatus;
-use pallas_wire::write::{Receipt, Write};
+use pallas_wire::write::{MAX_UNREQUESTED_WRITE_BYTES, Receipt, Write};
 
 use super::bundler::MIN_CHANGE_BYTES;
 use super::credit::{INITIAL_CREDIT_BYTES, MAX_CREDIT_BYTES};
@@ -17,7 +17,7 @@ use super::{MAX_UNSEALED_BYTES, Service};
 use crate::Effect;
 use crate::context::Context;
 use crate::effect::Source;
-use crate::roster::Roster;
+use crate::membership::roster::Roster;
 use crate::tail::Replicator;
 
 /// No turn starts while the writes of this many full bundles wait, or this many encoded bytes.

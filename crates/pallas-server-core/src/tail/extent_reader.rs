@@ -19,7 +19,7 @@ use pallas_wire::time::Instant;
 use super::batch::EncryptedBatch;
 use crate::airtime::{TurnId, Urgency};
 use crate::context::Context;
-use crate::roster::Roster;
+use crate::membership::roster::Roster;
 
 /// Until a response has shown the size of this extent's fragments, they are assumed to be large.
 const INITIAL_FRAGMENT_BYTES: u64 = 4_000;

@@ -16,7 +16,7 @@ use super::extent_reader::{Answer, ExtentReader};
 use super::local_chain::{decrypt_batches, insert_local_batches, select_chain};
 use crate::context::Context;
 use crate::membership::member_status::list_member_statuses;
-use crate::roster::Roster;
+use crate::membership::roster::Roster;
 use crate::{Effect, NeededDevices};
 
 /// Rewriting up to this much is quicker than waiting for members that are still connecting.

@@ -15,7 +15,7 @@ use pallas_wire::simulation::{Mutation, RareState};
 use super::batch::LoggedBatch;
 use super::rounds::Rounds;
 use crate::context::Context;
-use crate::roster::Roster;
+use crate::membership::roster::Roster;
 
 /// The limit on unsaved fragment bytes: enough to fill a 50 Mbit/s link, yet only about 40 ms of queueing on it.
 const MAX_UNSAVED_BYTES: usize = 256 << 10;

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use pallas_server_core::erasure::{ErasurePlan, ErasureSummary, SERVER_AUTHOR};
 use pallas_server_core::{Server, ServerState};
+use pallas_wire::collection::is_reserved_collection;
 use pallas_wire::erasure::{ErasureOrder, ErasureTarget};
 use pallas_wire::ids::Epoch;
-use pallas_wire::record::is_reserved_collection;
 
 use super::error::{AdminError, Result};
 use crate::copy::CopyWriter;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_server_core::merge_policy::MergePolicy;
+use pallas_wire::collection::is_portable_collection;
 use pallas_wire::erasure::WriteFilter;
-use pallas_wire::record::is_portable_collection;
 use pallas_wire::write::AdmittedWrite;
 use parking_lot::Mutex;
 

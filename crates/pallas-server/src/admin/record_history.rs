@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryResult};
-use pallas_wire::record::{ATTACHMENT_COLLECTION, apply_operation};
+use pallas_wire::record::apply_operation;
 use pallas_wire::write::Change;
 pub use pallas_wire::write::IMPORT_DEVICE_NAME;
 use rayon::prelude::*;

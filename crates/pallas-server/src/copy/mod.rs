@@ -3,6 +3,7 @@
 //! A server's data directory is such a copy, and so is a backup. docs/formats/copy.md describes the files.
 
 pub mod backup;
+mod backup_label;
 mod batch_log;
 mod checked_file;
 mod earlier_states;

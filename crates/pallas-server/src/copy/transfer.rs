@@ -8,7 +8,7 @@ use pallas_codec::hash::Hash;
 use pallas_net::DataDirectory;
 use pallas_server_core::local_copy::LocalManifest;
 
-use super::backup::label::BackupLabel;
+use super::backup_label::BackupLabel;
 use super::batch_log;
 use super::value_file::ValueFile;
 use crate::archive::StripeFiles;

@@ -9,7 +9,7 @@ use pallas_codec::block::Dictionary;
 use pallas_codec::compression::compress;
 use pallas_codec::entry::{LogEntry, Operation, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_wire::record::CHUNK_COLLECTION;
+use pallas_wire::collection::CHUNK_COLLECTION;
 
 use super::error::{Result, StoreError};
 use super::file_name::{FileKind, FileName};

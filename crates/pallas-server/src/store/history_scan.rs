@@ -8,8 +8,8 @@ use std::sync::Arc;
 use itertools::Itertools;
 use pallas_codec::block::get_raw_size;
 use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_wire::collection::CHUNK_COLLECTION;
 use pallas_wire::query::{ChangeFilter, Query, QueryResult};
-use pallas_wire::record::CHUNK_COLLECTION;
 
 use super::RecordStore;
 use super::error::Result;

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use itertools::Itertools;
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::IndexDefinition;
-use pallas_wire::record::INDEX_COLLECTION;
 
 use super::block::{Block, replaces_record};
 use super::error::Result;

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use pallas_codec::block::get_raw_size;
 use pallas_codec::entry::{LogEntry, WritePosition};
-use pallas_wire::record::{CHUNK_COLLECTION, KeyState};
+use pallas_wire::collection::CHUNK_COLLECTION;
+use pallas_wire::record::KeyState;
 
 use super::block::replaces_record;
 use super::checkpoints::{STATE_FORMAT, get_value_size};

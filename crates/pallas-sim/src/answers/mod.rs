@@ -25,8 +25,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::oracle::Oracle;
-use crate::checks::{Check, Violation};
 use crate::settings::choose_value;
+use crate::violation::{Check, Violation};
 
 const STEP_COUNT: usize = 600;
 const CREDIT_BYTES: u32 = 4096;

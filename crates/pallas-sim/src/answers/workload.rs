@@ -2,9 +2,9 @@
 
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_device_core::{Consistency, PartialPages, Read, SubscriptionStatus};
+use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::{IndexCondition, InvalidOperand};
 use pallas_wire::query::{ChangeFilter, Query, Selection, SortOrder};
-use pallas_wire::record::INDEX_COLLECTION;
 use pallas_wire::write::Change;
 use rand::Rng;
 

@@ -7,16 +7,26 @@ use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
 use pallas_codec::signing::PublicKey;
 use pallas_server_core::archive::{Manifest, Segment};
+use pallas_wire::identity::Peer;
 use pallas_wire::ids::BranchId;
 use pallas_wire::register::RegisterValue;
-use pallas_wire::stripe::{FragmentId, Stripe, StripeContent};
+use pallas_wire::stripe::{FragmentId, HolderId, Stripe, StripeContent};
 
+use super::FAULT_BOUND;
 use super::erasure::iter_markers;
 use super::history::History;
-use super::{Check, FAULT_BOUND};
 use crate::environment::{Counter, Environment};
-use crate::world::DeviceNode;
-use crate::world::Fault;
+use crate::fault::Fault;
+use crate::storage::SimulatedStorage;
+use crate::violation::Check;
+
+/// What the checks see of a device.
+#[derive(Clone, Copy)]
+pub(crate) struct Holder<'a> {
+    pub id: HolderId,
+    pub peer: &'a Peer,
+    pub storage: &'a SimulatedStorage,
+}
 
 #[derive(Default)]
 pub(crate) struct ArchiveMonitor {
@@ -50,7 +60,7 @@ impl ArchiveMonitor {
 
     /// Returns the size of the fragments on `device` that the sealed history of `value` does not need. After a forced
     /// recovery they may be all that is left of another branch (rule F3).
-    pub fn sum_garbage_bytes(&self, value: &RegisterValue, device: &DeviceNode) -> u64 {
+    pub fn sum_garbage_bytes(&self, value: &RegisterValue, device: Holder<'_>) -> u64 {
         if value.version().epoch.generation > 0 {
             return 0;
         }
@@ -142,20 +152,20 @@ impl ArchiveMonitor {
         &self,
         environment: &mut Environment,
         value: &RegisterValue,
-        device: &DeviceNode,
+        device: Holder<'_>,
     ) {
         // A forced recovery may go back to a manifest whose fragments were deleted under a later one.
-        if self.damaged_keys.contains(&device.member.device_key) || value.version().epoch.generation > 0 {
+        if self.damaged_keys.contains(&device.peer.key) || value.version().epoch.generation > 0 {
             return;
         }
         let missing = self.find_missing_fragment(value, device);
-        let description = format_args!("{} lacks the listed {missing:?}", device.credential.peer.name);
+        let description = format_args!("{} lacks the listed {missing:?}", device.peer.name);
         environment.require(Check::Rule("D1"), missing.is_none(), description);
     }
 
     /// Returns a fragment that `value` lists for `device`, and that its store lacks.
-    pub fn find_missing_fragment(&self, value: &RegisterValue, device: &DeviceNode) -> Option<FragmentId> {
-        let holder = device.get_holder_id();
+    pub fn find_missing_fragment(&self, value: &RegisterValue, device: Holder<'_>) -> Option<FragmentId> {
+        let holder = device.id;
         self.iter_required_stripes(value).find_map(|stripe| {
             let locations = stripe.locations.iter().filter(|location| location.holder == holder);
             locations

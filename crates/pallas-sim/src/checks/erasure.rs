@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
-use pallas_wire::record::{ERASURE_COLLECTION, LogReader};
+use pallas_wire::collection::ERASURE_COLLECTION;
+use pallas_wire::record::LogReader;
 
-use super::Check;
 use crate::environment::{Environment, Situation};
+use crate::violation::Check;
 
 /// The operator erases records of this collection only.
 pub(crate) const ERASABLE_COLLECTION: &str = "patients";

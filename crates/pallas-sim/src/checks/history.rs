@@ -14,10 +14,10 @@ use pallas_wire::record::LogReader;
 use pallas_wire::register::RegisterValue;
 use pallas_wire::write::{Change, Receipt};
 
-use super::Check;
 use super::erasure::{ErasureMonitor, is_erased, is_masked_log, mask_entry};
 use crate::environment::{Environment, Situation};
-use crate::world::Summary;
+use crate::trace::Summary;
+use crate::violation::Check;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Obligation {

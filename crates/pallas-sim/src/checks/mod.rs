@@ -8,8 +8,6 @@ mod space;
 mod status;
 mod tail;
 
-use std::time::Duration;
-
 use pallas_codec::hash::Hash;
 use pallas_server_core::Effect;
 use pallas_wire::acceptor_message::AcceptorRequest;
@@ -18,6 +16,7 @@ use pallas_wire::ids::{ConnectionId, Member};
 use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 
 use self::archive::ArchiveMonitor;
+pub(crate) use self::archive::Holder;
 pub(crate) use self::history::{History, PendingRead};
 use self::register::RegisterMonitor;
 pub(crate) use self::register::has_voter_quorum;
@@ -26,49 +25,9 @@ pub(crate) use self::status::StallMonitor;
 pub(crate) use self::tail::FragmentState;
 use self::tail::TailMonitor;
 use crate::environment::Environment;
-use crate::world::DeviceNode;
 
 /// f. The checks state every quorum themselves, so that a wrong one in the protocol cannot pass them.
 const FAULT_BOUND: usize = 2;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Check {
-    /// Promise 1.
-    SavedExactlyOnce,
-    /// Promise 2.
-    OneServerPerEpoch,
-    /// Promise 3.
-    NoPartialData,
-    /// Promise 4.
-    OrderAndOwnWrites,
-    /// Promise 5.
-    NoDroppedWrite,
-    LinearizableReads,
-    ErasedForGood,
-    Progress,
-    TruthfulStatus,
-    NoLivelock,
-    NoPanic,
-    /// An internal invariant, by its number in docs/protocol.md.
-    Rule(&'static str),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Violation {
-    pub check: Check,
-    pub time: Duration,
-    pub description: String,
-}
-
-impl std::fmt::Display for Violation {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self.check {
-            Check::Rule(rule) => write!(formatter, "rule {rule}")?,
-            check => write!(formatter, "{check:?}")?,
-        }
-        write!(formatter, " at {:.3} s: {}", self.time.as_secs_f64(), self.description)
-    }
-}
 
 /// Knows what is really committed and stored, and checks the protocol's rules against that.
 #[derive(Default)]
@@ -134,9 +93,9 @@ impl Monitor {
     }
 
     /// Requires that each undamaged one of `devices` holds what the committed manifest lists for it.
-    pub fn check_listed_fragments(&self, environment: &mut Environment, devices: &[DeviceNode]) {
+    pub fn check_listed_fragments<'a>(&self, environment: &mut Environment, devices: impl Iterator<Item = Holder<'a>>) {
         if let Some(value) = self.register.get_committed_value() {
-            devices.iter().for_each(|device| self.archive.check_listed_fragments(environment, value, device));
+            devices.for_each(|device| self.archive.check_listed_fragments(environment, value, device));
         }
     }
 }

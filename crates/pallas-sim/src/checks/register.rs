@@ -11,9 +11,10 @@ use pallas_wire::ids::{BranchId, CandidateId, Epoch, Member};
 use pallas_wire::message::{DeviceBody, DeviceMessage};
 use pallas_wire::register::{Membership, RegisterValue, Version};
 
-use super::{Check, FAULT_BOUND};
+use super::FAULT_BOUND;
 use crate::environment::{Environment, Situation};
-use crate::world::Summary;
+use crate::trace::Summary;
+use crate::violation::Check;
 
 struct Proposal {
     value: Arc<RegisterValue>,

@@ -8,8 +8,8 @@ use pallas_wire::ids::Epoch;
 use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 use pallas_wire::stripe::{FragmentId, HolderId};
 
-use super::Check;
 use crate::environment::{Environment, Situation};
+use crate::violation::Check;
 
 /// Watches one server process after each of its steps.
 #[derive(Default)]

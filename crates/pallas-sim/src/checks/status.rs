@@ -13,8 +13,9 @@ use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage}
 use pallas_wire::register::ExtentId;
 use pallas_wire::time::Instant;
 
-use super::{Check, FAULT_BOUND, History};
+use super::{FAULT_BOUND, History};
 use crate::environment::{Environment, Situation};
+use crate::violation::Check;
 
 /// The status must report a stall after 10 s. The rest allows for one tick of the server.
 const MAX_UNREPORTED_STALL: Duration = Duration::from_secs(11);

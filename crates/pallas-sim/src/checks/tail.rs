@@ -10,10 +10,12 @@ use pallas_wire::ids::{BatchPosition, ConnectionId, Epoch, Member};
 use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 use pallas_wire::register::{Extent, ExtentId, RegisterValue};
 
+use super::FAULT_BOUND;
 use super::register::RegisterMonitor;
-use super::{Check, FAULT_BOUND};
 use crate::environment::{Environment, Situation};
-use crate::world::{DATA_KEY, Summary};
+use crate::settings::DATA_KEY;
+use crate::trace::Summary;
+use crate::violation::Check;
 
 /// What has become of a fragment that its member acknowledged. Later variants are worse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

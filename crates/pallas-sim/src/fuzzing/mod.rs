@@ -19,10 +19,11 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use self::mutator::mutate_value;
+use crate::action::Side;
 use crate::campaign::{Report, run_world};
 use crate::environment::Situation;
-use crate::settings::{Options, choose_value};
-use crate::world::{DATA_KEY, Side, World};
+use crate::settings::{DATA_KEY, Options, choose_value};
+use crate::world::World;
 
 const BATCH_ENCRYPTION_DOMAIN: &str = "pallas batch";
 

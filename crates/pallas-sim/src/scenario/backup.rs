@@ -7,9 +7,9 @@ use pallas_wire::register::RegisterValue;
 use rand::Rng;
 
 use super::{Scenario, StageResult};
-use crate::checks::Check;
 use crate::environment::Situation;
 use crate::settings::{SERVER_COUNT, choose_value};
+use crate::violation::Check;
 use crate::world::Cut;
 
 const MAX_STEP_DURATION: Duration = Duration::from_secs(30);

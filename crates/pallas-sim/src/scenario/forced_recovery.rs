@@ -10,8 +10,8 @@ use rand::Rng;
 use rand::seq::index;
 
 use super::{Interruption, PROGRESS_TIMEOUT, Scenario, StageResult};
-use crate::checks::Check;
 use crate::settings::{SERVER_COUNT, choose_value};
+use crate::violation::Check;
 use crate::world::Cut;
 
 const FIELD_TEAM_SIZE: usize = 8;

@@ -22,9 +22,9 @@ use rand::seq::{SliceRandom, index};
 
 use self::recoverability::Recoverability;
 use self::space::ReportedShortage;
-use crate::checks::{Check, Violation};
 use crate::environment::Situation;
 use crate::settings::SERVER_COUNT;
+use crate::violation::{Check, Violation};
 use crate::world::{Cut, ServerDisk, World};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);

@@ -7,8 +7,8 @@ use pallas_wire::register::Version;
 use rand::seq::SliceRandom;
 
 use super::{Scenario, StageResult};
-use crate::checks::Check;
 use crate::environment::Situation;
+use crate::violation::Check;
 use crate::world::DeviceNode;
 
 /// Longer than a check waits for the devices.
@@ -64,7 +64,7 @@ impl Scenario<'_> {
         let (monitor, devices) = (&self.world.monitor, &self.world.devices);
         let Some(value) = monitor.register.get_committed_value() else { return 0 };
         let is_unrepaired = |node: &DeviceNode| {
-            monitor.archive.find_missing_fragment(value, node).is_some()
+            monitor.archive.find_missing_fragment(value, node.as_holder()).is_some()
                 || value.extents.iter().any(|extent| monitor.tail.has_degraded_fragment(extent, node.member))
         };
         let keys = monitor.archive.damaged_keys.iter();

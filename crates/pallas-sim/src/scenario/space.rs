@@ -9,9 +9,10 @@ use pallas_server_core::ServerState;
 use pallas_server_core::archive::status::{Shortage, SpaceStatus};
 
 use super::Scenario;
-use crate::checks::Check;
 use crate::environment::{Counter, Situation};
-use crate::world::{DeviceNode, Fault, LARGE_WRITE_COMPRESSED_BYTES};
+use crate::fault::Fault;
+use crate::violation::Check;
+use crate::world::{DeviceNode, LARGE_WRITE_COMPRESSED_BYTES};
 
 /// Longer than a seal, a change of the ensemble and the audits take to free space.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -101,7 +102,7 @@ impl Scenario<'_> {
     fn has_space(&self, node: &DeviceNode, shortage: Shortage, unsealed_bytes: u64) -> bool {
         let value = self.world.monitor.register.get_committed_value().expect("a server is serving");
         let usage = node.storage.get_usage();
-        let garbage_bytes = self.world.monitor.archive.sum_garbage_bytes(value, node);
+        let garbage_bytes = self.world.monitor.archive.sum_garbage_bytes(value, node.as_holder());
         let usage = SpaceUsage { free_bytes: usage.free_bytes + garbage_bytes, ..usage };
         let (write_bytes, headroom_percent) = match shortage {
             Shortage::Records => (1_100 + 13 * self.world.environment.settings.padding_bytes as u64, 4),

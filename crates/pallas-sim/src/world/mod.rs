@@ -1,5 +1,6 @@
 //! One simulated site: servers and devices that run the production state machines, and the network between them.
 
+mod app;
 mod device;
 mod erasure;
 mod faults;
@@ -7,52 +8,31 @@ mod network;
 mod process;
 mod releases;
 mod server;
-mod trace;
 mod workload;
 
 use std::time::Duration;
 
-use pallas_codec::cipher::DataKey;
 use pallas_codec::signing::SigningKey;
 use pallas_server_core::ServerState;
 use pallas_wire::identity::{Peer, Role, Site, SiteId};
 use rand::Rng;
 
-pub(crate) use self::device::{DeviceNode, DeviceTask, SimulatedStorage};
-pub use self::faults::Fault;
+pub(crate) use self::device::DeviceNode;
 use self::faults::FaultPlan;
-pub(crate) use self::network::{Cut, Network, NetworkAction, Side};
+pub(crate) use self::network::{Cut, Network};
 use self::releases::ReleasePlan;
-pub use self::server::Phase;
-pub(crate) use self::server::{ServerDisk, ServerNode, ServerTask, SiteBackup};
-pub(crate) use self::trace::Summary;
+pub(crate) use self::server::{ServerDisk, ServerNode, SiteBackup};
 pub(crate) use self::workload::LARGE_WRITE_COMPRESSED_BYTES;
-use crate::checks::{Check, History, Monitor, Violation};
+use crate::action::Action;
+use crate::checks::{History, Monitor};
 use crate::environment::{Environment, Situation};
 use crate::settings::{Options, SERVER_COUNT};
+use crate::violation::{Check, Violation};
 
-pub(crate) const DATA_KEY: DataKey = DataKey([7; 32]);
 /// The period of discovery and of restarts.
 const TICK_INTERVAL: Duration = Duration::from_millis(400);
 /// About 200 times the steps of an average seed.
 const MAX_STEP_COUNT: u64 = 2_000_000;
-
-pub(crate) enum Action {
-    /// A task is dropped if the process with `process_id` has ended.
-    Server {
-        index: usize,
-        process_id: u64,
-        task: Box<ServerTask>,
-    },
-    Device {
-        index: usize,
-        process_id: u64,
-        task: DeviceTask,
-    },
-    Network(NetworkAction),
-    ClientRequest,
-    Tick,
-}
 
 #[derive(Clone)]
 pub(crate) struct Credential {

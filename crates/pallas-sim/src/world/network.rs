@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use pallas_device_core::Input;
 use pallas_server_core::Event;
 use pallas_server_core::airtime::link_model::LinkModel;
@@ -17,10 +16,11 @@ use pallas_wire::time::Instant;
 use pallas_wire::transport::{DiscoveryMode, Priority};
 use rand::Rng;
 
+use super::World;
 use super::process::ProcessClock;
-use super::trace::Summary;
-use super::{Action, World};
+use crate::action::{Action, NetworkAction, Packet, Side};
 use crate::environment::Situation;
+use crate::trace::Summary;
 
 const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(1_500);
 /// An idle end learns from its keep-alive that the other end has closed.
@@ -31,18 +31,6 @@ const SLOW_DEVICE_DIVISOR: u64 = 4;
 const SLOW_PERIOD: Duration = Duration::from_secs(45);
 const SLOW_COST_MULTIPLE: u32 = 25;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Side {
-    Server,
-    Device,
-}
-
-impl Side {
-    fn opposite(self) -> Self {
-        if self == Self::Server { Self::Device } else { Self::Server }
-    }
-}
-
 /// A partition between some servers and some devices.
 #[derive(Clone, Debug)]
 pub(crate) struct Cut {
@@ -51,25 +39,6 @@ pub(crate) struct Cut {
     /// The side that still receives messages, if the partition is one-way.
     pub reachable_side: Option<Side>,
     pub end_time: Duration,
-}
-
-#[derive(Clone)]
-pub(crate) struct Packet {
-    connection: ConnectionId,
-    receiver: Side,
-    payload: Bytes,
-    sent_at: Duration,
-}
-
-pub(crate) enum NetworkAction {
-    Connect {
-        server: usize,
-        device: usize,
-    },
-    /// A transmission on the link ends.
-    Depart,
-    Deliver(Packet),
-    Close(ConnectionId, Side),
 }
 
 #[derive(Clone, Copy)]

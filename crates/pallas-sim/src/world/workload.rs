@@ -10,28 +10,19 @@ use pallas_wire::write::Change;
 use rand::Rng;
 use rand::distr::{Alphanumeric, SampleString};
 
+use super::World;
 use super::device::Output;
-use super::trace::Abbreviated;
-use super::{Action, Phase, World};
-use crate::checks::Check;
+use crate::action::Action;
+use crate::fault::Fault;
+use crate::phase::Phase;
 use crate::settings::choose_value;
-use crate::world::Fault;
+use crate::trace::Abbreviated;
+use crate::violation::Check;
 
 const COUNTER_COLLECTION: &str = "counters";
 const SHARED_RECORD_COUNT: u32 = 3;
 /// An upper bound for a photo, whose 40,000 random characters have 6 bits each.
 pub(crate) const LARGE_WRITE_COMPRESSED_BYTES: u64 = 33_000;
-
-#[derive(Default)]
-pub(crate) struct App {
-    /// The record that only this app writes. `None` makes the app start another.
-    pub counter_key: Option<RecordKey>,
-    /// The write that creates `counter_key`, until the device has accepted it.
-    unaccepted_creation: Option<WriteId>,
-    last_accepted_write: Option<WriteId>,
-    /// The number of times that the app has read the whole log.
-    pub log_read_count: u64,
-}
 
 impl World {
     pub(super) fn issue_random_request(&mut self) {

@@ -4,8 +4,8 @@ use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
+use crate::collection::ERASURE_COLLECTION;
 use crate::ids::BranchId;
-use crate::record::ERASURE_COLLECTION;
 use crate::write::{Change, Write};
 
 /// The last change of a write whose other changes delete the erased keys, in the order of `key_digests`.

@@ -6,7 +6,7 @@ use pallas_codec::entry::{Operation, RecordKey};
 
 use super::index::{Erasure, ErasureIndex};
 use crate::attachment::{Attachment, get_progress_id};
-use crate::record::CHUNK_COLLECTION;
+use crate::collection::CHUNK_COLLECTION;
 use crate::write::{AdmittedWrite, Authorization, Change};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -10,13 +10,14 @@ use pallas_codec::entry::{LogEntry, RecordKey, WriteId, WritePosition};
 pub use self::memory_log::answer_from_log;
 use self::pagination::collect_page;
 use crate::attachment::Attachment;
+use crate::collection::{ATTACHMENT_COLLECTION, INDEX_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use crate::erasure::ErasureIndex;
 use crate::identity::Access;
 use crate::index::{IndexCondition, IndexCursor, IndexDefinition, TermMatcher, TermRange};
 use crate::query::{
     ChangeFilter, Conflict, Query, QueryError, QueryResult, Record, RecordUpdate, Selection, SortOrder,
 };
-use crate::record::{ATTACHMENT_COLLECTION, INDEX_COLLECTION, LogReader, RESOLVED_CONFLICT_COLLECTION, get_prefix_end};
+use crate::record::{LogReader, get_prefix_end};
 use crate::write::Receipt;
 
 /// A lazy, fallible stream.

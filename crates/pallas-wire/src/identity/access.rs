@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use pallas_codec::entry::RecordKey;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{ERASURE_COLLECTION, INDEX_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection};
+use crate::collection::{ERASURE_COLLECTION, INDEX_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

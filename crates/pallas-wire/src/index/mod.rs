@@ -21,7 +21,7 @@ pub use term::IndexTerm;
 /// The limit on the folded text of a word search, each of whose words is compared with every candidate.
 const MAX_SEARCH_BYTES: usize = 4096;
 
-/// The JSON value of a record in [`crate::record::INDEX_COLLECTION`].
+/// The JSON value of a record in [`crate::collection::INDEX_COLLECTION`].
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct IndexDefinition {

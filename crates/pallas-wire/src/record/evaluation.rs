@@ -8,8 +8,9 @@ use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition
 use super::log_reader::LogReader;
 use super::open_record::OpenRecord;
 use super::replay::KeyState;
-use super::{CHUNK_COLLECTION, MAX_RECORD_BYTES, RESOLVED_CONFLICT_COLLECTION, get_owning_collection, validate_change};
+use super::{MAX_RECORD_BYTES, validate_change};
 use crate::attachment::{Attachment, is_progress_key};
+use crate::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection};
 use crate::panic_guard::catch_panic;
 use crate::write::{AdmittedWrite, Authorization, Change, Receipt};
 

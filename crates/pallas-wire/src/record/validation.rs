@@ -5,7 +5,7 @@ use pallas_codec::entry::{Operation, RecordKey};
 use serde_json::value::RawValue;
 
 use super::decimal::Decimal;
-use super::{CHUNK_COLLECTION, INDEX_COLLECTION, is_reserved_collection};
+use crate::collection::{CHUNK_COLLECTION, INDEX_COLLECTION, is_reserved_collection};
 use crate::index::IndexDefinition;
 use crate::write::MAX_WRITE_BYTES;
 

@@ -9,7 +9,6 @@ use pallas_codec::hash::Hash;
 use pallas_codec::signing::{PublicKey, SigningKey};
 use pallas_wire::acceptor_message::*;
 use pallas_wire::airtime::LinkAdvice;
-use pallas_wire::branch::{Branch, SalvageCounts};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::epoch_certificate::*;
 use pallas_wire::forced_recovery::*;
@@ -17,6 +16,7 @@ use pallas_wire::holder_message::*;
 use pallas_wire::identity::*;
 use pallas_wire::ids::*;
 use pallas_wire::quorum::Ensemble;
+use pallas_wire::register::branch::{Branch, LostStripes, SalvageCounts};
 use pallas_wire::register::*;
 use pallas_wire::stripe::*;
 

@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_wire::collection::{CHUNK_COLLECTION, is_reserved_collection};
 use pallas_wire::query::ChangeFilter;
-use pallas_wire::record::{CHUNK_COLLECTION, is_reserved_collection};
 
 use crate::export::Format;
 use crate::export::line::ExportLine;

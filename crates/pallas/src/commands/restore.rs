@@ -14,8 +14,9 @@ use pallas_net::fleet::FleetDirectory;
 use pallas_server::admin::AdminClient;
 use pallas_server_core::{ForcedRecoveryStatus, NeededDevices, ServerState, ServerStatus};
 use pallas_status::finding::format_count;
-use pallas_wire::forced_recovery::{LostStripes, OrderWithRevocations, RecoveryRequest};
+use pallas_wire::forced_recovery::{OrderWithRevocations, RecoveryRequest};
 use pallas_wire::ids::Epoch;
+use pallas_wire::register::branch::LostStripes;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 

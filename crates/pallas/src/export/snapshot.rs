@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
 use pallas_codec::entry::{LogEntry, WritePosition};
-use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Page, Query, QueryResult, Record};
-use pallas_wire::record::{
+use pallas_wire::collection::{
     ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, is_portable_collection, is_reserved_collection,
 };
+use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Page, Query, QueryResult, Record};
 
 use super::source::Source;
 

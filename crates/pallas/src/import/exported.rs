@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use indexmap::IndexMap;
 use pallas_codec::entry::{Operation, Outcome, RecordKey};
 use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
-use pallas_wire::record::{
+use pallas_wire::collection::{
     ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, ERASURE_COLLECTION, RESOLVED_CONFLICT_COLLECTION,
     is_portable_collection, is_reserved_collection,
 };

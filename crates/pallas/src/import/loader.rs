@@ -11,7 +11,7 @@ use anyhow::Result;
 use pallas_codec::entry::{ProducerId, WriteId};
 use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
 use pallas_server::admin::{AdminClient, SegmentLayout};
-use pallas_wire::record::ATTACHMENT_COLLECTION;
+use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::write::{AdmittedWrite, Write};
 
 use super::lookup::request_for_keys;

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_wire::attachment::{Attachment, get_progress_id};
-use pallas_wire::record::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::write::Change;
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
 use pallas_codec::entry::WritePosition;
-use pallas_wire::record::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::write::Change;
 use serde::Serialize;
 

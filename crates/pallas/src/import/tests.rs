@@ -4,8 +4,8 @@ use std::io::Write;
 
 use clap::Parser;
 use pallas_codec::entry::WritePosition;
+use pallas_wire::collection::CHUNK_COLLECTION;
 use pallas_wire::query::Record;
-use pallas_wire::record::CHUNK_COLLECTION;
 
 use super::*;
 use crate::export::line::ExportLine;

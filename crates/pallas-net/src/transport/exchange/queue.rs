@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use pallas_wire::exchange_role::ExchangeRole;
+use pallas_wire::message::exchange_role::ExchangeRole;
 use pallas_wire::message::{OutgoingMessage, Priority};
 use parking_lot::Mutex;
 use tokio::sync::Notify;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use pallas_wire::exchange_role::ExchangeRole;
+use pallas_wire::message::exchange_role::ExchangeRole;
 use serde::{Deserialize, Serialize};
 
 use super::retry_timer::{RetryTimer, Timestamps};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use pallas_wire::exchange_role::ExchangeRole;
+use pallas_wire::message::exchange_role::ExchangeRole;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 

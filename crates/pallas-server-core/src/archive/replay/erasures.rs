@@ -1,9 +1,9 @@
 //! Applies this log's markers to salvaged writes, and makes salvaged markers take effect in this log (rule E4).
 
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
+use pallas_wire::collection::ERASURE_COLLECTION;
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason};
 use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Query};
-use pallas_wire::record::ERASURE_COLLECTION;
 use pallas_wire::simulation::RareState;
 use pallas_wire::write::{AdmittedWrite, Authorization, Change};
 

@@ -17,10 +17,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use pallas_codec::entry::{LogEntry, Operation, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
 use pallas_wire::erasure::{WriteFilter, is_marker_write};
 use pallas_wire::ids::BranchId;
 use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryResult};
-use pallas_wire::record::RESOLVED_CONFLICT_COLLECTION;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::write::{AdmittedWrite, Authorization, Change, Write};
 

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use pallas_codec::entry::{LogEntry, Outcome, WritePosition};
+use pallas_wire::collection::CHUNK_COLLECTION;
 use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Page, Query, QueryResult};
-use pallas_wire::record::CHUNK_COLLECTION;
 use pallas_wire::write::{AdmittedWrite, Authorization, Change, Write};
 
 /// Runs a query with full access, or returns the message of its error.

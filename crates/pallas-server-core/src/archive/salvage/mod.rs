@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_wire::branch::{Branch, SalvageCounts};
 use pallas_wire::ids::BranchId;
 use pallas_wire::register::Version;
+use pallas_wire::register::branch::{Branch, SalvageCounts};
 use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, Receipt};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pallas_wire::branch::Branch;
+use pallas_wire::register::branch::Branch;
 use pallas_wire::time::Instant;
 
 use crate::archive::context::Context;

@@ -13,9 +13,9 @@ use pallas_server_core::local_copy::list_retained_stripes;
 use pallas_status::report::convert_to_unix_time;
 
 use super::checkpoints::select_checkpoints;
-use super::label::BackupLabel;
 use super::lock_directory;
 use crate::archive::StripeFiles;
+use crate::copy::backup_label::BackupLabel;
 use crate::copy::value_directory::ValueDirectory;
 use crate::copy::value_file::ValueFile;
 use crate::copy::{CopyError, CopySnapshot};

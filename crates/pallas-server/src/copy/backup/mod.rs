@@ -3,7 +3,6 @@
 mod checkpoints;
 mod destination;
 mod directory;
-pub(super) mod label;
 pub(crate) mod schedule;
 pub(crate) mod source;
 mod stripe_checks;

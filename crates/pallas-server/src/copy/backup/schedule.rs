@@ -10,10 +10,10 @@ use pallas_status::report::convert_to_unix_time;
 use parking_lot::Mutex;
 
 use super::destination::read_backup_time;
-use super::label::BackupLabel;
 use super::source::BackupSource;
 use super::{BackupWriter, Trigger};
 use crate::copy::CopyError;
+use crate::copy::backup_label::BackupLabel;
 use crate::handle::{ServerHandle, ServerStopped};
 
 /// Also the interval at which the disk's presence is checked.

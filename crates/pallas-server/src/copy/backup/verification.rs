@@ -5,9 +5,9 @@ use std::path::Path;
 
 use pallas_net::files::FileError;
 
-use super::label::{self, BackupLabel};
 use super::{BackupSummary, lock_for_reading};
 use crate::archive::StripeFiles;
+use crate::copy::backup_label::{self, BackupLabel};
 use crate::copy::checked_file::ReadError;
 use crate::copy::{CopyError, CopySnapshot};
 
@@ -15,7 +15,7 @@ use crate::copy::{CopyError, CopySnapshot};
 pub fn verify_backup(directory: &Path) -> Result<BackupSummary, CopyError> {
     let _lock = lock_for_reading(directory)?;
     match BackupLabel::read(directory) {
-        Err(ReadError::Damaged) => return Err(CopyError::DamagedFile(directory.join(label::FILE_NAME))),
+        Err(ReadError::Damaged) => return Err(CopyError::DamagedFile(directory.join(backup_label::FILE_NAME))),
         Err(ReadError::Unreadable(error)) => return Err(error.into()),
         Ok(_) | Err(ReadError::Missing) => {}
     }

@@ -8,7 +8,7 @@ use pallas_codec::block::Dictionary;
 use pallas_codec::entry::{LogEntry, ProducerId};
 use pallas_codec::hash::Hash;
 use pallas_server_core::merge_policy::measure_raw_bytes;
-use pallas_wire::record::CHUNK_COLLECTION;
+use pallas_wire::collection::CHUNK_COLLECTION;
 use pallas_wire::write::Receipt;
 
 use super::{Block, BlockSummary, EntryKey, EntryPointer, Feed, create_entry_receipt, hash_key};

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use pallas_codec::entry::Operation;
+use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::{IndexCondition, IndexDefinition};
-use pallas_wire::record::INDEX_COLLECTION;
 
 use super::dictionaries::create_large_segment;
 use super::fixture::{DATA_KEY, Fixture};

@@ -2,9 +2,9 @@
 
 use pallas_codec::entry::{Operation, Outcome, WritePosition};
 use pallas_codec::mutation::mutate_file;
+use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{ChangeFilter, Query};
-use pallas_wire::record::INDEX_COLLECTION;
 use rand::Rng;
 use rand::seq::{IndexedMutRandom, IndexedRandom};
 

@@ -6,9 +6,9 @@ use pallas_codec::block::encode_rows;
 use pallas_codec::entry::{Operation, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::Format;
+use pallas_wire::collection::{CHUNK_COLLECTION, INDEX_COLLECTION};
 use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{Query, QueryResult};
-use pallas_wire::record::{CHUNK_COLLECTION, INDEX_COLLECTION};
 use rand::Rng;
 use rand::distr::{Alphanumeric, SampleString};
 

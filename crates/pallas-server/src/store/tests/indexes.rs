@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use pallas_codec::entry::{Operation, WritePosition};
+use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::{IndexCondition, IndexDefinition};
 use pallas_wire::query::{Query, QueryError, QueryResult, Record, RecordUpdate, Selection, SortOrder};
-use pallas_wire::record::INDEX_COLLECTION;
 
 use super::fixture::{Fixture, read_all_pages};
 use super::writes::{create_change, create_key};

@@ -2,8 +2,8 @@
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::Operation;
+use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::query::{Query, QueryResult};
-use pallas_wire::record::INDEX_COLLECTION;
 
 use super::fixture::Fixture;
 use super::writes::{create_change, create_key};

@@ -1,9 +1,9 @@
 //! What a device with a restricted role can read.
 
 use pallas_codec::entry::{Operation, WritePosition};
+use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::identity::Access;
 use pallas_wire::query::{ChangeFilter, Query, QueryResult};
-use pallas_wire::record::INDEX_COLLECTION;
 
 use super::fixture::Fixture;
 use super::writes::{COLLECTIONS, create_change};

@@ -1,7 +1,7 @@
 //! The bounds on the sizes of segments and blocks, on which the reservation of space relies (rule B2).
 
 use pallas_codec::entry::Operation;
-use pallas_wire::record::CHUNK_COLLECTION;
+use pallas_wire::collection::CHUNK_COLLECTION;
 use pallas_wire::write::{Change, Write};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::{Rng, SeedableRng};

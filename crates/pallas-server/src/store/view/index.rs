@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::{IndexCursor, IndexDefinition, IndexTerm};
-use pallas_wire::record::INDEX_COLLECTION;
 use rpds::RedBlackTreeSetSync;
 
 use super::View;

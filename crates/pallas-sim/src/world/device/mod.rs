@@ -1,7 +1,5 @@
 //! The driver of a simulated device. It holds back messages and results until their transaction is fsynced.
 
-mod storage;
-
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -17,22 +15,18 @@ use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 use rand::Rng;
 
-pub(crate) use self::storage::SimulatedStorage;
+use super::app::App;
 use super::process::ProcessClock;
-use super::trace::Abbreviated;
-use super::workload::App;
-use super::{Action, Credential, Side, World};
-use crate::checks::{Check, PendingRead};
+use super::{Credential, World};
+use crate::action::{Action, DeviceTask, Side};
+use crate::checks::{Holder, PendingRead};
 use crate::environment::{Environment, Situation};
 use crate::settings::Bug;
+use crate::storage::SimulatedStorage;
+use crate::trace::Abbreviated;
+use crate::violation::Check;
 
 const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Copy)]
-pub(crate) enum DeviceTask {
-    Timer,
-    FinishFsync,
-}
 
 pub(super) enum Output {
     WriteAccepted(WriteId),
@@ -113,6 +107,10 @@ impl DeviceNode {
 
     pub fn get_holder_id(&self) -> HolderId {
         self.original_member.unwrap_or(self.member).into()
+    }
+
+    pub fn as_holder(&self) -> Holder<'_> {
+        Holder { id: self.get_holder_id(), peer: &self.credential.peer, storage: &self.storage }
     }
 
     pub fn machine(&self) -> Option<&Device> {
@@ -286,9 +284,10 @@ impl World {
         let previous_root = self.monitor.get_committed_root();
         self.monitor.observe_device_message(&mut self.environment, self.devices[index].member, message);
         if self.monitor.get_committed_root() != previous_root {
-            self.monitor.check_listed_fragments(&mut self.environment, &self.devices);
+            self.monitor.check_listed_fragments(&mut self.environment, self.devices.iter().map(DeviceNode::as_holder));
         } else if let DeviceMessage::Fenced { body: DeviceBody::Holder(HolderResponse::Deleted { .. }), .. } = message {
-            self.monitor.check_listed_fragments(&mut self.environment, &self.devices[index..=index]);
+            self.monitor
+                .check_listed_fragments(&mut self.environment, std::iter::once(self.devices[index].as_holder()));
         }
         self.send_message(connection, Side::Server, message.encode());
     }

@@ -6,10 +6,11 @@ use pallas_device_core::storage::{Storage, Table};
 use pallas_wire::quorum::FAULT_BOUND;
 use rand::Rng;
 
-use super::Fault;
 use crate::checks::FragmentState;
+use crate::fault::Fault;
 use crate::settings::choose_value;
-use crate::world::{DeviceNode, SimulatedStorage, World};
+use crate::storage::SimulatedStorage;
+use crate::world::{DeviceNode, World};
 
 /// The tables on which other devices' data depends.
 const REPLICA_TABLES: [Table; 5] =

@@ -10,7 +10,7 @@ use pallas_wire::record::Evaluator;
 use pallas_wire::write::{AdmittedWrite, Change, Write};
 use rand::Rng;
 
-use super::ServerTask;
+use crate::action::ServerTask;
 use crate::environment::Situation;
 use crate::world::World;
 

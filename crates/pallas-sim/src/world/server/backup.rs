@@ -12,11 +12,13 @@ use pallas_server_core::local_copy::{LocalManifest, LocalValue, list_retained_st
 use pallas_server_core::{Event, LocalTail};
 use pallas_wire::stripe::verify_stripe;
 
+use super::ServerDisk;
 use super::disk::StoredBatch;
-use super::{ServerDisk, ServerTask};
-use crate::checks::Check;
+use crate::action::ServerTask;
 use crate::environment::Situation;
-use crate::world::{DATA_KEY, World};
+use crate::settings::DATA_KEY;
+use crate::violation::Check;
+use crate::world::World;
 
 #[derive(Clone)]
 pub(crate) struct SiteBackup {

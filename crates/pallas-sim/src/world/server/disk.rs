@@ -17,11 +17,13 @@ use pallas_wire::execution::answer_from_log;
 use pallas_wire::ids::{BatchPosition, BranchId, Epoch};
 use rand::Rng;
 
-use super::ServerTask;
-use crate::checks::{Check, History};
+use crate::action::ServerTask;
+use crate::checks::History;
 use crate::environment::{Environment, Situation};
-use crate::world::trace::Abbreviated;
-use crate::world::{DATA_KEY, World};
+use crate::settings::DATA_KEY;
+use crate::trace::Abbreviated;
+use crate::violation::Check;
+use crate::world::World;
 
 const FAILURE_MESSAGE: &str = "the disk is full or an fsync failed";
 

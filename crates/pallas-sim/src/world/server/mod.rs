@@ -3,7 +3,6 @@
 mod administration;
 mod backup;
 mod disk;
-mod phase;
 
 use std::time::Duration;
 
@@ -16,23 +15,18 @@ use rand::Rng;
 pub(crate) use self::backup::SiteBackup;
 pub(crate) use self::disk::ServerDisk;
 use self::disk::Workers;
-pub use self::phase::Phase;
 use super::process::ProcessClock;
-use super::{Action, Credential, DATA_KEY, Side, World};
-use crate::checks::{Check, SpaceMonitor, StallMonitor};
+use super::{Credential, World};
+use crate::action::{Action, NetworkAction, ServerTask, Side};
+use crate::checks::{SpaceMonitor, StallMonitor};
 use crate::environment::{Counter, Environment};
-use crate::settings::choose_value;
-use crate::world::Fault;
+use crate::fault::Fault;
+use crate::phase::Phase;
+use crate::settings::{DATA_KEY, choose_value};
+use crate::violation::Check;
 
 /// A phase's fault strikes after fewer effects than this, which covers one message to each member.
 const MAX_EFFECTS_BEFORE_FAULT: u32 = 16;
-
-pub(crate) enum ServerTask {
-    Timer,
-    /// Runs an effect on the disk or the record store.
-    Execute(Effect),
-    Complete(Event),
-}
 
 pub(crate) struct ServerNode {
     pub credential: Credential,
@@ -196,7 +190,7 @@ impl World {
     fn poll_phase_fault(&mut self, index: usize, effect: &Effect) -> Option<(Phase, Fault)> {
         let pending_fault = &mut self.servers[index].process.as_mut()?.pending_fault;
         if pending_fault.is_none() && !self.fault_plan.phase_faults.is_empty() {
-            let phase = Phase::classify_effect(effect, &self.monitor)?;
+            let phase = Phase::classify_effect(effect, self.monitor.register.get_committed_value())?;
             let fault = self
                 .fault_plan
                 .phase_faults
@@ -224,7 +218,7 @@ impl World {
         match effect {
             Effect::Send { connection, message } => self.send_message(connection, Side::Device, message.encode()),
             Effect::Close(connection) => {
-                let action = super::NetworkAction::Close(connection, Side::Server);
+                let action = NetworkAction::Close(connection, Side::Server);
                 self.environment.schedule_action(Duration::ZERO, Action::Network(action));
             }
             Effect::Stop(reason) => {

@@ -1,6 +1,7 @@
 //! Which writes are conflicts, and how they are resolved.
 
 use super::*;
+use crate::collection::RESOLVED_CONFLICT_COLLECTION;
 
 fn create_edit(operation: Operation, value: &'static str, read_version: u64) -> Change {
     Change { read_version: Some(WritePosition(read_version)), ..create_change("a", operation, value) }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
 use pallas_codec::entry::RecordKey;
-use pallas_wire::record::ATTACHMENT_COLLECTION;
+use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use self::cell_type::{CellType, DateOrder, DecimalSeparator, is_scientific_notation, normalize_cell, normalize_text};

@@ -10,13 +10,13 @@ use pallas_codec::versioned::Format;
 use pallas_net::files::{self, FileError};
 use serde::{Deserialize, Serialize};
 
-use crate::copy::checked_file::{ReadError, append_checksum, decode_checked_file};
+use super::checked_file::{ReadError, append_checksum, decode_checked_file};
 
 pub(super) const FILE_NAME: &str = "backup-label";
 const FORMAT: Format = Format::new("the backup label", 1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(in crate::copy) struct BackupLabel {
+pub(super) struct BackupLabel {
     /// These two identify the backup's directory. FAT has no stable inode numbers, and some systems no creation times.
     inode: u64,
     creation_time: Option<Duration>,

@@ -1,15 +1,17 @@
 //! The register value: the one replicated record of where everything else is.
 
+pub mod branch;
+
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::branch::Branch;
+use self::branch::Branch;
 use crate::compatibility::FormatLevel;
-use crate::forced_recovery::LossReport;
 use crate::identity::RevocationList;
 use crate::ids::{BatchPosition, Epoch, LogPoint, Member};
 use crate::quorum::{Ensemble, get_voter_quorum};
@@ -154,4 +156,18 @@ impl RegisterValue {
         self.extents.iter_mut().for_each(|extent| extent.start = extent.start.max(first_unsealed));
         self.archive = root;
     }
+}
+
+/// What a forced recovery may have lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossReport {
+    /// The epoch that the order began.
+    pub epoch: Epoch,
+    pub excluded_devices: Vec<Arc<str>>,
+    /// Writes that were saved after this position are lost, unless their author or a later salvage supplies them.
+    pub restore_point: WritePosition,
+    /// The positions of the segments whose stripes the order gave up.
+    pub incomplete_ranges: Vec<RangeInclusive<WritePosition>>,
+    /// The unrecovered parts of the tail. Their holders keep them for salvage.
+    pub quarantined_extents: Vec<Extent>,
 }

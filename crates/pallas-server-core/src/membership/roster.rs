@@ -7,12 +7,11 @@ use std::time::Duration;
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::client_message::ClientReply;
 use pallas_wire::compatibility::Feature;
+use pallas_wire::identity::Peer;
 use pallas_wire::ids::{ConnectionId, Epoch, Member};
 use pallas_wire::message::ServerBody;
 use pallas_wire::quorum::QUORUM_CONTACT_TIMEOUT;
 use pallas_wire::time::Instant;
-
-use crate::context::Context;
 
 /// The interval and the timeout together detect an absent voter or ensemble member within 6 s.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
@@ -25,6 +24,17 @@ const HEARTBEAT_BURST: Duration = Duration::from_millis(32);
 /// An urgent ping times out after this many smoothed round trips, but no sooner than [`MIN_PING_TIMEOUT`].
 const PING_TIMEOUT_ROUND_TRIPS: u32 = 6;
 const MIN_PING_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The part of the server's state that a [`Roster`] reads and notifies.
+pub trait RosterContext {
+    fn now(&self) -> Instant;
+    fn get_peer(&self, connection: ConnectionId) -> Option<&Peer>;
+    fn send_fenced(&mut self, connection: ConnectionId, epoch: Epoch, body: ServerBody);
+    /// `connection` must be open.
+    fn set_online(&mut self, connection: ConnectionId, member: Member);
+    fn set_offline(&mut self, member: Member);
+    fn record_round_trip(&mut self, member: Member, round_trip: Duration);
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Ping {
@@ -118,14 +128,14 @@ impl Roster {
         std::mem::take(&mut self.arrivals)
     }
 
-    pub fn add_connection(&mut self, context: &mut Context, connection: ConnectionId, member: Member) {
+    pub fn add_connection(&mut self, context: &mut impl RosterContext, connection: ConnectionId, member: Member) {
         self.members.insert(connection, member);
         if self.contacts.get(&member).is_none_or(|contact| contact.connection < connection) {
             self.activate_connection(context, connection, member);
         }
     }
 
-    pub fn remove_connection(&mut self, context: &mut Context, connection: ConnectionId) {
+    pub fn remove_connection(&mut self, context: &mut impl RosterContext, connection: ConnectionId) {
         let Some(member) = self.members.remove(&connection) else { return };
         if self.contacts.get(&member).is_some_and(|contact| contact.connection == connection) {
             self.remove_contact(context, member);
@@ -136,12 +146,12 @@ impl Roster {
     }
 
     /// Records that a message has arrived from `member` on `connection`.
-    pub fn record_message(&mut self, context: &mut Context, connection: ConnectionId, member: Member) {
+    pub fn record_message(&mut self, context: &mut impl RosterContext, connection: ConnectionId, member: Member) {
         let Some(contact) = self.contacts.get_mut(&member) else { return };
         if contact.connection == connection {
-            contact.last_heard_at = context.now;
+            contact.last_heard_at = context.now();
             if let Some(ping) = contact.ping.take() {
-                let round_trip = (context.now - ping.sent_at).min(HEARTBEAT_TIMEOUT);
+                let round_trip = (context.now() - ping.sent_at).min(HEARTBEAT_TIMEOUT);
                 self.smoothed_round_trip = (self.smoothed_round_trip * 31 + round_trip) / 32;
             }
         }
@@ -150,25 +160,17 @@ impl Roster {
         }
     }
 
-    pub fn record_heartbeat_response(&mut self, context: &mut Context, member: Member) {
+    pub fn record_heartbeat_response(&mut self, context: &mut impl RosterContext, member: Member) {
         if let Some(sent_at) = self.contacts.get_mut(&member).and_then(|contact| contact.heartbeat_sent_at.take()) {
-            context.presence.ensemble_ranking.record_round_trip(context.now, member, context.now - sent_at);
+            context.record_round_trip(member, context.now() - sent_at);
         }
     }
 
-    fn activate_connection(&mut self, context: &mut Context, connection: ConnectionId, member: Member) {
-        let Some(name) = context.sessions.get(&connection).map(|session| session.peer.name.clone()) else { return };
-        let now = context.now;
+    fn activate_connection(&mut self, context: &mut impl RosterContext, connection: ConnectionId, member: Member) {
+        let Some(name) = context.get_peer(connection).map(|peer| peer.name.clone()) else { return };
+        let now = context.now();
         self.remove_contact(context, member);
-        if let Some(store_id) =
-            context.sessions[&connection].report.as_ref().and_then(|report| report.original_store_id)
-        {
-            context.archive.transfer_fragments(now, &mut context.presence, Member { store_id, ..member }, member);
-        }
-        context.archive.on_online(now, &mut context.presence, member, name.clone());
-        let is_in_background =
-            context.sessions[&connection].report.as_ref().is_some_and(|report| report.is_in_background);
-        context.presence.set_background(context.presence.get_holder_id(member), is_in_background);
+        context.set_online(connection, member);
         let contact = Contact {
             name,
             connection,
@@ -182,18 +184,18 @@ impl Roster {
         self.arrivals.push(member);
     }
 
-    fn remove_contact(&mut self, context: &mut Context, member: Member) {
+    fn remove_contact(&mut self, context: &mut impl RosterContext, member: Member) {
         if self.contacts.remove(&member).is_some_and(|contact| contact.is_online) {
-            context.archive.on_offline(context.now, &mut context.presence, member);
+            context.set_offline(member);
         }
     }
 
     /// Marks the members that have missed a deadline as offline. Their late answer brings them back.
-    pub fn expire_pings(&mut self, context: &mut Context) {
+    pub fn expire_pings(&mut self, context: &mut impl RosterContext) {
         for (&member, contact) in &mut self.contacts {
-            if contact.is_online && contact.ping.is_some_and(|ping| ping.deadline <= context.now) {
+            if contact.is_online && contact.ping.is_some_and(|ping| ping.deadline <= context.now()) {
                 contact.is_online = false;
-                context.archive.on_offline(context.now, &mut context.presence, member);
+                context.set_offline(member);
             }
         }
     }
@@ -204,38 +206,38 @@ impl Roster {
         self.contacts.get(member).is_some_and(is_due)
     }
 
-    pub fn send_heartbeat_if_due(&mut self, context: &mut Context, member: Member) {
-        if self.is_heartbeat_due(context.now, &member) {
+    pub fn send_heartbeat_if_due(&mut self, context: &mut impl RosterContext, member: Member) {
+        if self.is_heartbeat_due(context.now(), &member) {
             self.send_heartbeat(context, member, HEARTBEAT_TIMEOUT);
         }
     }
 
     /// Tests with a short timeout whether `members` are online.
-    pub fn ping_members(&mut self, context: &mut Context, members: &[Member]) {
+    pub fn ping_members(&mut self, context: &mut impl RosterContext, members: &[Member]) {
         let timeout = (self.smoothed_round_trip * PING_TIMEOUT_ROUND_TRIPS).clamp(MIN_PING_TIMEOUT, HEARTBEAT_TIMEOUT);
         members.iter().for_each(|&member| self.send_heartbeat(context, member, timeout));
     }
 
-    fn send_heartbeat(&mut self, context: &mut Context, member: Member, timeout: Duration) {
+    fn send_heartbeat(&mut self, context: &mut impl RosterContext, member: Member, timeout: Duration) {
         let Some(contact) = self.contacts.get_mut(&member).filter(|contact| contact.is_online) else { return };
         if let Some(ping) = &mut contact.ping {
-            ping.deadline = ping.deadline.min(ping.sent_at.max(context.now) + timeout);
+            ping.deadline = ping.deadline.min(ping.sent_at.max(context.now()) + timeout);
             return;
         }
         self.last_heartbeat_slot =
-            self.last_heartbeat_slot.max(Instant(context.now.0.saturating_sub(HEARTBEAT_BURST))) + HEARTBEAT_SPACING;
-        let sent_at = self.last_heartbeat_slot.max(context.now);
+            self.last_heartbeat_slot.max(Instant(context.now().0.saturating_sub(HEARTBEAT_BURST))) + HEARTBEAT_SPACING;
+        let sent_at = self.last_heartbeat_slot.max(context.now());
         contact.ping = Some(Ping { sent_at, deadline: sent_at + timeout });
         contact.heartbeat_sent_at.get_or_insert(sent_at);
         // All heartbeats fall due together, so that bulk transfers pause only once for them.
-        let interval_count = context.now.0.div_duration_f64(HEARTBEAT_INTERVAL) as u32;
+        let interval_count = context.now().0.div_duration_f64(HEARTBEAT_INTERVAL) as u32;
         contact.next_heartbeat_at = Instant(HEARTBEAT_INTERVAL * (interval_count + 1));
         self.queued_heartbeats.push_back((sent_at, member));
         self.send_queued_heartbeats(context);
     }
 
-    pub fn send_queued_heartbeats(&mut self, context: &mut Context) {
-        while let Some((_, member)) = self.queued_heartbeats.pop_front_if(|(time, _)| *time <= context.now) {
+    pub fn send_queued_heartbeats(&mut self, context: &mut impl RosterContext) {
+        while let Some((_, member)) = self.queued_heartbeats.pop_front_if(|(time, _)| *time <= context.now()) {
             let Self { has_quorum, is_restore_blocked, .. } = *self;
             self.send_request(context, member, AcceptorRequest::Heartbeat { has_quorum, is_restore_blocked });
         }
@@ -246,19 +248,19 @@ impl Roster {
     }
 
     /// Drops `body` if `member` is not connected.
-    pub fn send_body(&self, context: &mut Context, member: Member, body: ServerBody) {
+    pub fn send_body(&self, context: &mut impl RosterContext, member: Member, body: ServerBody) {
         if let Some(contact) = self.contacts.get(&member) {
             context.send_fenced(contact.connection, self.epoch, body);
         }
     }
 
-    pub fn send_request(&self, context: &mut Context, member: Member, request: AcceptorRequest) {
+    pub fn send_request(&self, context: &mut impl RosterContext, member: Member, request: AcceptorRequest) {
         self.send_body(context, member, ServerBody::Acceptor(request));
     }
 
     /// Drops `reply` if `connection` has closed.
-    pub fn send_reply(&self, context: &mut Context, connection: ConnectionId, mut reply: ClientReply) {
-        if context.sessions.get(&connection).is_some_and(|session| !session.peer.supports(Feature::ErasedWrites)) {
+    pub fn send_reply(&self, context: &mut impl RosterContext, connection: ConnectionId, mut reply: ClientReply) {
+        if context.get_peer(connection).is_some_and(|peer| !peer.supports(Feature::ErasedWrites)) {
             reply.downgrade_outcomes();
         }
         if self.members.contains_key(&connection) {

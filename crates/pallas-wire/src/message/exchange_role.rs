@@ -1,10 +1,10 @@
 //! Which messages are requests, and which answer them.
 
+use super::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 use crate::acceptor_message::{AcceptorRequest, AcceptorResponse};
 use crate::airtime::LONG_SAMPLE_BYTES;
 use crate::client_message::{ClientReply, ClientRequest};
 use crate::holder_message::HolderRequest;
-use crate::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 
 /// Lets a reply stand for the acknowledgement of its request. A wrong role costs packets, but loses no message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

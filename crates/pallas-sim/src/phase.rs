@@ -7,8 +7,6 @@ use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::message::{ServerBody, ServerMessage};
 use pallas_wire::register::RegisterValue;
 
-use crate::checks::Monitor;
-
 /// A phase in which the simulator can end a server, between any two of its effects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray)]
 pub enum Phase {
@@ -41,8 +39,7 @@ pub enum Phase {
 }
 
 impl Phase {
-    pub(super) fn classify_effect(effect: &Effect, monitor: &Monitor) -> Option<Self> {
-        let committed = monitor.register.get_committed_value();
+    pub(super) fn classify_effect(effect: &Effect, committed: Option<&RegisterValue>) -> Option<Self> {
         Some(match effect {
             Effect::StoreGenesis(_) => Self::Genesis,
             Effect::AppendBatch { .. } => Self::BatchAppend,

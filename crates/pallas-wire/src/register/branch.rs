@@ -7,9 +7,8 @@ use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::forced_recovery::LostStripes;
+use super::{EpochStart, Extent, RegisterValue, Version};
 use crate::ids::BranchId;
-use crate::register::{EpochStart, Extent, RegisterValue, Version};
 use crate::stripe::{ArchiveRoot, Stamp};
 
 /// Bounds the size of the register value. Several states are kept because the manifest of the newest may be lost.
@@ -170,4 +169,12 @@ impl RegisterValue {
             reports.map(|report| EpochStart { epoch: report.epoch, restore_point: report.restore_point });
         forced_starts.chain(self.epoch_history.iter().copied()).collect()
     }
+}
+
+/// Stripes of the sealed history that the connected devices cannot complete.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostStripes {
+    pub hashes: BTreeSet<Hash>,
+    /// The positions of the segments that contain those stripes.
+    pub segment_ranges: Vec<RangeInclusive<WritePosition>>,
 }

@@ -3,14 +3,16 @@
 //! Messages may be reordered or duplicated, but are lost only together with their connection. A driver that cannot
 //! deliver or decode a message closes the connection.
 
+pub mod exchange_role;
+
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::versioned::{DecodeError, Format};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::exchange_role::ExchangeRole;
 use crate::acceptor_message::{AcceptorRequest, AcceptorResponse, DeviceReport, Probe, Refusal};
 use crate::client_message::{ClientReply, ClientRequest};
-use crate::exchange_role::ExchangeRole;
 use crate::holder_message::{HolderRequest, HolderResponse};
 use crate::ids::Epoch;
 use crate::register::RegisterValue;

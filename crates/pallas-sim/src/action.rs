@@ -1,0 +1,68 @@
+//! The entries of the simulator's event queue.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pallas_server_core::{Effect, Event};
+use pallas_wire::ids::ConnectionId;
+
+pub(crate) enum Action {
+    /// A task is dropped if the process with `process_id` has ended.
+    Server {
+        index: usize,
+        process_id: u64,
+        task: Box<ServerTask>,
+    },
+    Device {
+        index: usize,
+        process_id: u64,
+        task: DeviceTask,
+    },
+    Network(NetworkAction),
+    ClientRequest,
+    Tick,
+}
+
+pub(crate) enum ServerTask {
+    Timer,
+    /// Runs an effect on the disk or the record store.
+    Execute(Effect),
+    Complete(Event),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum DeviceTask {
+    Timer,
+    FinishFsync,
+}
+
+pub(crate) enum NetworkAction {
+    Connect {
+        server: usize,
+        device: usize,
+    },
+    /// A transmission on the link ends.
+    Depart,
+    Deliver(Packet),
+    Close(ConnectionId, Side),
+}
+
+#[derive(Clone)]
+pub(crate) struct Packet {
+    pub connection: ConnectionId,
+    pub receiver: Side,
+    pub payload: Bytes,
+    pub sent_at: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Side {
+    Server,
+    Device,
+}
+
+impl Side {
+    pub fn opposite(self) -> Self {
+        if self == Self::Server { Self::Device } else { Self::Server }
+    }
+}

@@ -1,0 +1,39 @@
+//! The reserved collections.
+
+/// Holds one [`crate::index::IndexDefinition`] per secondary index, under the name of the index.
+pub const INDEX_COLLECTION: &str = "_indexes";
+
+/// Holds one record per attachment, which describes it.
+pub const ATTACHMENT_COLLECTION: &str = "_attachments";
+
+/// Holds the chunks of attachments. Its values are raw bytes, not JSON.
+pub const CHUNK_COLLECTION: &str = "_attachment_chunks";
+
+/// Holds one record per resolved conflict, under the decimal position of the conflicting entry.
+pub const RESOLVED_CONFLICT_COLLECTION: &str = "_resolved_conflicts";
+
+/// Holds two records per used invitation. Only the server writes them.
+pub const ENROLMENT_COLLECTION: &str = "_enrolments";
+
+/// Holds one [`crate::erasure::ErasureMarker`] per erasing write. Only the server writes them.
+pub const ERASURE_COLLECTION: &str = "_erasures";
+
+/// Returns whether `collection` holds the records, attachments or index definitions of apps, which can move to another site.
+pub fn is_portable_collection(collection: &str) -> bool {
+    !is_reserved_collection(collection)
+        || matches!(collection, INDEX_COLLECTION | ATTACHMENT_COLLECTION | CHUNK_COLLECTION)
+}
+
+/// Returns the collection whose permissions apply to `key`. The id of an attachment or of one of its chunks starts
+/// with the collection of its record and a NUL character, which no collection name contains.
+pub fn get_owning_collection(key: &pallas_codec::entry::RecordKey) -> &str {
+    match key.id.split_once('\0') {
+        Some((collection, _)) if matches!(&*key.collection, ATTACHMENT_COLLECTION | CHUNK_COLLECTION) => collection,
+        _ => &key.collection,
+    }
+}
+
+/// Returns whether `collection` belongs to the product. Client APIs refuse direct writes to such a collection.
+pub fn is_reserved_collection(collection: &str) -> bool {
+    collection.starts_with('_')
+}
