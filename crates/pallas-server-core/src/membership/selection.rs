@@ -255,10 +255,12 @@ impl SetSelector<'_> {
         device.is_some_and(|device| device.session.is_expected_after_quorum_loss && !self.presence.is_lost(device))
     }
 
-    /// Keeps at most f other candidates. If the evening shift took the quorum home, nothing would be saved until it returns.
+    /// If the evening shift took the quorum home, nothing would be saved until it returns. So one other candidate stays
+    /// at most, and only to complete a quorum: a device of the morning may have its day off.
     fn retain_morning_candidates(&self, rules: &SetRules, current: &[Member], candidates: &mut Vec<Candidate>) {
         let is_expected = |candidate: &Candidate| self.is_expected_in_morning(&candidate.device.member);
-        let retained_count = candidates.iter().filter(|candidate| is_expected(candidate)).count() + FAULT_BOUND;
+        let expected_count = candidates.iter().filter(|candidate| is_expected(candidate)).count();
+        let retained_count = rules.min_online_count.clamp(expected_count, expected_count + 1);
         let expected_member_count = current.iter().filter(|member| self.is_expected_in_morning(member)).count();
         if retained_count >= rules.min_online_count || expected_member_count >= get_voter_quorum(current.len()) {
             candidates.sort_by_key(|candidate| Reverse((is_expected(candidate), candidate.get_rank())));

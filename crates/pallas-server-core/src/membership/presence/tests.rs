@@ -143,7 +143,7 @@ fn availability_covers_only_the_past_week() {
 
 #[test]
 fn before_an_empty_night_the_quorum_stays_with_the_devices_of_the_morning() {
-    let (morning, late, evening) = (0..6, 6..9, 9..16);
+    let (morning, late, evening) = (0..5, 5..9, 9..16);
     let mut observer = Observer::start(0..0);
     for _ in 0..3 {
         observer.disconnect(0..evening.end);
@@ -160,7 +160,7 @@ fn before_an_empty_night_the_quorum_stays_with_the_devices_of_the_morning() {
     };
     let voters = select_voters(&mut observer, &create_members(0..late.end)).unwrap();
     let evening_count = create_members(evening).iter().filter(|member| voters.contains(member)).count();
-    assert_eq!((voters.len(), evening_count), (7, 2));
+    assert_eq!((voters.len(), evening_count), (7, 1));
     observer.disconnect(late);
     assert_eq!(select_voters(&mut observer, &voters), None);
 }
