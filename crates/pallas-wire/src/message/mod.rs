@@ -90,7 +90,15 @@ impl ServerMessage {
 
     pub fn to_outgoing(&self) -> OutgoingMessage {
         let is_compressible = matches!(self, Self::Fenced { body: ServerBody::Client(_), .. });
-        OutgoingMessage { plain: encode_plain(self), is_compressible, priority: self.priority(), role: self.into() }
+        let is_repetitive = is_compressible
+            || matches!(self, Self::Fenced { body: ServerBody::Acceptor(AcceptorRequest::Accept(_)), .. });
+        OutgoingMessage {
+            plain: encode_plain(self),
+            is_compressible,
+            is_repetitive,
+            priority: self.priority(),
+            role: self.into(),
+        }
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
@@ -119,7 +127,13 @@ impl DeviceMessage {
 
     pub fn to_outgoing(&self) -> OutgoingMessage {
         let is_compressible = matches!(self, Self::Fenced { body: DeviceBody::Client(_), .. });
-        OutgoingMessage { plain: encode_plain(self), is_compressible, priority: self.priority(), role: self.into() }
+        OutgoingMessage {
+            plain: encode_plain(self),
+            is_compressible,
+            is_repetitive: is_compressible,
+            priority: self.priority(),
+            role: self.into(),
+        }
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
@@ -138,6 +152,8 @@ pub struct OutgoingMessage {
     pub plain: Vec<u8>,
     /// Only client messages are compressible: fragments are ciphertext.
     pub is_compressible: bool,
+    /// Whether the message resembles earlier ones of its connection, as a register value does too.
+    pub is_repetitive: bool,
     pub priority: Priority,
     pub role: ExchangeRole,
 }

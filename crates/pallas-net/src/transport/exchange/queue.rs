@@ -51,13 +51,13 @@ impl ExchangeQueue {
         let mut group = self.group.lock();
         if message.priority > Priority::Write
             || group.bytes.len() + MAX_LENGTH_PREFIX_BYTES + message.plain.len() > MAX_QUEUED_BYTES
-            || (!message.is_compressible && message.plain.len() > MAX_INCOMPRESSIBLE_BYTES)
+            || (!message.is_repetitive && message.plain.len() > MAX_INCOMPRESSIBLE_BYTES)
         {
             return Err(message);
         }
         group.role = if group.bytes.is_empty() { message.role } else { group.role.combine(message.role) };
         postcard::to_io(&Bytes::from(message.plain), &mut group.bytes).expect("a vector accepts every write");
-        group.is_compressible |= message.is_compressible;
+        group.is_compressible |= message.is_repetitive;
         self.message_queued.notify_one();
         Ok(())
     }

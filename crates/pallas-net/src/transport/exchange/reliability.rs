@@ -19,7 +19,8 @@ use crate::transport::service_time::ServiceTime;
 const MAX_SEGMENT_BYTES: usize = 1_150;
 /// No further message is taken while this many segments are unacknowledged.
 const WINDOW_SEGMENTS: usize = 24;
-/// Nor while a message is unacknowledged for this long. On an overloaded cell, new messages then wait and combine.
+/// Nor while a client's request is unacknowledged for this long, unless the peer awaits a reply. On an overloaded cell,
+/// new requests then wait and combine.
 const STALL_TIMEOUT: Duration = Duration::from_millis(300);
 /// Exceeds the window together with the largest message.
 const MAX_SEGMENT_DISTANCE: u64 = 64;
@@ -81,6 +82,7 @@ struct SentSegment {
 struct PendingMessage {
     end_count: u64,
     expectation: Expectation,
+    can_stall: bool,
     sent_at: Instant,
     deadline: Instant,
 }
@@ -112,8 +114,10 @@ pub struct Channel {
 
 impl Channel {
     pub fn can_send(&self, now: Instant) -> bool {
-        let oldest = self.pending_messages.iter().find(|message| message.end_count > self.count_acknowledged());
-        self.unacknowledged.len() < WINDOW_SEGMENTS && oldest.is_none_or(|oldest| now - oldest.sent_at < STALL_TIMEOUT)
+        let is_stalled = self.pending_messages.iter().any(|message| {
+            message.can_stall && message.end_count > self.count_acknowledged() && now - message.sent_at >= STALL_TIMEOUT
+        });
+        self.unacknowledged.len() < WINDOW_SEGMENTS && !(is_stalled && self.open_requests.is_empty())
     }
 
     pub fn sent_count(&self) -> u64 {
@@ -166,6 +170,7 @@ impl Channel {
             self.pending_messages.push(PendingMessage {
                 end_count: self.sent_count,
                 expectation,
+                can_stall: role.is_request && !role.is_unordered,
                 sent_at: now,
                 deadline,
             });
@@ -250,8 +255,7 @@ impl Channel {
             Expectation::Release => message.end_count <= packet.released_count,
             _ => message.end_count <= packet.received_count,
         };
-        if let Some(newest) = self.pending_messages.extract_if(.., is_finished).last() {
-            self.timer.record_latency(now - newest.sent_at);
+        if self.pending_messages.extract_if(.., is_finished).count() > 0 {
             self.timer.record_progress();
         }
         // The peer has these requests, and is still working on them.

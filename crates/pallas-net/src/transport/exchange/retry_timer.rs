@@ -11,9 +11,8 @@ use serde::{Deserialize, Serialize};
 const MARGIN: Duration = Duration::from_millis(10);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 const BACKOFF_FACTOR: f64 = 3.5;
-const LATENCY_FACTOR: f64 = 1.5;
-/// On a link with less latency, a timeout is more likely a loss than a queue.
-const MAX_UNCONGESTED_LATENCY: Duration = Duration::from_millis(250);
+/// With a shorter round trip, a timeout is more likely a loss than a queue.
+const MAX_UNCONGESTED_ROUND_TRIP: Duration = Duration::from_millis(180);
 const MAX_INTERVAL: Duration = Duration::from_secs(3);
 /// An older timestamp is not echoed, because a suspended phone's clock may have stopped meanwhile.
 const MAX_ECHO_AGE: Duration = Duration::from_secs(2);
@@ -33,8 +32,6 @@ pub struct RetryTimer {
     has_new_sample: bool,
     /// What the other connections of the endpoint show of the link.
     pub queue_delay: Duration,
-    /// The time until the last message was released or acknowledged.
-    latency: Duration,
     /// The peer's last timestamp, and its arrival.
     peer_timestamp: Option<(u16, Instant)>,
     retry_count: u32,
@@ -71,21 +68,21 @@ impl RetryTimer {
         std::mem::take(&mut self.has_new_sample).then_some(self.round_trip)
     }
 
-    pub fn record_latency(&mut self, latency: Duration) {
-        self.latency = latency.min(MAX_INTERVAL);
-    }
-
     pub fn round_trip(&self) -> Duration {
         self.round_trip
     }
 
     /// Returns the timeout of a message that the peer may hold for `allowance`.
     pub fn get_first_timeout(&self, allowance: Duration) -> Duration {
-        (self.round_trip + allowance + MARGIN).max(self.get_congested_latency().mul_f64(LATENCY_FACTOR))
+        self.estimate_max_round_trip() + allowance
     }
 
-    fn get_congested_latency(&self) -> Duration {
-        if self.latency > MAX_UNCONGESTED_LATENCY { self.latency } else { Duration::ZERO }
+    fn is_congested(&self) -> bool {
+        self.round_trip > MAX_UNCONGESTED_ROUND_TRIP
+    }
+
+    fn estimate_max_round_trip(&self) -> Duration {
+        self.round_trip + if self.is_congested() { self.round_trip } else { MARGIN }
     }
 
     pub fn record_retry(&mut self, now: Instant) {
@@ -106,7 +103,7 @@ impl RetryTimer {
     /// that survives a burst of loss shows the peer what is missing.
     pub fn count_probes(&self) -> usize {
         match self.retry_count {
-            _ if self.latency > MAX_UNCONGESTED_LATENCY => 0,
+            _ if self.is_congested() => 0,
             1 => 2,
             2 | 3 => 4,
             _ => 0,
@@ -116,8 +113,7 @@ impl RetryTimer {
     /// Returns the earliest time from `deadline` on at which a retry is allowed.
     pub fn apply_backoff(&self, deadline: Instant) -> Instant {
         let factor = BACKOFF_FACTOR.powi(self.retry_count.clamp(1, 16) as i32 - 1);
-        let interval =
-            (self.round_trip + 2 * MARGIN).max(self.get_congested_latency() / 2).mul_f64(factor).min(MAX_INTERVAL);
+        let interval = (self.estimate_max_round_trip() + MARGIN).mul_f64(factor).min(MAX_INTERVAL);
         self.last_retry_at.map_or(deadline, |retry_at| deadline.max(retry_at + interval)) + 2 * self.queue_delay
     }
 }
