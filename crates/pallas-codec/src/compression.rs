@@ -49,7 +49,9 @@ pub fn compress_with_prefix(data: &[u8], prefix_parts: &[&[u8]]) -> Vec<u8> {
     let (mut output, prefix) =
         (Vec::with_capacity(zstd::zstd_safe::compress_bound(data.len())), join_prefix(prefix_parts));
     COMPRESSOR
-        .with_borrow_mut(|compressor| compressor.context_mut().compress_using_dict(&mut output, data, &prefix, LEVEL))
+        .with_borrow_mut(|compressor| {
+            compressor.context_mut().compress_using_dict(&mut output, data, &prefix, STREAM_LEVEL)
+        })
         .expect("the output buffer has zstd's bound");
     output
 }

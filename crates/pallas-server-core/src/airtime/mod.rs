@@ -5,6 +5,7 @@
 
 #[cfg(any(test, feature = "simulation"))]
 pub mod link_model;
+mod request_rate;
 mod sender_limit;
 mod turn;
 
@@ -17,6 +18,7 @@ use pallas_wire::time::Instant;
 use pallas_wire::transport::MAX_BURST_BYTES;
 use rustc_hash::FxHashMap;
 
+use self::request_rate::RequestRate;
 use self::sender_limit::SenderLimit;
 use self::turn::{Arrival, Turn};
 pub use self::turn::{TurnId, TurnRequest, Urgency};
@@ -27,6 +29,9 @@ const FOREGROUND_TURN_AIRTIME: Duration = Duration::from_millis(80);
 const BACKGROUND_TURN_AIRTIME: Duration = Duration::from_millis(20);
 /// Background turns start this multiple of their airtime apart.
 const BACKGROUND_PERIOD_MULTIPLE: u32 = 4;
+/// The multiple grows by one with each of this many requests a second, up to the second value.
+const REQUESTS_PER_PERIOD_STEP: f64 = 50.0;
+const MAX_BACKGROUND_PERIOD_MULTIPLE: u32 = 14;
 /// The transport limits the burst of a fast device, whose turn can therefore be this many times as long.
 const LONG_TURN_MULTIPLE: u64 = 4;
 const MAX_TURN_BYTES: u64 = 2 << 20;
@@ -88,6 +93,7 @@ pub struct AirtimeScheduler {
     /// Until then, a critical turn is waiting.
     critical_request_expiry: Instant,
     next_background_time: Instant,
+    pub request_rate: RequestRate,
 }
 
 impl Default for AirtimeScheduler {
@@ -104,6 +110,7 @@ impl Default for AirtimeScheduler {
             handshakes_end: Instant::default(),
             critical_request_expiry: Instant::default(),
             next_background_time: Instant::default(),
+            request_rate: RequestRate::default(),
         }
     }
 }
@@ -227,7 +234,7 @@ impl AirtimeScheduler {
         let airtime = Duration::from_secs_f64(seconds_per_byte * byte_count as f64);
         let timeout = TURN_TIMEOUT * (1 << device.consecutive_failure_count.min(MAX_TIMEOUT_DOUBLINGS));
         if request.urgency == Urgency::Background {
-            self.next_background_time = now + airtime * BACKGROUND_PERIOD_MULTIPLE;
+            self.next_background_time = now + airtime * self.get_background_period_multiple(now);
         }
         let turn = Turn {
             request,
@@ -289,7 +296,7 @@ impl AirtimeScheduler {
             self.sender_limit.record_duration_ratio(seconds_per_byte / turn.request.cost.get_airtime(1).as_secs_f64());
         }
         if turn.request.urgency == Urgency::Background && id == TurnId(self.turn_count) {
-            let period = (now - turn.granted_at) * BACKGROUND_PERIOD_MULTIPLE;
+            let period = (now - turn.granted_at) * self.get_background_period_multiple(now);
             self.next_background_time = self.next_background_time.min(turn.granted_at + period);
         }
     }
@@ -354,6 +361,11 @@ impl AirtimeScheduler {
                 + TURN_OVERHEAD * u32::from(turn.arrivals.is_none());
         }
         idle_times.into_iter().min().unwrap_or_default()
+    }
+
+    fn get_background_period_multiple(&self, now: Instant) -> u32 {
+        let step_count = (self.request_rate.get_per_second(now) / REQUESTS_PER_PERIOD_STEP) as u32;
+        MAX_BACKGROUND_PERIOD_MULTIPLE.min(BACKGROUND_PERIOD_MULTIPLE + step_count)
     }
 
     fn find_start_time(&self, now: Instant, request: TurnRequest, airtime: Duration) -> Instant {

@@ -33,7 +33,7 @@ const STORAGE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A busy site pings a sample of its devices, so that the ensemble can move to the nearest. An idle site does not.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(30);
-pub(super) const ROUNDS_PER_SURVEY: u64 = 200;
+pub(super) const ROUNDS_PER_SURVEY: u64 = 150;
 const SURVEY_DEVICE_COUNT: usize = 128;
 
 impl Leadership {
@@ -191,7 +191,8 @@ impl Leadership {
             context.presence.ensemble_ranking.start_survey(context.now);
             let mut members = self.roster.list_online_members();
             context.shuffle_fast_first(&mut members);
-            for member in members.into_iter().take(SURVEY_DEVICE_COUNT) {
+            let ping_count = SURVEY_DEVICE_COUNT.saturating_sub(context.presence.ensemble_ranking.count_samples());
+            for member in members.into_iter().take(ping_count) {
                 self.roster.send_heartbeat_if_due(context, member);
             }
         }

@@ -245,6 +245,7 @@ impl Leadership {
                 context.archive.on_message(context.now, &mut context.presence, member, response)
             }
             DeviceBody::Client(request) => {
+                context.presence.airtime.request_rate.record_request(context.now);
                 self.link_prober.record_client_request(member);
                 self.handle_client_request(context, connection, request);
             }

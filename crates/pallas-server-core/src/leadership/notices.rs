@@ -18,8 +18,9 @@ use crate::service::INITIAL_CREDIT_BYTES;
 const PROGRESS_INTERVAL_PER_DEVICE: Duration = Duration::from_millis(250);
 const MIN_PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(120);
-/// A sealed position goes to this many devices in each tick, so that they do not all release their outboxes at once.
-const SEALED_NOTICES_PER_TICK: usize = 32;
+/// A sealed position reaches the devices over this many ticks, so that they do not all release their outboxes at once.
+const SEALED_NOTICE_TICKS: usize = 40;
+const MIN_SEALED_NOTICES_PER_TICK: usize = 8;
 /// What a device transfers when it learns that the site is serving, if it has a backlog.
 const FIRST_WRITE_BYTES: u64 = 2_000;
 /// Their channel accesses, and the fragments of that write.
@@ -159,7 +160,8 @@ impl Notices {
     }
 
     pub fn answer_sealed_watches(&mut self, context: &mut Context, roster: &Roster) {
-        for connection in self.sealed_watches.take_reached(self.current.sealed_position, SEALED_NOTICES_PER_TICK) {
+        let limit = (context.sessions.len() / SEALED_NOTICE_TICKS).max(MIN_SEALED_NOTICES_PER_TICK);
+        for connection in self.sealed_watches.take_reached(self.current.sealed_position, limit) {
             self.send_notice(context, roster, connection);
         }
     }

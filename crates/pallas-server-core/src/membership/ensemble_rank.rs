@@ -92,6 +92,10 @@ impl EnsembleRanking {
         EnsembleRank { turn_count: Reverse(batch_count / BATCHES_PER_TURN), is_near }
     }
 
+    pub fn count_samples(&self) -> usize {
+        self.round_trips.len()
+    }
+
     pub fn start_survey(&mut self, now: Instant) {
         self.survey_end = Some(now + SURVEY_DURATION);
     }

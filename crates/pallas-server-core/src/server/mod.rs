@@ -134,6 +134,13 @@ impl Server {
         self.leadership.as_ref().is_some_and(|leadership| leadership.expects_congestion(self.context.now))
     }
 
+    /// Records the current round trip of `connection`, by which the ensemble is chosen.
+    pub fn record_recent_round_trip(&mut self, connection: ConnectionId, round_trip: Duration) {
+        if let Some(member) = self.context.sessions.get(&connection).and_then(Session::member) {
+            self.context.presence.ensemble_ranking.record_round_trip(self.context.now, member, round_trip);
+        }
+    }
+
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.context.effects.pop_front()
     }

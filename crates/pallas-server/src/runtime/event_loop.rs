@@ -72,6 +72,9 @@ impl EventLoop {
                     if let Some(round_trip) = self.endpoint.get_min_round_trip(id) {
                         self.server.record_round_trip(id, round_trip);
                     }
+                    if let Some(round_trip) = self.endpoint.get_recent_round_trip(id) {
+                        self.server.record_recent_round_trip(id, round_trip);
+                    }
                     if let Some(sample) = self.endpoint.take_cost_sample(id) {
                         self.server.record_link_cost(self.get_time(), id, sample);
                     }

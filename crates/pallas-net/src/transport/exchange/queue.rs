@@ -40,6 +40,7 @@ pub struct ExchangeQueue {
     /// An acknowledgement must precede a burst, or it would wait behind it in the radio's queue.
     pub(super) burst_queued: Notify,
     pub min_round_trip: Mutex<Option<Duration>>,
+    pub recent_round_trips: Mutex<[Option<Duration>; 3]>,
 }
 
 impl ExchangeQueue {

@@ -333,7 +333,9 @@ impl Channel {
     pub fn handle_timeout(&mut self, now: Instant) {
         if self.get_retry_time().is_some_and(|time| time <= now) {
             self.timer.record_retry(now);
-            (0..self.timer.count_probes()).for_each(|_| self.emit_packet(now, None, 0));
+            // The packet that has just shown a gap also shows that the burst of loss has ended.
+            let is_gap_new = self.gap_deadline.is_some() && self.timer.retry_count() == 1;
+            (0..self.timer.count_probes()).filter(|_| !is_gap_new).for_each(|_| self.emit_packet(now, None, 0));
             self.repeat_segments(now, self.has_overdue_segment(now).into(), self.timer.retry_count());
         } else if self.acknowledgement_deadline.is_some_and(|deadline| deadline <= now) {
             self.emit_packet(now, None, 0);

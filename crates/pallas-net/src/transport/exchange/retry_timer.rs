@@ -10,9 +10,11 @@ use serde::{Deserialize, Serialize};
 /// Covers the usual variation of the link's queue.
 const MARGIN: Duration = Duration::from_millis(10);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
-const BACKOFF_FACTOR: f64 = 3.5;
+const BACKOFF_FACTOR: f64 = 2.5;
 /// With a shorter round trip, a timeout is more likely a loss than a queue.
 const MAX_UNCONGESTED_ROUND_TRIP: Duration = Duration::from_millis(180);
+const PROBE_COUNT: usize = 3;
+const MAX_RETRIES_WITH_PROBES: u32 = 3;
 const MAX_INTERVAL: Duration = Duration::from_secs(3);
 /// An older timestamp is not echoed, because a suspended phone's clock may have stopped meanwhile.
 const MAX_ECHO_AGE: Duration = Duration::from_secs(2);
@@ -102,17 +104,12 @@ impl RetryTimer {
     /// Returns how many packets without a segment accompany the current retry. They share its channel access, and any one
     /// that survives a burst of loss shows the peer what is missing.
     pub fn count_probes(&self) -> usize {
-        match self.retry_count {
-            _ if self.is_congested() => 0,
-            1 => 2,
-            2 | 3 => 4,
-            _ => 0,
-        }
+        if self.is_congested() || self.retry_count > MAX_RETRIES_WITH_PROBES { 0 } else { PROBE_COUNT }
     }
 
     /// Returns the earliest time from `deadline` on at which a retry is allowed.
     pub fn apply_backoff(&self, deadline: Instant) -> Instant {
-        let factor = BACKOFF_FACTOR.powi(self.retry_count.clamp(1, 16) as i32 - 1);
+        let factor = BACKOFF_FACTOR.powi(self.retry_count.min(16) as i32);
         let interval = (self.estimate_max_round_trip() + MARGIN).mul_f64(factor).min(MAX_INTERVAL);
         self.last_retry_at.map_or(deadline, |retry_at| deadline.max(retry_at + interval)) + 2 * self.queue_delay
     }
