@@ -104,3 +104,21 @@ impl Rounds {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_sustained_load_lengthens_the_interval() {
+        let (mut rounds, mut now) = (Rounds::default(), Instant(Duration::from_secs(10)));
+        let intervals = Vec::from_iter((0..300).map(|_| {
+            rounds.start_round(now);
+            rounds.confirm_through(now + WIRELESS_ROUND_TRIP, rounds.last_started());
+            now = rounds.get_next_start_time(false).unwrap().max(now + WIRELESS_ROUND_TRIP);
+            now - rounds.last_start_time
+        }));
+        assert!(intervals[..60].iter().all(|&interval| interval <= MAX_INTERVAL), "{intervals:?}");
+        assert!(intervals[299].abs_diff(SUSTAINED_INTERVAL) < MIN_INTERVAL, "{intervals:?}");
+    }
+}

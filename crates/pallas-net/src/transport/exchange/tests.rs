@@ -126,6 +126,30 @@ fn lost_last_reply_is_repeated_although_its_request_was_acknowledged() {
 }
 
 #[test]
+fn only_an_unordered_message_overtakes_a_lost_one() {
+    let mut link = Link::new(0, 0.0);
+    link.queue_message(0, b"lost", REQUEST);
+    link.queue_message(0, b"ordered", REQUEST);
+    link.queue_message(0, &[7; 3_000], ExchangeRole { is_unordered: true, ..REQUEST });
+    link.run_for_ms(1);
+    link.in_flight.pop_first().unwrap();
+    link.run_for_ms(LATENCY_MS);
+    assert_eq!(link.nodes[1].received, link.nodes[0].sent[2..]);
+    link.assert_delivered_and_idle();
+}
+
+#[test]
+fn requests_wait_instead_of_flooding_a_link_that_delivers_nothing() {
+    let mut link = Link::new(0, 1.0);
+    for _ in 0..50 {
+        link.queue_message(0, b"request", REQUEST);
+        link.run_for_ms(100);
+    }
+    assert!(link.packet_sizes.len() < 20, "sent {} packets", link.packet_sizes.len());
+    link.assert_delivered_and_idle();
+}
+
+#[test]
 fn any_mix_of_messages_arrives_once_and_in_order_on_a_faulty_link() {
     for seed in 0..200 {
         let mut link = Link::new(seed, [0.0, 0.05, 0.3, 0.6][seed as usize % 4]);
