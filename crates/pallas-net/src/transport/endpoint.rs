@@ -348,19 +348,9 @@ impl Endpoint {
         self.0.table.queue_monitor.get_delay(Instant::now())
     }
 
-    /// Returns the shortest of the last few round trips of the connection's exchange.
+    /// Returns the shortest recent round trip of the connection's exchange.
     pub fn get_recent_round_trip(&self, id: ConnectionId) -> Option<Duration> {
-        self.0
-            .table
-            .connections
-            .lock()
-            .get(&id)?
-            .exchange_queue
-            .as_ref()?
-            .recent_round_trips
-            .lock()
-            .into_iter()
-            .min()?
+        self.0.table.connections.lock().get(&id)?.exchange_queue.as_ref()?.get_recent_round_trip()
     }
 
     pub fn get_min_round_trip(&self, id: ConnectionId) -> Option<Duration> {

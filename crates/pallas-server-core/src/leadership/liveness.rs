@@ -187,7 +187,8 @@ impl Leadership {
         let round = replicator.rounds().last_started();
         let (next_time, next_round) = self.next_survey;
         if context.now >= next_time && round >= next_round && !self.expects_congestion(context.now) {
-            self.next_survey = (context.now + SURVEY_INTERVAL, round + ROUNDS_PER_SURVEY);
+            self.next_survey =
+                (context.now + SURVEY_INTERVAL.min(2 * (context.now - self.started_at)), round + ROUNDS_PER_SURVEY);
             context.presence.ensemble_ranking.start_survey(context.now);
             let mut members = self.roster.list_online_members();
             context.shuffle_fast_first(&mut members);

@@ -101,8 +101,7 @@ impl Exchange {
                     messages.extend(split_group(&group).ok_or(ExchangeFailure::CorruptMessage)?);
                 }
                 if let Some(round_trip) = session.channel.timer.take_sample() {
-                    let [newest, older, _] = *queue.recent_round_trips.lock();
-                    *queue.recent_round_trips.lock() = [Some(round_trip), newest, older];
+                    queue.record_round_trip(round_trip);
                     let min_round_trip = queue.min_round_trip.lock().unwrap_or(link.connection.min_rtt()).min(round_trip);
                     *queue.min_round_trip.lock() = Some(min_round_trip);
                     monitor.record_delay(Instant::now(), link.connection.stable_id(), round_trip - min_round_trip);

@@ -1,6 +1,6 @@
 //! The messages that wait for an exchange. Those that wait together travel as one.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pallas_wire::message::exchange_role::ExchangeRole;
@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 pub const MAX_QUEUED_BYTES: usize = 24 << 10;
 /// The limit on a message that cannot be compressed. The packets of longer ones measure the link on their stream.
 const MAX_INCOMPRESSIBLE_BYTES: usize = 8 << 10;
+const ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_LENGTH_PREFIX_BYTES: usize = 3;
 
 /// The concatenation of plain frames, each after its length.
@@ -40,10 +41,22 @@ pub struct ExchangeQueue {
     /// An acknowledgement must precede a burst, or it would wait behind it in the radio's queue.
     pub(super) burst_queued: Notify,
     pub min_round_trip: Mutex<Option<Duration>>,
-    pub recent_round_trips: Mutex<[Option<Duration>; 3]>,
+    /// The shortest recent round trip, and when it was measured.
+    recent_round_trip: Mutex<Option<(Duration, Instant)>>,
 }
 
 impl ExchangeQueue {
+    pub fn get_recent_round_trip(&self) -> Option<Duration> {
+        let (round_trip, measured_at) = (*self.recent_round_trip.lock())?;
+        (measured_at.elapsed() < ROUND_TRIP_LIFETIME).then_some(round_trip)
+    }
+
+    pub(super) fn record_round_trip(&self, round_trip: Duration) {
+        if self.get_recent_round_trip().is_none_or(|shortest| round_trip <= shortest) {
+            *self.recent_round_trip.lock() = Some((round_trip, Instant::now()));
+        }
+    }
+
     /// Returns `message` if it needs a stream.
     pub fn try_push(&self, message: OutgoingMessage) -> Result<(), OutgoingMessage> {
         if message.priority.is_burst() {
