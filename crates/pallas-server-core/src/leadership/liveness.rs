@@ -33,7 +33,7 @@ const STORAGE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A busy site pings a sample of its devices, so that the ensemble can move to the nearest. An idle site does not.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(30);
-pub(super) const ROUNDS_PER_SURVEY: u64 = 200;
+pub(super) const ROUNDS_PER_SURVEY: u64 = 150;
 const SURVEY_DEVICE_COUNT: usize = 128;
 
 impl Leadership {
@@ -187,11 +187,13 @@ impl Leadership {
         let round = replicator.rounds().last_started();
         let (next_time, next_round) = self.next_survey;
         if context.now >= next_time && round >= next_round && !self.expects_congestion(context.now) {
-            self.next_survey = (context.now + SURVEY_INTERVAL, round + ROUNDS_PER_SURVEY);
+            self.next_survey =
+                (context.now + SURVEY_INTERVAL.min(2 * (context.now - self.started_at)), round + ROUNDS_PER_SURVEY);
             context.presence.ensemble_ranking.start_survey(context.now);
             let mut members = self.roster.list_online_members();
             context.shuffle_fast_first(&mut members);
-            for member in members.into_iter().take(SURVEY_DEVICE_COUNT) {
+            let ping_count = SURVEY_DEVICE_COUNT.saturating_sub(context.presence.ensemble_ranking.count_samples());
+            for member in members.into_iter().take(ping_count) {
                 self.roster.send_heartbeat_if_due(context, member);
             }
         }
@@ -199,7 +201,7 @@ impl Leadership {
 
     fn probe_links(&mut self, context: &mut Context) {
         let ensemble = self.replicator.as_ref().map_or(&[][..], |replicator| &replicator.extent().ensemble.members);
-        let is_serving = matches!(&self.phase, Phase::Serving(service) if !service.is_in_startup_period(context.now) && !service.is_draining);
+        let is_serving = matches!(&self.phase, Phase::Serving(service) if !service.needs_whole_link(context.now));
         self.link_prober.select_due_devices(context, ensemble, is_serving);
         if is_serving {
             self.link_advisor.send_changed_advice(context, &self.roster);

@@ -24,11 +24,10 @@ use pallas_codec::hash::Hash;
 use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadRefusal, SiteState};
 use pallas_wire::epoch_certificate::{AbridgedCertificate, EpochCertificate};
-use pallas_wire::forced_recovery::LossReport;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::{BranchId, ConnectionId, Epoch, Member};
 use pallas_wire::message::{DeviceBody, ServerBody};
-use pallas_wire::register::RegisterValue;
+use pallas_wire::register::{LossReport, RegisterValue};
 use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 use pallas_wire::write::AdmittedWrite;
@@ -41,7 +40,7 @@ use self::reconfiguration::Reconfiguration;
 use crate::StoreEvent;
 use crate::archive::ProgressMeter;
 use crate::context::Context;
-use crate::roster::Roster;
+use crate::membership::roster::Roster;
 use crate::service::Service;
 use crate::succession::election::ElectionResult;
 use crate::tail::{RecoveredTail, Replicator, TailRecovery};
@@ -246,6 +245,7 @@ impl Leadership {
                 context.archive.on_message(context.now, &mut context.presence, member, response)
             }
             DeviceBody::Client(request) => {
+                context.presence.airtime.request_rate.record_request(context.now);
                 self.link_prober.record_client_request(member);
                 self.handle_client_request(context, connection, request);
             }

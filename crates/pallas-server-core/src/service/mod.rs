@@ -49,8 +49,8 @@ use self::upload_turns::{Upload, UploadTurns};
 use crate::context::Context;
 use crate::effect::LookupPurpose;
 use crate::effect::Source;
+use crate::membership::roster::Roster;
 use crate::merge_policy;
-use crate::roster::Roster;
 use crate::tail::{Batch, LogBuilder, LoggedBatch, RecoveredTail, Replicator};
 use crate::{Effect, ReceiptLookup, StoreEffect};
 
@@ -155,12 +155,17 @@ impl Service {
     }
 
     /// Returns whether the link is still reserved for the first write of each device, and for reads.
-    pub fn is_in_startup_period(&self, now: Instant) -> bool {
+    fn is_in_startup_period(&self, now: Instant) -> bool {
         now < self.startup_end
     }
 
+    /// Returns whether optional traffic, such as probes and advice, should wait.
+    pub fn needs_whole_link(&self, now: Instant) -> bool {
+        self.is_in_startup_period(now) || self.is_draining || self.congestion.is_overloaded()
+    }
+
     pub fn expects_congestion(&self, now: Instant) -> bool {
-        self.is_in_startup_period(now) || self.is_draining || self.congestion.is_pacing()
+        self.needs_whole_link(now) || self.congestion.is_pacing()
     }
 
     pub fn handle_request(
@@ -240,7 +245,12 @@ impl Service {
             let queue_delay = replicator.rounds().estimate_queue_delay(context.now);
             let costs = context.sessions.keys().map(|&connection| context.get_link_cost(connection));
             let device_weight = costs.map(|cost| cost.get_ratio(ByteCost::MIN)).sum();
-            self.congestion.on_tick(queue_delay, device_weight, !self.turns.is_empty());
+            self.congestion.on_tick(
+                queue_delay,
+                device_weight,
+                !self.turns.is_empty(),
+                std::mem::take(&mut self.turns.was_blocked),
+            );
         }
         if !self.admission.has_unanswered_offers() {
             self.last_progress_at = context.now;

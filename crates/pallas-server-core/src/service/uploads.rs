@@ -4,21 +4,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_wire::backlog::CompressedWrites;
-use pallas_wire::client_message::{ClientReply, MAX_UNREQUESTED_WRITE_BYTES};
+use pallas_wire::client_message::ClientReply;
 use pallas_wire::compatibility::{Feature, FormatLevel};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::status::BacklogStatus;
-use pallas_wire::write::{Receipt, Write};
+use pallas_wire::write::{MAX_UNREQUESTED_WRITE_BYTES, Receipt, Write};
 
 use super::bundler::MIN_CHANGE_BYTES;
 use super::credit::{INITIAL_CREDIT_BYTES, MAX_CREDIT_BYTES};
 use super::upload_turns::{Upload, UploadKind};
 use super::{MAX_UNSEALED_BYTES, Service};
+use crate::Effect;
 use crate::context::Context;
 use crate::effect::Source;
-use crate::roster::Roster;
+use crate::membership::roster::Roster;
 use crate::tail::Replicator;
-use crate::{Effect, StoreEffect};
 
 /// No turn starts while the writes of this many full bundles wait, or this many encoded bytes.
 const MAX_WAITING_BUNDLES: usize = 6;
@@ -152,12 +152,8 @@ impl Service {
 
     /// Starts to encode the bundles that are due, and grants the turns that are.
     pub(super) fn advance_uploads(&mut self, context: &mut Context, roster: &Roster, replicator: &Replicator) {
-        while let Some((number, writes)) = self.admission.bundler.close_due_bundle(context.now, !self.turns.is_empty())
-        {
-            context.emit_effect(Effect::Store {
-                epoch: roster.epoch(),
-                effect: StoreEffect::PrepareBundle { number, writes },
-            });
+        while let Some(effect) = self.admission.bundler.close_due_bundle(context.now, !self.turns.is_empty()) {
+            context.emit_effect(Effect::Store { epoch: roster.epoch(), effect });
         }
         self.turns.next_deadline = None;
         if !self.turns.has_waiting_uploads() {

@@ -19,7 +19,7 @@ use pallas_wire::time::Instant;
 use super::batch::EncryptedBatch;
 use crate::airtime::{TurnId, Urgency};
 use crate::context::Context;
-use crate::roster::Roster;
+use crate::membership::roster::Roster;
 
 /// Assumed until a response has shown the size of this extent's fragments.
 const INITIAL_FRAGMENT_BYTES: u64 = 300;

@@ -28,7 +28,7 @@ use super::liveness::send_keep_alive;
 use super::shared_socket::SharedSocket;
 use super::{NetworkStatistics, QueueMonitor};
 
-/// From this many unanswered retries, QUIC tests the path too. It detects a restarted or absent peer and a new address.
+/// Each time after this many unanswered retries, QUIC tests the path too. It detects a restarted or absent peer and a new address.
 const KEEP_ALIVE_RETRY_COUNT: u32 = 4;
 const MAX_RETRY_COUNT: u32 = 16;
 
@@ -101,6 +101,7 @@ impl Exchange {
                     messages.extend(split_group(&group).ok_or(ExchangeFailure::CorruptMessage)?);
                 }
                 if let Some(round_trip) = session.channel.timer.take_sample() {
+                    queue.record_round_trip(round_trip);
                     let min_round_trip = queue.min_round_trip.lock().unwrap_or(link.connection.min_rtt()).min(round_trip);
                     *queue.min_round_trip.lock() = Some(min_round_trip);
                     monitor.record_delay(Instant::now(), link.connection.stable_id(), round_trip - min_round_trip);
@@ -118,7 +119,7 @@ impl Exchange {
                 session.channel.handle_timeout(Instant::now());
                 match session.channel.timer.retry_count() {
                     MAX_RETRY_COUNT.. => return Err(ExchangeFailure::Unanswered),
-                    KEEP_ALIVE_RETRY_COUNT.. => send_keep_alive(&link.connection),
+                    count @ 1.. if count.is_multiple_of(KEEP_ALIVE_RETRY_COUNT) => send_keep_alive(&link.connection),
                     _ => {}
                 }
             }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use pallas_wire::exchange_role::ExchangeRole;
+use pallas_wire::message::exchange_role::ExchangeRole;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -122,6 +122,30 @@ fn lost_last_reply_is_repeated_although_its_request_was_acknowledged() {
     }
     link.run_for_ms(1);
     link.in_flight.pop_last().unwrap();
+    link.assert_delivered_and_idle();
+}
+
+#[test]
+fn only_an_unordered_message_overtakes_a_lost_one() {
+    let mut link = Link::new(0, 0.0);
+    link.queue_message(0, b"lost", REQUEST);
+    link.queue_message(0, b"ordered", REQUEST);
+    link.queue_message(0, &[7; 3_000], ExchangeRole { is_unordered: true, ..REQUEST });
+    link.run_for_ms(1);
+    link.in_flight.pop_first().unwrap();
+    link.run_for_ms(LATENCY_MS);
+    assert_eq!(link.nodes[1].received, link.nodes[0].sent[2..]);
+    link.assert_delivered_and_idle();
+}
+
+#[test]
+fn requests_wait_instead_of_flooding_a_link_that_delivers_nothing() {
+    let mut link = Link::new(0, 1.0);
+    for _ in 0..50 {
+        link.queue_message(0, b"request", REQUEST);
+        link.run_for_ms(100);
+    }
+    assert!(link.packet_sizes.len() < 20, "sent {} packets", link.packet_sizes.len());
     link.assert_delivered_and_idle();
 }
 

@@ -3,14 +3,16 @@
 //! Messages may be reordered or duplicated, but are lost only together with their connection. A driver that cannot
 //! deliver or decode a message closes the connection.
 
+pub mod exchange_role;
+
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::versioned::{DecodeError, Format};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::exchange_role::ExchangeRole;
 use crate::acceptor_message::{AcceptorRequest, AcceptorResponse, DeviceReport, Probe, Refusal};
 use crate::client_message::{ClientReply, ClientRequest};
-use crate::exchange_role::ExchangeRole;
 use crate::holder_message::{HolderRequest, HolderResponse};
 use crate::ids::Epoch;
 use crate::register::RegisterValue;
@@ -88,7 +90,15 @@ impl ServerMessage {
 
     pub fn to_outgoing(&self) -> OutgoingMessage {
         let is_compressible = matches!(self, Self::Fenced { body: ServerBody::Client(_), .. });
-        OutgoingMessage { plain: encode_plain(self), is_compressible, priority: self.priority(), role: self.into() }
+        let is_repetitive = is_compressible
+            || matches!(self, Self::Fenced { body: ServerBody::Acceptor(AcceptorRequest::Accept(_)), .. });
+        OutgoingMessage {
+            plain: encode_plain(self),
+            is_compressible,
+            is_repetitive,
+            priority: self.priority(),
+            role: self.into(),
+        }
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
@@ -117,7 +127,13 @@ impl DeviceMessage {
 
     pub fn to_outgoing(&self) -> OutgoingMessage {
         let is_compressible = matches!(self, Self::Fenced { body: DeviceBody::Client(_), .. });
-        OutgoingMessage { plain: encode_plain(self), is_compressible, priority: self.priority(), role: self.into() }
+        OutgoingMessage {
+            plain: encode_plain(self),
+            is_compressible,
+            is_repetitive: is_compressible,
+            priority: self.priority(),
+            role: self.into(),
+        }
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
@@ -136,6 +152,8 @@ pub struct OutgoingMessage {
     pub plain: Vec<u8>,
     /// Only client messages are compressible: fragments are ciphertext.
     pub is_compressible: bool,
+    /// Whether the message resembles earlier ones of its connection, as a register value does too.
+    pub is_repetitive: bool,
     pub priority: Priority,
     pub role: ExchangeRole,
 }
