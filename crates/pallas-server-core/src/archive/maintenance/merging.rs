@@ -50,19 +50,28 @@ impl Merger {
         }
     }
 
-    pub fn start_merge_if_due(&mut self, context: &mut Context, jobs: &mut Jobs, manifest: &Manifest) {
+    /// Leaves out the segments that contain one of `excluded_positions`.
+    pub fn start_merge_if_due(
+        &mut self,
+        context: &mut Context,
+        jobs: &mut Jobs,
+        manifest: &Manifest,
+        excluded_positions: &BTreeSet<WritePosition>,
+    ) {
         if !self.is_check_due || context.now < self.paused_until || !jobs.may_start(context, JobKind::Merge) {
             return;
         }
         self.is_check_due = false;
         let planner = Planner::new(context, manifest, Redundancy::measure(context.presence, manifest));
         let is_staged = |input: &Segment| manifest.staged_segments.iter().any(|staged| staged.contains(input));
+        let is_excluded = |input: &Segment| excluded_positions.range(input.positions.clone()).next().is_some();
         let (policy, segments) = (context.config.merge_policy, &manifest.segments);
         let raw_sizes: Vec<u64> = segments.iter().map(|segment| segment.raw_bytes).collect();
         // A full merge waits for recent results, and no tier merge may stage another meanwhile.
         let is_promotion_near = !segments.first().is_some_and(is_staged)
             && self.staged_at.values().all(|&time| context.now - time < context.config.presence_slot);
         if (manifest.staged_segments.is_empty() || is_promotion_near)
+            && excluded_positions.is_empty()
             && policy.is_full_merge_due(&raw_sizes)
             && self.has_airtime_for_full_merge(context, manifest, &planner)
             && let Some(min_data_count) = choose_merge_data_count(context, manifest, &planner, segments)
@@ -77,7 +86,9 @@ impl Merger {
         let mut start = usize::from(has_base);
         // If a large merge has to wait for devices or space, the segments after its first are merged among themselves.
         while start < segments.len() {
-            let end = (start..segments.len()).find(|&index| is_staged(&segments[index])).unwrap_or(segments.len());
+            let end = (start..segments.len())
+                .find(|&index| is_staged(&segments[index]) || is_excluded(&segments[index]))
+                .unwrap_or(segments.len());
             let Some(range) = policy.select_tier_merge(&raw_sizes[start..end]) else {
                 start = end + 1;
                 continue;

@@ -463,7 +463,12 @@ impl Maintenance {
                 self.garbage.schedule_next_burst(context);
             }
             if !self.importer.expects_chunks(context) && !self.rewriter.is_busy(context.now) {
-                self.merger.start_merge_if_due(context, &mut self.jobs, &self.manifest);
+                self.merger.start_merge_if_due(
+                    context,
+                    &mut self.jobs,
+                    &self.manifest,
+                    &self.rewriter.waiting_positions,
+                );
             }
         }
         if !self.drills.is_running() {

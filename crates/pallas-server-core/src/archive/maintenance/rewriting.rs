@@ -45,6 +45,8 @@ pub(super) struct Rewriter {
     previous_stripes: Option<BTreeSet<Hash>>,
     /// The staged segments at the last survey, if that found values which have to wait.
     awaited_segments: Option<Vec<RangeInclusive<WritePosition>>>,
+    /// The positions of those values. A merge of their segments would only be dropped again.
+    pub waiting_positions: BTreeSet<WritePosition>,
     waiting_since: Option<Instant>,
     failure_count: u32,
     pub requests: Vec<RequestId>,
@@ -137,6 +139,7 @@ impl Rewriter {
                     .all(|hash| previous.contains(hash))
         });
         self.settled_position = settled_position;
+        self.waiting_positions.clear();
         if !writes.is_empty() {
             // Their receipts schedule the next survey.
             return context.state.erasure_writes.extend(writes);
@@ -159,6 +162,7 @@ impl Rewriter {
             publisher.queue_edits(None, edits);
         } else if !start_rewrite(context, jobs, manifest, &stored_values) {
             self.waiting_since.get_or_insert(context.now);
+            self.waiting_positions.extend(stored_values.iter().map(|(_, position)| position));
             self.awaited_segments = Some(list_staged_positions(manifest));
             self.schedule_retry(context, context.now + context.config.scan_interval);
             return self.answer_requests(context, Ok(ErasureProgress::AwaitingDevices));
