@@ -136,9 +136,12 @@ impl ArchiveMonitor {
                 history.is_logged(branch, entry.write_id)
                     || self.owners[&id.stripe].iter().all(|&owner| !history.is_logged(owner, entry.write_id))
             };
+            // A salvage cannot read the stripe of an abandoned seal. It takes those writes from the tail.
+            let is_abandoned = || self.manifests.values().all(|manifest| manifest.get_stripe(id.stripe).is_none());
             let is_redundant = || {
                 iter_markers(history.get_entries(branch)).next().is_some()
-                    && self.stripe_entries.get(&id.stripe).is_some_and(|entries| entries.iter().all(is_salvaged))
+                    && (self.stripe_entries.get(&id.stripe).is_some_and(|entries| entries.iter().all(is_salvaged))
+                        || is_abandoned())
             };
             environment.require(
                 Check::Rule("F3"),
