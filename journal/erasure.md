@@ -43,3 +43,6 @@ the erasure reserve.
 Measured on `reference.toml` without its faults (600 devices, 20 GB, 300 writes/s, one node of 8 cores), for 25 random patients with up to 11
 versions: 12 to 42 s each, 1.6 to 17.7 MB of merge traffic (median 5.5) and 0.3 to 0.5 MB of manifest. The merge traffic is an upper
 bound, because it includes the ordinary merges of those seconds. The build predates the space ledger.
+
+Random schedules found a livelock once staged results also waited for spreading: a merge of segments with erased values was staged,
+dropped by the erasure and started again, and sent 79 MB on a site of 0.7 MB. Such segments are now not merged while an erasure waits.
