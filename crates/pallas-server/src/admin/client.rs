@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
-use pallas_codec::entry::RecordKey;
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::status::{DrillReport, HolderStatus, ReadinessReport};
@@ -44,11 +43,6 @@ impl AdminClient {
     /// Returns once the deletions are saved, or what would be erased if `is_dry_run`.
     pub fn begin_erasure(&mut self, order: ErasureOrder, is_dry_run: bool) -> Result<super::ErasureSummary> {
         self.send_request(&AdminRequest::BeginErasure { order: Box::new(order), is_dry_run })
-    }
-
-    /// Returns for each of `keys` whether it was ever erased. A bulk load skips the writes to those keys.
-    pub fn find_erased_keys(&mut self, keys: Vec<RecordKey>) -> Result<Vec<bool>> {
-        self.send_request(&AdminRequest::FindErasedKeys(keys))
     }
 
     /// Returns once the sealed history holds no erased value, or its rewrite has to wait for absent devices. The

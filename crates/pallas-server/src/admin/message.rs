@@ -35,7 +35,6 @@ pub(super) enum AdminRequest {
     ForceRecovery(Box<OrderWithRevocations>),
     BeginErasure { order: Box<ErasureOrder>, is_dry_run: bool },
     CompleteErasures,
-    FindErasedKeys(Vec<RecordKey>),
     BeginExport,
     StartHistoryScan { filter: ChangeFilter, after: WritePosition, last_position: WritePosition },
     ReadHistoryPage,

@@ -35,6 +35,8 @@ pub struct RecordSummary {
     pub value_hash: Option<Hash>,
     /// The position of the last effective write, or 0 if the record never existed.
     pub version: WritePosition,
+    /// A bulk load skips the writes to a key that was ever erased.
+    pub is_erased: bool,
 }
 
 impl AdminClient {
@@ -56,9 +58,11 @@ impl AdminClient {
 type StoreResult<T> = std::result::Result<T, StoreError>;
 
 pub(super) fn summarize_records(store: &RecordStore, keys: &[RecordKey]) -> StoreResult<Vec<RecordSummary>> {
-    let mut summaries = store.map_key_states(&Vec::from_iter(keys), |_, state| RecordSummary {
+    let erasures = store.get_erasures();
+    let mut summaries = store.map_key_states(&Vec::from_iter(keys), |index, state| RecordSummary {
         value_hash: state.to_record().map(|record| Hash::compute(&record.value)),
         version: state.get_version(),
+        is_erased: erasures.find_erasure(&keys[index]).is_some(),
     })?;
     // The deletion of a record removes its attachments without a write to their descriptors.
     for (key, summary) in keys.iter().zip(&mut summaries) {

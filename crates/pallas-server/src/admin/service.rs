@@ -130,13 +130,6 @@ impl AdminService {
                     let progress = self.archive.complete_erasures();
                     send_response(stream, self.eraser.delete_salvaged_states().and_then(|count| Ok((progress?, count))))
                 }
-                AdminRequest::FindErasedKeys(keys) => {
-                    let result = self.reader.read_store(|store| Ok(store.get_erasures()));
-                    send_response(
-                        stream,
-                        result.map(|index| Vec::from_iter(keys.iter().map(|key| index.find_erasure(key).is_some()))),
-                    )
-                }
                 AdminRequest::RunDrill => send_response(stream, self.archive.run_drill().map_err(Into::into)),
                 AdminRequest::GetStatus => {
                     send_response(stream, self.runtime.block_on(self.server.get_status()).map_err(Into::into))

@@ -42,6 +42,7 @@ enum SiteState {
 
 struct RecordComparison {
     site_state: SiteState,
+    is_erased: bool,
     /// The rows lack the record's creation, so they do not determine its value.
     starts_with_edit: bool,
     /// Whether the rows are written as patches.
@@ -66,6 +67,7 @@ impl RecordComparison {
             || (existing_records == ExistingRecords::RestoreDeleted && is_deleted);
         match self.histories.as_deref() {
             Some(Histories { site, files }) if site == files => (Action::Unchanged, 0),
+            _ if self.is_erased && !self.is_equal => (Action::Erased, 0),
             Some(Histories { site, files }) if files.starts_with(site) => (Action::Extend, site.len()),
             _ if self.starts_with_edit && self.site_state != SiteState::Present => (Action::Incomplete, 0),
             // Two equal writes are indistinguishable, so a part that seems to overlap could lose or repeat one.
@@ -175,6 +177,7 @@ impl<'a> Comparison<'a> {
                     RecordSummary { version: WritePosition(0), .. } => SiteState::NeverExisted,
                     _ => SiteState::Deleted,
                 },
+                is_erased: summary.is_erased,
                 starts_with_edit: row.is_edit(),
                 updates_columns,
                 is_equal,

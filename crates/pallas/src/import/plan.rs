@@ -25,6 +25,7 @@ pub enum Action {
     Keep,
     /// The history lacks the writes that it builds on, and is skipped.
     Incomplete,
+    Erased,
 }
 
 impl Action {

@@ -50,8 +50,9 @@ fn an_import_restores_no_erased_record_and_accepts_a_history_with_markers() {
     devices[0].save_write("DELETE", "patients/2", &json!(null));
     erase_patient(&site, &primary, "1");
 
-    site.run_command("import --data-dir primary --only-missing before.ndjson");
+    let report = site.run_command("import --data-dir primary --only-missing before.ndjson");
 
+    assert!(report.contains("were erased (2):\n  patients/1\n") && report.contains("Imported 1 rows"), "{report}");
     assert_eq!(devices[1].read_confirmed("patients/2"), json!({"note": "kept"}));
     site.run_command("export --history --data-dir primary --output history.ndjson");
     let history = std::fs::read_to_string(site.get_path("history.ndjson")).unwrap();
