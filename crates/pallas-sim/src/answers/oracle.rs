@@ -35,6 +35,8 @@ pub struct Oracle {
     pub has_evictions: bool,
     /// The records that the device has shown, and cannot have evicted.
     cached_ids: BTreeSet<String>,
+    /// The records that it has shown with a version. A pending `put` needs no copy, and may still be rejected.
+    versioned_ids: BTreeSet<String>,
     /// Whether a server has answered an index query, whose definition the device cannot have evicted.
     has_cached_definition: bool,
     /// The records that the device can get offline, at the time of the page that is being checked.
@@ -49,6 +51,13 @@ impl Oracle {
         start_lengths: &BTreeMap<String, usize>,
         output: &ReadOutput,
     ) -> Result<(), String> {
+        let records = match &output.value {
+            ReadValue::Record(record) => record.as_slice(),
+            ReadValue::Records(page) => &page.items,
+            _ => &[],
+        };
+        self.versioned_ids
+            .extend(records.iter().filter(|record| record.version.is_some()).map(|record| record.id.clone()));
         match (&read.query, &output.value) {
             (Query::Get { key }, ReadValue::Record(record)) => {
                 self.check_record(read, output, &key.id, None, |value| {
@@ -135,7 +144,8 @@ impl Oracle {
             }
         }
         for id in IDS {
-            let has_copy = self.cached_ids.contains(id) || self.local_keys.contains(&create_key(id));
+            let has_copy = (self.cached_ids.contains(id) && self.versioned_ids.contains(id))
+                || self.local_keys.contains(&create_key(id));
             // Only a record that the device edited into an index subscription can be missing from it.
             let is_entering = |change: &Change| {
                 change.key.id == id && find_row(scope.as_ref().unwrap_or(&selection), id, &change.value).is_some()
