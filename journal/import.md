@@ -52,3 +52,39 @@ Generated ids hashed the converted JSON, so one `n/a` changed a column's type an
 own, and the file's name. The price is that a renamed file is a new file. The header was the first wide row; it is now
 classified by the columns that later rows fill and by their types, and an undecidable case is refused. A full-width title
 without labels or numbers above a table of only text is still taken as the header.
+
+## One rule
+
+The table of 0.2.0 decided row by row, by who had written last. Merging two sites therefore skipped a `put` but applied its
+increments, and attached files to records whose rows it had skipped. Now an import changes no existing record, and the chunk
+hashes above are gone: the site's own state shows what an interrupted run committed.
+
+| Option | Result |
+|---|---|
+| Decide within each chunk | Not built: an export has attachments before their records, and a history may diverge after a matching start. |
+| Put a hash of the preceding history into each exported line | Not built: it would let a later part be imported alone, but 0.2.0 could not read such exports, and its own lack the hash. |
+| Compare during the existing checking pass, and check versions again at each commit | Chosen. No file is parsed once more, and a dry run is the same code without the commit. |
+
+Two equal writes of one millisecond differ only in their exported positions, which the log does not keep. Within one command they
+are told apart; a later part alone is listed and skipped.
+
+For a renamed file, a majority of rows that exist anywhere in the collection would have collapsed monthly files with few distinct rows.
+Ids now start with a prefix for their file, so a file is compared with each earlier one. A title above text cannot be told from
+a header in general; without a common column name, a repeated cell or identifiers as evidence, the import asks.
+
+156 variants of three files found two more misreads, now fixed: digits of other scripts made a column text, and decomposed accents
+or no-break spaces changed generated ids. Dates saved as serial numbers still arrive as numbers.
+
+Seconds for three alternating runs, on one machine of 8 cores with 7 devices. The new binary was an incremental release build.
+
+| Input | 0.2.0 | One rule |
+|---|---|---|
+| 1,000 CSV rows | 0.10, 0.10, 0.09 | 0.10, 0.10, 0.12 |
+| 100,000 rows | 4.0, 4.2, 4.0 | 5.2, 3.8, 4.6 |
+| 1,000,000 rows | 36.4, 31.5, 30.3 | 35.2, 33.4, 34.5 |
+| The same again | 17.6, 15.3, 16.9 | 17.2, 15.6, 19.2 |
+| 1,000,000 rows with `--generate-ids` | 67.7, 55.8, 58.9 | 64.1, 60.1, 70.3 |
+| The same again, which now has a pass to find its ids | 41.5, 38.2, 44.4 | 53.3, 57.5, 68.9 |
+| A history of 200 MB | 18.0, 16.1, 15.3 | 14.7, 13.5, 21.1 |
+| The same again | 6.6, 5.1, 6.8 | 4.6, 5.4, 6.8 |
+| `--format trace`, 2 GB, which bypasses the rule | 36.9, 39.9, 54.1 | 41.9, 43.2, 56.3 |

@@ -61,7 +61,11 @@ copy the weaker rule is all that a device can meet offline: it cannot know why a
 The stricter oracle alone found nothing in 20,000 seeds, except three false alarms from probing the store before the end of its
 transaction. But the model's five records had never filled a page of a subscription. With pages of 1 to 3 items, 2 of 20,000 seeds
 showed that a record which moves behind the cursor during the first load is missing from a complete subscription. One of
-40,000 showed that a page which ends within a batch leaves the subscription older than the answer.
+40,000 showed that a page which ends within a batch leaves the subscription older than the answer. About three seeds in a
+million showed two more: a feed's edit of a record that has entered a lagging subscription, and a delayed page whose copy
+contradicts a newer page only with an own edit on top. Both now fetch the record, so a device that follows the feed beside an
+index subscription fetches each edited record of which it has no copy. Seed 15099400 was a false alarm: the new rule took a
+record that only a pending `put` had shown for a copy.
 
 Seed 70210737: a subscription with a permanent error released the outbox, but still answered. Testing the error in both
 places was not enough, because the error can clear while the snapshot is still old. The error now resets the subscription.
@@ -79,3 +83,7 @@ at once (seeds 70979308 and 70242886).
 | Take the id from the receipt, or else derive it from the successor's | Chosen. It writes nothing. |
 
 Retries back off from 5 ms to 1 s. Waiting for the receipt instead would have covered only this cause of an unusable answer.
+
+A real gap on a full site still blocked all reads of its device (seed 133618425). It now blocks only the reads of its records and
+their collection's pages. The first version of that failed 1% of the seeds with floods, because the key index keeps the rows
+of a released write that had become unreadable.
