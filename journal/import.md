@@ -88,3 +88,6 @@ Seconds for three alternating runs, on one machine of 8 cores with 7 devices. Th
 | A history of 200 MB | 18.0, 16.1, 15.3 | 14.7, 13.5, 21.1 |
 | The same again | 6.6, 5.1, 6.8 | 4.6, 5.4, 6.8 |
 | `--format trace`, 2 GB, which bypasses the rule | 36.9, 39.9, 54.1 | 41.9, 43.2, 56.3 |
+| The same with a full release build, four runs | 42.2, 47.9, 54.3, 53.5 | 46.7, 53.8, 57.4, 56.1 |
+
+The cause of the slower trace is not established. That binary also had the space ledger's limit on blocks.
