@@ -264,15 +264,20 @@ impl AirtimeScheduler {
     /// Records the arrival of a message that ends at `end_offset` of turn `id`. Earlier ones may await retransmission.
     pub fn record_progress(&mut self, now: Instant, id: TurnId, end_offset: u64) {
         let Some(turn) = self.turns.get_mut(&id) else { return };
-        if turn.arrivals.is_none() {
-            let is_late = now > turn.planned_start + turn.request.cost.get_airtime(end_offset);
+        let is_lone_sender = self.sender_limit.get_limit() == 1;
+        if turn.arrivals.is_none() && (!is_lone_sender || turn.byte_count > PROBE_TURN_BYTES * 5 / 4) {
+            // A lone sender should begin when the previous one ends. If the two overlap, both arrive later than planned.
+            let start_time = if is_lone_sender { self.last_arrival_time + 2 * TURN_OVERHEAD } else { turn.planned_start };
+            let is_late = now > start_time + turn.request.cost.get_airtime(end_offset);
             self.lead_time =
                 if is_late { self.lead_time + LEAD_TIME_STEP } else { self.lead_time.saturating_sub(LEAD_TIME_STEP) };
             self.lead_time = self.lead_time.min(FOREGROUND_TURN_AIRTIME / 4);
         }
         let airtime = turn.request.cost.get_airtime(turn.record_arrival(Arrival { time: now, end_offset }));
-        self.last_arrival_time = now;
-        if self.get_sender_limit() == 1 {
+        if !airtime.is_zero() {
+            self.last_arrival_time = now;
+        }
+        if is_lone_sender {
             let others = self.turns.iter_mut().filter(|(other, _)| **other != id);
             others.for_each(|(_, turn)| turn.foreign_airtimes[1] += airtime);
         }

@@ -9,7 +9,10 @@ use pallas_wire::time::Instant;
 
 const LIMITS: [usize; 6] = [1, 2, 4, 7, 11, 17];
 const INTERVAL: Duration = Duration::from_millis(300);
-/// The turns that were granted under the previous limit arrive for this long.
+/// A trial of a higher limit ends after this long if its result is clear: no gain in one cell, or at least this gain.
+const MIN_TRIAL_DURATION: Duration = Duration::from_millis(120);
+const CLEAR_GAIN: f64 = 1.4;
+/// The turns that were granted under a higher limit arrive for this long.
 const SETTLING_TIME: Duration = Duration::from_millis(100);
 /// A higher limit is accepted if it multiplies the throughput by this, and kept while it gains anything. Up to the
 /// throughput of one cell, a gain is more likely to be noise and must reach the second factor.
@@ -83,17 +86,25 @@ impl SenderLimit {
         }
         self.delivered_airtime += airtime;
         let (elapsed, previous_limit) = (now - self.interval_start, self.get_limit());
-        if elapsed < INTERVAL {
+        let throughput = self.delivered_airtime.div_duration_f64(elapsed);
+        if elapsed < if self.is_trial_decided(throughput) { MIN_TRIAL_DURATION } else { INTERVAL } {
             return;
         }
-        let throughput = std::mem::take(&mut self.delivered_airtime).div_duration_f64(elapsed);
+        self.delivered_airtime = Duration::ZERO;
         if std::mem::take(&mut self.is_saturated) && elapsed < 2 * INTERVAL {
             tracing::debug!(limit = previous_limit, throughput, "measured the throughput of turns");
             self.finish_interval(throughput);
         } else {
             self.trial_index = None;
         }
-        self.interval_start = now + SETTLING_TIME * u32::from(self.get_limit() != previous_limit);
+        self.interval_start = now + SETTLING_TIME * u32::from(self.get_limit() < previous_limit);
+    }
+
+    fn is_trial_decided(&self, throughput: f64) -> bool {
+        let accepted_throughput = self.statistics[self.index].throughput.unwrap_or(USUAL_CELL_THROUGHPUT);
+        self.trial_index > Some(self.index)
+            && (throughput < (accepted_throughput * MIN_SINGLE_CELL_GAIN).min(1.0)
+                || throughput > accepted_throughput.max(1.0) * CLEAR_GAIN)
     }
 
     fn get_current_index(&self) -> usize {

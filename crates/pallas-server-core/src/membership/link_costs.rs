@@ -19,7 +19,7 @@ const DISTRUST_BOUND_COUNT: u32 = 4;
 const BOUND_STEP_FACTOR: u32 = 5;
 const MAX_ASSUMED_BYTE_AIRTIME: Duration = Duration::from_micros(8);
 /// From this mean airtime of a short sample, it is cheaper to take that before a long one.
-const MIN_COSTLY_PROBE_AIRTIME: Duration = Duration::from_millis(4);
+const MIN_COSTLY_PROBE_AIRTIME: Duration = Duration::from_micros(1_500);
 /// One message should occupy the link no longer than this, because on a shared queue all others wait for it.
 const MAX_MESSAGE_AIRTIME: Duration = Duration::from_millis(40);
 /// The base cost is computed again once this share of the devices has been sampled.
@@ -180,7 +180,7 @@ impl LinkCosts {
 
     /// Returns whether `holder` is unmeasured, and the devices that were measured lately were often slow.
     pub fn is_probably_slow(&self, holder: HolderId) -> bool {
-        let max_airtime = self.get_untried_cost().get_airtime(SHORT_SAMPLE_BYTES).mul_f64(SLOW_COST_RATIO);
+        let max_airtime = self.get_untried_cost().get_airtime(2 * SHORT_SAMPLE_BYTES);
         !self.estimates.contains_key(&holder) && self.first_probe_airtime > max_airtime.max(MIN_COSTLY_PROBE_AIRTIME)
     }
 

@@ -110,6 +110,11 @@ impl Transfer {
         self.buffers.iter().filter(|buffer| buffer.unrequested_ranges.is_empty()).count() < self.required_count()
     }
 
+    /// Returns whether a part of a fragment has been requested from a holder other than `holder`.
+    pub fn has_foreign_partial_fragment(&self, holder: HolderId) -> bool {
+        self.buffers.iter().any(|buffer| buffer.location.holder != holder && !buffer.unrequested_ranges.is_empty())
+    }
+
     /// Returns how many bytes `holder` could still be asked for, whatever they cost.
     pub fn sum_unrequested_bytes(&self, holder: HolderId) -> u64 {
         let locations = self.stripe.locations.iter().filter(|location| location.holder == holder);

@@ -63,7 +63,14 @@ impl Puller {
             .min(max_bytes)
             .min(context.config.max_range_bytes);
         let (mut ranges, mut byte_count) = (Vec::new(), 0);
-        for OpenTransfer { transfer, .. } in &mut self.open {
+        // Each probe reads another stripe, so that its bytes are not wasted if that stripe needs a slow holder after all.
+        let is_probe_target = |OpenTransfer { transfer, .. }: &OpenTransfer| {
+            transfer.sum_unrequested_bytes(holder) > 0 && !transfer.has_foreign_partial_fragment(holder)
+        };
+        let first_index = if is_measured(context, holder) { None } else { self.open.iter().position(is_probe_target) };
+        let first_index = first_index.unwrap_or(0);
+        for index in (first_index..self.open.len()).chain(0..first_index) {
+            let transfer = &mut self.open[index].transfer;
             while transfer.sum_unrequested_bytes(holder) > 0
                 && let Some(location) = transfer
                     .list_candidates(context, &self.requests)
