@@ -28,6 +28,8 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The probe interval is the length of the search so far divided by this value, so it adds little to any outage.
 const PROBE_BACKOFF_DIVISOR: u32 = 64;
 const VOTER_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// A voter gets a heartbeat every 2 s. While its socket is silent, it probes at this interval.
+const SILENT_VOTER_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A device that finds a server this soon after waking is not part of a stampede, and dials at once.
 const WAKE_DURATION: Duration = Duration::from_secs(2);
 /// A search broadcasts a probe unless a known address has answered by this time, and again each time its length doubles.
@@ -185,18 +187,31 @@ impl Dialer {
     async fn run(mut self, discovery: Discovery) {
         let mut modes = discovery.mode.subscribe();
         self.enter_mode(*modes.borrow_and_update());
+        let mut silence_check_time = Instant::now();
         loop {
             let is_probing = self.mode != DiscoveryMode::Settled;
             tokio::select! {
                 Ok(()) = modes.changed() => self.enter_mode(*modes.borrow_and_update()),
                 () = discovery.network_change.notified() => self.handle_network_change(),
                 () = tokio::time::sleep_until(self.next_probe_time.into()), if is_probing => self.send_probes(),
+                () = tokio::time::sleep_until(silence_check_time.into()), if self.mode == DiscoveryMode::Voter => {
+                    silence_check_time = self.probe_if_silent();
+                }
                 Some(reply) = self.bound.packets.recv() => self.handle_reply(reply.source, &reply.packet),
                 Some((source, packet)) = receive_packet(self.beacon_socket.as_ref()) => self.handle_broadcast(source, &packet),
                 Some(addresses) = resolve_server(self.browser.as_ref()) => self.handle_resolution(addresses),
                 Some(Ok((address, progress))) = self.tasks.join_next() => self.handle_progress(address, progress),
             }
         }
+    }
+
+    /// A voter's replies need no acknowledgement, so nothing else shows it that its server has restarted. Returns the time
+    /// of the next check.
+    fn probe_if_silent(&mut self) -> Instant {
+        self.socket.get_silence_deadline().unwrap_or_else(|| {
+            self.send_probes();
+            Instant::now() + SILENT_VOTER_PROBE_INTERVAL
+        })
     }
 
     fn handle_network_change(&mut self) {

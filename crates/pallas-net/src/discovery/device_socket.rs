@@ -116,7 +116,12 @@ impl DeviceSocket {
     }
 
     pub fn is_silent(&self) -> bool {
-        self.state.lock().last_receive_time.is_none_or(|time| time.elapsed() >= SILENCE_TIMEOUT)
+        self.get_silence_deadline().is_none()
+    }
+
+    /// Returns when the socket will count as silent, or `None` if it does already.
+    pub fn get_silence_deadline(&self) -> Option<Instant> {
+        Some(self.state.lock().last_receive_time? + SILENCE_TIMEOUT).filter(|&deadline| deadline > Instant::now())
     }
 
     /// Returns a failure of the last `max_age`. While packets arrive, a failure concerns only some outdated address.
