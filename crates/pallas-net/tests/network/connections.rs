@@ -2,6 +2,7 @@ use bytes::Bytes;
 use pallas_net::{Discovery, Refusal};
 use pallas_wire::identity::{Access, Role};
 use pallas_wire::ids::ConnectionId;
+use pallas_wire::message::OutgoingMessage;
 use pallas_wire::transport::{DiscoveryMode, MAX_MESSAGE_BYTES, Priority};
 
 use crate::harness::{ANY_LOOPBACK_PORT, Node, TestFleet, start_relay, wait_for_value};
@@ -165,4 +166,27 @@ async fn device_of_another_site_is_refused() {
 #[tokio::test]
 async fn device_reports_a_server_that_needs_a_newer_version() {
     assert_eq!(get_refusal("north", |beacon, _| beacon[MIN_VERSION_LOW_BYTE] = 99).await, Refusal::PeerTooNew(99));
+}
+
+#[tokio::test]
+async fn small_messages_arrive_once_and_intact_although_datagrams_are_damaged() {
+    let (damage_sender, damages) = std::sync::mpsc::channel();
+    let mut datagram_count = 0_usize;
+    let mut pair = connect_through_relay(move |datagram: &mut [u8]| {
+        let is_exchange = datagram[0] == 1;
+        datagram_count += usize::from(is_exchange);
+        if is_exchange && datagram_count.is_multiple_of(3) {
+            datagram[datagram_count % datagram.len()] ^= 2;
+            let _ = damage_sender.send(());
+        }
+        true
+    })
+    .await;
+    for index in 0..10 {
+        let (plain, priority, role) = (vec![index; 2_000], Priority::Write, Default::default());
+        let message = OutgoingMessage { plain, is_compressible: false, is_repetitive: index % 2 == 0, priority, role };
+        pair.device.endpoint.send_message(pair.id, message.clone());
+        assert_eq!(pair.server.expect_message().await, message.plain);
+    }
+    assert!(damages.try_iter().count() >= 5);
 }
