@@ -176,7 +176,9 @@ impl AirtimeScheduler {
 
     /// Starts every device with a short turn again.
     pub fn forget_rates(&mut self) {
-        self.devices.values_mut().for_each(|device| (device.is_rate_confirmed, device.observation) = (false, None));
+        for device in self.devices.values_mut() {
+            *device = DeviceState { round_trip: device.round_trip, ..DeviceState::default() };
+        }
         self.consecutive_confirmation_count = 0;
     }
 
@@ -267,7 +269,8 @@ impl AirtimeScheduler {
         let is_lone_sender = self.sender_limit.get_limit() == 1;
         if turn.arrivals.is_none() && (!is_lone_sender || turn.byte_count > PROBE_TURN_BYTES * 5 / 4) {
             // A lone sender should begin when the previous one ends. If the two overlap, both arrive later than planned.
-            let start_time = if is_lone_sender { self.last_arrival_time + 2 * TURN_OVERHEAD } else { turn.planned_start };
+            let start_time =
+                if is_lone_sender { self.last_arrival_time + 2 * TURN_OVERHEAD } else { turn.planned_start };
             let is_late = now > start_time + turn.request.cost.get_airtime(end_offset);
             self.lead_time =
                 if is_late { self.lead_time + LEAD_TIME_STEP } else { self.lead_time.saturating_sub(LEAD_TIME_STEP) };
@@ -405,8 +408,8 @@ impl AirtimeScheduler {
             let min_airtime = match turn.request {
                 _ if turn.arrivals.is_some() || turn.byte_count >= MAX_SMALL_TURN_BYTES => Duration::ZERO,
                 TurnRequest { urgency: Urgency::Background, .. } => Duration::ZERO,
-                TurnRequest { holder, reports_progress: true, .. } if !self.is_rate_confirmed(holder) => {
-                    UNANSWERED_PROBE_AIRTIME
+                TurnRequest { holder, reports_progress: true, .. } if self.get_recent_device(now, holder).is_none() => {
+                    UNANSWERED_PROBE_AIRTIME.mul_f64(turn.byte_count as f64 / PROBE_TURN_BYTES as f64)
                 }
                 _ => MIN_UNANSWERED_AIRTIME,
             };
