@@ -102,7 +102,7 @@ impl<D: Disk> LogStorage<D> {
         self.log.run_maintenance(max_garbage_bytes, is_disk_full).map_err(convert_io_error)
     }
 
-    /// Commits with one copy of each outbox row. A later opening adds the second once there is room.
+    /// Commits with one copy of each outbox row. A later opening adds the second once there is space.
     pub fn commit_without_outbox_copies(&mut self) -> Result<(), StorageError> {
         (self.log.omits_outbox_copies, self.transaction_bytes) = (true, self.transaction_bytes / 2);
         let result = self.commit();

@@ -250,13 +250,18 @@ impl Client {
         let mut overtaken_keys = self.find_overtaken_keys(storage, &observation)?;
         observation.entries.retain(|key, _| !overtaken_keys.contains(key));
         self.store_states(storage, &observation)?;
-        let UnresolvedKeys { outdated, entering } = self.reconcile_cache(storage, &read.query, &observation)?;
+        let UnresolvedKeys { outdated, newly_matching } = self.reconcile_cache(storage, &read.query, &observation)?;
         // Storing or reconciling one record may have evicted the newer state of another.
         overtaken_keys.extend(self.find_overtaken_keys(storage, &observation)?);
-        let entering = entering.into_iter().filter(|_| read.consistency != Consistency::Confirmed);
+        let newly_matching = newly_matching.into_iter().filter(|_| read.consistency != Consistency::Confirmed);
         let definition_key = self.find_missing_definition(storage, &read.query, &observation)?;
-        let missing_keys =
-            outdated.into_iter().chain(overtaken_keys).chain(entering).chain(definition_key).unique().collect_vec();
+        let missing_keys = outdated
+            .into_iter()
+            .chain(overtaken_keys)
+            .chain(newly_matching)
+            .chain(definition_key)
+            .unique()
+            .collect_vec();
         if !missing_keys.is_empty() {
             return Ok(Transition::fetch_keys(observation, missing_keys));
         }

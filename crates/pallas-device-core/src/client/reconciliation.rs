@@ -23,7 +23,7 @@ pub(super) struct UnresolvedKeys {
     /// The answer proves the device's copy outdated.
     pub outdated: Vec<RecordKey>,
     /// A later edit of the device may move the record into the answer's page.
-    pub entering: Vec<RecordKey>,
+    pub newly_matching: Vec<RecordKey>,
 }
 
 impl Client {
@@ -157,7 +157,7 @@ impl Client {
             } else if is_outdated && range.selector.index().is_some() {
                 unresolved.outdated.push(key);
             } else if !is_current && range.selector.may_select_by_edits(later_writes) {
-                unresolved.entering.push(key);
+                unresolved.newly_matching.push(key);
             }
         }
         Ok(unresolved)

@@ -20,7 +20,7 @@ use crate::cache::{CacheEntry, CachedState, PageRange, Selector, Snapshot, creat
 use crate::storage::{Storage, StorageError};
 use crate::{ClientError, ReadOutput, ReadValue, Source};
 
-/// The states that a server has supplied for one read. The cache may have had no room for them.
+/// The states that a server has supplied for one read. The cache may have had no space for them.
 pub(super) type FetchedEntries = BTreeMap<RecordKey, CacheEntry>;
 
 /// A list or index query of current records.

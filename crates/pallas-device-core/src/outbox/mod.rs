@@ -246,7 +246,7 @@ fn load_receipt_row(storage: &dyn Storage, index: u64) -> Result<Option<ReceiptR
     Ok(row.filter(|row| is_possible_id(index, row.receipt.write_id)))
 }
 
-/// Returns whether `index` leaves room for the earlier writes of the producer of `id`.
+/// Returns whether `index` leaves space for the earlier writes of the producer of `id`.
 fn is_possible_id(index: u64, id: WriteId) -> bool {
     id.sequence.checked_sub(1).is_some_and(|earlier_count| earlier_count <= index)
 }

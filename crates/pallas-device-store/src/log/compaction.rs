@@ -47,7 +47,7 @@ impl<D: Disk> Log<D> {
         Ok(())
     }
 
-    /// Returns `false` if the disk has no room for `spare_count` spares.
+    /// Returns `false` if the disk has no space for `spare_count` spares.
     fn provide_spares(&mut self, spare_count: usize) -> io::Result<bool> {
         let missing_count = spare_count.saturating_sub(self.segments.spares.len());
         if missing_count > 0 {

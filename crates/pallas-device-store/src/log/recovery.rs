@@ -237,7 +237,7 @@ impl<D: Disk> Log<D> {
     /// that must be complete.
     ///
     /// A migration leaves outbox rows with one copy if a second does not fit. Unless the log `is_damaged`, they wait
-    /// for room.
+    /// for space.
     fn commit_repairs(&mut self, is_damaged: bool) -> io::Result<()> {
         let (mut changes, mut outbox_bytes) = (Changes::new(), 0);
         let overhead_bytes = (Side::BOTH.len() + MIN_SPARE_COUNT) as u64 * self.segments.segment_bytes;

@@ -37,7 +37,7 @@ impl AttachmentUpload {
         self.stored.size
     }
 
-    /// Fails at once if the upload cannot grow to `size` bytes: that exceeds the limit, or the site has no room for it.
+    /// Fails at once if the upload cannot grow to `size` bytes: that exceeds the limit, or the site has no space for it.
     pub async fn declare_size(&mut self, size: usize) -> Result<(), ClientError> {
         if size > self.declared_bytes {
             self.device.check_attachment_size(size, self.stored.size).await?;

@@ -28,7 +28,7 @@ const ROW_DOMAIN: &str = "pallas device row";
 const TAIL_INDEX_KEY: &[u8] = b"tail index";
 const OUTBOX: (&str, Table) = ("outbox", Table::Outbox);
 
-/// The outbox is last, because its second copies may take the room that moving another row needs.
+/// The outbox is last, because its second copies may take the space that moving another row needs.
 const TABLES: [(&str, Table); 10] = [
     ("client_state", Table::ClientState),
     ("idempotency_keys", Table::IdempotencyKeys),
@@ -166,7 +166,7 @@ impl Migration<'_> {
     fn move_rows(&mut self, database: &Connection) -> Result<(), MigrationError> {
         let run_to_end = |sql: &str| database.prepare(sql)?.query_map([], |_| Ok(()))?.collect::<Result<(), _>>();
         run_to_end("PRAGMA wal_checkpoint(TRUNCATE)")?;
-        // Each later outbox row needs room for its first copy.
+        // Each later outbox row needs space for its first copy.
         let sql = "SELECT coalesce(max(length(value)), 0) FROM outbox";
         let max_row_bytes: u32 = database.query_row(sql, [], |row| row.get(0))?;
         self.max_bytes = self.max_bytes.saturating_sub(u64::from(max_row_bytes) + self.step_bytes);

@@ -13,7 +13,7 @@ const SIZE_PIXELS: (u32, u32) = (960, 360);
 const FONT: (&str, u32) = ("sans-serif", 15);
 const LABEL_ROW_COUNT: usize = 4;
 const LABEL_ROW_PIXELS: usize = 14;
-/// The vertical axis exceeds the peak rate by this factor, which leaves room for the markers' labels.
+/// The vertical axis exceeds the peak rate by this factor, which leaves space for the markers' labels.
 const AXIS_HEADROOM: f64 = 1.3;
 const UPLINK_COLOR: RGBColor = RGBColor(0, 114, 178);
 const DOWNLINK_COLOR: RGBColor = RGBColor(230, 159, 0);

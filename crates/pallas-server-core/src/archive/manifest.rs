@@ -147,6 +147,10 @@ impl Manifest {
         hashes.chain(&self.root).filter_map(|&hash| self.get_stripe(hash))
     }
 
+    pub(super) fn list_staged_stripes(&self) -> BTreeSet<&Hash> {
+        self.staged_segments.iter().flat_map(|segment| &segment.stripes).collect()
+    }
+
     pub(super) fn iter_all_segments(&self) -> impl Iterator<Item = &Segment> {
         self.segments.iter().chain(&self.staged_segments)
     }

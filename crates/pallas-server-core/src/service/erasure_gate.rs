@@ -45,14 +45,14 @@ impl Author {
                 includes_marker(knowledge).then_some(true)
             }
             answer if self.is_legacy || answer == Some((write_id, None)) => {
-                Some(self.infer_knowledge(time_ms, change, erasure))
+                Some(self.infer_is_erasure_known(time_ms, change, erasure))
             }
             _ => None,
         }
     }
 
     /// Decides for a write of release 0.2. No one of the three indications is reliable, so it takes two.
-    fn infer_knowledge(&self, time_ms: i64, change: &Change, erasure: &Erasure) -> bool {
+    fn infer_is_erasure_known(&self, time_ms: i64, change: &Change, erasure: &Erasure) -> bool {
         let version = change.if_version.max(change.read_version).unwrap_or_default();
         let indications = [version.0 > 0, !self.is_backlog_admitted, time_ms < erasure.time_ms];
         erasure.position != UNAPPLIED_POSITION
@@ -72,7 +72,7 @@ pub struct ErasureGate {
     unapplied_writes: Vec<Write>,
     authors: BTreeMap<ConnectionId, Author>,
     /// The writes whose authors have to be asked.
-    pub questions: Vec<(ConnectionId, WriteId)>,
+    pub pending_queries: Vec<(ConnectionId, WriteId)>,
 }
 
 impl ErasureGate {
@@ -116,7 +116,7 @@ impl ErasureGate {
             let author = self.authors.entry(connection).or_default();
             let is_undecided = author.knows_erasure(write.id, write.time_ms, change, erasure).is_none();
             if is_undecided && author.asked_write.is_none() {
-                self.questions.push((connection, *author.asked_write.insert(write.id)));
+                self.pending_queries.push((connection, *author.asked_write.insert(write.id)));
             }
             is_undecided
         })

@@ -303,7 +303,7 @@ impl Service {
         while let Some((connection, bytes)) = self.admission.grants.pop_grant() {
             roster.send_reply(context, connection, ClientReply::Credit { bytes });
         }
-        for (connection, write_id) in self.admission.erasures.questions.drain(..) {
+        for (connection, write_id) in self.admission.erasures.pending_queries.drain(..) {
             roster.send_reply(context, connection, ClientReply::AskKnownErasures(write_id));
         }
         let is_drained = replicator.is_drained()
@@ -361,7 +361,7 @@ impl Service {
         };
         let allowance = self.compute_allowance(context, replicator);
         let end = self.log.end();
-        if self.admission.abandon_unfit_chunks(chunk_size, allowance) {
+        if self.admission.requeue_oversized_chunks(chunk_size, allowance) {
             self.abandoned_chunks = self.first_chunk_position..end.batch.next();
         }
         if !self.admission.has_started_chunks() {

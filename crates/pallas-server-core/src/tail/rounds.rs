@@ -16,7 +16,7 @@ const MAX_INTERVAL: Duration = Duration::from_millis(25);
 const SUSTAINED_INTERVAL: Duration = Duration::from_millis(40);
 const BURST_CREDIT: Duration = Duration::from_secs(1);
 /// On a busy cell, they are further apart by a multiple of the time that they wait beyond the usual.
-const USUAL_QUEUE_DELAY: Duration = Duration::from_millis(12);
+const BASELINE_QUEUE_DELAY: Duration = Duration::from_millis(12);
 const EXTENSION_MULTIPLE: u32 = 3;
 const MAX_EXTENSION: Duration = Duration::from_millis(50);
 
@@ -86,8 +86,8 @@ impl Rounds {
     pub fn start_round(&mut self, now: Instant) {
         self.last_started += 1;
         self.last_start_time = now;
-        let extension =
-            (self.queue_delay.smoothed_delay.saturating_sub(USUAL_QUEUE_DELAY) * EXTENSION_MULTIPLE).min(MAX_EXTENSION);
+        let extension = (self.queue_delay.smoothed_delay.saturating_sub(BASELINE_QUEUE_DELAY) * EXTENSION_MULTIPLE)
+            .min(MAX_EXTENSION);
         let earliest = Instant(now.0.saturating_sub(BURST_CREDIT));
         self.budget_time = self.budget_time.clamp(earliest, now) + self.scale_interval(SUSTAINED_INTERVAL + extension);
         self.unconfirmed.push_back(now);

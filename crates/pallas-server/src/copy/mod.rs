@@ -112,7 +112,7 @@ impl CopySnapshot {
             }
             is_partial_transfer = values.ignore_partial_states(&present_stripes);
             // A transfer may copy the mark long before or after the values.
-            if let Some(newest) = values.values.last().filter(|file| file.is_whole(&present_stripes)) {
+            if let Some(newest) = values.values.last().filter(|file| file.has_all_stripes(&present_stripes)) {
                 is_partial_transfer |= mark
                     .replace(HighWaterMark::default())
                     .is_none_or(|mark| mark.exceeds_values(&values.values) || mark.exceeds_attached_batches(newest));

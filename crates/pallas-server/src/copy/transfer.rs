@@ -26,14 +26,14 @@ pub(super) fn exclude_truncated_stripes(
 ) {
     let files = StripeFiles::open_seed(directory);
     for file in values.iter().rev() {
-        let local = file.decrypt(data_key).filter(|_| file.is_whole(present_stripes));
+        let local = file.decrypt(data_key).filter(|_| file.has_all_stripes(present_stripes));
         let Some(root) = local.as_ref().and_then(|local| local.value.archive.manifest.as_ref()) else { continue };
         for content in LocalManifest::list_contents(data_key, root, |hash| files.read_verified_stripe(hash)) {
             if files.read_metadata(content.hash).is_ok_and(|metadata| metadata.len() < content.size.into()) {
                 present_stripes.remove(&content.hash);
             }
         }
-        if file.is_whole(present_stripes) {
+        if file.has_all_stripes(present_stripes) {
             return;
         }
     }

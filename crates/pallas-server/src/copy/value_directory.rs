@@ -123,7 +123,9 @@ impl ValueDirectory {
     /// Forgets the files of a transfer that has brought only part of their states, if an older state is whole. Returns
     /// whether there were any.
     pub fn ignore_partial_states(&mut self, present_stripes: &BTreeSet<Hash>) -> bool {
-        let Some(index) = self.values.iter().rposition(|file| file.is_whole(present_stripes)) else { return false };
+        let Some(index) = self.values.iter().rposition(|file| file.has_all_stripes(present_stripes)) else {
+            return false;
+        };
         let damaged_names = std::mem::take(&mut self.damaged_names).into_iter();
         let (truncated, others) =
             damaged_names.partition(|&name| ValueFile::is_truncated(&self.get_path(name, EXTENSION)));

@@ -77,7 +77,7 @@ impl ValueFile {
     }
 
     /// Returns whether a directory with `present_stripes` can restore this value.
-    pub fn is_whole(&self, present_stripes: &BTreeSet<Hash>) -> bool {
+    pub fn has_all_stripes(&self, present_stripes: &BTreeSet<Hash>) -> bool {
         self.summary.is_complete && self.summary.stripes.required.is_subset(present_stripes)
     }
 

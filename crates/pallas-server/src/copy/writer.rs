@@ -308,7 +308,7 @@ fn read_seed_values(directory: &Path, data_key: &DataKey) -> Vec<ValueFile> {
     let mut selected = Vec::<ValueFile>::new();
     for file in values.values.into_iter().rev() {
         let mut successors = selected.iter().filter(|later| later.summary.supersedes(&file.summary));
-        if successors.all(|later| !later.is_whole(&present_stripes) && file.is_whole(&present_stripes)) {
+        if successors.all(|later| !later.has_all_stripes(&present_stripes) && file.has_all_stripes(&present_stripes)) {
             selected.insert(0, file);
         }
     }

@@ -181,7 +181,7 @@ impl ArchiveMonitor {
 /// Requires that `merged` survives as many losses as each segment that it replaces, as far as its k and the targets of
 /// those segments allow.
 fn check_merge(environment: &mut Environment, parent: &Manifest, manifest: &Manifest, merged: &Segment) {
-    // A rewrite cannot wait for a full device, which has room for the new fragment only without the old one.
+    // A rewrite cannot wait for a full device, which has space for the new fragment only without the old one.
     let may_have_full_devices = environment.settings.storage_cap_bytes.start < 1 << 20
         || [Fault::SpaceShrinkage, Fault::DeviceDiskFull]
             .iter()

@@ -61,8 +61,9 @@ impl SpaceMonitor {
                 match (self.reports.iter().find(|(other, _)| *other == holder), &mut self.losses) {
                     (Some((_, free_bytes)), Some((_, losses))) => {
                         let lost_bytes = losses.entry(holder).or_default();
-                        let fall_bytes = previous_bytes.saturating_sub(*free_bytes).saturating_sub(self.stored_bytes);
-                        *lost_bytes = lost_bytes.saturating_add(fall_bytes);
+                        let decrease_bytes =
+                            previous_bytes.saturating_sub(*free_bytes).saturating_sub(self.stored_bytes);
+                        *lost_bytes = lost_bytes.saturating_add(decrease_bytes);
                     }
                     _ => self.losses = None,
                 }

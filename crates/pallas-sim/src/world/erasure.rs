@@ -12,7 +12,7 @@ use crate::checks::erasure::ERASABLE_COLLECTION;
 use crate::settings::choose_value;
 
 const ERASABLE_RECORD_COUNT: u32 = 3;
-/// Each erasure stays in the log, and some sites have room for only a few kB.
+/// Each erasure stays in the log, and some sites have space for only a few kB.
 const MAX_ERASURE_COUNT: usize = 12;
 
 impl World {

@@ -26,7 +26,7 @@ impl ExchangeRole {
     }
 
     /// Returns the role of two messages that travel as one.
-    pub fn combine(self, other: Self) -> Self {
+    pub fn union(self, other: Self) -> Self {
         Self {
             is_request: self.is_request || other.is_request,
             answered_count: self.answered_count + other.answered_count,

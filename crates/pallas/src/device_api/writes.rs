@@ -21,7 +21,7 @@ use super::representation::{JsonText, WriteBody};
 use super::{ApiError, ApiResult};
 
 const DEFAULT_WAIT_TIMEOUT_MS: u32 = 30_000;
-/// Leaves room for the keys of a batch whose values have the largest size.
+/// Leaves space for the keys of a batch whose values have the largest size.
 const MAX_BATCH_BODY_BYTES: usize = 2 * MAX_WRITE_BYTES;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]

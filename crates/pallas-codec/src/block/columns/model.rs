@@ -33,7 +33,7 @@ impl Predictor {
     }
 
     #[inline(always)]
-    pub fn update(&mut self, get_source: &impl Fn(Source) -> i64, budget: &mut SlotBudget, value: i64) {
+    pub fn record_value(&mut self, get_source: &impl Fn(Source) -> i64, budget: &mut SlotBudget, value: i64) {
         let Some(key) = self.prediction.key.map(get_source) else { return };
         self.last_error = value.wrapping_sub(self.sum_terms(get_source));
         if let Some(error) = self.errors_by_key.get_mut(&key) {
@@ -73,9 +73,9 @@ impl CompactPredictor {
     }
 
     #[inline(always)]
-    pub(super) fn update(&mut self, get_source: &impl Fn(Source) -> i64, budget: &mut SlotBudget, value: i64) {
+    pub(super) fn record_value(&mut self, get_source: &impl Fn(Source) -> i64, budget: &mut SlotBudget, value: i64) {
         if let Self::Variable(predictor) = self {
-            predictor.update(get_source, budget, value);
+            predictor.record_value(get_source, budget, value);
         }
     }
 }
@@ -129,7 +129,7 @@ impl ColumnModel {
         });
         let value = guessed.unwrap_or_else(|| self.code_residual(coder, budget, get_source, value));
         if let Some(guess) = &mut self.guess {
-            guess.predictor.update(get_source, budget, value);
+            guess.predictor.record_value(get_source, budget, value);
         }
         value
     }
@@ -155,7 +155,7 @@ impl ColumnModel {
         let bucket = self.symbols.code(coder, budget, &contexts, literal_origin, quantizer.quantize(residual));
         let quotient = quantizer.code_within_bucket(coder, bucket, residual).wrapping_add(predicted);
         let value = quantizer.multiply(quotient);
-        self.predictor.update(get_source, budget, value);
+        self.predictor.record_value(get_source, budget, value);
         value
     }
 }

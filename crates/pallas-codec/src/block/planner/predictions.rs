@@ -111,7 +111,7 @@ pub fn compute_residuals(sample: &Sample, prediction: &Prediction) -> Vec<i64> {
     let compute_residual = |(row, &value): (usize, &i64)| {
         let get_source = |source| sources.get_value(source, row);
         let predicted = predictor.predict(&get_source);
-        predictor.update(&get_source, &mut budget, value);
+        predictor.record_value(&get_source, &mut budget, value);
         value.wrapping_sub(predicted)
     };
     sample.values.iter().enumerate().map(compute_residual).collect()

@@ -26,7 +26,7 @@ struct Direction {
 }
 
 impl Direction {
-    fn derive(connection: &Connection, sender: Side) -> Option<Self> {
+    fn derive_keys(connection: &Connection, sender: Side) -> Option<Self> {
         let mut material = vec![0; size_of::<RouteId>() + CHACHA20_POLY1305.key_len()];
         connection.export_keying_material(&mut material, EXPORTER_LABEL, &[sender.is_server().into()]).ok()?;
         let (route_id, key) = material.split_first_chunk()?;
@@ -53,8 +53,8 @@ pub struct DatagramLink {
 impl DatagramLink {
     /// Returns `None` if another connection has the same route id. The next handshake draws a new one.
     pub fn open(socket: Arc<SharedSocket>, connection: Connection) -> Option<Self> {
-        let outgoing = Direction::derive(&connection, connection.side())?;
-        let incoming = Direction::derive(&connection, !connection.side())?;
+        let outgoing = Direction::derive_keys(&connection, connection.side())?;
+        let incoming = Direction::derive_keys(&connection, !connection.side())?;
         let (sender, datagrams) = mpsc::channel(ROUTE_CAPACITY);
         match socket.router.0.lock().entry(incoming.route_id) {
             Entry::Occupied(_) => return None,

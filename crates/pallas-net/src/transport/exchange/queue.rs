@@ -69,7 +69,7 @@ impl ExchangeQueue {
         {
             return Err(message);
         }
-        group.role = if group.bytes.is_empty() { message.role } else { group.role.combine(message.role) };
+        group.role = if group.bytes.is_empty() { message.role } else { group.role.union(message.role) };
         postcard::to_io(&Bytes::from(message.plain), &mut group.bytes).expect("a vector accepts every write");
         group.is_compressible |= message.is_repetitive;
         self.message_queued.notify_one();

@@ -211,7 +211,7 @@ fn is_deletion_due(context: &Context, arrivals: &Arrivals, holder: HolderId, fra
         return true;
     }
     let byte_count: u64 = fragments.iter().map(|fragment| fragment.size).sum();
-    // A device that has no room for both copies has to give up the old one first.
+    // A device that has no space for both copies has to delete the old one first.
     if byte_count < device.free_bytes
         && arrivals.is_awaiting_repair(context, holder)
         && fragments.iter().any(|fragment| fragment.is_from_absence)

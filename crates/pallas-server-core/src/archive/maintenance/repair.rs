@@ -54,7 +54,7 @@ impl Repairer {
         is_local: impl Fn(Hash) -> bool,
     ) -> bool {
         self.refill_budget(context);
-        let staged: BTreeSet<&Hash> = manifest.staged_segments.iter().flat_map(|staged| &staged.stripes).collect();
+        let staged = manifest.list_staged_stripes();
         let is_below_min_margin =
             |planner: &Planner, stripe: &Stripe| planner.compute_durable_margin(stripe) < 2 * FAULT_BOUND as i32;
         let mut candidates: Vec<&Arc<Stripe>> = manifest

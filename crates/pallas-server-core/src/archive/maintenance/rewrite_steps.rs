@@ -41,7 +41,7 @@ pub(super) fn resolve_staged_segments(
 }
 
 /// Returns whether `result` is a rewrite that waiting cannot widen: no holder of a replaced stripe is absent, and the
-/// new ones of its `stripes` lack only devices that are full. Those have room once their old fragments are deleted.
+/// new ones of its `stripes` lack only devices that are full. Those have space once their old fragments are deleted.
 pub(super) fn is_rewrite_final<'a>(
     context: &Context,
     manifest: &Manifest,

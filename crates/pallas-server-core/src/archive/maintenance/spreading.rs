@@ -37,7 +37,7 @@ pub(super) fn start_spreading(
         return false;
     }
     planner.is_spreading = true;
-    let staged: BTreeSet<&Hash> = manifest.staged_segments.iter().flat_map(|staged| &staged.stripes).collect();
+    let staged = manifest.list_staged_stripes();
     let mut stripes = Vec::from_iter(
         manifest.iter_stripes().filter(|stripe| is_local(stripe.hash()) && planner.can_spread_now(stripe)),
     );

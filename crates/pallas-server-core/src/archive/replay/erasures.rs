@@ -36,7 +36,7 @@ impl Replay {
         salvaged
     }
 
-    /// Returns a write to the collection of markers as this log takes it. It has no rivals.
+    /// Returns a write to the collection of markers as this log takes it. It has no concurrent writes.
     pub(super) fn convert_marker_write(
         &self,
         SalvagedWrite { mut admitted, positions, .. }: SalvagedWrite,

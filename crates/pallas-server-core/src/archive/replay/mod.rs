@@ -34,9 +34,9 @@ const MAX_PLAN_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct RecordState {
-    /// The last position of the record's history that was searched for rivals.
+    /// The last position of the record's history that was searched for concurrent writes.
     checked_position: WritePosition,
-    rivals: Effects,
+    concurrent_writes: Effects,
     successors: Effects,
     /// The record's version in the branch, once the branch has changed it.
     branch_version: Option<WritePosition>,
@@ -222,7 +222,7 @@ impl Replay {
         };
         let record = self.records.entry(change.key.clone()).or_default();
         let mut cursor = Some(record.checked_position);
-        while let Some(after) = cursor.filter(|_| !record.rivals.is_replaced) {
+        while let Some(after) = cursor.filter(|_| !record.concurrent_writes.is_replaced) {
             let page =
                 query_entries(run_query, Query::History { key: change.key.clone(), after, limit: MAX_PAGE_ITEMS })?;
             for entry in &page.items {
@@ -230,14 +230,14 @@ impl Replay {
                 if entry.outcome.is_effective()
                     && self.last_sequences.get(&producer).is_none_or(|&last| last < sequence)
                 {
-                    let is_rival = entry.position > self.fork_position;
-                    if is_rival { &mut record.rivals } else { &mut record.successors }.add_entry(entry);
+                    let is_concurrent = entry.position > self.fork_position;
+                    if is_concurrent { &mut record.concurrent_writes } else { &mut record.successors }.add_entry(entry);
                 }
                 record.checked_position = entry.position;
             }
             cursor = page.next;
         }
-        if record.rivals.conflicts_with(change) && !Mutation::SalvageReplacesNewerValue.is_enabled() {
+        if record.concurrent_writes.conflicts_with(change) && !Mutation::SalvageReplacesNewerValue.is_enabled() {
             RareState::SalvageConflict.record();
             return Ok(None);
         }

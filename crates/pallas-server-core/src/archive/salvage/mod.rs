@@ -267,8 +267,8 @@ impl Pass {
         let (mut gap_index, mut last_start) = (writes.is_empty().then_some(0), next);
         for (index, positions) in writes.iter().flat_map(|salvaged| &salvaged.positions).enumerate() {
             gap_index = gap_index.or((*positions.start() != next).then_some(index));
-            let is_whole = positions.end().0 - positions.start().0 < writes[index].admitted.write.position_count();
-            gap_index = gap_index.or((!is_whole).then_some(index + 1));
+            let is_complete = positions.end().0 - positions.start().0 < writes[index].admitted.write.position_count();
+            gap_index = gap_index.or((!is_complete).then_some(index + 1));
             (last_start, next) = (*positions.start(), WritePosition(positions.end().0 + 1));
         }
         self.has_gaps |= gap_index.is_some();

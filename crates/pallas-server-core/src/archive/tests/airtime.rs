@@ -86,11 +86,11 @@ fn a_rebuild_learns_to_use_several_cells_at_once() {
 #[test]
 fn a_holder_that_stops_answering_costs_one_turn() {
     let mut site = create_site(50, 150);
-    let undisturbed_duration = site.rebuild_from_devices();
+    let baseline_duration = site.rebuild_from_devices();
     site.start_server(MemoryFiles::default());
     site.run_for(SECOND);
     site.devices[..5].iter_mut().for_each(|device| device.behavior = Behavior::Silent);
-    let delay = (SECOND + site.finish_restore()).saturating_sub(undisturbed_duration);
+    let delay = (SECOND + site.finish_restore()).saturating_sub(baseline_duration);
     assert!(delay < 5 * Duration::from_millis(100), "{delay:?}");
 }
 

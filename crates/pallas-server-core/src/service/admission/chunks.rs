@@ -92,7 +92,7 @@ impl Admission {
     }
 
     /// Queues the chunked writes again if the space for the next chunk is gone, and returns whether it did.
-    pub fn abandon_unfit_chunks(&mut self, chunk_size: usize, allowance: Allowance) -> bool {
+    pub fn requeue_oversized_chunks(&mut self, chunk_size: usize, allowance: Allowance) -> bool {
         let lacks_space = |chunks: &Chunks| chunk_size.min(chunks.remaining.len()) as u64 > allowance.tail_bytes;
         if let Some((_, writes)) = self.bundle.take_if(|(chunks, _)| lacks_space(chunks)) {
             writes.into_iter().for_each(|(source, offered)| self.requeue_write(source, offered));

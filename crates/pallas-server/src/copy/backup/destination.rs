@@ -32,7 +32,11 @@ pub(super) struct Destination {
 
 impl Destination {
     /// Fails if the disk that `output_directory` belongs on is not mounted. It changes no file.
-    pub fn recognize(data_directory: &Path, output_directory: &Path, trigger: Trigger) -> Result<Self, CopyError> {
+    pub fn identify_directory(
+        data_directory: &Path,
+        output_directory: &Path,
+        trigger: Trigger,
+    ) -> Result<Self, CopyError> {
         let path = std::path::absolute(output_directory).map_err(FileError::wrap("resolve", output_directory))?;
         let get_device = |path: &Path| path.ancestors().find_map(|ancestor| Some(ancestor.metadata().ok()?.dev()));
         let is_on_root_disk = get_device(&path) == get_device(Path::new("/"));

@@ -66,7 +66,7 @@ impl<'a> BackupWriter<'a> {
     }
 
     fn write_snapshot(&mut self, time: SystemTime, mut snapshot: CopySnapshot) -> Result<BackupSummary, CopyError> {
-        let destination = Destination::recognize(self.data_directory, self.output_directory, self.trigger)?;
+        let destination = Destination::identify_directory(self.data_directory, self.output_directory, self.trigger)?;
         snapshot.attach_batches(None);
         let newest = snapshot.get_restorable_value(self.data_directory)?;
         let mut backup = BackupDirectory::open(self.output_directory, &snapshot)?;

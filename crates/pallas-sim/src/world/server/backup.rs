@@ -86,8 +86,12 @@ impl World {
             self.schedule_server_task(index, Default::default(), ServerTask::Complete(event));
         }
         (damaged_stripes.is_empty() && !backup.read_tail().is_truncated).then_some(())?;
-        let is_whole = backup.export_writes().is_some_and(|actual| actual.starts_with(&backup.saved_writes));
-        self.environment.require(Check::Rule("C1"), is_whole, format_args!("a backup of s{index} lacks saved writes"));
+        let is_complete = backup.export_writes().is_some_and(|actual| actual.starts_with(&backup.saved_writes));
+        self.environment.require(
+            Check::Rule("C1"),
+            is_complete,
+            format_args!("a backup of s{index} lacks saved writes"),
+        );
         self.backup = Some(backup);
         Some(())
     }

@@ -72,7 +72,7 @@ fn rewrites_wait_for_the_absent_phones_and_leave_them_a_whole_copy() {
 }
 
 #[test]
-fn a_site_without_room_for_a_second_copy_of_its_segment_erases_a_record() {
+fn a_site_without_space_for_a_second_copy_of_its_segment_erases_a_record() {
     let (site, primary, devices) = Site::start_with_arguments(8, "--seal-interval 1s", "--storage-cap 8MB");
     let mut rng = rand::rngs::StdRng::seed_from_u64(0);
     let notes = std::iter::once(SECRET.to_owned()).chain((0..2700).map(|_| Alphanumeric.sample_string(&mut rng, 4000)));

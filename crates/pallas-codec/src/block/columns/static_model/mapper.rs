@@ -70,9 +70,9 @@ impl SymbolMapper {
             LITERAL => code_literal(coder, value),
             bucket => quantizer.multiply(quantizer.code_within_bucket(coder, bucket, residual).wrapping_add(predicted)),
         };
-        self.predictor.update(get_source, budget, value);
+        self.predictor.record_value(get_source, budget, value);
         if let Some(guess) = &mut self.guess {
-            guess.update(get_source, budget, value);
+            guess.record_value(get_source, budget, value);
         }
         value
     }

@@ -7,7 +7,7 @@ use super::{LanguageModel, MAX_CLASS_COUNT, MAX_SLOT_COUNT, MAX_VOCABULARY_SIZE,
 use crate::block::dictionary::packed_integers::PackedIntegers;
 use crate::compression::decompress;
 
-/// The vocabulary is compressed once per segment, so the highest regular level is affordable.
+/// The vocabulary is compressed once per segment, so the highest regular level is fast enough.
 const VOCABULARY_COMPRESSION_LEVEL: i32 = 19;
 
 #[derive(Serialize, Deserialize)]
