@@ -1,4 +1,4 @@
-//! Writes the run record of a correct site at full size, or checks one. See docs/testing.md.
+//! Writes the run record of a correct site at full size, or checks one. See crates/pallas-lab/checker.md.
 //!
 //! The two steps are separate commands so that `time -v` reports the peak memory of each.
 

@@ -1,4 +1,4 @@
-//! Measures a generated history: its shape, and its size under the reference compressors of docs/lab.md.
+//! Measures a generated history: its shape, and its size under the reference compressors of README.md.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Instant;

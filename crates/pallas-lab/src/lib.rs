@@ -1,4 +1,4 @@
-//! Test lab: real processes, link emulator, workloads and history checker. See docs/lab.md.
+//! Test lab: real processes, link emulator, workloads and history checker. See README.md.
 //!
 //! The lab uses the product only through its command line and its HTTP APIs. `run` takes one `site` through a
 //! `scenario` under `load`. The site's processes run on a `host` per `shard`, and their packets cross one `link`.

@@ -1,4 +1,4 @@
-//! Generates the times at which each device is online. docs/architecture.md describes the model.
+//! Generates the times at which each device is online. README.md describes the model.
 
 use std::ops::Range;
 

@@ -1,5 +1,5 @@
 //! Runs the production placement, repair, merge and set selection code through a simulated year of attendance, and
-//! reports how long a rebuild would wait for devices. docs/architecture.md has the model and the results.
+//! reports how long a rebuild would wait for devices. README.md has the model.
 
 mod attendance;
 mod device;

@@ -1,7 +1,7 @@
 //! Tests of the protocol that need no real I/O: a deterministic simulator, model checks and fuzzing.
 //!
 //! One seed of the simulator builds a `world` of production state machines with virtual time, network and disks. A
-//! `scenario` injects faults and then heals them, while the `checks` watch. docs/testing.md is the manual.
+//! `scenario` injects faults and then heals them, while the `checks` watch. README.md is the manual.
 
 mod action;
 mod answers;

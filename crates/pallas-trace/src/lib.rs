@@ -1,4 +1,4 @@
-//! The trace format, one write per line, which the lab generates and `pallas import` loads. See docs/lab.md.
+//! The trace format, one write per line, which the lab generates and `pallas import` loads. See the lab's README.
 
 mod attachment;
 mod line;

@@ -1,4 +1,4 @@
-//! The history checker: judges each promise from the run record alone. See docs/testing.md.
+//! The history checker: judges each promise from the run record alone. See crates/pallas-lab/checker.md.
 //!
 //! It is written from the requirements and the user documentation, and uses no other crate of the workspace.
 

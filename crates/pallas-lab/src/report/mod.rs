@@ -1,4 +1,4 @@
-//! `report.json`. docs/lab.md describes its fields.
+//! `report.json`. README.md describes its fields.
 
 mod bottleneck;
 mod device_costs;

@@ -71,7 +71,7 @@ impl Fleet {
 
 fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read scenario {}", path.display()))?;
-    parse(&text).with_context(|| format!("invalid scenario {} (see docs/lab.md)", path.display()))
+    parse(&text).with_context(|| format!("invalid scenario {} (see crates/pallas-lab/README.md)", path.display()))
 }
 
 fn apply_overrides(text: &str, overrides: &[toml::Table]) -> Result<String> {

@@ -1,4 +1,4 @@
-//! Scenario files: parsing, validation and expansion into a timeline. docs/lab.md describes the format.
+//! Scenario files: parsing, validation and expansion into a timeline. README.md describes the format.
 
 mod event;
 mod fleet;

@@ -1,4 +1,4 @@
-//! The seeded generator of traces. See docs/lab.md.
+//! The seeded generator of traces. See README.md.
 
 mod generator;
 

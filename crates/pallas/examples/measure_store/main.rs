@@ -1,4 +1,4 @@
-//! Measures the server's record store without a network. docs/architecture.md has the commands and the results.
+//! Measures the server's record store without a network. docs/performance.md has the commands and the results.
 //!
 //! Each subcommand is a process of its own, so that its peak memory is its own.
 
