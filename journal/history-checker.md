@@ -4,7 +4,7 @@
 
 A full run has 11 million preloaded writes and over 500,000 live requests. Many have no response, and device stores are
 wiped, rolled back, cloned and corrupted. The checker must find every kind of violation without the product's code, and
-must not report a legal history. docs/testing.md has its time and memory.
+must not report a legal history.
 
 ## Decisions
 
@@ -45,7 +45,7 @@ answer, which is tried first, it ends in well under that.
 
 ## Narrowing the undecided cases
 
-A review found three of the corrections above weaker than the promises. The model site was the cause: its corruption
+Three of the corrections above were weaker than the promises. The model site was the cause: its corruption
 removed arbitrary outbox entries silently, which the guarantees do not allow. It now turns entries into `lost`
 placeholders, or truncates the outbox and reports a repair. The checker requires the same of the product, so a reordered
 or silently dropped write is a violation after a corruption too.

@@ -31,7 +31,7 @@ cargo run --release -p pallas-placement-sim -- --devices 600 --stable 12 --days 
 | 150, 0 | 3% | 365 MB | 160 + 159 MB | 0.10% | 14 MB | 68.4% |
 | 150, 0 | 1% | 358 MB | 336 + 309 MB | 0.17% | 23 MB | 69.6% |
 
-The last column compares policies under the placement code of that day; docs/architecture.md has the current figures.
+The last column compares policies under the placement code of that day; docs/performance.md has the current figures.
 
 ## Choice
 

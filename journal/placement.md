@@ -1,7 +1,7 @@
 # Placement that follows attendance
 
 The first placement code passed its unit tests. A simulated year and three lab scenarios then found the faults below.
-[docs/architecture.md](../docs/architecture.md#placement) has the model and the current figures.
+[The placement simulator](../crates/pallas-placement-sim/README.md) describes the model.
 
 ## Stripes at a change of shift
 

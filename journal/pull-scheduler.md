@@ -1,6 +1,6 @@
 # The pull scheduler
 
-All runs use `scenarios/restore/`; [docs/architecture.md](../docs/architecture.md#restore) has the set-up and the current figures. Each
+All runs use `scenarios/restore/`. The [airtime scheduler](../docs/architecture.md#turns) has since replaced the window. Each
 figure is one run, on a host that other jobs shared.
 
 ## Pull or push

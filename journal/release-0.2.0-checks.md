@@ -1,6 +1,6 @@
 # The final checks of 0.2.0
 
-docs/performance.md has the figures. `reference`, `adverse`, the random runs and the simulator ran on the released code. The other
+That release's docs/performance.md has the figures. `reference`, `adverse`, the random runs and the simulator ran on the released code. The other
 scenarios, the fleet and the machine faults ran before the last fixes; the remaining sections of that page were measured as each part landed.
 
 | Goal | Result | Bottleneck |
@@ -12,15 +12,15 @@ scenarios, the fleet and the machine faults ran before the last fixes; the remai
 | The Wi-Fi medium within 1.2 times the goals | 127 and 188 s | Collisions of aggregates |
 | Swapped rates and slow holders within 15% of the optimum | 3.3 and 1.7 times | A response cannot be cancelled; the optimum omits headers and loss |
 | Counters in 30 s; 40 core-seconds on one core | 31.2 s; 47 | Decoding keys and write ids |
-| A million clean simulator seeds | 215 violations | See docs/guarantees.md |
+| A million clean simulator seeds | 215 violations | Mostly stalls of full sites; see [space-ledger.md](space-ledger.md) |
 
-An earlier campaign had 15 violations in about 190,000 seeds. A review then found that the simulated operator added space even while
+An earlier campaign had 15 violations in about 190,000 seeds. But the simulated operator added space even while
 a seal was stuck, which hid stalls. With that removed, and with ensembles ranked by room, stalls rose from 4 in 190,000 to about 200 in a million.
 
 Of the first 200 random runs, two failed: a damaged store on a full disk reported epoch 0. Both seeds pass since the fix.
 
-The same review left these findings open:
+These gaps in the checks stayed open:
 
 - `answers/oracle.rs` permits some stale omissions from a page. Closed since; see [one-rule-for-answers.md](one-rule-for-answers.md#omissions).
 - `checks/status.rs` skips the stall check while a large write is unsaved. Closed since; see [space-ledger.md](space-ledger.md).
-- `random.toml` never draws `damage_file`.
+- `random.toml` never draws `damage_file`. Closed since.

@@ -1,7 +1,7 @@
 # The simulator, and what it found
 
 The design's pre-vote, certificates, repair, outbox, forced recovery and liveness had only been reasoned through. The
-simulator had to test them on the production code, at a cost that allows a million seeds. docs/testing.md has the
+simulator had to test them on the production code, at a cost that allows a million seeds. docs/performance.md has the
 current figures.
 
 ## Decisions

@@ -1,4 +1,4 @@
-//! Reads the files that `pallas import` accepts, and loads their rows. docs/operations.md describes the rules.
+//! Reads the files that `pallas import` accepts, and loads their rows. docs/import-export.md has the rules.
 
 pub mod checker;
 pub mod comparison;
