@@ -220,7 +220,10 @@ impl Service {
     }
 
     pub fn push_erasure_writes(&mut self, writes: Vec<AdmittedWrite>) {
-        self.admission.push_recovered(Source::Erasure, writes);
+        // An empty push would give a marker that waits for space another turn, and so start a round after every input.
+        if !writes.is_empty() {
+            self.admission.push_recovered(Source::Erasure, writes);
+        }
     }
 
     /// Returns the position of the newest marker.
