@@ -29,9 +29,8 @@ struct StoredBundle {
 
 /// Encodes `writes`, and checks that the result decodes to them.
 ///
-/// `dictionary` must be empty. It remembers the plans of the columns, which halves the time of the next bundle. Without
-/// it, the result has the row layout, which is twice as large and takes a tenth of the time.
-pub fn encode_bundle(writes: &[AdmittedWrite], dictionary: Option<&Dictionary>) -> Bytes {
+/// `dictionary` must be empty. It remembers the plans of the columns, which halves the time of the next bundle.
+pub fn encode_bundle(writes: &[AdmittedWrite], dictionary: &Dictionary) -> Bytes {
     let (mut remainders, mut entries) = (writes.to_vec(), Vec::new());
     for AdmittedWrite { write, device, .. } in
         remainders.iter_mut().filter(|admitted| !admitted.write.changes.is_empty())
@@ -55,9 +54,8 @@ pub fn encode_bundle(writes: &[AdmittedWrite], dictionary: Option<&Dictionary>) 
     let remainders = Bytes::from(compress(&FORMAT.encode(&remainders)));
     let encode_with =
         |block: Vec<u8>| FORMAT.encode(&StoredBundle { block: block.into(), remainders: remainders.clone() });
-    dictionary
-        .filter(|_| entries.iter().map(get_raw_size).sum::<usize>() >= MIN_COLUMNAR_BYTES)
-        .map(|dictionary| encode_with(dictionary.encode_block(&entries)))
+    (entries.iter().map(get_raw_size).sum::<usize>() >= MIN_COLUMNAR_BYTES)
+        .then(|| encode_with(dictionary.encode_block(&entries)))
         .filter(|encoded| decode_bundle(&append_omissions(encoded, &[])).is_ok_and(|decoded| decoded == writes))
         .unwrap_or_else(|| encode_with(encode_rows(&entries)))
         .into()
@@ -121,7 +119,7 @@ mod tests {
     fn a_bundle_decodes_to_its_writes_without_the_omitted_ones() {
         for write_count in [10, 1_000] {
             let writes = Vec::from_iter((0..write_count).map(create_write));
-            let chunk_data = append_omissions(&encode_bundle(&writes, Some(&Dictionary::default())), &[3, 4]);
+            let chunk_data = append_omissions(&encode_bundle(&writes, &Dictionary::default()), &[3, 4]);
             assert!(is_bundle(&chunk_data) && !is_bundle(&compress(&chunk_data)));
             assert_eq!(decode_bundle(&chunk_data).unwrap(), [&writes[..3], &writes[5..]].concat());
             assert!(decode_bundle(&chunk_data[..chunk_data.len() - 1]).is_err());

@@ -96,7 +96,6 @@ pub enum StoreEffect {
     PrepareBundle {
         number: u64,
         writes: Vec<AdmittedWrite>,
-        is_columnar: bool,
     },
     /// Run the query of `request`. One across collections omits those that `access` may not read. `is_confirmed` goes
     /// into the answer.

@@ -57,12 +57,9 @@ pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Re
         StoreEffect::Apply { first_position, writes } => {
             StoreEvent::Applied(log.apply_writes(first_position, &writes)?)
         }
-        StoreEffect::PrepareBundle { number, writes, is_columnar } => {
+        StoreEffect::PrepareBundle { number, writes } => {
             log.prefetch_records(&writes);
-            StoreEvent::BundlePrepared {
-                number,
-                encoded: encode_bundle(&writes, is_columnar.then(|| log.get_bundle_dictionary()).as_deref()),
-            }
+            StoreEvent::BundlePrepared { number, encoded: encode_bundle(&writes, &log.get_bundle_dictionary()) }
         }
         StoreEffect::FindReceipts(lookup) => {
             StoreEvent::ReceiptsFound { receipts: log.find_receipts(&lookup.write_ids)?, lookup }

@@ -19,9 +19,6 @@ const MAX_FILL_DURATION: Duration = Duration::from_millis(300);
 /// A smaller bundle stays open while earlier ones wait, because each takes at least one round.
 const MIN_QUEUED_BYTES: usize = 512 << 10;
 
-/// While the link waits for this many encodings, the processor is the limit, so further bundles get the cheap layout.
-const MAX_COLUMNAR_ENCODINGS: usize = 3;
-
 /// A change counts as at least this size, because applying a bundle delays the writes after it.
 pub const MIN_CHANGE_BYTES: usize = 1 << 10;
 
@@ -86,19 +83,13 @@ impl Bundler {
     /// Returns the effect that encodes the next bundle.
     pub fn close_due_bundle(&mut self, now: Instant, expects_writes: bool) -> Option<StoreEffect> {
         let bundle_count = self.bundles.len();
-        let encoding_count =
-            self.bundles.iter().take_while(|bundle| bundle.is_closed && bundle.encoded.is_none()).count();
         let (index, bundle) = self.bundles.iter_mut().enumerate().find(|(_, bundle)| !bundle.is_closed)?;
         let is_full = index + 1 < bundle_count;
         bundle.is_closed = is_full
             || (!expects_writes && (index == 0 || bundle.raw_bytes >= MIN_QUEUED_BYTES))
             || (index == 0 && now - bundle.created_at >= MAX_FILL_DURATION);
         let writes = bundle.writes.iter().map(|(_, offered)| offered.admitted.clone());
-        bundle.is_closed.then(|| StoreEffect::PrepareBundle {
-            number: bundle.number,
-            writes: writes.collect(),
-            is_columnar: encoding_count < MAX_COLUMNAR_ENCODINGS,
-        })
+        bundle.is_closed.then(|| StoreEffect::PrepareBundle { number: bundle.number, writes: writes.collect() })
     }
 
     pub fn on_encoded(&mut self, number: u64, encoded: Bytes) {
