@@ -84,6 +84,7 @@ struct DeviceState {
     is_rate_confirmed: bool,
 }
 
+#[derive(Default)]
 pub struct AirtimeScheduler {
     turns: BTreeMap<TurnId, Turn>,
     turn_count: u64,
@@ -92,6 +93,8 @@ pub struct AirtimeScheduler {
     consecutive_confirmation_count: u64,
     /// How long devices take to answer a grant, beyond their round trip.
     lead_time: Duration,
+    /// The longest round trip of the recent turns.
+    max_round_trip: Duration,
     last_arrival_time: Instant,
     paused_until: Instant,
     /// Until then, turns are rare and only as large as a sample.
@@ -100,25 +103,6 @@ pub struct AirtimeScheduler {
     critical_request_expiry: Instant,
     next_background_time: Instant,
     pub request_rate: RequestRate,
-}
-
-impl Default for AirtimeScheduler {
-    fn default() -> Self {
-        Self {
-            turns: BTreeMap::new(),
-            turn_count: 0,
-            devices: FxHashMap::default(),
-            sender_limit: SenderLimit::default(),
-            consecutive_confirmation_count: 0,
-            lead_time: Duration::ZERO,
-            last_arrival_time: Instant::default(),
-            paused_until: Instant::default(),
-            handshakes_end: Instant::default(),
-            critical_request_expiry: Instant::default(),
-            next_background_time: Instant::default(),
-            request_rate: RequestRate::default(),
-        }
-    }
 }
 
 impl AirtimeScheduler {
@@ -209,10 +193,7 @@ impl AirtimeScheduler {
         }
         if start_time > now {
             // The turns that measure devices are small whatever the limit.
-            if request.urgency == Urgency::Foreground
-                && (!request.reports_progress
-                    || self.turns.values().any(|turn| turn.byte_count > 4 * MAX_SMALL_TURN_BYTES))
-            {
+            if request.urgency == Urgency::Foreground && (!request.reports_progress || self.has_large_turn()) {
                 self.sender_limit.record_waiting_turn();
             }
             return Err(start_time);
@@ -242,6 +223,7 @@ impl AirtimeScheduler {
         let device = self.get_device(request.holder);
         let seconds_per_byte = self.estimate_seconds_per_byte(now, request.holder, request.cost);
         let airtime = Duration::from_secs_f64(seconds_per_byte * byte_count as f64);
+        self.max_round_trip = device.round_trip.max(self.max_round_trip * 63 / 64);
         let timeout = TURN_TIMEOUT * (1 << device.consecutive_failure_count.min(MAX_TIMEOUT_DOUBLINGS));
         if request.urgency == Urgency::Background {
             self.next_background_time = now + airtime * self.get_background_period_multiple(now);
@@ -386,6 +368,10 @@ impl AirtimeScheduler {
         idle_times.into_iter().min().unwrap_or_default()
     }
 
+    fn has_large_turn(&self) -> bool {
+        self.turns.values().any(|turn| turn.request.reports_progress && turn.byte_count > 4 * MAX_SMALL_TURN_BYTES)
+    }
+
     fn get_background_period_multiple(&self, now: Instant) -> u32 {
         let step_count = (self.request_rate.get_per_second(now) / REQUESTS_PER_PERIOD_STEP) as u32;
         MAX_BACKGROUND_PERIOD_MULTIPLE.min(BACKGROUND_PERIOD_MULTIPLE + step_count)
@@ -418,6 +404,10 @@ impl AirtimeScheduler {
         if in_flight.clone().map(get_airtime).sum::<Duration>() > max_airtime {
             return in_flight.map(|turn| turn.deadline).fold(now + airtime / 4, Instant::min);
         }
+        // A probe is too short to cover the round trip of the next grant, which would find the link idle.
+        let is_probe = request.urgency == Urgency::Critical || !self.is_rate_confirmed(request.holder);
+        let is_early = is_probe && request.urgency != Urgency::Background && self.has_large_turn();
+        let round_trip = round_trip.max((self.max_round_trip + self.lead_time) * u32::from(is_early));
         // Progress and deadlines change the prediction, so the caller asks again soon.
         now + (self.find_idle_time(now) - now).saturating_sub(round_trip).min(airtime / 4)
     }
