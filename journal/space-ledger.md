@@ -49,3 +49,7 @@ On real processes, 120 copies of one 100 kB document reserved 80 kB and took 9 M
 
 `scarce-storage.toml`, seed 1, on the `fifo` medium, one run each: the limit on blocks raises the stored size from 84.3 to
 85.0 MB. The time to ready was 16.6 s in 0.2.0, and 17.1 s with the ledger.
+
+The last campaign ran 110,000 fresh seeds at commit 28c7edd, in five ranges from 201,300,000. It had no stall, no false
+status and no violation of rules B2 or B4. Seed 203502969 made the check of rule F5 panic on a write that the server had
+issued itself. Seeds 203500077 and 201318474 broke the check of rule F3, when an audit deleted a stripe of an older branch.
