@@ -6,7 +6,6 @@ use std::time::Duration;
 use pallas_codec::entry::LogEntry;
 use pallas_device_core::storage::{Storage, Table};
 use pallas_server_core::archive::AdminRequest;
-use pallas_wire::stripe::HolderId;
 
 use super::{Scenario, StageResult};
 use crate::checks::erasure::{is_erased, is_marked_complete, iter_markers};
@@ -53,7 +52,7 @@ impl Scenario<'_> {
     /// Returns whether the manifest lists a store that no longer exists. A rewrite waits for it until it counts as lost.
     fn has_missing_holder(&self) -> bool {
         let devices = self.assess_stores().list_surviving_devices().into_iter();
-        let holders = BTreeSet::from_iter(devices.map(|index| HolderId::from(self.world.devices[index].member)));
+        let holders = BTreeSet::from_iter(devices.map(|index| self.world.devices[index].get_holder_id()));
         let (monitor, value) = (&self.world.monitor, self.world.monitor.register.get_committed_value());
         let stripes = value.into_iter().flat_map(|value| monitor.archive.iter_required_stripes(value));
         stripes.flat_map(|stripe| &stripe.locations).any(|location| !holders.contains(&location.holder))
