@@ -114,3 +114,20 @@ impl Controller for LossTolerantCubic {
         self
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn losses_do_not_shrink_the_window_of_a_burst() {
+        let now = Instant::now();
+        let controller = Arc::new(LossTolerantCubicFactory).build(now, 1472);
+        let mut controller = controller.into_any().downcast::<LossTolerantCubic>().unwrap();
+        controller.burst_bytes.store(1 << 20, Relaxed);
+        controller.on_congestion_event(now, now, true, 1472);
+        assert_eq!(controller.window(), MAX_BURST_BYTES);
+        controller.burst_bytes.store(0, Relaxed);
+        assert_eq!(controller.window(), MIN_WINDOW_BYTES);
+    }
+}

@@ -55,6 +55,23 @@ async fn control_message_overtakes_queued_bulk_messages() {
     assert!(messages[..500].contains(&"vote".into()));
 }
 
+/// The runtime has one thread, so nothing is transmitted before the cancellation.
+#[tokio::test]
+async fn cancellation_drops_only_the_cancellable_messages_that_precede_it() {
+    let ConnectedPair { mut server, device, id, .. } = connect_through_relay(|_| true).await;
+    (0..20).for_each(|_| device.endpoint.send(id, Priority::Cancellable, create_payload(50_000)));
+    device.endpoint.send(id, Priority::Granted, create_payload(60_000));
+    device.endpoint.cancel_messages(id);
+    device.endpoint.send(id, Priority::Cancellable, create_payload(70_000));
+    device.endpoint.send(id, Priority::Bulk, create_payload(80_000));
+    let mut lengths = Vec::new();
+    for _ in 0..3 {
+        lengths.push(server.expect_message().await.len());
+    }
+    lengths.sort_unstable();
+    assert_eq!(lengths, [60_000, 70_000, 80_000]);
+}
+
 #[tokio::test]
 async fn large_message_crosses_a_path_with_a_small_mtu() {
     let ConnectedPair { mut server, device, id, .. } = connect_through_relay(|datagram| datagram.len() <= 1252).await;
