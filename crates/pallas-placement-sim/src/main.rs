@@ -92,6 +92,7 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "slow; .ci/run-tests runs it"]
     fn under_doze_the_awake_phones_hold_every_stripe_for_most_of_the_day() {
         let arguments = "simulate --doze --days 1 --samples 300 --history 500MB --stripe-size 3MB --scan-seconds 600";
         let report = run::run_case(&Options::parse_from(arguments.split(' ')), 150, 0);
@@ -101,6 +102,7 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "slow; .ci/run-tests runs it"]
     fn without_stable_devices_stripes_are_unreachable_only_while_most_devices_are_absent() {
         let report = run_short_case(0);
         assert!(report.count_samples(|sample| sample.wait.stripes > 0) > 0);

@@ -33,6 +33,7 @@ fn a_seed_replays_exactly_and_differs_from_the_next() {
 
 #[cfg(debug_assertions)]
 #[test]
+#[ignore = "slow; .ci/run-tests runs it"]
 fn each_mutation_fails_a_seed_that_passes_without_it() {
     for bug in pallas_sim::Bug::list_all() {
         let violation =

@@ -103,6 +103,7 @@ fn count_processes(directory: &Path) -> usize {
 }
 
 #[test]
+#[ignore = "slow; .ci/run-tests runs it"]
 fn fault_scenarios_and_the_demo_end_without_a_violation() {
     let mut demo = LabProcess::start(["demo"]);
     let names = ["stampede", "zombie", "rival-spares", "death-during-rebuild", "damaged-devices", "fleet"];

@@ -76,6 +76,7 @@ fn assert_answers_after_mutations(mut fixture: Fixture, directories: &[&str], mu
 }
 
 #[test]
+#[ignore = "slow; .ci/run-tests runs it"]
 fn inconsistent_entries_in_a_stripe_cause_errors_and_no_panic() {
     let Fixture { log, mut rng, .. } = create_indexed_fixture();
     let error_count = (0..100).filter(|_| {
