@@ -22,6 +22,10 @@ pub fn import_rows(site: &Site, collection: &str) {
 pub fn start_site(arguments: &str) -> (Site, Node, Vec<Node>) {
     let arguments = format!("--seal-interval 1h {arguments}");
     let (site, primary, devices) = Site::start_with_server_arguments(DEVICE_COUNT, &arguments);
+    // The first ensemble may have only 5 members. It has no margin, so its replacement seals the tail.
+    wait_until("the ensemble has every device", || {
+        primary.get_status()["ensemble"].as_array().map(Vec::len) == Some(DEVICE_COUNT)
+    });
     import_rows(&site, "patients");
     devices[0].save_write("PUT", "stock/ors", &json!({"count": 1}));
     (site, primary, devices)
