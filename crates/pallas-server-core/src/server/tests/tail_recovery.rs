@@ -1,5 +1,9 @@
 //! Where a successor ends the log (rules S5 and S6).
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use pallas_device_core::storage::Table;
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::write::Write;
@@ -134,15 +138,27 @@ fn the_progress_of_a_rebuild_counts_the_unsealed_batches() {
     let mut cluster = Cluster::start_site(7);
     (0..40).for_each(|_| drop(cluster.save_write(0)));
     cluster.isolate_server(0);
-    // The first request to a member covers 32 batches.
-    cluster.delay_requests(
-        |_, request| matches!(request, AcceptorRequest::FetchTail { positions, .. } if positions[0].0 > 32),
-    );
+    // The scheduler sizes the requests, so the test counts the batches that it lets through.
+    let fetched_positions = Rc::new(RefCell::new(BTreeSet::new()));
+    let recorded_positions = fetched_positions.clone();
+    cluster.delay_requests(move |_, request| {
+        let AcceptorRequest::FetchTail { positions, .. } = request else { return false };
+        let is_delayed = positions.iter().any(|position| position.0 > 32);
+        if !is_delayed {
+            recorded_positions.borrow_mut().extend(positions.iter().copied());
+        }
+        is_delayed
+    });
 
     let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
 
     cluster.wait_for_state(spare, Restoring);
     cluster.run_for_seconds(1);
     let restore = cluster.get_status(spare).archive.restore.unwrap();
-    assert!((78..=82).contains(&(100 * restore.transferred_tail_bytes / restore.tail_bytes)), "{restore:?}");
+    let expected_percent = 100 * fetched_positions.borrow().len() as u64 / 40;
+    let actual_percent = 100 * restore.transferred_tail_bytes / restore.tail_bytes;
+    assert!(
+        expected_percent > 10 && actual_percent.abs_diff(expected_percent) <= 2,
+        "{expected_percent}%: {restore:?}"
+    );
 }
