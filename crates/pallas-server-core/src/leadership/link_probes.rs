@@ -92,7 +92,8 @@ impl LinkProber {
             let (state, is_member) =
                 (self.devices.entry(device.member).or_default(), ensemble.contains(&device.member));
             let lifetime = match (is_member, is_serving) {
-                (true, _) => MEMBER_LIFETIME,
+                (true, true) => MEMBER_LIFETIME,
+                (true, false) => ACTIVE_LIFETIME,
                 (_, true) if state.is_active => ACTIVE_LIFETIME,
                 (_, true) => IDLE_LIFETIME,
                 (_, false) if costs.get_cost(holder).get_ratio(costs.base_cost()) > MIN_UNUSED_COST_RATIO => {
