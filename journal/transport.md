@@ -56,3 +56,11 @@ unanswered retransmissions and dials again.
 With a keep-alive after 21 s of silence, the unluckiest of 600 devices sent 8 packets in 100 s, because QUIC answers each loss
 with probes. The interval is now 25 s. With `--idle-duration 200s` and 2% loss, a device sends 7.6 packets on average and 13
 at most, and the site uses 0.04% of the link.
+
+## Admitting handshakes
+
+A random delay is enough on a shared queue, but not on Wi-Fi. A handshake takes some 25 channel accesses, and the access point
+gets no more of them than each station, so `adverse.toml` needed 42 s to elect its spare. A device now asks with one small
+packet and dials when it is granted. The number of concurrent grants grows with each handshake that finishes in time, and
+shrinks with each other one. In single runs, the spare is then elected after 0.5 to 1.2 s, and 420 devices are connected
+after about 3.5 s, or 5 to 6 s in `adverse.toml`.
