@@ -39,7 +39,9 @@ intact irreplaceable rows of an incomplete commit now stay. A refused commit is 
 A power loss may also leave an intact marker behind. If each row of the last commit is then intact in one of the logs, the commit is
 completed from both. If both copies of a row are damaged, the same bytes can be a real torn append. Keeping its rows would let a
 write survive without its idempotency key, so one power loss could duplicate a write. Syncing the marker, or the main log before the
-mirror, would tell the two apart, but puts two fsyncs in series on every local write. Neither was done.
+mirror, would tell the two apart, but puts two fsyncs in series. The main log therefore goes first only in a commit of several
+writes, which share that cost; it was not measured. Syncing the marker was tried too, and adds a third fsync. After a power loss,
+damage to one record in both logs still discards a commit that has one write, or whose commit record in the mirror is damaged.
 
 ## The migration of a full outbox
 

@@ -408,3 +408,18 @@ fn a_large_row_gets_a_new_copy_for_one_with_a_bad_sector() {
         assert!(open_store(&disk).get(Table::Outbox, b"photo") == Ok(Some(value.clone())));
     }
 }
+
+#[test]
+fn a_power_loss_and_damage_to_both_copies_of_one_row_keep_the_other_writes_of_the_last_commit() {
+    for seed in 0..60 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (disk, _) = create_used_disk(&mut rng);
+        let mut store = open_store(&disk);
+        (0..3).for_each(|index| store.put(Table::Outbox, &[100, index], b"pending write").unwrap());
+        store.commit().unwrap();
+        store.corrupt_row(Table::Outbox, &[100, seed as u8 % 3]);
+        let expected = filter_rows(&read_rows(&store), Table::is_irreplaceable);
+        disk.cut_power(&mut rng);
+        assert!(filter_rows(&read_rows(&open_store(&disk)), Table::is_irreplaceable) == expected, "seed {seed}");
+    }
+}

@@ -70,6 +70,12 @@ pub fn needs_fsync(changes: &Changes) -> bool {
     changes.keys().any(|row_key| !get_table(row_key).is_some_and(Table::is_recomputable))
 }
 
+/// If a power loss reverts the marker, a commit with one record damaged in both logs is discarded as torn. That must not
+/// discard any other write, so the mirror's commit record has to prove that the main log was synced.
+fn has_several_writes(changes: &Changes) -> bool {
+    changes.iter().filter(|(row_key, value)| get_table(row_key) == Some(Table::Outbox) && value.is_some()).count() > 1
+}
+
 /// Returns whether the mirrored part of `changes` is consistent without the rest, and without earlier unsynced commits.
 ///
 /// A power loss during concurrent fsyncs can leave only that part, and recovery keeps it, because it looks the same as
@@ -89,7 +95,7 @@ impl<D: Disk> Log<D> {
     }
 
     pub fn commit_changes(&mut self, changes: Changes) -> io::Result<()> {
-        let is_main_first = !is_mirrored_part_independent(&changes);
+        let is_main_first = !is_mirrored_part_independent(&changes) || has_several_writes(&changes);
         self.append_commit(changes, is_main_first)
     }
 
