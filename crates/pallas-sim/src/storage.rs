@@ -6,8 +6,6 @@ use pallas_codec::hash::Hash;
 use pallas_device_core::space::SpaceUsage;
 use pallas_device_core::storage::{Storage, StorageError, Table, Transaction};
 use pallas_device_store::{Damage, FileName, LogConfig, LogStorage, MemoryDisk, Side};
-use pallas_wire::ids::BatchPosition;
-use pallas_wire::register::ExtentId;
 use pallas_wire::stripe::FragmentId;
 use rand::Rng;
 
@@ -157,11 +155,6 @@ impl SimulatedStorage {
             Some((FragmentId { stripe: Hash(*hash), data_count, index }, self.get_value_length(Table::Fragments, &key)))
         };
         self.list_rows(Table::Fragments).into_iter().filter_map(describe_row).collect()
-    }
-
-    pub fn has_tail_fragment(&self, extent: ExtentId, position: BatchPosition) -> bool {
-        let key = [extent.epoch.into(), extent.counter, position.0].map(u64::to_be_bytes).concat();
-        self.log.get_value_length(Table::Tail, &key).is_some()
     }
 
     fn get_value_length(&self, table: Table, key: &[u8]) -> u64 {

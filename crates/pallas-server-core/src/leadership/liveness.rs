@@ -54,11 +54,12 @@ impl Leadership {
         self.authorize_device(context, connection, member);
         let membership = &self.value().membership;
         let known_version = report.membership_version.max(self.certificate.membership.version);
-        let update = (known_version < self.reconfiguration.last_membership_change)
-            .then(|| AcceptorRequest::UpdateMembership(Arc::new(membership.clone())));
-        let trim = report.last_tail_fragment.and(self.get_tail_trim()).map(AcceptorRequest::TrimTail);
-        for request in update.into_iter().chain(trim) {
+        if known_version < self.reconfiguration.last_membership_change {
+            let request = AcceptorRequest::UpdateMembership(Arc::new(membership.clone()));
             context.send_fenced(connection, self.epoch(), ServerBody::Acceptor(request));
+        }
+        if let Some(trim) = report.last_tail_fragment.and(self.get_tail_trim()) {
+            self.proposer.request_trim(context, &self.roster, member, trim);
         }
         self.tail_holders.extend(report.last_tail_fragment.map(|_| member));
         self.notices.send_notice(context, &self.roster, connection);

@@ -259,7 +259,7 @@ impl Leadership {
             | AcceptorResponse::OtherServers(_)
             | AcceptorResponse::Certified => {}
             AcceptorResponse::Heartbeat => self.roster.record_heartbeat_response(context, member),
-            AcceptorResponse::Accepted(version) => self.proposer.on_accepted(member, version),
+            AcceptorResponse::Accepted(version) => self.proposer.on_accepted(context, &self.roster, member, version),
             AcceptorResponse::Appended { extent, round, positions } => {
                 let mut replicators = self.replicator.iter_mut().chain(&mut self.tail_copy);
                 if let Some(replicator) = replicators.find(|replicator| replicator.extent().id == extent) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pallas_wire::acceptor_message::AcceptorRequest;
+use pallas_wire::acceptor_message::{AcceptorRequest, TailTrim};
 use pallas_wire::ids::Member;
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::register::{RegisterValue, Version};
@@ -58,6 +58,8 @@ pub struct Proposer {
     pub unproposed_branches: BTreeMap<Version, Arc<RegisterValue>>,
     /// The slow voters that have not been sent the newest value.
     deferred_voters: VecDeque<Member>,
+    /// Each is sent once its member has accepted the version.
+    pending_trims: BTreeMap<Member, (Version, TailTrim)>,
 }
 
 impl Proposer {
@@ -70,6 +72,7 @@ impl Proposer {
             witnesses: BTreeSet::new(),
             unproposed_branches: BTreeMap::new(),
             deferred_voters: VecDeque::new(),
+            pending_trims: BTreeMap::new(),
         }
     }
 
@@ -104,8 +107,11 @@ impl Proposer {
         edit(&mut value);
         value.membership.version = Version { epoch: roster.epoch(), counter: self.proposal_count };
         std::mem::take(&mut self.unproposed_branches).values().for_each(|other| value.add_branch(other));
-        let mut recipients: BTreeSet<Member> =
-            value.membership.iter_voters().chain(self.witnesses.iter().copied()).collect();
+        let mut recipients: BTreeSet<Member> = value
+            .membership
+            .iter_voters()
+            .chain(self.witnesses.iter().chain(self.pending_trims.keys()).copied())
+            .collect();
         let is_fast = |member: &Member| !context.is_slow(*member);
         self.deferred_voters.clear();
         if value.membership.has_quorum(|voter| roster.is_online(voter) && is_fast(voter)) {
@@ -127,19 +133,40 @@ impl Proposer {
         }
     }
 
-    /// Sends this epoch's newest value to `member`, if it is a voter or witness that lacks it.
+    /// Sends this epoch's newest value to `member`, if it lacks it and is a voter or witness or has a pending trim.
     pub fn send_value(&self, context: &mut Context, roster: &Roster, member: Member) {
         let value = self.newest_value();
         // A witness may hold the only copy of an unproposed branch.
-        let is_witness = self.witnesses.contains(&member) && self.unproposed_branches.is_empty();
+        let is_witness = (self.witnesses.contains(&member) || self.pending_trims.contains_key(&member))
+            && self.unproposed_branches.is_empty();
         let is_recipient = value.membership.is_voter(&member) || is_witness;
         if is_recipient && self.proposal_count > 0 && self.get_accepted_version(&member) < value.version() {
             roster.send_request(context, member, AcceptorRequest::Accept(value.clone()));
         }
     }
 
-    pub fn on_accepted(&mut self, member: Member, version: Version) {
+    /// Has `member` delete what the committed value has sealed, once it has stored that value (rule D2). It may be the
+    /// only survivor of a fire, and only the value leads to the stripes that replace its batches.
+    pub fn request_trim(&mut self, context: &mut Context, roster: &Roster, member: Member, trim: TailTrim) {
+        self.pending_trims.insert(member, (self.value.version(), trim));
+        self.send_due_trim(context, roster, member);
+        if !self.newest_value().membership.is_voter(&member) && !self.witnesses.contains(&member) {
+            self.send_value(context, roster, member);
+        }
+    }
+
+    fn send_due_trim(&mut self, context: &mut Context, roster: &Roster, member: Member) {
+        if let Some(&(version, trim)) = self.pending_trims.get(&member)
+            && version <= self.get_accepted_version(&member)
+        {
+            self.pending_trims.remove(&member);
+            roster.send_request(context, member, AcceptorRequest::TrimTail(trim));
+        }
+    }
+
+    pub fn on_accepted(&mut self, context: &mut Context, roster: &Roster, member: Member, version: Version) {
         self.accepted.insert(member, version.max(self.get_accepted_version(&member)));
+        self.send_due_trim(context, roster, member);
     }
 
     /// Forgets what a member with a regressed store had accepted.

@@ -277,10 +277,10 @@ impl Leadership {
     /// Lets outboxes and ensembles drop what the committed value has sealed (rules W3 and D2).
     pub(super) fn release_sealed_batches(&mut self, context: &mut Context) {
         let Some(trim) = self.get_tail_trim() else { return };
-        let value = self.proposer.value();
         for &holder in &self.tail_holders {
-            self.roster.send_request(context, holder, AcceptorRequest::TrimTail(trim));
+            self.proposer.request_trim(context, &self.roster, holder, trim);
         }
+        let value = self.proposer.value();
         self.tail_holders = value.extents.iter().flat_map(|extent| &extent.ensemble.members).copied().collect();
         self.notices.raise_sealed_position(context, &self.roster, value.archive.sealed.write);
         if let Phase::Serving(service) = &mut self.phase {

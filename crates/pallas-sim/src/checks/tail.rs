@@ -98,16 +98,11 @@ impl TailMonitor {
         })
     }
 
-    /// Lists the writes that were first sent to `extent`, and that the fragments which `is_present` accepts can decode.
-    pub fn list_decodable_writes(
-        &self,
-        extent: &Extent,
-        is_present: impl Fn(&Member, BatchPosition) -> bool,
-    ) -> Vec<WriteId> {
+    /// Lists the writes that were first sent to `extent`, and that the members which `is_present` accepts can decode.
+    pub fn list_decodable_writes(&self, extent: &Extent, is_present: impl Fn(&Member) -> bool) -> Vec<WriteId> {
         let decodable = self.iter_batches(extent.id).filter(|&(position, holders)| {
-            let intact = holders
-                .iter()
-                .filter(|&(member, &state)| is_present(member, position) && state == FragmentState::Intact);
+            let intact =
+                holders.iter().filter(|&(member, &state)| is_present(member) && state == FragmentState::Intact);
             extent.contains(position) && intact.count() >= extent.ensemble.data_count
         });
         let write_ids =

@@ -50,18 +50,12 @@ impl<'a> Recoverability<'a> {
 
     /// Lists the writes that `devices` can supply of `value`, which belongs to another branch.
     pub(super) fn list_salvageable_writes(&self, value: &RegisterValue, devices: &[usize]) -> Vec<WriteId> {
-        let committed = self.monitor.register.get_branch_value(value.version().epoch.branch());
-        // A member may have deleted its fragments under a later seal, of whose value no copy is left (rule D2).
-        let is_present = |extent, member: &Member, position| {
-            let is_sealed = committed.is_some_and(|committed| position <= committed.archive.sealed.batch);
-            let mut nodes = devices.iter().map(|&index| &self.devices[index]);
-            nodes.any(|node| node.member == *member && (!is_sealed || node.storage.has_tail_fragment(extent, position)))
-        };
+        let is_present = |member: &Member| devices.iter().any(|&index| self.devices[index].member == *member);
         let mut write_ids = self.history.list_writes(value.version().epoch.branch(), value.archive.sealed.write);
         write_ids.truncate(if self.can_restore_archive(value, devices) { usize::MAX } else { 0 });
-        write_ids.extend(value.extents.iter().flat_map(|extent| {
-            self.monitor.tail.list_decodable_writes(extent, |member, position| is_present(extent.id, member, position))
-        }));
+        write_ids.extend(
+            value.extents.iter().flat_map(|extent| self.monitor.tail.list_decodable_writes(extent, is_present)),
+        );
         // A batch that was never saved may have been cut.
         write_ids.retain(|&write_id| self.history.is_logged(value.version().epoch.branch(), write_id));
         write_ids
