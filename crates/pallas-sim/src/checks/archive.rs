@@ -7,6 +7,7 @@ use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
 use pallas_codec::signing::PublicKey;
 use pallas_server_core::archive::{Manifest, Segment};
+use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::BranchId;
 use pallas_wire::register::RegisterValue;
@@ -28,6 +29,9 @@ pub(crate) struct Holder<'a> {
     pub storage: &'a SimulatedStorage,
 }
 
+/// With less free space, a device may have none that the server has not reserved.
+const FULL_DEVICE_BYTES: u64 = 256 << 10;
+
 #[derive(Default)]
 pub(crate) struct ArchiveMonitor {
     /// The keys of the devices from which a fault may have taken fragments.
@@ -40,9 +44,21 @@ pub(crate) struct ArchiveMonitor {
     owners: BTreeMap<Hash, BTreeSet<BranchId>>,
     /// The contents of each stripe, in seeds with erasures.
     pub stripe_entries: BTreeMap<Hash, Vec<LogEntry>>,
+    /// The devices that have ever reported less than [`FULL_DEVICE_BYTES`].
+    full_holders: BTreeSet<HolderId>,
 }
 
 impl ArchiveMonitor {
+    pub(super) fn observe_response(&mut self, holder: HolderId, response: &HolderResponse) {
+        if let HolderResponse::Capacity { free_bytes, .. }
+        | HolderResponse::Stored { free_bytes, .. }
+        | HolderResponse::Deleted { free_bytes }
+        | HolderResponse::Inventory { free_bytes, .. } = *response
+        {
+            self.full_holders.extend((free_bytes < FULL_DEVICE_BYTES).then_some(holder));
+        }
+    }
+
     /// `payloads` is empty unless `stripes` belong to a manifest.
     pub fn record_stripes(&mut self, branch: BranchId, stripes: &[StripeContent], payloads: Vec<Vec<u8>>) {
         stripes.iter().for_each(|stripe| self.owners.entry(stripe.hash).or_default().extend([branch]));
@@ -108,7 +124,10 @@ impl ArchiveMonitor {
             );
         }
         if let Some(parent_manifest) = parent_manifest.filter(|_| self.has_constant_devices(environment, value)) {
-            manifest.segments.iter().for_each(|segment| check_merge(environment, parent_manifest, &manifest, segment));
+            manifest
+                .segments
+                .iter()
+                .for_each(|segment| check_merge(environment, parent_manifest, &manifest, segment, &self.full_holders));
         }
         self.manifests.insert(root.hash(), manifest);
     }
@@ -180,15 +199,16 @@ impl ArchiveMonitor {
 
 /// Requires that `merged` survives as many losses as each segment that it replaces, as far as its k and the targets of
 /// those segments allow.
-fn check_merge(environment: &mut Environment, parent: &Manifest, manifest: &Manifest, merged: &Segment) {
+fn check_merge(
+    environment: &mut Environment,
+    parent: &Manifest,
+    manifest: &Manifest,
+    merged: &Segment,
+    full_holders: &BTreeSet<HolderId>,
+) {
     // A rewrite cannot wait for a full device, which has space for the new fragment only without the old one.
-    let may_have_full_devices = environment.settings.storage_cap_bytes.start < 1 << 20
-        || [Fault::SpaceShrinkage, Fault::DeviceDiskFull]
-            .iter()
-            .any(|&fault| environment.counts.contains_key(&Counter::Fault(fault)));
-    if may_have_full_devices && parent.segments.iter().any(|input| input.positions == merged.positions) {
-        return;
-    }
+    let is_rewrite = parent.segments.iter().any(|input| input.positions == merged.positions);
+    let is_included = |holder| !is_rewrite || !full_holders.contains(&holder);
     let iter_replaced =
         |input| parent.iter_segment_stripes(input).filter(|stripe| !merged.stripes.contains(&stripe.hash()));
     let inputs = parent.segments.iter().filter(|input| merged.contains(input) && input.stripes != merged.stripes);
@@ -200,13 +220,14 @@ fn check_merge(environment: &mut Environment, parent: &Manifest, manifest: &Mani
             stripe.count_fragments_by_holder(|_| true).iter().filter(|(_, count)| *count > 1).count() as i32;
         let compute_margin = |input: &Arc<Stripe>| {
             let (holder_count, data_count) =
-                (input.count_fragments_by_holder(|_| true).len() as i32, i32::from(input.data_count));
+                (input.count_fragments_by_holder(is_included).len() as i32, i32::from(input.data_count));
             let target_count = 4 * data_count + (24 - data_count) * 2 / 3;
             let target_margin = match stable_count {
                 0 => i32::MAX,
                 _ => target_count - (target_count * 3 / 8 - stable_count).max(0) - data_count,
             };
-            input.compute_margin(|_| true).min(holder_count - max_data_count).min(target_margin)
+            let min_margin = if is_rewrite { input.compute_margin(|_| true).min(2 * FAULT_BOUND as i32) } else { 0 };
+            input.compute_margin(is_included).min(holder_count - max_data_count).min(target_margin).max(min_margin)
         };
         let input_margin = inputs.clone().filter_map(|input| iter_replaced(input).map(compute_margin).min()).max();
         let margin = stripe.compute_margin(|_| true);

@@ -75,6 +75,9 @@ impl Monitor {
     /// Observes a message as it leaves `member`.
     pub fn observe_device_message(&mut self, environment: &mut Environment, member: Member, message: &DeviceMessage) {
         self.register.observe_device_message(environment, member, message);
+        if let DeviceMessage::Fenced { body: DeviceBody::Holder(response), .. } = message {
+            self.archive.observe_response(member.into(), response);
+        }
         if let DeviceMessage::Fenced { epoch, body: DeviceBody::Acceptor(response) } = message
             && environment.fuzzing_probability.is_none()
         {

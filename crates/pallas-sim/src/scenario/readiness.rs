@@ -18,7 +18,11 @@ const SAMPLE_COUNT: usize = 4;
 impl Scenario<'_> {
     /// Requires that the reachable devices survive as many losses as the check says.
     pub(super) fn verify_readiness(&mut self) -> StageResult {
-        let serving = self.world.servers.iter().position(|node| node.get_state() == Some(ServerState::Serving));
+        let now = self.world.environment.now;
+        let serving = self.world.servers.iter().position(|node| {
+            node.get_state() == Some(ServerState::Serving)
+                && node.process.as_ref().is_some_and(|process| process.clock.get_remaining_pause(now).is_none())
+        });
         let Some((index, process)) =
             serving.and_then(|index| Some((index, self.world.servers[index].process.as_mut()?)))
         else {
@@ -33,6 +37,11 @@ impl Scenario<'_> {
             self.world.run_for(CHECK_DURATION)?;
         }
         let report = self.world.servers[index].process.as_mut().and_then(|process| process.readiness.take());
+        let node = &self.world.servers[index];
+        let is_still_serving = node.get_state() == Some(ServerState::Serving)
+            && node.process.as_ref().is_some_and(|process| process.machine.archive().epoch() == epoch);
+        let description = format_args!("a serving server does not answer a readiness check");
+        self.world.environment.require(Check::Progress, report.is_some() || !is_still_serving, description);
         // A report describes one committed value.
         let is_current =
             matches!(versions[..], [version] if version.epoch == epoch) && versions == self.list_adoptable_versions();
