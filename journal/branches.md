@@ -94,3 +94,14 @@ A surviving patch counted as a newer value, so it turned the `put` of its own re
 
 Outboxes used to wait a fixed 20 s for the sealed writes of their branch, so in a longer salvage their edits overtook the creation of
 their records. They now wait for as long as the salvage progresses. This was found by reading, and its gain was not measured.
+
+## A trim that overtakes its value
+
+In flood seed 14704967, the only member that survived a fire had deleted its batches under a seal whose value it never got. It held the
+new stripes, but nothing that named them.
+
+| Option | Verdict |
+|---|---|
+| Require no salvage of such batches | Tried first. It excuses the loss of data that still exists |
+| Search the devices for a root | Not built |
+| **Send the value to each holder of the tail, and the trim once it is accepted** | Chosen. It adds one message for each seal and member that is neither voter nor witness |

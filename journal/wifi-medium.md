@@ -61,4 +61,12 @@ now within 10%; the largest deviation of the new ones is 9%.
 - **The relay** delivered all 210,000 packets of unpaced 1 MB bursts in five cells, at 239 Mbit/s and at most 0.7 ms late
   (`cargo run --release --example measure_relay`).
 - **The subnet sweep** is not charged. The lab's nodes do not sweep, because they may address only the relay.
-- **Not calibrated:** ns-3's service and handshake patterns.
+- **Not calibrated:** ns-3's handshake pattern.
+- **The service pattern** was compared once, with three seeds and without tuning. It is not within 10%. In a clean cell the medium
+  bears up to 100 requests a second more than ns-3, and with hidden groups half as many or fewer:
+
+| Highest rate with a p99 under 250 ms, in steps of 100 a second | Clean | ns-3 | Hidden | ns-3 |
+|---|--:|--:|--:|--:|
+| Transport acknowledgements, two slow replicas | 500 to 600 | 500 | 0 to 100 | 200 |
+| No slow replica | 700 to 800 | 700 | 0 to 100 | 200 |
+| No slow replica, no transport acknowledgements | 900 to 1,100 | 1,000 | 100 to 200 | 400 |
