@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use pallas_codec::signing::SigningKey;
+use pallas_device_core::storage::{Storage, Table};
+use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::client_message::ClientRequest;
 
 use super::cluster::{Cluster, create_fleet_key};
@@ -138,4 +140,25 @@ fn a_second_order_rolls_back_to_an_older_value_if_the_manifest_root_is_lost() {
     assert_eq!(cluster.get_state(spare), Serving);
     assert_eq!(cluster.get_log(spare), [evening_write.id]);
     assert_eq!(cluster.get_status(spare).forced_recoveries[0].restore_point.0, 1);
+}
+
+#[test]
+fn a_member_keeps_its_batches_until_it_has_the_value_that_seals_them() {
+    for member_index in 0..8 {
+        let mut cluster = Cluster::start_site(30);
+        let member = cluster.list_ensemble(0)[member_index];
+        let has_batches =
+            |cluster: &Cluster| !cluster.devices[member].storage.list_keys(Table::Tail, &[], 1).unwrap().is_empty();
+        cluster.save_write(member);
+        cluster.wait_until(has_batches);
+        cluster.delay_requests(move |link, request| {
+            link.device == member && matches!(request, AcceptorRequest::Accept(_))
+        });
+        cluster.wait_until_sealed(0);
+        cluster.run_for_seconds(3);
+        assert!(has_batches(&cluster), "member {member_index}");
+
+        cluster.release_requests();
+        cluster.wait_until(|cluster| !has_batches(cluster));
+    }
 }
