@@ -36,6 +36,8 @@ struct Device {
     is_present: bool,
     is_stable: bool,
     is_slow: bool,
+    /// Unmeasured, on a site that has slow devices.
+    may_be_slow: bool,
     balance: DeviceBalance,
 }
 
@@ -121,6 +123,7 @@ impl Allocation<'_> {
 
 impl Planner {
     pub fn new(context: &Context, manifest: &Manifest, redundancy: Redundancy) -> Self {
+        let has_slow_devices = context.presence.link_costs.has_slow_devices();
         let presence = &*context.presence;
         let balances = context.compute_balances(manifest);
         let layout = Layout::new(context, manifest, &balances, redundancy);
@@ -132,6 +135,7 @@ impl Planner {
                 is_present: record.is_staying(context.now),
                 is_stable: presence.is_stable(record),
                 is_slow: presence.link_costs.is_slow(holder),
+                may_be_slow: has_slow_devices && presence.link_costs.needs_long_sample(holder),
                 balance,
             })
         });
@@ -314,6 +318,7 @@ impl Planner {
                 !device.is_present,
                 fill_step,
                 device.is_slow,
+                device.may_be_slow,
                 u64::from_be_bytes(device.holder.0).wrapping_sub(ring_start),
             )
         });

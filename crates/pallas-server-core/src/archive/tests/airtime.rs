@@ -6,7 +6,6 @@ use pallas_wire::stripe::{HolderId, Stripe};
 use super::site::*;
 use crate::archive::memory_workspace::MemoryFiles;
 use crate::archive::{AdminReply, AdminRequest};
-use crate::membership::link_costs::tests::create_sample;
 
 /// A site whose fragments have about 25 kB, like those of a full-size history.
 fn create_site(device_count: usize, stripe_count: usize) -> Site {
@@ -98,9 +97,7 @@ fn a_holder_that_stops_answering_costs_one_turn() {
 fn new_stripes_go_to_fast_devices_if_those_are_enough() {
     let mut site = create_site(70, 30);
     set_airtime_factor(&mut site, 0..15, 25.0);
-    for Device { member, airtime_factor, .. } in &site.devices {
-        site.presence.record_link_cost(site.now, (*member).into(), create_sample((50.0 / airtime_factor) as u64));
-    }
+    site.rebuild_from_devices();
     site.seal_stripes(8);
     let slow_holders: Vec<HolderId> = site.devices[..15].iter().map(|device| device.member.into()).collect();
     for stripe in site.manifest().iter_segment_stripes(site.manifest().segments.last().unwrap()) {
