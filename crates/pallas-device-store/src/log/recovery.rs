@@ -144,6 +144,9 @@ impl<D: Disk> Log<D> {
         let partial_commits = Vec::from_iter(files.iter_mut().filter_map(|file| {
             self.discard_torn_commits(file, self.synced_commits[file.id.side() as usize], marker.is_some())
         }));
+        if marker.is_some() {
+            partial_commits.iter().for_each(|partial| self.keep_unique_rows(&mut files, partial));
+        }
         Ok((files, partial_commits))
     }
 

@@ -1,5 +1,7 @@
 //! Reads the headers and keys of a segment file, of which any part may be damaged, torn or left from an earlier use.
 
+use std::collections::BTreeSet;
+
 use pallas_device_core::storage::Table;
 
 use super::Log;
@@ -7,7 +9,7 @@ use super::checksum::{CHECKSUM_BYTES, compute_syndrome};
 use super::index::Location;
 use super::last_commit::PartialCommit;
 use super::record::{HEADER_BYTES, Header, Record, RecordKind};
-use crate::disk::{Disk, FileName, SegmentId};
+use crate::disk::{Disk, FileName, SegmentId, Side};
 use crate::row_key::get_table;
 
 /// Large enough for many small records, and small enough to skip most of a fragment.
@@ -152,5 +154,23 @@ impl<D: Disk> Log<D> {
                 && self.scan_record_value(file.id, record).is_some()
         }));
         partial
+    }
+
+    /// If the main log has synced the last commit, keeps those rows of the mirror's `partial` one that it has lost since.
+    pub(super) fn keep_unique_rows(&self, files: &mut [ScannedFile], partial: &PartialCommit) {
+        let is_intact = |id, record: &Record| {
+            (record.header.kind, record.header.commit_number) == (RecordKind::Put, self.commit_number)
+                && self.scan_record_value(id, record).is_some()
+        };
+        if partial.segment.side() == Side::Main || self.synced_commits[Side::Main as usize] < self.commit_number {
+            return;
+        }
+        let intact_keys = BTreeSet::from_iter(files.iter().flat_map(|file| {
+            file.records.iter().filter(|record| is_intact(file.id, record)).map(|record| record.key.clone())
+        }));
+        if let Some(file) = files.iter_mut().find(|file| file.id == partial.segment) {
+            let missing = partial.records.iter().filter(|record| !intact_keys.contains(&record.key));
+            file.records.extend(missing.filter(|record| is_intact(partial.segment, record)).cloned());
+        }
     }
 }
