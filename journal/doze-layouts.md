@@ -16,7 +16,8 @@ What matters is how many devices a rebuild needs. If that is d, each must hold 1
 | 12 of 240 on every site | Not built. A site of 600 that is mostly awake would store and merge five times as much. |
 | One fragment on each device; k and n from the number awake and the idle space | Chosen. It changes no format, and not the layout of the reference site. |
 
-`pockets.toml` is now ready after 81.2, 80.9 and 78.0 s (seeds 1 to 3). With the pull of 0.2.0, the layout alone gave 95.8 s.
+`pockets.toml` was ready after 81.2, 80.9 and 78.0 s (seeds 1 to 3), and after 75.5 and 75.4 s (seeds 1 and 2) once the pull
+was tuned further. With the pull of 0.2.0, the layout alone gave 95.8 s.
 The lab's preload now waits until the server has spread its stripes, which a history of 300 days has had time for.
 
 ## Simulation
