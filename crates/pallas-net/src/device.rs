@@ -32,6 +32,8 @@ const VOTER_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const SILENT_VOTER_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A device that finds a server this soon after waking is not part of a stampede, and dials at once.
 const WAKE_DURATION: Duration = Duration::from_secs(2);
+/// A device that has heard a beacon this recently dials again without a probe, whose reply a congested link would drop.
+const BEACON_LIFETIME: Duration = Duration::from_secs(8);
 /// A search broadcasts a probe unless a known address has answered by this time, and again each time its length doubles.
 const FIRST_BROADCAST_DELAY: Duration = Duration::from_millis(600);
 const MAX_BROADCAST_INTERVAL: Duration = Duration::from_secs(30);
@@ -120,6 +122,7 @@ pub fn start_device(
         socket,
         connections: BTreeMap::new(),
         grants: BTreeMap::new(),
+        last_beacon: None,
         rebind_time: Instant::now(),
         wake_time: Instant::now(),
         next_broadcast_time: Instant::now(),
@@ -165,6 +168,8 @@ struct Dialer {
     connections: BTreeMap<SocketAddr, quinn::Connection>,
     /// Wakes the task of each unfinished handshake when its server grants it.
     grants: BTreeMap<SocketAddr, Arc<Notify>>,
+    /// The last beacon that caused a handshake or a keep-alive, with its source and arrival time.
+    last_beacon: Option<(SocketAddr, Packet, Instant)>,
     client_config: quinn::ClientConfig,
     table: Arc<ConnectionTable>,
     probe: Packet,
@@ -263,7 +268,11 @@ impl Dialer {
         }
         let recent_addresses = self.connected_addresses.0.iter().chain(&self.resolved_addresses.0);
         let addresses: BTreeSet<_> = self.options.probe_addresses.iter().chain(recent_addresses).collect();
-        addresses.into_iter().for_each(|&address| self.send_probe(address));
+        // A server that is being dialled is found, and a whole site's probes would compete with the handshakes.
+        addresses
+            .into_iter()
+            .filter(|address| !self.grants.contains_key(address))
+            .for_each(|&address| self.send_probe(address));
         self.schedule_probes();
     }
 
@@ -278,7 +287,7 @@ impl Dialer {
             DiscoveryMode::Searching => {
                 // The probes of a large site would otherwise take a quarter of the link.
                 let extension = (self.get_dial_window() - LinkAdvice::MIN_DIAL_WINDOW).min(self.wake_time.elapsed());
-                let min_interval = if self.connections.is_empty() || self.was_voter {
+                let min_interval = if self.grants.is_empty() && (self.connections.is_empty() || self.was_voter) {
                     MIN_PROBE_INTERVAL
                 } else {
                     CONNECTED_PROBE_INTERVAL
@@ -335,7 +344,11 @@ impl Dialer {
             return;
         }
         let address = canonicalize_address(source);
-        match self.schedule.handle_beacon(Instant::now(), address, packet.instance_id) {
+        let action = self.schedule.handle_beacon(Instant::now(), address, packet.instance_id);
+        if action != BeaconAction::Ignore && packet.supports_admission {
+            self.last_beacon = Some((address, packet.clone(), Instant::now()));
+        }
+        match action {
             BeaconAction::Ignore => {}
             BeaconAction::SendKeepAlive => self.table.send_keep_alives(|peer| canonicalize_address(peer) == address),
             BeaconAction::Dial { timeout } => match Refusal::check_versions(&packet.versions) {
@@ -361,7 +374,6 @@ impl Dialer {
         if timeout > FIRST_CONNECT_TIMEOUT {
             config = quic::build_retry_config(config, self.options.listen.is_ipv4(), timeout);
         }
-        // A server is found, and a whole site's probes would compete with the handshakes.
         self.next_probe_time = self
             .next_probe_time
             .max(Instant::now() + MAX_PROBE_INTERVAL.min(self.get_dial_window().max(delay) + timeout));
@@ -396,6 +408,7 @@ impl Dialer {
         self.grants.remove(&address);
         match progress {
             Progress::Established(connection) => {
+                self.last_beacon = None;
                 self.connected_addresses.insert(address);
                 self.connections.insert(address, connection.clone());
                 let (table, start_time) = (self.table.clone(), Instant::now());
@@ -409,8 +422,16 @@ impl Dialer {
             Progress::Ended(outcome) => {
                 self.connections.remove(&address);
                 self.schedule.handle_outcome(Instant::now(), address, outcome);
+                if let Some((_, beacon, _)) =
+                    self.last_beacon.take_if(|(source, _, time)| *source == address && time.elapsed() < BEACON_LIFETIME)
+                {
+                    self.handle_beacon(address, &beacon, self.draw_dial_delay());
+                    self.last_beacon = None;
+                }
                 // The reply triggers the next dial. The probe also tells an incompatible server this device's versions.
-                self.send_probe(address);
+                if !self.grants.contains_key(&address) {
+                    self.send_probe(address);
+                }
             }
         }
     }

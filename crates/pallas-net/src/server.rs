@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use quinn::Incoming;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::discovery::admission::Admission;
 use crate::discovery::announcer::ServerNetworkOptions;
 use crate::discovery::socket::{BoundEndpoint, bind_endpoint};
 use crate::discovery::{announcer, dns_sd};
@@ -37,7 +36,6 @@ pub fn start_server(
     let listener = Arc::new(Listener {
         quic: quic.clone(),
         table: table.clone(),
-        admission: Admission::default(),
         limiter: Mutex::new(RateLimiter::new(HANDSHAKE_BURST, HANDSHAKE_REFILL_INTERVAL)),
         pending_handshakes: Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES)),
     });
@@ -53,17 +51,10 @@ pub fn start_server(
         tokio::join!(
             listener.accept_connections(),
             announcer::send_beacons(&socket, &beacon, &options),
-            announcer::answer_probes(
-                &socket,
-                &beacon,
-                packets,
-                &listener.table,
-                &listener.admission,
-                &broadcast_received
-            ),
+            announcer::answer_probes(&socket, &beacon, packets, &listener.table, &broadcast_received),
             announcer::sweep_subnets(address.port(), &beacon, &options, &listener.table, &broadcast_received),
             announce_server,
-            listener.admission.send_grants(&socket, &beacon, &listener.table.queue_monitor),
+            listener.table.admission.send_grants(&socket, &beacon, &listener.table.queue_monitor),
             announcer::recall_lost_devices(&socket, &beacon, &listener.table),
         );
     });
@@ -80,7 +71,6 @@ struct Source {
 struct Listener {
     quic: quinn::Endpoint,
     table: Arc<ConnectionTable>,
-    admission: Admission,
     limiter: Mutex<RateLimiter<Source>>,
     pending_handshakes: Arc<Semaphore>,
 }
@@ -114,7 +104,7 @@ impl Listener {
         let address = incoming.remote_address();
         let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, incoming).await;
         drop(permit);
-        self.admission.finish_handshake(address);
+        self.table.admission.finish_handshake(address);
         match result {
             Ok(Ok(connection)) => {
                 self.limiter.lock().refund_token(&source);

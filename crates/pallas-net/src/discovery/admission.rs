@@ -72,6 +72,10 @@ impl Admission {
         self.queue_changed.notify_one();
     }
 
+    pub fn count_waiting_devices(&self) -> usize {
+        self.queue.lock().waiting.len()
+    }
+
     pub fn finish_handshake(&self, address: SocketAddr) {
         let mut queue = self.queue.lock();
         if let Some(index) = queue.granted.iter().position(|&(other, _)| other == address) {

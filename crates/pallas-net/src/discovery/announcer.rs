@@ -6,7 +6,6 @@ use std::time::Duration;
 use tokio::sync::{Notify, mpsc};
 
 use super::BEACON_PORT;
-use super::admission::Admission;
 use super::subnet::{Subnet, list_subnets};
 use crate::Refusal;
 use crate::discovery_packet::{Packet, PacketKind};
@@ -17,8 +16,12 @@ use crate::transport::shared_socket::{ReceivedPacket, SharedSocket};
 const FIRST_BEACON_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_BEACON_INTERVAL: Duration = Duration::from_secs(1);
 /// Exceeds the keep-alive interval, after which an idle device finds out by itself that its connection is gone.
-const RECALL_DURATION: Duration = Duration::from_secs(30);
+const RECALL_DURATION: Duration = Duration::from_secs(80);
 const RECALL_INTERVAL: Duration = Duration::from_millis(700);
+/// Each recalled device starts a handshake, and a cell bears about a hundred of those a second.
+const RECALL_PACKET_INTERVAL: Duration = Duration::from_millis(12);
+/// The interval while handshakes wait, or while most devices are connected and the lost ones have probably left.
+const SLOW_RECALL_PACKET_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A server sweeps its subnets unless a device's broadcast probe has shown within this time that broadcasts work.
 const SWEEP_DELAY: Duration = Duration::from_secs(3);
@@ -63,10 +66,13 @@ pub async fn recall_lost_devices(socket: &SharedSocket, beacon: &Packet, table: 
     loop {
         tokio::time::sleep(RECALL_INTERVAL).await;
         let recall = Packet::new(PacketKind::Beacon, beacon.site_id);
-        table
-            .list_lost_peers(RECALL_DURATION)
-            .into_iter()
-            .for_each(|address| socket.send_packet(&recall, address, None));
+        let addresses = table.list_lost_peers(RECALL_DURATION);
+        let is_outage = addresses.len() > table.count_connections();
+        for address in addresses {
+            socket.send_packet(&recall, address, None);
+            let is_urgent = is_outage && table.admission.count_waiting_devices() == 0;
+            tokio::time::sleep(if is_urgent { RECALL_PACKET_INTERVAL } else { SLOW_RECALL_PACKET_INTERVAL }).await;
+        }
     }
 }
 
@@ -116,14 +122,14 @@ pub async fn answer_probes(
     beacon: &Packet,
     mut packets: mpsc::Receiver<ReceivedPacket>,
     table: &ConnectionTable,
-    admission: &Admission,
     broadcast_received: &Notify,
 ) {
     while let Some(ReceivedPacket { packet, source, local_ip }) = packets.recv().await {
         match packet.kind {
             PacketKind::Beacon | PacketKind::DialGrant => continue,
             PacketKind::DialRequest | PacketKind::VoterDialRequest => {
-                admission.add_request((source, local_ip), packet.kind == PacketKind::VoterDialRequest);
+                table.forget_lost_peer(source);
+                table.admission.add_request((source, local_ip), packet.kind == PacketKind::VoterDialRequest);
                 continue;
             }
             _ => {}

@@ -28,6 +28,7 @@ use super::shared_socket::SharedSocket;
 use super::statistics::NetworkStatistics;
 use super::status_query::{self, StatusQuery};
 use super::{QueueMonitor, Refusal};
+use crate::discovery::admission::Admission;
 
 /// While the channel is full, connections stop reading and QUIC's flow control stops the senders.
 const EVENT_CHANNEL_CAPACITY: usize = 1024;
@@ -70,6 +71,7 @@ pub struct ConnectionTable {
     /// On a device, what its server last told it.
     link_advice: Mutex<LinkAdvice>,
     pub queue_monitor: QueueMonitor,
+    pub admission: Admission,
     is_site_restoring: AtomicBool,
     statistics: Mutex<NetworkStatistics>,
     status_handler: Mutex<Option<mpsc::Sender<StatusQuery>>>,
@@ -89,6 +91,7 @@ impl ConnectionTable {
                 lost_peers,
                 link_advice,
                 queue_monitor,
+                admission: Admission::default(),
                 is_site_restoring,
                 statistics,
                 status_handler,
@@ -228,6 +231,14 @@ impl ConnectionTable {
         lost_peers.keys().copied().collect()
     }
 
+    pub fn count_connections(&self) -> usize {
+        self.connections.lock().len()
+    }
+
+    pub fn forget_lost_peer(&self, address: SocketAddr) {
+        self.lost_peers.lock().remove(&address);
+    }
+
     pub fn sum_message_bytes(&self) -> u64 {
         let statistics = self.statistics.lock();
         statistics.sent_message_bytes + statistics.received_message_bytes
@@ -340,6 +351,11 @@ impl Endpoint {
     /// On a device, sends keep-alives rarely while they would collide with the turns of a rebuild.
     pub fn set_site_restoring(&self, is_restoring: bool) {
         self.0.table.is_site_restoring.store(is_restoring, Ordering::Relaxed);
+    }
+
+    /// Returns how many devices wait for the grant of a handshake.
+    pub fn count_waiting_handshakes(&self) -> usize {
+        self.0.table.admission.count_waiting_devices()
     }
 
     /// Returns how long the packets of all connections wait for the link.

@@ -99,6 +99,7 @@ pub struct AirtimeScheduler {
     paused_until: Instant,
     /// Until then, turns are rare and only as large as a sample.
     handshakes_end: Instant,
+    pub waiting_handshake_count: usize,
     /// Until then, a critical turn is waiting.
     critical_request_expiry: Instant,
     next_background_time: Instant,
@@ -120,7 +121,8 @@ impl AirtimeScheduler {
     /// that costs a whole aggregate frame, and those of hidden stations would not arrive at all.
     pub fn reserve_handshake(&mut self, now: Instant, connection_count: usize) {
         if connection_count < MAX_PAUSING_CONNECTIONS {
-            self.handshakes_end = (self.handshakes_end.max(now) + HANDSHAKE_PAUSE).min(now + MAX_PAUSE);
+            let pause = HANDSHAKE_PAUSE * (1 + self.waiting_handshake_count as u32);
+            self.handshakes_end = (self.handshakes_end.max(now) + pause).min(now + MAX_PAUSE);
             self.sender_limit.restart_interval(self.handshakes_end);
         }
     }
@@ -200,10 +202,9 @@ impl AirtimeScheduler {
         }
         let byte_count =
             (airtime.as_secs_f64() / self.estimate_seconds_per_byte(now, request.holder, request.cost)) as u64;
-        // Senders that share a cell slow each other, but each still needs a turn that is worth its grant.
-        let byte_count = byte_count.max(
-            request.cost.get_byte_count(airtime) * u64::from(request.reports_progress && self.get_sender_limit() > 2),
-        );
+        // A sender that shares its cell or paces its packets is slow, but still needs a turn that is worth its grant.
+        let min_airtime = if self.get_sender_limit() > 2 { airtime } else { airtime / 2 };
+        let byte_count = byte_count.max(request.cost.get_byte_count(min_airtime) * u64::from(request.reports_progress));
         let is_long = request.reports_progress
             && self.get_sender_limit() == 1
             && request.cost.get_byte_count(airtime).min(2 * byte_count) >= MAX_BURST_BYTES * 2 / 3;

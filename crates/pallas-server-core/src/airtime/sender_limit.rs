@@ -116,6 +116,12 @@ impl SenderLimit {
         let weight = if self.trial_index.is_some() { TRIAL_WEIGHT } else { ACCEPTED_WEIGHT };
         let mean = self.statistics[self.get_current_index()].throughput.get_or_insert(initial_mean);
         *mean += weight * (sample - *mean);
+        // A lone sender that leaves the link idle cannot have filled the cell, and makes a trial cheap.
+        let idle_ratio = self.statistics[0].duration_ratio.filter(|&ratio| ratio > MIN_IDLE_DURATION_RATIO);
+        if let Some(ratio) = idle_ratio.filter(|_| self.index < 2) {
+            self.statistics[0].throughput = self.statistics[0].throughput.map(|mean| mean.min(ratio.recip()));
+            self.wait_interval_count = self.wait_interval_count.min(2);
+        }
         // A collapse must not make the old mean of a higher limit look better, so only a trial raises the limit.
         let best_index = self.find_best_index().min(self.get_current_index().max(self.index));
         let was_trial = self.trial_index.take().is_some();
@@ -133,8 +139,7 @@ impl SenderLimit {
             (self.tries_lower_next, self.elapsed_interval_count) = (!self.tries_lower_next, 0);
         }
         if self.elapsed_interval_count >= self.wait_interval_count {
-            let may_gain = self.statistics[self.index].throughput > Some(1.0)
-                || self.statistics[0].duration_ratio > Some(MIN_IDLE_DURATION_RATIO);
+            let may_gain = self.statistics[self.index].throughput > Some(1.0) || idle_ratio.is_some();
             self.tries_lower_next =
                 self.index > 0 && (self.tries_lower_next || !may_gain || self.index == LIMITS.len() - 1);
             self.trial_index = Some(if self.tries_lower_next { self.index - 1 } else { self.index + 1 });

@@ -116,6 +116,11 @@ impl Server {
         }
     }
 
+    /// Records how many devices wait for the grant of a handshake.
+    pub fn record_waiting_handshakes(&mut self, device_count: usize) {
+        self.context.presence.airtime.waiting_handshake_count = device_count;
+    }
+
     /// Records how long the packets of all connections wait for the link.
     pub fn record_queue_delay(&mut self, now: Instant, delay: Duration) {
         self.context.presence.airtime.record_queue_delay(now, delay);

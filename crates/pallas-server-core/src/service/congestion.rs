@@ -101,7 +101,9 @@ impl CongestionControl {
         base_cost: ByteCost,
     ) -> Option<ClientReply> {
         let cost_ratio = cost.get_ratio(base_cost).max(1.0);
-        let interval = self.interval.map(|interval| interval.mul_f64(cost_ratio).min(MAX_SLOW_INTERVAL));
+        // While the link is only busy, the reads of slow devices must not wait for seconds.
+        let factor = if self.interval < Some(2 * MAX_MILD_INTERVAL) { cost_ratio.sqrt() } else { cost_ratio };
+        let interval = self.interval.map(|interval| interval.mul_f64(factor).min(MAX_SLOW_INTERVAL));
         match (self.sent_intervals.get(&connection), interval) {
             (Some(&sent), Some(new)) if sent.max(new) < sent.min(new).mul_f64(INTERVAL_TOLERANCE) => return None,
             (_, Some(new)) => _ = self.sent_intervals.insert(connection, new),

@@ -68,6 +68,8 @@ const MAX_UNSEALED_BYTES: u64 = 640 << 20;
 
 /// At the start of service, backlogs wait this long for each device, whose first write and reads go ahead.
 const STARTUP_AIRTIME_PER_DEVICE: Duration = Duration::from_micros(4_500);
+/// A slow device counts as its relative cost to this power, because a channel access costs the same at any rate.
+const STARTUP_COST_EXPONENT: f64 = 0.8;
 const MAX_STARTUP_DURATION: Duration = Duration::from_secs(8);
 
 /// A saved batch that the record store is applying.
@@ -124,7 +126,10 @@ impl Service {
     ) -> Self {
         let mut budget = SpaceBudget::default();
         tail.batches.iter().for_each(|batch| budget.record_batch(batch));
-        let startup_duration = MAX_STARTUP_DURATION.min(STARTUP_AIRTIME_PER_DEVICE * context.sessions.len() as u32);
+        let base_cost = context.presence.link_costs.base_cost();
+        let costs = context.sessions.keys().map(|&connection| context.get_link_cost(connection).max(base_cost));
+        let device_weight = costs.map(|cost| cost.get_ratio(base_cost).powf(STARTUP_COST_EXPONENT)).sum();
+        let startup_duration = MAX_STARTUP_DURATION.min(STARTUP_AIRTIME_PER_DEVICE.mul_f64(device_weight));
         Self {
             admission: Admission::new(last_writes, erasures, !value.loss_reports.is_empty()),
             enrolments: Enrolments::default(),

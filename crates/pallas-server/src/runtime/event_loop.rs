@@ -65,7 +65,10 @@ impl EventLoop {
 
     fn decode_network_event(&mut self, event: pallas_net::Event) -> Option<Event> {
         match event {
-            pallas_net::Event::Connected { id, peer, .. } => Some(Event::Connected { connection: id, peer: *peer }),
+            pallas_net::Event::Connected { id, peer, .. } => {
+                self.server.record_waiting_handshakes(self.endpoint.count_waiting_handshakes());
+                Some(Event::Connected { connection: id, peer: *peer })
+            }
             pallas_net::Event::Disconnected { id } => Some(Event::Disconnected { connection: id }),
             pallas_net::Event::Message { id, bytes } => match DeviceMessage::decode(&bytes) {
                 Ok(message) => {
