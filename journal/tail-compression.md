@@ -25,4 +25,4 @@ Messages and batches keep zstd -3, and seals use segment blocks.
 - A segment block would add 25 to 160 ms to the time to save a batch of 8 to 256 writes.
 - A trained dictionary halves a single write, but gains little on the full batches of a drain, which is when the link is the
   limit. Tail recovery would also have to recover the dictionary first. It is the option to build if steady load ever fills
-  the link.
+  the link. [small-messages.md](small-messages.md) has what was built then.
