@@ -33,12 +33,17 @@ had a violation. ∞ means that over 1% of the writes, or half for a median, wer
 | | 0.3.0 | 147 to 172 | 940, 1,046, 1,032 | 91 to 94 | 16.7 | 3,280 |
 | Adverse | 0.2.0 | ∞ | ∞ | 100 | 9.4 | 2,290 |
 | | 0.3.0 | 164 to 235 | 5,341, 13,492, 2,961 | 78 to 79 | 9.7 | 2,000 |
-LIGHT
+| 4 writes and 4 reads a second, two seeds | 0.2.0 | 59, 65 | 275, 234 | 14 | 1.5 | 560 |
+| | 0.3.0 | 63, 60 | 423, 279 | 9 | 1.1 | 360 |
 
 The latency targets are all missed, and the airtime target is met only on FHIR. Between seals and after the first probes,
 the reference takes 51 to 53% with a p99 near 200 ms. At 2% loss, 4% of the requests need a retry, which sets the p99.
 The adverse site is overloaded in its first 10 s, while histories are empty and slow members undetected, and again by
 seals; its fast devices wait about as long as the slow ones.
+
+On the nearly idle link the median is unchanged, but a lost packet costs more than it did with hedging. That p99, of only
+about 300 writes, was 329 and 605 ms while devices kept the server's last announced service time for ever. It now expires
+after 5 s. The other rows precede that change; with it, seed 1 had 264 ms, and 1,421 ms at twice the load.
 
 Devices outside the ensemble and the voters write the same 0.5 GB of flash a day, and send 102,000 packets instead of
 238,000. In `small/sleeping-phones.toml`, members wrote 3.0 GB instead of 3.1, and sleeping phones were awake as long. Its

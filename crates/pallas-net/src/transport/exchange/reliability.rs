@@ -166,7 +166,7 @@ impl Channel {
             self.repeat_segments(now, MAX_SEGMENTS_PER_RETRY, 0);
         }
         if expectation != Expectation::Nothing {
-            let deadline = now + self.timer.get_first_timeout(allowance);
+            let deadline = now + self.timer.get_first_timeout(now, allowance);
             self.pending_messages.push(PendingMessage {
                 end_count: self.sent_count,
                 expectation,

@@ -13,6 +13,9 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 const BACKOFF_FACTOR: f64 = 2.5;
 /// With a shorter round trip, a timeout is more likely a loss than a queue.
 const MAX_UNCONGESTED_ROUND_TRIP: Duration = Duration::from_millis(180);
+/// After this long without a packet, the congestion that the peer last announced has probably ended.
+const ALLOWANCE_LIFETIME: Duration = Duration::from_secs(5);
+const MAX_OUTDATED_ALLOWANCE: Duration = Duration::from_millis(80);
 const PROBE_COUNT: usize = 3;
 const MAX_RETRIES_WITH_PROBES: u32 = 3;
 const MAX_INTERVAL: Duration = Duration::from_secs(3);
@@ -75,8 +78,9 @@ impl RetryTimer {
     }
 
     /// Returns the timeout of a message that the peer may hold for `allowance`.
-    pub fn get_first_timeout(&self, allowance: Duration) -> Duration {
-        self.estimate_max_round_trip() + allowance
+    pub fn get_first_timeout(&self, now: Instant, allowance: Duration) -> Duration {
+        let is_outdated = self.peer_timestamp.is_some_and(|(_, arrival)| now - arrival >= ALLOWANCE_LIFETIME);
+        self.estimate_max_round_trip() + if is_outdated { allowance.min(MAX_OUTDATED_ALLOWANCE) } else { allowance }
     }
 
     fn is_congested(&self) -> bool {
