@@ -9,6 +9,7 @@ use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::identity::{Revocation, RevocationList};
 use pallas_wire::ids::{ConnectionId, LogPoint, Member};
 use pallas_wire::message::ServerBody;
+use pallas_wire::quorum::get_voter_quorum;
 use pallas_wire::quorum::{Ensemble, GENESIS_VOTER_COUNT, QUORUM_CONTACT_TIMEOUT};
 use pallas_wire::register::{Extent, ExtentId, RegisterValue, Version, VoterSet};
 use pallas_wire::simulation::{Mutation, RareState};
@@ -23,6 +24,7 @@ use crate::membership::selection::{create_drain_ensemble, create_ensemble, is_se
 
 /// Each commit takes up to a second of a large site's rebuild, so an ensemble that can still save is changed only this often.
 const RESTORE_CHANGE_INTERVAL: Duration = Duration::from_secs(45);
+const MAX_VOTER_DEFERRAL: Duration = Duration::from_mins(5);
 const LARGE_SITE_DEVICE_COUNT: usize = 64;
 
 /// A membership goes to as many devices in each tick as this allows. Sent to 600 at once, it takes half a second.
@@ -143,11 +145,22 @@ impl Leadership {
             self.reconfiguration.ensemble =
                 selected.map(|set| Nomination::start(context, &mut self.roster, set.members));
         }
-        if self.reconfiguration.voters.is_none() && self.is_restore_point_committed() {
+        if self.reconfiguration.voters.is_none() && self.is_restore_point_committed() && !self.can_defer_voters(context)
+        {
             let current: Vec<Member> = self.value().membership.iter_voters().collect();
             let selected = context.select_voters(&current);
             self.reconfiguration.voters = selected.map(|set| Nomination::start(context, &mut self.roster, set));
         }
+    }
+
+    /// Every device must learn of new voters, which stalls a pull for seconds. A large site waits while it has a wide margin.
+    fn can_defer_voters(&self, context: &Context) -> bool {
+        let voters = Vec::from_iter(self.value().membership.iter_voters());
+        let absent_count = voters.iter().filter(|voter| !self.is_online(voter)).count();
+        context.sessions.len() >= LARGE_SITE_DEVICE_COUNT
+            && context.now - self.started_at < MAX_VOTER_DEFERRAL
+            && (!self.is_restored() || self.expects_congestion(context.now))
+            && 2 * absent_count + get_voter_quorum(voters.len()) < voters.len()
     }
 
     fn choose_code(&self, members: Vec<Member>) -> Ensemble {
