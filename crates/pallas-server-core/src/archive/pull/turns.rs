@@ -146,11 +146,17 @@ impl Puller {
         let confirmed_count = senders.iter().filter(|&&(_, holder, _)| is_confirmed(holder)).count();
         let is_probe_due = confirmed_count <= PROBE_AHEAD_COUNT && self.probe_count < PROBE_AHEAD_COUNT;
         let long_turn_bytes = quota.min(2 * EFFICIENT_TURN_BYTES);
-        senders.into_iter().map(|(_, holder, max_bytes)| (holder, max_bytes)).min_by_key(|&(holder, max_bytes)| {
+        let ranked_senders = Vec::from_iter(senders.into_iter().map(|(_, holder, max_bytes)| {
             // Small differences in size do not count, so a device whose measurement has begun goes first.
             let size_class = 2 * self.sum_unrequested_bytes(holder, long_turn_bytes) / long_turn_bytes;
-            (Reverse(size_class), is_confirmed(holder) == is_probe_due, max_bytes, holder)
-        })
+            ((Reverse(size_class), is_confirmed(holder) == is_probe_due, max_bytes), holder)
+        }));
+        let (best_rank @ (.., max_bytes), _) = *ranked_senders.iter().min()?;
+        // The more a new sender holds, the fewer others need a probe.
+        let holders = ranked_senders.into_iter().filter(|&(rank, _)| rank == best_rank).map(|(_, holder)| holder);
+        holders
+            .min_by_key(|&holder| (Reverse(self.sum_unrequested_bytes(holder, max_bytes)), holder))
+            .zip(Some(max_bytes))
     }
 }
 
