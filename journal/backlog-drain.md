@@ -57,11 +57,14 @@ What did not work:
 | Long | 2.2 s, 2.2 s | 47.8 s, 46.1 s | 19.5 s | not in 5 min |
 | Long, 20 GB | 2.1 s, 2.3 s | 59.2 s, 69.2 s | | |
 | `long-outage.toml` on fifo, 20 GB | 1.6 s | 52.4 s | | not in 357 s |
-| Reference | 1.6 to 3.3 s | 11.7 s, 15.0 s | 6.8 s, 7.1 s | 102 s, 109 s |
+| Reference | 1.6 to 3.3 s | 11.7 s, 15.0 s, 17.1 s | 6.8 s, 7.1 s | 102 s, 109 s |
 | Reference, 20 GB | 2.4 s | 16.6 s | | |
 | Reference, with all devices on 0.2.0 | 4.4 s | 37.0 s | | |
 | Adverse | 7.4 s, 8.3 s | 27.7 s, 36.6 s | 57 s | not drained |
 | Real FHIR records | 2.0 s | 10.2 s | 8.0 s | 37.4 s |
+
+In the slowest reference run, the turns took 11 s to fill the link. Their spacing now shrinks faster while the queue is empty,
+which gave 14.6 s for the reference, 33.2 s for adverse and 46.5 s for long.
 
 With 20 GB, the writes need records from all over the history, so a bundle takes 300 to 900 ms to apply, and a fifo link is
 often half idle. Preparing bundles takes 65% of the server's processor time, and applying them 16%.

@@ -57,8 +57,10 @@ impl CongestionControl {
         has_uploads: bool,
         were_uploads_blocked: bool,
     ) {
+        // A short drain would end before the small steps fill an idle link.
+        let min_factor = if queue_delay < TURN_QUEUE_DELAY / 10 && self.turn_period > 1.0 { 0.9 } else { 0.97 };
         let factor = compute_correction(queue_delay, TURN_QUEUE_DELAY)
-            .clamp(if has_uploads && were_uploads_blocked { 1.0 } else { 0.97 }, 1.08);
+            .clamp(if has_uploads && were_uploads_blocked { 1.0 } else { min_factor }, 1.08);
         self.turn_period = match has_uploads {
             true => (self.turn_period * factor).clamp(MIN_TURN_PERIOD, MAX_TURN_PERIOD),
             false => (self.turn_period * factor).clamp(INITIAL_TURN_PERIOD, MAX_TURN_PERIOD),
