@@ -58,10 +58,10 @@ const TURN_OVERHEAD: Duration = Duration::from_millis(1);
 /// An unanswered small turn counts as this much airtime in flight, so that many of them cannot congest the link.
 const MAX_SMALL_TURN_BYTES: u64 = 16 << 10;
 const MIN_UNANSWERED_AIRTIME: Duration = Duration::from_millis(16);
-/// The same for a probe, which takes this long at 2 Mbit/s.
+/// The same for a probe, which takes this long at 2 Mbit/s, and for a turn whose sender has probably left.
 const UNANSWERED_PROBE_AIRTIME: Duration = Duration::from_millis(36);
 /// The lead time moves by this much with each turn, and so settles at the median of the delays.
-const LEAD_TIME_STEP: Duration = Duration::from_micros(500);
+const LEAD_TIME_STEP: Duration = Duration::from_micros(1_500);
 /// No large turn starts for this long after a device has connected. The pauses add up to at most the second value.
 const HANDSHAKE_PAUSE: Duration = Duration::from_millis(25);
 const MAX_PAUSE: Duration = Duration::from_millis(150);
@@ -253,7 +253,7 @@ impl AirtimeScheduler {
         if turn.arrivals.is_none() && (!is_lone_sender || turn.byte_count > PROBE_TURN_BYTES * 5 / 4) {
             // A lone sender should begin when the previous one ends. If the two overlap, both arrive later than planned.
             let start_time =
-                if is_lone_sender { self.last_arrival_time + 2 * TURN_OVERHEAD } else { turn.planned_start };
+                if is_lone_sender { self.last_arrival_time + TURN_OVERHEAD * 3 / 2 } else { turn.planned_start };
             let is_late = now > start_time + turn.request.cost.get_airtime(end_offset);
             self.lead_time =
                 if is_late { self.lead_time + LEAD_TIME_STEP } else { self.lead_time.saturating_sub(LEAD_TIME_STEP) };
@@ -274,7 +274,10 @@ impl AirtimeScheduler {
     pub fn get_deadline(&self, id: TurnId) -> Instant {
         self.turns.get(&id).map_or(Instant::default(), |turn| {
             let is_mostly_through = turn.count_remaining_bytes() <= MAX_SMALL_TURN_BYTES.max(turn.byte_count / 2);
-            turn.deadline + (turn.deadline - turn.granted_at) * 2 * u32::from(is_mostly_through)
+            let extension = (turn.deadline - turn.granted_at) * 2 * u32::from(is_mostly_through);
+            // Once nothing else arrives, the pull waits for this turn alone.
+            let idle_extension = self.last_arrival_time + TURN_TIMEOUT / 2 - turn.deadline;
+            turn.deadline + if turn.request.reports_progress { extension.min(idle_extension) } else { extension }
         })
     }
 
@@ -393,6 +396,7 @@ impl AirtimeScheduler {
         };
         let get_airtime = |turn: &Turn| {
             let min_airtime = match turn.request {
+                _ if turn.is_silent(now, self.last_arrival_time) => return UNANSWERED_PROBE_AIRTIME,
                 _ if turn.arrivals.is_some() || turn.byte_count >= MAX_SMALL_TURN_BYTES => Duration::ZERO,
                 TurnRequest { urgency: Urgency::Background, .. } => Duration::ZERO,
                 TurnRequest { holder, reports_progress: true, .. } if self.get_recent_device(now, holder).is_none() => {

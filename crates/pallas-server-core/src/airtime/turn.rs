@@ -91,7 +91,7 @@ impl Turn {
     /// Returns whether a long turn has not begun by `now`, although the link is idle.
     pub fn is_silent(&self, now: Instant, last_arrival_time: Instant) -> bool {
         self.request.reports_progress
-            && self.byte_count > MAX_BURST_BYTES / 2
+            && self.byte_count > MAX_BURST_BYTES / 4
             && self.arrivals.is_none()
             && now >= self.planned_start.max(last_arrival_time) + MIN_SAMPLE_DURATION
     }
