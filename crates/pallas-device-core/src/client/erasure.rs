@@ -1,9 +1,9 @@
 //! Replaces the cached copies of erased records with their current state (rule E5).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pallas_codec::entry::{Operation, WritePosition};
+use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_wire::client_message::{SiteNotice, SiteState};
 use pallas_wire::collection::ERASURE_COLLECTION;
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, compute_key_digest};
@@ -18,6 +18,18 @@ use crate::storage::{Storage, StorageError};
 /// A page stays small enough for a saturated link.
 const PAGE_ITEM_COUNT: u32 = 8;
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub(super) struct ErasurePoll {
+    next_time: Instant,
+    /// The erased position that the server had announced when the markers were last requested.
+    announced_position: WritePosition,
+    /// An own write from before an erasure enters the cache when it leaves the outbox, so until then a pass over the
+    /// markers is provisional, and is repeated afterwards.
+    is_provisional: bool,
+    /// How far the provisional pass has come.
+    provisional_position: WritePosition,
+}
 
 impl Client {
     /// Records that the writes from now on are made with knowledge of the erasures that `notice` announces.
@@ -38,26 +50,29 @@ impl Client {
     pub(super) fn poll_erasures(&mut self, now: Instant) -> Option<Instant> {
         let session = self.session.as_ref()?;
         let notice = session.notice.filter(|notice| notice.state == SiteState::Serving)?;
-        // An own write from before an erasure enters the cache when it leaves the outbox, so it must leave first.
         let oldest_receipt = self.outbox.get_receipt(self.outbox.indexes().start);
-        if notice.erased_position <= self.cache.erased_position
+        let is_provisional = oldest_receipt.is_some_and(|receipt| receipt.position < notice.erased_position);
+        let provisional_position =
+            if is_provisional { self.erasure_poll.provisional_position } else { WritePosition::default() };
+        let after = self.cache.erased_position.max(provisional_position);
+        if notice.erased_position <= after
             || session.upload.is_inquiring()
-            || oldest_receipt.is_some_and(|receipt| receipt.position < notice.erased_position)
             || self.reads.has_sent_read(Purpose::Erasures)
             || self.access.check(|_| true).is_err()
         {
             return None;
         }
-        if now >= self.next_erasure_poll {
-            self.next_erasure_poll = now + RETRY_INTERVAL;
+        if now >= self.erasure_poll.next_time {
+            self.erasure_poll = ErasurePoll {
+                next_time: now + RETRY_INTERVAL,
+                announced_position: notice.erased_position,
+                is_provisional,
+                provisional_position,
+            };
             let filter = ChangeFilter { collection: Some(ERASURE_COLLECTION.into()), ..ChangeFilter::default() };
-            self.polled_erased_position = notice.erased_position;
-            self.send_read(
-                Query::Changes { filter, after: self.cache.erased_position, limit: PAGE_ITEM_COUNT },
-                Purpose::Erasures,
-            );
+            self.send_read(Query::Changes { filter, after, limit: PAGE_ITEM_COUNT }, Purpose::Erasures);
         }
-        Some(self.next_erasure_poll)
+        Some(self.erasure_poll.next_time)
     }
 
     /// Fetches the records of which a marker in `observation` outdates a copy. The page counts once there is none.
@@ -74,17 +89,30 @@ impl Client {
                 serde_json::from_slice::<ErasureMarker>(&entry.value).into_iter().flat_map(|marker| marker.key_digests);
             positions.extend(digests.map(|digest| (digest, entry.position)));
         }
-        let keys = self.cache.find_keys(storage, |entry| {
-            entry.state.value().is_some()
-                && positions
-                    .get(&compute_key_digest(&entry.key))
-                    .is_some_and(|&position| entry.snapshot.position < position)
-        })?;
+        let find_marker = |key: &RecordKey| positions.get(&compute_key_digest(key)).copied();
+        let mut keys = BTreeSet::new();
+        if self.erasure_poll.is_provisional {
+            for index in self.outbox.receipt_indexes() {
+                let position = self.outbox.get_receipt(index).map(|receipt| receipt.position);
+                let written_keys = self.outbox.read_write(storage, index)?.changes.into_iter().map(|change| change.key);
+                keys.extend(written_keys.filter(|key| position < find_marker(key)));
+            }
+            // A copy from after the marker hides those writes.
+            let hidden_keys = self.cache.find_keys(storage, |entry| {
+                keys.contains(&entry.key) && Some(entry.snapshot.position) >= find_marker(&entry.key)
+            })?;
+            keys.retain(|key| !hidden_keys.contains(key));
+        }
+        keys.extend(self.cache.find_keys(storage, |entry| {
+            entry.state.value().is_some() && Some(entry.snapshot.position) < find_marker(&entry.key)
+        })?);
         if keys.is_empty() {
-            return self.cache.set_erased_position(
-                storage,
-                page.next.unwrap_or(observation.snapshot.position).min(self.polled_erased_position),
-            );
+            let position = page.next.unwrap_or(observation.snapshot.position).min(self.erasure_poll.announced_position);
+            if self.erasure_poll.is_provisional {
+                self.erasure_poll.provisional_position = position;
+                return Ok(());
+            }
+            return self.cache.set_erased_position(storage, position);
         }
         for key in keys.into_iter().take(self.reads.count_free_fetches(0)) {
             self.send_read(Query::Get { key }, Purpose::Subscription);

@@ -30,6 +30,7 @@ use rand::Rng;
 
 use self::access::ReadAccess;
 use self::app_reads::AppRead;
+use self::erasure::ErasurePoll;
 use self::known_erasures::KnownErasures;
 use self::missing_writes::MissingWrites;
 use self::overlay::Overlay;
@@ -63,9 +64,7 @@ pub struct Client {
     full_outbox_start: Option<u64>,
     is_last_write_too_large: bool,
     known_erasures: KnownErasures,
-    next_erasure_poll: Instant,
-    /// The erased position that the server had announced when the markers were last requested.
-    polled_erased_position: WritePosition,
+    erasure_poll: ErasurePoll,
     /// Whether the server of the next session grants turns.
     pub has_backlog_turns: bool,
     pub watched_position: WritePosition,
@@ -92,8 +91,7 @@ impl Client {
             progress: UploadProgress::default(),
             full_outbox_start: None,
             is_last_write_too_large: false,
-            next_erasure_poll: Instant::default(),
-            polled_erased_position: WritePosition::default(),
+            erasure_poll: ErasurePoll::default(),
             reads: Reads::default(),
             app_reads: BTreeMap::new(),
             has_backlog_turns: false,

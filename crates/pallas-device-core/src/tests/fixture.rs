@@ -115,7 +115,7 @@ pub struct Fixture {
     pub server: Server,
     pub now: Instant,
     pub rng: ChaCha8Rng,
-    notice: SiteNotice,
+    pub notice: SiteNotice,
 }
 
 impl Fixture {

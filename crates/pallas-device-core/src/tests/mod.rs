@@ -3,6 +3,7 @@
 mod backlogs;
 mod branches;
 mod damage;
+mod erasure;
 mod fixture;
 mod reads;
 mod subscriptions;
