@@ -23,6 +23,8 @@ mod site;
 mod statistics;
 pub mod workload;
 
+pub use host::process::{pause_process, resume_process};
+
 pub use host::{DiskFault, Shim};
 /// The link emulator on its own, for benchmarks of the transport.
 pub mod emulator {

@@ -66,7 +66,8 @@ fn damage_to_any_one_file_loses_no_pending_write() {
     }
 }
 
-/// Damages the first record of each main segment, which holds no fragment.
+/// Damages the first record of each main segment, which holds no fragment. Asserts that `device` has lost its vote, so
+/// no server may run meanwhile: it would make `device` a voter again.
 pub fn damage_main_log(device: &mut Node) {
     device.kill();
     list_main_segments(device).iter().for_each(|path| edit_file(path, |contents| contents[..16].fill(0xAA)));
@@ -81,7 +82,9 @@ fn devices_that_are_damaged_one_after_another_vote_again_and_rebuild_a_spare() {
     devices[0].save_write("PUT", "stock/ors", &json!({"count": 5}));
     primary.wait_until_sealed();
     for device in &mut devices[..4] {
+        primary.pause();
         damage_main_log(device);
+        primary.resume();
         wait_until("the damaged device is a voter again", || device.get_status()["is_voter"] == true);
         wait_until("all members of the ensemble are online", || {
             primary.get_status()["ensemble"].as_array().unwrap().iter().all(|member| member["is_online"] == true)

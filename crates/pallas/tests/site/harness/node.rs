@@ -48,6 +48,14 @@ impl Node {
         }
     }
 
+    pub fn pause(&self) {
+        pallas_lab::pause_process(self.process.as_ref().unwrap()).unwrap();
+    }
+
+    pub fn resume(&self) {
+        pallas_lab::resume_process(self.process.as_ref().unwrap()).unwrap();
+    }
+
     /// Builds a request that carries the node's token, if it has one.
     pub fn build_request(&self, method: &str, path: &str) -> RequestBuilder {
         let request = CLIENT.request(method.parse().unwrap(), format!("http://{}{path}", self.http_address));
