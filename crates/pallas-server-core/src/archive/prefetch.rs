@@ -47,6 +47,8 @@ pub struct Prefetcher {
     /// The root of the last complete pass, and its stripes.
     prefetched_root: ArchiveRoot,
     prefetched_stripes: StripeList,
+    /// The root of the last pass, if that pass fetched all but its attachments. Such a root is no complete copy.
+    deferred_root: Option<ArchiveRoot>,
 }
 
 impl Prefetcher {
@@ -62,6 +64,7 @@ impl Prefetcher {
             next_pass_at: Instant::default(),
             prefetched_root: ArchiveRoot::default(),
             prefetched_stripes: StripeList::default(),
+            deferred_root: None,
         }
     }
 
@@ -146,8 +149,12 @@ impl Prefetcher {
         let is_outdated = |root: &ArchiveRoot| get_manifest_hash(root) != get_manifest_hash(newest_root);
         // The devices delete the stripes that only an outdated root lists.
         self.pass.take_if(|pass| pass.restore.is_blocked() && is_outdated(&pass.root));
-        if let Some(Pass { restore, root }) = self.pass.take_if(|pass| pass.restore.is_complete()) {
+        let mut finished_pass = self.pass.take_if(|pass| pass.restore.is_complete());
+        if let Some(pass) = finished_pass.take_if(|pass| !pass.restore.deferred_stripes.is_empty()) {
+            self.deferred_root = Some(pass.root);
+        } else if let Some(Pass { restore, root }) = finished_pass {
             RareState::StripesPrefetched.record();
+            self.deferred_root = None;
             self.prefetched_root = root;
             self.prefetched_stripes = restore.manifest.list_stripes();
             if self.is_standby {
@@ -155,9 +162,14 @@ impl Prefetcher {
                 context.start_work(restore.job, Workspace::Live, Work::RetainStripes(listed));
             }
         }
-        if self.pass.is_none() && is_outdated(&self.prefetched_root) && context.is_due(self.next_pass_at) {
+        // A candidate's prefetch is the start of its rebuild. A standby has the time to fetch attachments too.
+        let defers_attachments = context.config.defers_attachments && !self.is_standby;
+        let needs_pass = is_outdated(&self.prefetched_root)
+            && (!defers_attachments || self.deferred_root.as_ref().is_none_or(is_outdated));
+        if self.pass.is_none() && needs_pass && context.is_due(self.next_pass_at) {
             let purpose = RestorePurpose::Prefetch { skipped_stripes: self.prefetched_stripes.required.clone() };
-            let restore = Restore::start(context, newest_root.manifest.clone(), purpose);
+            let mut restore = Restore::start(context, newest_root.manifest.clone(), purpose);
+            restore.defers_attachments = defers_attachments;
             self.pass = Some(Pass { restore, root: newest_root.clone() });
             self.next_pass_at = now + context.config.retry_delay;
         }
@@ -185,7 +197,10 @@ impl Prefetcher {
     pub(crate) fn list_shortfalls(&self) -> StripeShortfalls {
         match &self.pass {
             Some(pass) => pass.restore.list_shortfalls(&self.presence),
-            None => StripeShortfalls { shortfalls: Vec::new(), is_complete: self.prefetched_root.manifest.is_some() },
+            None => StripeShortfalls {
+                shortfalls: Vec::new(),
+                is_complete: self.prefetched_root.manifest.is_some() || self.deferred_root.is_some(),
+            },
         }
     }
 

@@ -11,7 +11,6 @@ use axum::response::IntoResponse;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
 use pallas_device::{Attachment, AttachmentKey, AttachmentUpload, ClientError, Device, ListOptions, RecordKey};
-use pallas_wire::client_message::ReadRefusal;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -22,8 +21,8 @@ use super::writes::{AwaitedState, WaitParameters};
 use super::{ApiError, ApiResult};
 
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
-const RESTORE_TIMEOUT: Duration = Duration::from_secs(60);
-const RESTORE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const CHUNK_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+const CHUNK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const DEFAULT_CONTENT_TYPE: &str = "application/octet-stream";
 
 #[derive(Deserialize)]
@@ -135,17 +134,18 @@ async fn stream_range(device: Device, attachment: Attachment, range: Range<usize
         if range.is_empty() {
             return Ok::<_, ClientError>(None);
         }
-        let mut chunk = read_restored_chunk(&device, &attachment, range.start, timeout).await?;
+        let mut chunk = read_chunk_with_retries(&device, &attachment, range.start, timeout).await?;
         chunk.truncate(range.len());
         range.start += chunk.len();
-        Ok(Some((chunk, (device, attachment, range, RESTORE_TIMEOUT))))
+        Ok(Some((chunk, (device, attachment, range, CHUNK_RETRY_TIMEOUT))))
     }));
     let first_chunk = chunks.try_next().await?;
+    let chunks = chunks.inspect_err(|error| tracing::warn!(%error, "aborting a download"));
     Ok(first_chunk.map_or_else(Body::empty, |chunk| Body::from_stream(stream::iter([Ok(chunk)]).chain(chunks))))
 }
 
-/// A response that has started can no longer say `restoring`, so it waits up to `timeout` for a deferred chunk.
-async fn read_restored_chunk(
+/// A response that has started can no longer report an error, so it retries a transient one for up to `timeout`.
+async fn read_chunk_with_retries(
     device: &Device,
     attachment: &Attachment,
     offset: usize,
@@ -154,8 +154,9 @@ async fn read_restored_chunk(
     let deadline = Instant::now() + timeout;
     loop {
         match device.read_attachment(attachment, offset).await {
-            Err(ClientError::Refused(ReadRefusal::Restoring)) if Instant::now() < deadline => {
-                tokio::time::sleep(RESTORE_POLL_INTERVAL).await
+            Err(error) if error.is_transient() && Instant::now() < deadline => {
+                tracing::debug!(%error, offset, "retrying a chunk of a download");
+                tokio::time::sleep(CHUNK_RETRY_INTERVAL).await;
             }
             result => return result,
         }

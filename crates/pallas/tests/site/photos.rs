@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::harness::{Node, Site, wait_until};
+use crate::harness::{Node, Site, wait_for_value, wait_until};
 use crate::space::generate_photo;
 
 const PHOTO_BYTES: usize = 700_000;
@@ -52,6 +52,45 @@ fn deferred_attachments_answer_restoring_while_records_are_served() {
         assert!(devices[2].read_attachment(&format_photo_key(index)) == Some(generate_photo(PHOTO_BYTES, index)));
     }
     site.run_command("drill --data-dir spare");
+}
+
+#[test]
+fn a_candidate_without_a_quorum_defers_attachments() {
+    let (mut site, mut primary, devices) = Site::start(7);
+    save_photos(&primary, &devices[0], 0..1);
+    kill_and_wait_for_heartbeat_timeout(&mut primary);
+    devices[3..].iter().for_each(Node::pause);
+    let mut spare = site.create_server("spare", "--defer-attachments");
+    spare.start();
+    wait_until("the candidate's prefetch has ended", || {
+        let status = spare.get_status();
+        status["needed_devices"]["is_sufficient"] == true && status["prefetch"]["progress"].is_null()
+    });
+    assert_eq!(spare.get_status()["prefetch"]["position"], 0);
+
+    devices[3..].iter().for_each(Node::resume);
+
+    assert!(get_restored_bytes(&spare) < PHOTO_BYTES / 10);
+    assert!(devices[1].read_attachment(&format_photo_key(0)) == Some(generate_photo(PHOTO_BYTES, 0)));
+}
+
+#[test]
+fn a_download_continues_after_a_server_restart() {
+    let (_site, mut primary, devices) = Site::start_with_server_arguments(7, "");
+    // The size exceeds the socket buffers, so that most chunks are read after the kill.
+    let (key, photo) = (format_photo_key(0), generate_photo(12_000_000, 0));
+    devices[0].save_attachment(&key, photo.clone());
+    let response = wait_for_value("the download starts", || {
+        let request = devices[1].build_request("GET", &format!("/v1/records/{key}?consistency=confirmed"));
+        request.send().unwrap().error_for_status().ok()
+    });
+    primary.kill();
+    let download = std::thread::spawn(|| response.bytes().unwrap());
+    devices[1].wait_for_state("offline");
+
+    primary.start();
+
+    assert!(download.join().unwrap() == photo);
 }
 
 #[test]
