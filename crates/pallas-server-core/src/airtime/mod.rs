@@ -3,6 +3,7 @@
 //! Stations of one Wi-Fi cell collide when they send at once, so turns follow each other. The scheduler predicts when
 //! each leaves the air, and grants the next one a round trip earlier. journal/airtime-scheduler.md has the options.
 
+mod background_share;
 #[cfg(any(test, feature = "simulation"))]
 pub mod link_model;
 mod request_rate;
@@ -18,6 +19,7 @@ use pallas_wire::time::Instant;
 use pallas_wire::transport::MAX_BURST_BYTES;
 use rustc_hash::FxHashMap;
 
+use self::background_share::BackgroundShare;
 use self::request_rate::RequestRate;
 use self::sender_limit::SenderLimit;
 use self::turn::{Arrival, Turn};
@@ -27,11 +29,6 @@ pub use self::turn::{TurnId, TurnRequest, Urgency};
 const FOREGROUND_TURN_AIRTIME: Duration = Duration::from_millis(80);
 /// All that background work may add to the latency of a write.
 const BACKGROUND_TURN_AIRTIME: Duration = Duration::from_millis(20);
-/// Background turns start this multiple of their airtime apart.
-const BACKGROUND_PERIOD_MULTIPLE: u32 = 4;
-/// The multiple grows by one with each of this many requests a second, up to the second value.
-const REQUESTS_PER_PERIOD_STEP: f64 = 50.0;
-const MAX_BACKGROUND_PERIOD_MULTIPLE: u32 = 14;
 /// The transport limits the burst of a fast device, whose turn can therefore be this many times as long.
 const LONG_TURN_MULTIPLE: u64 = 4;
 const MAX_TURN_BYTES: u64 = 2 << 20;
@@ -103,6 +100,7 @@ pub struct AirtimeScheduler {
     /// Until then, a critical turn is waiting.
     critical_request_expiry: Instant,
     next_background_time: Instant,
+    pub background_share: BackgroundShare,
     pub request_rate: RequestRate,
 }
 
@@ -157,6 +155,7 @@ impl AirtimeScheduler {
 
     /// An access point gets the channel no more often than each station, so its queue drains only while turns pause.
     pub fn record_queue_delay(&mut self, now: Instant, delay: Duration) {
+        self.background_share.record_queue_delay(now, delay);
         self.paused_until = self.paused_until.max(now + delay.saturating_sub(MAX_QUEUE_DELAY).min(MAX_PAUSE));
     }
 
@@ -227,7 +226,8 @@ impl AirtimeScheduler {
         self.max_round_trip = device.round_trip.max(self.max_round_trip * 63 / 64);
         let timeout = TURN_TIMEOUT * (1 << device.consecutive_failure_count.min(MAX_TIMEOUT_DOUBLINGS));
         if request.urgency == Urgency::Background {
-            self.next_background_time = now + airtime * self.get_background_period_multiple(now);
+            self.next_background_time =
+                now + airtime * self.background_share.get_period_multiple(now, self.request_rate.get_per_second(now));
         }
         let turn = Turn {
             request,
@@ -298,7 +298,8 @@ impl AirtimeScheduler {
             self.sender_limit.record_duration_ratio(seconds_per_byte / turn.request.cost.get_airtime(1).as_secs_f64());
         }
         if turn.request.urgency == Urgency::Background && id == TurnId(self.turn_count) {
-            let period = (now - turn.granted_at) * self.get_background_period_multiple(now);
+            let period = (now - turn.granted_at)
+                * self.background_share.get_period_multiple(now, self.request_rate.get_per_second(now));
             self.next_background_time = self.next_background_time.min(turn.granted_at + period);
         }
     }
@@ -374,11 +375,6 @@ impl AirtimeScheduler {
 
     fn has_large_turn(&self) -> bool {
         self.turns.values().any(|turn| turn.request.reports_progress && turn.byte_count > 4 * MAX_SMALL_TURN_BYTES)
-    }
-
-    fn get_background_period_multiple(&self, now: Instant) -> u32 {
-        let step_count = (self.request_rate.get_per_second(now) / REQUESTS_PER_PERIOD_STEP) as u32;
-        MAX_BACKGROUND_PERIOD_MULTIPLE.min(BACKGROUND_PERIOD_MULTIPLE + step_count)
     }
 
     fn find_start_time(&self, now: Instant, request: TurnRequest, airtime: Duration) -> Instant {

@@ -87,6 +87,7 @@ struct JobState {
     queued: VecDeque<Stripe>,
     active: Vec<ActiveStripe>,
     finished: Vec<Stripe>,
+    first_send_time: Option<Instant>,
 }
 
 pub struct Placer {
@@ -119,6 +120,7 @@ impl Placer {
             queued: stripes.into(),
             active: Vec::new(),
             finished: Vec::new(),
+            first_send_time: None,
         };
         self.jobs.insert((kind, job), state);
     }
@@ -192,6 +194,10 @@ impl Placer {
                     }
                     let (request, byte_count) =
                         (context.presence.create_turn_request(location.holder, self.urgency), data.len() as u64);
+                    if kind == JobKind::Seal {
+                        let start_time = *state.first_send_time.get_or_insert(context.now);
+                        context.presence.airtime.background_share.record_waiting_seal(context.now, start_time);
+                    }
                     if context.request_turn(request).is_none() {
                         return round.unsent.push_front((location, data));
                     }
