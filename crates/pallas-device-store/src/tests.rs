@@ -392,3 +392,19 @@ fn a_bad_sector_in_a_fragment_does_not_prevent_the_repair_of_the_mirror_log() {
     }
     assert!(read_rows(&open_store(&disk)) == expected);
 }
+
+#[test]
+fn a_large_row_gets_a_new_copy_for_one_with_a_bad_sector() {
+    let (disk, value) = (MemoryDisk::default(), Bytes::from(vec![1; 60_000]));
+    let mut store = open_store(&disk);
+    store.set_row(Table::Outbox, b"photo", Some(value.clone()));
+    store.commit().unwrap();
+    for side in [Side::Mirror, Side::Main, Side::Mirror] {
+        for (file, file_bytes) in disk.list_files().unwrap() {
+            if file_bytes > 60_000 && matches!(file, FileName::Segment(id) if id.side() == side) {
+                disk.damage_file(file, Damage::BadSector { offset: 40_000 });
+            }
+        }
+        assert!(open_store(&disk).get(Table::Outbox, b"photo") == Ok(Some(value.clone())));
+    }
+}

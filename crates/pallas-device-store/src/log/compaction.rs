@@ -33,6 +33,7 @@ impl<D: Disk> Log<D> {
         let spare_count = self.max_file_bytes / SPARE_SHARE_DIVISOR / self.segments.segment_bytes;
         while self.segments.remove_excess_spare(&self.disk, if is_disk_full { 0 } else { spare_count as usize })? {}
         if !is_disk_full {
+            self.replace_bad_segments()?;
             self.provide_spares(MIN_SPARE_COUNT)?;
         }
         Ok(())
@@ -80,14 +81,24 @@ impl<D: Disk> Log<D> {
         self.remove_segments(&inputs).map(|()| true)
     }
 
-    /// Moves the live records out of the sealed segments with bad sectors, so that no later opening waits for them.
+    /// Moves the live records out of the segments with bad sectors, so that no later opening waits for them.
     pub(super) fn replace_bad_segments(&mut self) -> io::Result<()> {
+        if !self.has_any_bad_sector() {
+            return Ok(());
+        }
+        self.sync_main_log()?;
+        for side in Side::BOTH {
+            if self.has_bad_sector(self.segments.active[side as usize]) {
+                self.segments.replace_active(&self.disk, side)?;
+            }
+        }
         for id in Vec::from_iter(self.segments.iter_sealed().map(|(id, _)| id).filter(|&id| self.has_bad_sector(id))) {
             let output = self.segments.allocate_id(id.side());
             if self.copy_live_records(&[id], output, 0)? {
                 self.remove_segments(&[id])?;
             }
         }
+        self.unreadable_sectors.take();
         Ok(())
     }
 

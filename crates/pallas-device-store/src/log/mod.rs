@@ -173,6 +173,7 @@ impl<D: Disk> Log<D> {
                 Ok(Some(copy)) => value = Some(copy),
                 Ok(None) => corrupt_location = Some(location),
                 Err(error) if error.kind() == BAD_SECTOR => {
+                    self.record_bad_sector(location.segment.into(), location.get_value_offset(row_key));
                     (corrupt_location, read_error) = (Some(location), is_mirrored(row_key).then_some(error))
                 }
                 Err(error) => read_error = Some(error),

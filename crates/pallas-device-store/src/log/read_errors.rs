@@ -34,7 +34,7 @@ impl<D: Disk> Log<D> {
             let position = offset + data.len() as u64;
             let sector_offset = position - position % SECTOR_BYTES as u64;
             let sector = self.disk.read_range(file, sector_offset, SECTOR_BYTES).unwrap_or_else(|_| {
-                self.unreadable_sectors.borrow_mut().0.insert((file, sector_offset));
+                self.record_bad_sector(file, sector_offset);
                 vec![0; SECTOR_BYTES]
             });
             data.extend_from_slice(&sector[(position - sector_offset) as usize..]);
@@ -61,6 +61,14 @@ impl<D: Disk> Log<D> {
             Err(error) => Err(error),
             Ok(_) => Err(io::Error::other(ReadError { file, cause: io::Error::other("transient read error") })),
         })
+    }
+
+    pub(super) fn record_bad_sector(&self, file: FileName, offset: u64) {
+        self.unreadable_sectors.borrow_mut().0.insert((file, offset));
+    }
+
+    pub(super) fn has_any_bad_sector(&self) -> bool {
+        !self.unreadable_sectors.borrow().0.is_empty()
     }
 
     pub(super) fn has_bad_sector(&self, file: impl Into<FileName>) -> bool {
