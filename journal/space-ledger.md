@@ -41,6 +41,7 @@ On real processes, 120 copies of one 100 kB document reserved 80 kB and took 9 M
 | A full device was marked as failed to move the ensemble. A device with space that had failed itself then ranked no higher, for a minute (8 of about 100,000 seeds). | The selection knows the space that the waiting write needs. |
 | A seal that failed after its build returned to its upper bound, although admission had used the difference. | The measured size stays. |
 | Each change of the ensemble stored the unsaved batches in the recovery reserve again, and blocked the next spare. | All extents share one limit. |
+| On a full site, each refusal replaced the ensemble with equally full devices, before it could use its reserves. | A change for a failure must lower the number of failed members. |
 | Dropping a staged merge took a new root, for which devices without a free byte had no space. | It needs only a new deletion floor. |
 | With caps of 16 kB, 8% is less than a root and a page, so a full outbox could stop the seal. | The protected share has a minimum. |
 | A merge that fitted only up to the bulk limit stayed narrow, and so staged, in the space of the seals. | A merge starts only if its surplus fits too. |

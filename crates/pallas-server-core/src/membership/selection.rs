@@ -155,7 +155,8 @@ impl SetSelector<'_> {
             || self.has_statistics && is_improvable(rules, current, size, &candidates)
             || rules.ranking.is_some_and(|ranking| ranking.allows_improvement) && has_outranked_member(&candidates)
             || count_replaceable_slow_members(&candidates) > rules.max_slow_count;
-        if candidates.len() < rules.min_online_count || !is_change_due {
+        let failed_count = self.count_failed_members(current);
+        if candidates.len() < rules.min_online_count || !is_change_due && failed_count == 0 {
             return None;
         }
         candidates.shuffle(rng);
@@ -163,7 +164,15 @@ impl SetSelector<'_> {
         self.pad_with_absent_members(&mut selected, current, rules.min_size);
         selected.sort_unstable();
         let is_unchanged = selected.len() == current.len() && current.iter().all(|member| selected.contains(member));
-        (!is_unchanged).then_some(selected)
+        // On a full site, one failed device would otherwise replace another, again and again.
+        let is_useful = is_change_due || self.count_failed_members(&selected) < failed_count;
+        (is_useful && !is_unchanged).then_some(selected)
+    }
+
+    fn count_failed_members(&self, members: &[Member]) -> usize {
+        let devices =
+            members.iter().filter_map(|&member| self.presence.get_device(self.presence.get_holder_id(member)));
+        devices.filter(|device| device.has_failed(self.now)).count()
     }
 
     fn list_candidates(&self, rules: &SetRules, current: &[Member]) -> Vec<Candidate<'_>> {
@@ -214,13 +223,13 @@ impl SetSelector<'_> {
         ideal_size.min(sufficient_count).max(PADDED_SIZE).min(max_size).min(candidates.len())
     }
 
-    /// Returns whether a member has failed or been absent for long, or half of the set's margin is gone.
+    /// Returns whether a member is excluded or has been absent for long, or half of the set's margin is gone.
     fn has_members_to_replace(&self, rules: &SetRules, current: &[Member]) -> bool {
         let observed = self.now - self.presence.observing_since;
         let mut absent_count = 0;
         for &member in current {
             let absence = match self.presence.get_device(self.presence.get_holder_id(member)) {
-                Some(device) if device.is_excluded() || device.has_failed(self.now) => return true,
+                Some(device) if device.is_excluded() => return true,
                 Some(device) if device.is_online() => continue,
                 Some(device) => self.now - device.session.changed_at,
                 None => observed,

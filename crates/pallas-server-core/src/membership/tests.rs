@@ -85,3 +85,14 @@ fn five_devices_with_space_form_the_write_quorum_even_after_a_failure() {
     assert!(selected.len() == 7 && members[..5].iter().all(|member| selected.contains(member)));
     assert_eq!(select_after_survey(&mut presence, &selected, 0), None);
 }
+
+#[test]
+fn a_failed_member_is_replaced_only_by_a_device_that_has_not_failed() {
+    let (mut presence, members) = connect_devices();
+    members[48..].iter().for_each(|&member| presence.set_tail_free_bytes(member.into(), 0));
+    members[1..].iter().for_each(|&member| presence.record_failure(NOW, member.into()));
+    assert!(select_after_survey(&mut presence, &members[53..], 0).unwrap().contains(&members[0]));
+
+    presence.record_failure(NOW, members[0].into());
+    assert_eq!(select_after_survey(&mut presence, &members[53..], 0), None);
+}

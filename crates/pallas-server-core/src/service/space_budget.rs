@@ -129,12 +129,12 @@ impl SpaceBudget {
         if needs_seal {
             context.archive.request_seal(context.now, &mut context.presence);
         }
+        if lacks_tail_space && status.shortage == Some(Shortage::Records) {
+            replicator.allow_recovery_reserve(context, roster);
+        }
         if self.is_poll_due(context.now, !waiting.is_empty() || status.shortage.is_some()) {
             for member in roster.list_online_members() {
                 roster.send_body(context, member, ServerBody::Holder(HolderRequest::ReportCapacity));
-            }
-            if lacks_tail_space {
-                replicator.allow_recovery_reserve();
             }
             let next_record = Demand { batch_bytes: unsaved_bytes.max(TYPICAL_RECORD.batch_bytes), ..TYPICAL_RECORD };
             let smallest =

@@ -123,7 +123,15 @@ impl Replicator {
 
     /// Lets the unsaved batches, whose members have lost the space for them, use the recovery reserves. Nothing can be
     /// sealed or admitted past them. Half of the smallest reserve stays free for the copies of a successor.
-    pub fn allow_recovery_reserve(&mut self) {
+    pub fn allow_recovery_reserve(&mut self, context: &mut Context, roster: &Roster) {
+        let previous_end = self.reserve_end;
+        self.extend_reserve();
+        if self.reserve_end > previous_end {
+            self.extent.ensemble.members.clone().into_iter().for_each(|member| self.resend_to(context, roster, member));
+        }
+    }
+
+    fn extend_reserve(&mut self) {
         let used_bytes = self.used_reserve_bytes + self.sum_unsaved_bytes() / self.extent.ensemble.data_count;
         if let Some(last) = self.unsaved.back().filter(|last| last.batch.end.batch > self.reserve_end)
             && used_bytes <= MAX_RESERVE_BYTES
@@ -237,7 +245,9 @@ impl Replicator {
         self.progress = vec![MemberProgress::default(); extent.ensemble.members.len()];
         self.extent = extent;
         self.is_suspended = false;
-        self.reserve_end = BatchPosition::default();
+        if std::mem::take(&mut self.reserve_end) > self.saved.batch {
+            self.extend_reserve();
+        }
         self.rounds.queue_delay.reset_base();
         self.start_round(context, roster);
     }
