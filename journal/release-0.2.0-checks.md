@@ -1,6 +1,6 @@
 # The final checks of 0.2.0
 
-That release's docs/performance.md has the figures. `reference`, `adverse`, the random runs and the simulator ran on the released code. The other
+[measurements-0.2.0.md](measurements-0.2.0.md) has the figures. `reference`, `adverse`, the random runs and the simulator ran on the released code. The other
 scenarios, the fleet and the machine faults ran before the last fixes; the remaining sections of that page were measured as each part landed.
 
 | Goal | Result | Bottleneck |
