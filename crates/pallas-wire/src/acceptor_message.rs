@@ -113,6 +113,21 @@ impl TailTrim {
     }
 }
 
+/// The extents that neither a committed value nor any later one lists (rule D2).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnlistedExtents {
+    /// The extents of the committed value.
+    pub listed: Vec<ExtentId>,
+    /// The lowest extent that a later value can add.
+    pub next: ExtentId,
+}
+
+impl UnlistedExtents {
+    pub fn contains(&self, extent: ExtentId) -> bool {
+        extent.epoch.branch() == self.next.epoch.branch() && extent < self.next && !self.listed.contains(&extent)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AcceptorRequest {
     /// Asks for a promise of the message's epoch to this connection's candidate (rule S3).
@@ -151,6 +166,8 @@ pub enum AcceptorRequest {
     TrimTail(TailTrim),
     /// It has no response.
     AdviseLink(LinkAdvice),
+    /// Deletes the fragments of these extents, which are then *unknown*. It has no response.
+    DeleteExtents(UnlistedExtents),
 }
 
 /// A member's answer for every position of one extent (rule S5).

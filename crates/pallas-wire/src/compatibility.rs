@@ -46,6 +46,8 @@ pub enum Feature {
     BacklogTurns,
     /// `Outcome::Erased`, and `ClientReply::AskKnownErasures` with its answer.
     ErasedWrites,
+    /// `AcceptorRequest::DeleteExtents`.
+    ExtentDeletion,
 }
 
 impl Feature {

@@ -105,6 +105,7 @@ pub enum RareState {
     LocalBatchReused,
     TailRewritten,
     TailCopied,
+    UnlistedExtentsDeleted,
     EnsembleChanged,
     UnsavedBatchesResent,
     VotersChanged,

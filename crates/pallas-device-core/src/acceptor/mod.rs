@@ -312,6 +312,10 @@ impl Acceptor {
             AcceptorRequest::FetchTail { extent, request_id, positions } => {
                 Some(tail_store::fetch_fragments(storage, extent, request_id, &positions)?)
             }
+            AcceptorRequest::DeleteExtents(extents) => {
+                self.tail.delete_extents(storage, &extents)?;
+                None
+            }
             AcceptorRequest::TrimTail(trim) => {
                 self.tail.trim_fragments(storage, trim)?;
                 None

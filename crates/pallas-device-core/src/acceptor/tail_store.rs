@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pallas_codec::versioned::Format;
-use pallas_wire::acceptor_message::{AcceptorResponse, TailFragment, TailInventory, TailTrim};
+use pallas_wire::acceptor_message::{AcceptorResponse, TailFragment, TailInventory, TailTrim, UnlistedExtents};
 use pallas_wire::ids::{BatchPosition, Epoch};
 use pallas_wire::position_set::PositionSet;
 use pallas_wire::register::ExtentId;
@@ -99,6 +99,16 @@ impl TailStore {
         let deleted_through =
             if is_quarantined { BatchPosition(u64::MAX) } else { self.last_trim.get_last_deleted(extent) };
         Ok(TailInventory { present, acknowledged, deleted_through })
+    }
+
+    /// Deletes the fragments of `extents`. The index keeps them until a trim, so that none becomes *absent*.
+    pub fn delete_extents(&self, storage: &mut dyn Storage, extents: &UnlistedExtents) -> Result<(), StorageError> {
+        for &extent in self.acknowledged.keys().filter(|&&extent| extents.contains(extent)) {
+            for position in list_stored_positions(storage, extent)? {
+                storage.delete(Table::Tail, &encode_key(extent, position))?;
+            }
+        }
+        Ok(())
     }
 
     /// Deletes the fragments that `trim` names (rule D2).

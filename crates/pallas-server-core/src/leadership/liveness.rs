@@ -118,6 +118,7 @@ impl Leadership {
             if let Some(trim) = self.get_tail_trim() {
                 self.roster.send_request(context, member, AcceptorRequest::TrimTail(trim));
             }
+            self.delete_abandoned_copies(context, member);
             self.resend_requests(context, member);
         }
         if let Phase::RecoveringTail(recovery) = &mut self.phase {

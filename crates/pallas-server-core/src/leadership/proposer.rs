@@ -28,6 +28,8 @@ const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(500);
 /// What a proposal changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
+    /// Only the version of the adopted value.
+    Version,
     RestorePoint,
     Archive,
     Ensemble,

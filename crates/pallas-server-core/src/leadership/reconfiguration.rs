@@ -124,7 +124,7 @@ impl Reconfiguration {
 
 impl Leadership {
     fn is_restore_point_committed(&self) -> bool {
-        self.value().version().epoch == self.epoch()
+        !matches!(self.phase, Phase::RecoveringTail(_) | Phase::CommittingRestorePoint(_))
     }
 
     /// Asks the set selection whether the ensemble or the voters should change, and pings the sets that it names.
@@ -243,7 +243,7 @@ impl Leadership {
             service.salvage.update_sources(context, &self.roster, self.proposer.value());
         }
         match change {
-            Change::Branches => {}
+            Change::Version | Change::Branches => {}
             Change::RestorePoint => self.on_restore_point_committed(context),
             Change::Archive => {
                 context.archive.on_committed(context.now, &mut context.presence);

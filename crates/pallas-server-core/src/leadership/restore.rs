@@ -3,8 +3,11 @@
 use std::mem::take;
 
 use pallas_codec::entry::WriteId;
+use pallas_wire::acceptor_message::{AcceptorRequest, UnlistedExtents};
+use pallas_wire::compatibility::Feature;
 use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::forced_recovery::RecoveryRequest;
+use pallas_wire::ids::Member;
 use pallas_wire::quorum::Ensemble;
 use pallas_wire::register::branch::Branch;
 use pallas_wire::register::{EpochStart, LossReport, VoterSet};
@@ -72,7 +75,27 @@ impl Leadership {
         }
     }
 
-    /// Proposes the epoch's first value, once w members hold each rewritten batch (rule S6).
+    /// Frees the space that uncommitted copies take on `member`, while the current copy waits for it (rule S6).
+    ///
+    /// A predecessor's proposal may list its copy, and a successor could adopt that. So the adopted value is committed
+    /// first. A generation's first value must have its restore point, because it ends the recovery order.
+    pub(super) fn delete_abandoned_copies(&mut self, context: &mut Context, member: Member) {
+        let (Phase::CommittingRestorePoint(_), Some(replicator)) = (&self.phase, &self.replicator) else { return };
+        let is_supported = self.roster.supports_feature(context, member, Feature::ExtentDeletion);
+        if replicator.is_drained() || !is_supported || self.is_generation_unstarted() {
+            return;
+        }
+        if self.value().version().epoch == self.epoch() {
+            RareState::UnlistedExtentsDeleted.record();
+            let listed = self.value().extents.iter().map(|extent| extent.id).collect();
+            let extents = UnlistedExtents { listed, next: replicator.extent().id };
+            self.roster.send_request(context, member, AcceptorRequest::DeleteExtents(extents));
+        } else if self.proposer.is_idle() {
+            self.proposer.propose(context, &self.roster, Change::Version, |_| {});
+        }
+    }
+
+    /// Proposes the restore point, once w members hold each rewritten batch (rule S6).
     fn propose_restore_point(&mut self, context: &mut Context) -> Option<()> {
         let replicator = self.replicator.as_mut()?;
         while replicator.pop_saved_batch().is_some() {}

@@ -251,6 +251,11 @@ impl Roster {
     }
 
     /// Drops `body` if `member` is not connected.
+    pub fn supports_feature(&self, context: &impl RosterContext, member: Member, feature: Feature) -> bool {
+        let peer = self.contacts.get(&member).and_then(|contact| context.get_peer(contact.connection));
+        peer.is_some_and(|peer| peer.supports(feature))
+    }
+
     pub fn send_body(&self, context: &mut impl RosterContext, member: Member, body: ServerBody) {
         if let Some(contact) = self.contacts.get(&member) {
             context.send_fenced(contact.connection, self.epoch, body);

@@ -210,6 +210,17 @@ impl TailMonitor {
                     format_args!("unsealed batch {} is deleted", trim.sealed.0),
                 );
             }
+            Effect::Send {
+                message:
+                    ServerMessage::Fenced { epoch, body: ServerBody::Acceptor(AcceptorRequest::DeleteExtents(ref deleted)) },
+                ..
+            } => {
+                let values =
+                    register.get_branch_value(epoch.branch()).into_iter().chain(register.iter_adoptable_values());
+                let is_listed = values.flat_map(|value| &value.extents).any(|extent| deleted.contains(extent.id));
+                let description = format_args!("epoch {} deletes an extent of an adoptable value", Summary(&epoch));
+                environment.require(Check::Rule("D2"), !is_listed, description);
+            }
             _ => {}
         }
     }
@@ -231,7 +242,8 @@ impl TailMonitor {
             environment.require(Check::Rule("S6"), is_placed, description);
         }
         if let (Some(old), Some(new)) = (parent.extents.last(), value.extents.last())
-            && epoch > parent_epoch
+            && epoch > old.id.epoch
+            && value.extents != parent.extents
             && epoch.branch() == parent_epoch.branch()
         {
             let cut = self.find_first_unwritten(new);

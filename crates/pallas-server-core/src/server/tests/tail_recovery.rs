@@ -105,6 +105,32 @@ fn a_kept_batch_with_k_holders_survives_the_loss_of_both_and_a_second_death() {
 }
 
 #[test]
+fn copies_of_spares_that_died_before_their_commit_do_not_block_a_rebuild() {
+    let mut cluster = Cluster::start_site(7);
+    let (write, ensemble) = crash_during_write(&mut cluster, 3);
+    let get_tail_bytes = |cluster: &Cluster| cluster.devices[ensemble[0]].storage.sum_value_bytes(Table::Tail);
+    let initial_bytes = get_tail_bytes(&cluster);
+    cluster.delay_requests(|_, request| matches!(request, AcceptorRequest::Accept(_)));
+    for _ in 0..3 {
+        let spare = cluster.start_spare(&ensemble);
+        cluster.wait_until(Cluster::has_delayed_request);
+        cluster.isolate_server(spare);
+    }
+    cluster.release_requests();
+    let copy_bytes = (get_tail_bytes(&cluster) - initial_bytes) / 3;
+    assert!(copy_bytes > 0);
+    for storage in cluster.devices.iter_mut().map(|device| &mut device.storage) {
+        storage.capacity_bytes = Some(storage.entries.values().map(|value| value.len() as u64).sum());
+    }
+
+    let spare = cluster.start_spare(&ensemble);
+
+    cluster.wait_for_state(spare, Serving);
+    assert_eq!(cluster.get_log(spare), [write.id]);
+    assert_eq!(get_tail_bytes(&cluster), initial_bytes + copy_bytes);
+}
+
+#[test]
 fn an_old_disk_does_not_bring_back_a_batch_that_was_cut() {
     let mut cluster = Cluster::start_site(20);
     crash_during_write(&mut cluster, 1);
