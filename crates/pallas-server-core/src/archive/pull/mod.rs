@@ -205,18 +205,28 @@ impl Puller {
     /// Returns what each stripe lacks that the online holders cannot complete.
     pub fn list_shortfalls(&self, presence: &Presence) -> BTreeMap<Hash, Shortfall> {
         let create_shortfall = |transfer: &Transfer| {
-            let holders = transfer.iter_sources().map(|location| location.holder);
+            let holders = transfer
+                .iter_sources()
+                .filter(|location| {
+                    !(presence.is_online(location.holder) && transfer.retried_indexes.contains(&location.index))
+                })
+                .map(|location| location.holder);
             let shortfall = Shortfall::find(transfer.required_count(), holders, |holder| presence.is_online(holder))?;
             Some((transfer.stripe.hash(), shortfall))
         };
-        self.blocked.iter().filter_map(create_shortfall).collect()
+        let running =
+            self.queued.iter().chain(self.open.iter().map(|open| &open.transfer)).chain(self.submitted.values());
+        let retried = running.filter(|transfer| !transfer.retried_indexes.is_empty());
+        self.blocked.iter().chain(retried).filter_map(create_shortfall).collect()
     }
 
     /// Sorts the queue by rank, then scarce stripes first, after adding the blocked stripes to it. The others are
     /// grouped by their holders, so that each of those has a fragment of many open stripes.
     fn requeue_blocked_stripes(&mut self, context: &mut Context) {
         if !self.blocked.is_empty() && context.is_due(self.next_retry_at) {
-            self.blocked.iter_mut().for_each(|transfer| transfer.tried_indexes.clear());
+            for transfer in &mut self.blocked {
+                transfer.retried_indexes = std::mem::take(&mut transfer.tried_indexes);
+            }
             self.next_retry_at = context.now + BAD_FRAGMENT_RETRY_INTERVAL;
             self.needs_sort = true;
         }

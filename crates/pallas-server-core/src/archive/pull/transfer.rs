@@ -66,12 +66,14 @@ pub(super) struct Transfer {
     pub kept_indexes: Vec<u8>,
     /// The indexes that are with the driver, or that turned out to be missing or corrupt.
     pub tried_indexes: Vec<u8>,
+    /// The `tried_indexes` before the last retry. The stripe counts as blocked while they are asked for again.
+    pub retried_indexes: Vec<u8>,
     buffers: Vec<FragmentBuffer>,
 }
 
 impl Transfer {
     pub fn new(stripe: Arc<Stripe>, kept_indexes: Vec<u8>) -> Self {
-        Self { stripe, kept_indexes, tried_indexes: Vec::new(), buffers: Vec::new() }
+        Self { stripe, kept_indexes, tried_indexes: Vec::new(), retried_indexes: Vec::new(), buffers: Vec::new() }
     }
 
     /// The number of fragments still to be handed to the driver.

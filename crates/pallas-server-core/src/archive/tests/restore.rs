@@ -65,6 +65,21 @@ fn a_blocked_rebuild_names_the_stripe_and_the_devices_that_unblock_it() {
 }
 
 #[test]
+fn a_stripe_stays_blocked_while_its_damaged_fragments_are_retried() {
+    let mut site = Site::start(7);
+    site.seal_stripes(1);
+    site.corrupt_fragments(0..7);
+    site.start_server(MemoryFiles::default());
+    site.run_until(|site| site.archive.is_root_blocked(&site.presence));
+
+    let end_time = site.now + 2 * MINUTE;
+    site.run_until(|site| {
+        assert!(site.archive.is_root_blocked(&site.presence), "a recovery request would omit the root");
+        site.now >= end_time
+    });
+}
+
+#[test]
 fn fragments_of_passing_devices_add_up_across_restarts() {
     let mut site = Site::start(20);
     site.seal_stripes(3);
