@@ -15,7 +15,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use pallas_codec::entry::{LogEntry, Operation, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
 use pallas_wire::erasure::{WriteFilter, is_marker_write};
@@ -130,7 +130,10 @@ impl Replay {
             self.last_sequences.entry(producer).and_modify(|last| *last = sequence.max(*last)).or_insert(sequence);
             let is_effective = self.track_branch_versions(&salvaged);
             if let QueryResult::Receipt(Some(receipt)) = run_query(Query::Receipt(salvaged.admitted.write.id))? {
-                self.queue_missing_changes(run_query, salvaged, receipt.position)?;
+                // A placeholder has none of the changes, and separate writes of them would not be atomic.
+                if receipt.outcome != Outcome::Lost {
+                    self.queue_missing_changes(run_query, salvaged, receipt.position)?;
+                }
                 continue;
             }
             if is_marker_write(&salvaged.admitted.write) {

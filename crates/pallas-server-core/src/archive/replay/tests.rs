@@ -185,3 +185,12 @@ fn salvage_of_a_lost_stripe_restores_the_records_that_the_branch_showed() {
         assert_eq!(read_records(&log), read_records(&branch), "seed {seed}, second replay");
     }
 }
+
+#[test]
+fn batch_that_is_logged_as_lost_is_not_salvaged_in_parts() {
+    let mut branch = Vec::new();
+    append_write(&mut branch, 1, &[("a", Put, "{}"), ("b", Put, "{}")]);
+    let mut log = vec![LogEntry { outcome: Outcome::Lost, ..branch[0].clone() }];
+
+    assert_eq!(replay_branch(&mut log, &branch, 0, 1), []);
+}
