@@ -165,7 +165,7 @@ impl Maintenance {
     }
 
     pub fn on_markers_changed(&mut self, context: &mut Context, position: WritePosition) {
-        (self.rewriter.marker_position, context.state.quarantine.has_erasures) = (position, true);
+        (self.rewriter.marker_position, context.state.quarantine.has_erasures) = (position, position.0 > 0);
         self.rewriter.schedule_survey(context.now);
     }
 
