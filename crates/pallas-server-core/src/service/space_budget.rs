@@ -141,9 +141,10 @@ impl SpaceBudget {
                 waiting.iter().copied().min_by_key(|demand| demand.batch_bytes).filter(|_| !lacks_tail_space);
             // A seal frees the space of the saved batches.
             let tail_bytes = tail_free_bytes + self.unsealed_bytes.saturating_sub(unsaved_bytes);
-            if let Some(demand) = smallest.or((status.shortage == Some(Shortage::Records)).then_some(next_record))
-                && demand.get_required_tail_bytes() > tail_bytes
-            {
+            let demands =
+                smallest.into_iter().chain((status.shortage == Some(Shortage::Records)).then_some(next_record));
+            let unmet_demands = demands.filter(|demand| demand.get_required_tail_bytes() > tail_bytes);
+            if let Some(demand) = unmet_demands.min_by_key(|demand| demand.batch_bytes) {
                 context.presence.tail_requirement =
                     (get_required_member_bytes(demand), context.now + REQUIREMENT_DURATION);
             }
