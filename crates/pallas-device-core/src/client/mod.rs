@@ -259,7 +259,7 @@ impl Client {
                 session.watch_next_saved_write();
             }
         }
-        session.requests.retain(|request| !self.reads.is_abandoned(request));
+        self.reads.update_requests(&mut session.requests);
         let has_unoffered_writes = session.upload.next_index() < self.outbox.indexes().end;
         let (requests, deadline) = session.take_due_requests(now, !is_upload_due && has_unoffered_writes);
         self.next_deadline = self.next_deadline.into_iter().chain(deadline).min();

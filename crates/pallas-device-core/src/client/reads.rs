@@ -22,6 +22,10 @@ const MAX_CONCURRENT_FETCHES: usize = 64;
 #[derive(Debug, Default)]
 pub(super) struct Reads {
     sent: BTreeMap<ReadId, SentRead>,
+    /// The transmitted reads that have timed out, until their replies arrive.
+    overdue: BTreeMap<ReadId, Query>,
+    /// The requests that repeat an `overdue` query. Each would queue another answer on a link that is too slow for one.
+    deferred: Vec<ReadRequest>,
     last_id: ReadId,
     /// The evidence of the answers that overtook an unfinished read, each with `last_id` at its arrival.
     recent_evidence: VecDeque<(ReadId, Evidence)>,
@@ -64,12 +68,24 @@ impl Reads {
 
     /// Ignores the replies that the app's read `read_id` still awaits.
     pub fn cancel_app_read(&mut self, read_id: ReadId) {
-        self.sent.retain(|_, sent| ![Purpose::App(read_id), Purpose::Fetch(read_id)].contains(&sent.purpose));
+        let purposes = [Purpose::App(read_id), Purpose::Fetch(read_id)];
+        let cancelled = self.sent.extract_if(.., |_, sent| purposes.contains(&sent.purpose));
+        self.overdue.extend(cancelled.map(|(id, sent)| (id, sent.query)));
+        while self.overdue.len() > MAX_SENT_READS {
+            self.overdue.pop_first();
+        }
     }
 
-    /// Returns whether `request` is a read that has timed out.
-    pub fn is_abandoned(&self, request: &ClientRequest) -> bool {
-        matches!(request, ClientRequest::Read(read) if !self.sent.contains_key(&ReadId(read.read_id)))
+    /// Removes the reads that have timed out from the untransmitted `requests`, and adds those that wait no longer.
+    pub fn update_requests(&mut self, requests: &mut Vec<ClientRequest>) {
+        let mut retain_request = |read: &ReadRequest| {
+            self.overdue.remove(&ReadId(read.read_id));
+            self.sent.contains_key(&ReadId(read.read_id))
+        };
+        requests.retain(|request| !matches!(request, ClientRequest::Read(read) if !retain_request(read)));
+        self.deferred.retain(retain_request);
+        let released = self.deferred.extract_if(.., |read| self.overdue.values().all(|query| *query != read.query));
+        requests.extend(released.map(ClientRequest::Read));
     }
 
     pub fn allocate_id(&mut self) -> ReadId {
@@ -87,12 +103,12 @@ impl Client {
         };
         if let Some(session) = &mut self.session {
             let (query, producers) = (query.clone(), self.outbox.list_unreleased_producers());
-            session.requests.push(ClientRequest::Read(ReadRequest {
-                read_id: read_id.0,
-                query,
-                producers,
-                allow_stale,
-            }));
+            let request = ReadRequest { read_id: read_id.0, query, producers, allow_stale };
+            if self.reads.overdue.values().any(|query| *query == request.query) {
+                self.reads.deferred.push(request);
+            } else {
+                session.requests.push(ClientRequest::Read(request));
+            }
         }
         self.reads.sent.insert(read_id, SentRead { query, released_end_index: self.outbox.indexes().start, purpose });
         read_id
@@ -100,7 +116,7 @@ impl Client {
 
     /// Ends every read, because the session has ended.
     pub(super) fn abandon_reads(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
-        (self.reads.sent, self.reads.recent_evidence) = Default::default();
+        self.reads = Reads { last_id: self.reads.last_id, ..Reads::default() };
         let read_ids = Vec::from_iter(self.app_reads.keys().copied());
         read_ids.into_iter().try_for_each(|read_id| self.fail_read(storage, read_id, ClientError::Offline))
     }
@@ -112,6 +128,7 @@ impl Client {
         sent_id: ReadId,
         reply: Result<ReadAnswer, ReadRefusal>,
     ) -> Result<(), StorageError> {
+        self.reads.overdue.remove(&sent_id);
         let Some(sent) = self.reads.sent.remove(&sent_id) else { return Ok(()) };
         let observation =
             reply.map_err(ClientError::from).and_then(|answer| self.observe_answer(storage, &sent, answer));
@@ -155,7 +172,7 @@ impl Client {
         {
             return Ok(None);
         }
-        let Reads { sent, last_id, recent_evidence } = &mut self.reads;
+        let Reads { sent, last_id, recent_evidence, .. } = &mut self.reads;
         recent_evidence.extend(observation.evidence.clone().map(|evidence| (*last_id, evidence)));
         let oldest_id = sent.keys().take(1).chain(self.app_reads.keys().take(1)).min();
         while recent_evidence

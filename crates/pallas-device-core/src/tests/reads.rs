@@ -55,6 +55,25 @@ fn a_silent_server_makes_only_available_reads_fall_back() {
 }
 
 #[test]
+fn a_retried_read_waits_for_the_overdue_answer() {
+    let mut fixture = Fixture::create_online();
+    let start_read =
+        |fixture: &mut Fixture| fixture.start_read(Query::Get { key: create_key("a") }, Consistency::Confirmed);
+    let mut replies = Vec::new();
+    for _ in 0..5 {
+        start_read(&mut fixture);
+        replies.extend(fixture.take_replies());
+        fixture.advance_time(Read::DEFAULT_TIMEOUT);
+    }
+    assert_eq!(replies.len(), 1, "{replies:?}");
+
+    let read_id = start_read(&mut fixture);
+    fixture.deliver_reply(replies.remove(0));
+    fixture.run_round_trip();
+    assert_eq!(fixture.find_result(read_id).unwrap().unwrap().source, Source::Confirmed);
+}
+
+#[test]
 fn an_increment_counts_once_whatever_the_order_of_replies_seals_and_restarts() {
     let mut fixture = Fixture::create_online();
     fixture.submit_write("a", Put, json!({"n": 0}));
