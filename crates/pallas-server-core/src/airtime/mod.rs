@@ -40,6 +40,8 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 8;
 const OBSERVATION_LIFETIME: Duration = Duration::from_secs(60);
 /// A turn may be this much slower than usual by chance.
 const DURATION_TOLERANCE: f64 = 1.3;
+/// A fragment is stored in one turn, whatever its size. Planned by a stalled earlier turn, it would pause all others.
+const MAX_STORE_DURATION_RATIO: f64 = 16.0;
 /// A turn that shares its cell takes at least twice its airtime.
 const LONE_SENDER_DURATION_RATIO: f64 = 1.6;
 /// In nanoseconds per byte. Above 13 Mbit/s a sample fits into one aggregate frame, and shows no rate.
@@ -221,7 +223,11 @@ impl AirtimeScheduler {
     pub fn start_turn(&mut self, now: Instant, request: TurnRequest, byte_count: u64) -> TurnId {
         self.turns.retain(|_, turn| now - turn.granted_at < TURN_LIFETIME);
         let device = self.get_device(request.holder);
-        let seconds_per_byte = self.estimate_seconds_per_byte(now, request.holder, request.cost);
+        let mut seconds_per_byte = self.estimate_seconds_per_byte(now, request.holder, request.cost);
+        if !request.reports_progress {
+            seconds_per_byte =
+                seconds_per_byte.min(request.cost.get_airtime(1).as_secs_f64() * MAX_STORE_DURATION_RATIO);
+        }
         let airtime = Duration::from_secs_f64(seconds_per_byte * byte_count as f64);
         self.max_round_trip = device.round_trip.max(self.max_round_trip * 63 / 64);
         let timeout = TURN_TIMEOUT * (1 << device.consecutive_failure_count.min(MAX_TIMEOUT_DOUBLINGS));
