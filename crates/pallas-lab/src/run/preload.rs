@@ -58,6 +58,7 @@ pub async fn preload_site(
         numbers.for_each(|number| drop(site.add_device(DeviceSettings::new(number, group_index, group))));
     }
     site.print_message(&format!("creating a site of one server and {} devices", scenario.count_devices()));
+    site.print_message(&scenario.describe_conditions());
     site.fleet.initialize_site(site.list_devices().iter().map(|device| device.node.name.clone()))?;
     site.start_nodes().await?;
     wait_until_presence_is_current(site).await?;

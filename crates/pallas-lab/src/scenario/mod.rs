@@ -141,6 +141,16 @@ impl Scenario {
         self.devices.iter().map(|group| group.count).sum()
     }
 
+    /// Describes the settings that a `[random]` table can draw.
+    pub fn describe_conditions(&self) -> String {
+        let mut parts = vec![format!("link: {}", toml::Value::from(self.link.clone()))];
+        parts.extend(self.devices.iter().map(|DeviceGroup { group, storage_cap, rate, power, .. }| {
+            format!("{group}: storage_cap {storage_cap:?}, rate {rate:?}, power {power:?}")
+        }));
+        parts.extend(self.other_binary.get_preload_path().map(|_| format!("{:?}", self.other_binary)));
+        parts.join("; ")
+    }
+
     /// Returns each group with its device numbers.
     pub fn list_groups(&self) -> impl Iterator<Item = (&DeviceGroup, Range<usize>)> {
         self.devices.iter().scan(0, |end, group| {
