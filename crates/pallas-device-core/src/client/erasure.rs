@@ -92,7 +92,7 @@ impl Client {
         let find_marker = |key: &RecordKey| positions.get(&compute_key_digest(key)).copied();
         let mut keys = BTreeSet::new();
         if self.erasure_poll.is_provisional {
-            for index in self.outbox.receipt_indexes() {
+            for index in self.outbox.indexes().start..self.outbox.receipt_indexes().end {
                 let position = self.outbox.get_receipt(index).map(|receipt| receipt.position);
                 let written_keys = self.outbox.read_write(storage, index)?.changes.into_iter().map(|change| change.key);
                 keys.extend(written_keys.filter(|key| position < find_marker(key)));
