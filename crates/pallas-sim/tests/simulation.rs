@@ -15,6 +15,11 @@ fn seeds_that_stalled_for_lack_of_space_make_progress() {
     assert_eq!(report.violations, [].into());
 }
 
+#[test]
+fn no_seal_splits_a_bundle_whose_successor_lacks_space() {
+    assert_eq!(run_seed(313_214_471, Options::default()).violations, [].into());
+}
+
 /// A page ends within a batch; a delayed page restores a copy that an own edit moves into a newer page that omitted it;
 /// and a feed shows an edit of a record that has entered a subscription.
 #[test]

@@ -369,7 +369,9 @@ impl Service {
         };
         let allowance = self.compute_allowance(context, replicator);
         let end = self.log.end();
-        if self.admission.requeue_oversized_chunks(chunk_size, allowance) {
+        // Before its first chunk, `first_chunk_position` still belongs to the previous write, which no seal may split.
+        let has_started_chunks = self.admission.has_started_chunks();
+        if self.admission.requeue_oversized_chunks(chunk_size, allowance) && has_started_chunks {
             self.abandoned_chunks = self.first_chunk_position..end.batch.next();
         }
         if !self.admission.has_started_chunks() {
