@@ -259,7 +259,7 @@ impl AirtimeScheduler {
         if turn.arrivals.is_none() && (!is_lone_sender || turn.byte_count > PROBE_TURN_BYTES * 5 / 4) {
             // A lone sender should begin when the previous one ends. If the two overlap, both arrive later than planned.
             let start_time =
-                if is_lone_sender { self.last_arrival_time + TURN_OVERHEAD * 3 / 2 } else { turn.planned_start };
+                if is_lone_sender { self.last_arrival_time + 2 * TURN_OVERHEAD } else { turn.planned_start };
             let is_late = now > start_time + turn.request.cost.get_airtime(end_offset);
             self.lead_time =
                 if is_late { self.lead_time + LEAD_TIME_STEP } else { self.lead_time.saturating_sub(LEAD_TIME_STEP) };
