@@ -30,7 +30,15 @@ Each figure is one run of a full-size scenario on an 8-core virtual machine. Unl
 | A wider burst window, and acknowledgements only by timer | 73.2 s | about 100 s |
 | Lead time steered by the gaps, short trials, and probes granted early | 73.6 s | 94.3 s |
 
-The last row took five cells of 50 Mbit/s from 28 to 32 s down to 23.4 s.
+Five cells of 50 Mbit/s took 28 and 32 s before the last row, and 23.4 s with it. The released code took 31.5 s at full load, so that
+gain is unconfirmed. `swapped-rates.toml` took 104 to 107 s then, and 120 s later; the cause is unknown.
+
+These later changes were measured only together, and took `adverse` from 101 to 103 s to 89 to 98 s at full load: no change of
+voters during the pull, fewer probes, a milder pace for slow devices, and paced recalls after an outage. With them, `night-outage.toml`
+fell from 178 s to 119 and 134 s, and the reference with only phones of 0.2.0 from 116 to 106 s.
+
+In three alternating runs of the reference at `--scale 0.15`, 0.2.0 took 28.3 to 30.0 s, and a build before the last row's early
+probes 17.3 to 18.1 s. Each ran in its own lab.
 
 ## The transport
 

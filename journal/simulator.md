@@ -1,8 +1,8 @@
 # The simulator, and what it found
 
 The design's pre-vote, certificates, repair, outbox, forced recovery and liveness had only been reasoned through. The
-simulator had to test them on the production code, at a cost that allows a million seeds. docs/performance.md has the
-current figures.
+simulator had to test them on the production code, at a cost that allows a million seeds. docs/guarantees.md lists the
+defects that it still finds.
 
 ## Decisions
 

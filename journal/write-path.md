@@ -1,6 +1,6 @@
 # Closing the distance to the write path's roofline
 
-[docs/performance.md](../docs/performance.md#writes-and-reads) has the roofline and the current figures. The figures here are
+[docs/performance.md](../docs/performance.md#writes-and-reads) has the current figures. The figures here are
 single runs of 20 to 120 s, with 600 devices on the reference link, so differences of under 5 ms are noise. The changes
 were measured in sequence, not alternately.
 
