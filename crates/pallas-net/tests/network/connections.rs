@@ -1,3 +1,5 @@
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use bytes::Bytes;
 use pallas_net::{Discovery, Refusal};
 use pallas_wire::identity::{Access, Role};
@@ -144,12 +146,9 @@ async fn many_busy_connections_saturate_an_endpoint_but_one_does_not() {
 
 #[tokio::test]
 async fn unanswered_message_ends_the_connection_before_the_idle_timeout() {
-    let mut is_link_up = true;
-    let drop_from_first_full_packet = move |datagram: &mut [u8]| {
-        is_link_up &= datagram.len() < 1472;
-        is_link_up
-    };
-    let mut pair = connect_through_relay(drop_from_first_full_packet).await;
+    static IS_LINK_UP: AtomicBool = AtomicBool::new(true);
+    let mut pair = connect_through_relay(|_| IS_LINK_UP.load(Ordering::Relaxed)).await;
+    IS_LINK_UP.store(false, Ordering::Relaxed);
     pair.device.endpoint.send(pair.id, Priority::Write, create_payload(5000));
     pair.device.expect_disconnected().await;
 }
