@@ -1,6 +1,10 @@
 //! Search folding. A change needs new versions of the index runs and of the rows of the device's cache.
 
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
 use caseless::Caseless;
+use hanconv::RawDictionary;
 use icu_properties::props::{
     CanonicalCombiningClass, DefaultIgnorableCodePoint, GeneralCategory, GeneralCategoryGroup, Script,
 };
@@ -110,6 +114,28 @@ fn fold_ethiopic(character: char) -> Option<char> {
     })
 }
 
+/// Returns the simplified form of a traditional Chinese or a modern Japanese character.
+fn fold_han(character: char) -> char {
+    // Constants, so that the library's large dictionaries of phrases are not linked.
+    const TO_SIMPLIFIED: &str = RawDictionary::TSCharacters.text();
+    const TO_JAPANESE: &str = RawDictionary::JPVariants.text();
+    static SIMPLIFIED_FORMS: LazyLock<HashMap<char, char>> = LazyLock::new(|| {
+        let parse_pair = |line: &str| {
+            let (traditional, forms) = line.split_once('\t')?;
+            traditional.parse::<char>().ok().zip(forms.chars().next())
+        };
+        let mut forms = HashMap::from_iter(TO_SIMPLIFIED.lines().filter_map(parse_pair));
+        for (traditional, japanese) in TO_JAPANESE.lines().filter_map(parse_pair) {
+            let simplified = forms.get(&traditional).copied().unwrap_or(traditional);
+            forms.entry(japanese).or_insert(simplified);
+        }
+        forms
+    });
+    // A simplified form may also be the Japanese form of another character.
+    let simplify = |character| SIMPLIFIED_FORMS.get(&character).copied().unwrap_or(character);
+    simplify(simplify(character))
+}
+
 /// Returns the other accepted spelling of `text` if it has one: `Mueller` for `Müller`, or `आनन्द` for `आनंद`. Folding
 /// them into one would break the search for `Muller`, or for the prefix `आनं`.
 pub(super) fn expand_spelling(text: &str) -> Option<String> {
@@ -175,6 +201,7 @@ fn append_base(character: char, output: &mut String) {
         'แ' => output.push_str("เเ"),
         'ແ' => output.push_str("ເເ"),
         'ヶ' => output.push('け'),
+        _ if script == Script::Han => output.push(fold_han(character)),
         _ if script == Script::Ethiopic => output.extend(fold_ethiopic(character)),
         '‘' | '’' | '\u{2b9}' | '\u{2bb}'..='\u{2bf}' => output.push('\''),
         'ə' | 'ǝ' => output.push('e'),
