@@ -11,10 +11,12 @@ pub enum Release {
     V0_2,
     #[strum(to_string = "0.3")]
     V0_3,
+    #[strum(to_string = "0.4")]
+    V0_4,
 }
 
 impl Release {
-    pub const CURRENT: Self = Self::V0_3;
+    pub const CURRENT: Self = Self::V0_4;
 
     pub fn iter_newest_first() -> impl Iterator<Item = Self> {
         <Self as strum::VariantArray>::VARIANTS.iter().rev().copied()
@@ -29,6 +31,7 @@ impl Release {
         match self {
             Self::V0_2 => FormatLevel::V0_2,
             Self::V0_3 => FormatLevel::V0_3,
+            Self::V0_4 => FormatLevel::V0_4,
         }
     }
 }
@@ -52,7 +55,14 @@ pub enum Feature {
 
 impl Feature {
     fn get_first_release(self) -> Release {
-        Release::V0_3
+        match self {
+            Self::Exchange
+            | Self::ServerReleases
+            | Self::ReadCancellation
+            | Self::BacklogTurns
+            | Self::ErasedWrites
+            | Self::ExtentDeletion => Release::V0_3,
+        }
     }
 }
 
@@ -68,6 +78,7 @@ impl FormatLevel {
     /// The lowest level that this build writes.
     pub const V0_2: Self = Self(2);
     pub const V0_3: Self = Self(3);
+    pub const V0_4: Self = Self(4);
     pub const CURRENT: Self = Release::CURRENT.get_format_level();
 
     /// Returns the oldest release that can rebuild a site of this level.

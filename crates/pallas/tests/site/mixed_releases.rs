@@ -1,6 +1,6 @@
-//! Sites that mix this build with the previous release, whose program `PALLAS_PREVIOUS` names (rules U1 and U2).
+//! Sites that mix this build with an earlier release, whose program `PALLAS_PREVIOUS` names (rules U1 and U2).
 //!
-//! `.ci/steps/mixed-releases` builds that program and runs these tests.
+//! `.ci/steps/mixed-releases` builds each such program and runs these tests with it.
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -23,6 +23,12 @@ impl Release {
             Self::Previous => std::env::var_os("PALLAS_PREVIOUS").expect("PALLAS_PREVIOUS is set").into(),
             Self::Current => env!("CARGO_BIN_EXE_pallas").into(),
         }
+    }
+
+    /// Returns the minor version of the release's program, which is also its highest format level.
+    fn get_minor_version(self) -> u32 {
+        let output = Command::new(self.get_program()).arg("--version").output().unwrap();
+        String::from_utf8(output.stdout).unwrap().split('.').nth(1).unwrap().parse().unwrap()
     }
 }
 
@@ -93,7 +99,9 @@ fn servers_of_both_releases_rebuild_each_others_history_from_mixed_devices() {
     site.save_and_read_records();
     site.devices[DEVICE_COUNT - 1].wait_for_page_text("Voters online");
     let releases = sealing_spare.get_status()["releases"].take();
-    assert_eq!((&releases["format_level"], &releases["device_counts"]), (&json!(2), &json!({"0.2": 4, "0.3": 4})));
+    let previous_version = Release::Previous.get_minor_version();
+    assert_eq!(releases["format_level"], previous_version);
+    assert_eq!(releases["device_counts"], json!({format!("0.{previous_version}"): 4, "0.4": 4}));
     sealing_spare.wait_until_sealed();
     sealing_spare.kill();
 
@@ -110,17 +118,19 @@ fn raising_the_format_level_excludes_the_previous_spare_and_no_device() {
     site.devices[..2].iter_mut().for_each(|device| restart_node(device, Release::Current));
     site.save_and_read_records();
     let mut spare = site.start_spare("spare", Release::Previous, "1s");
+    let previous_version = Release::Previous.get_minor_version();
+    let expected_text = format!("Excluded: spare (release 0.{previous_version})");
     wait_until("the command lists the spare as excluded", || {
-        site.site.run_command("site upgrade --data-dir primary").contains("Excluded: spare (release 0.2)")
+        site.site.run_command("site upgrade --data-dir primary").contains(&expected_text)
     });
-    assert_eq!(primary.get_status()["releases"]["format_level"], 2);
+    assert_eq!(primary.get_status()["releases"]["format_level"], previous_version);
 
-    assert!(site.site.run_command("site upgrade --data-dir primary --yes").contains("now has format level 3"));
+    assert!(site.site.run_command("site upgrade --data-dir primary --yes").contains("now has format level 4"));
     let check = site.site.create_command("check --data-dir primary").output().unwrap();
     assert_eq!(check.status.code(), Some(1));
     assert!(String::from_utf8(check.stdout).unwrap().contains("too old to rebuild the site: spare."));
     assert_eq!(primary.get_status()["standbys"], json!([]));
-    spare.wait_for_page_text("format version 3");
+    spare.wait_for_page_text("format version 4");
     site.save_and_read_records();
     primary.wait_until_sealed();
     site.save_and_read_records();
@@ -128,14 +138,14 @@ fn raising_the_format_level_excludes_the_previous_spare_and_no_device() {
 
     restart_node(&mut spare, Release::Current);
     site.save_and_read_records();
-    assert_eq!(spare.get_status()["releases"]["format_level"], 3);
+    assert_eq!(spare.get_status()["releases"]["format_level"], 4);
 }
 
 #[test]
 #[ignore = "needs PALLAS_PREVIOUS"]
 fn new_site_has_the_current_format_level_and_admits_previous_devices() {
     let (mut site, primary) = MixedSite::start(Release::Current, Release::Current);
-    assert_eq!(primary.get_status()["releases"]["format_level"], 3);
+    assert_eq!(primary.get_status()["releases"]["format_level"], 4);
     site.site.program = Release::Previous.get_program();
     site.devices.insert(0, site.site.start_device(""));
     site.save_and_read_records();
