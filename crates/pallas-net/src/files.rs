@@ -91,6 +91,11 @@ pub fn ignore_not_found(removal_result: io::Result<()>) -> io::Result<()> {
     removal_result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
+/// Fails if the parent of `path` is absent too.
+pub fn create_directory_if_absent(path: &Path) -> io::Result<()> {
+    fs::create_dir(path).or_else(|error| if path.is_dir() { Ok(()) } else { Err(error) })
+}
+
 pub fn remove_file_if_present(path: &Path) -> io::Result<()> {
     ignore_not_found(fs::remove_file(path))
 }

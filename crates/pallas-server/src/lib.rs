@@ -4,6 +4,7 @@ pub mod store;
 pub mod admin;
 pub mod archive;
 pub mod copy;
+mod disk_watchdog;
 mod handle;
 mod http;
 pub mod runtime;

@@ -182,8 +182,17 @@ pub enum WorkOutput {
 pub enum WorkError {
     #[error("the local copy of stripe {0} is missing or fails its hash")]
     Damaged(Hash),
+    /// An I/O error, which another server would not have.
+    #[error("{0}")]
+    Disk(String),
     #[error("{0}")]
     Failed(String),
+}
+
+impl From<std::io::Error> for WorkError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Disk(error.to_string())
+    }
 }
 
 impl WorkError {

@@ -152,9 +152,12 @@ impl Archive {
         if let Phase::Restoring(restore) = &self.phase { Some(restore.puller.received_bytes()) } else { None }
     }
 
-    /// Returns the last error, once this epoch's restore has failed too often to try again.
-    pub fn get_persistent_restore_error(&self) -> Option<String> {
-        self.state.last_error.as_ref().filter(|_| self.restore_failure_count >= MAX_RESTORE_FAILURES).cloned()
+    /// Returns the last error, once this epoch's restore or its seals have failed too often to try again.
+    pub fn get_persistent_error(&self) -> Option<String> {
+        match &self.phase {
+            Phase::Serving(maintenance) => maintenance.disk_failures.get_persistent_error(),
+            _ => self.state.last_error.as_ref().filter(|_| self.restore_failure_count >= MAX_RESTORE_FAILURES).cloned(),
+        }
     }
 
     /// Until `end_time`, the size of the tail starts no seal.

@@ -179,6 +179,14 @@ impl Leadership {
         }
     }
 
+    /// Lets the voters grant a standby's pre-vote at once (rule S2).
+    pub fn release_voters(&mut self, context: &mut Context) {
+        for voter in self.proposer.newest_value().membership.iter_voters() {
+            let request = AcceptorRequest::Heartbeat { has_quorum: false, is_restore_blocked: false };
+            self.roster.send_request(context, voter, request);
+        }
+    }
+
     fn list_monitored_members(&self) -> Vec<Member> {
         let ensemble = self.replicator.iter().flat_map(|replicator| &replicator.extent().ensemble.members);
         self.proposer.newest_value().membership.iter_voters().chain(ensemble.copied()).collect()

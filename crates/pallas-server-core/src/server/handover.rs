@@ -1,4 +1,4 @@
-//! When a server gives up an epoch that no higher one has ended: its restore fails or is blocked (rule S8), or a newer
+//! When a server gives up an epoch that no higher one has ended: its disk fails or its restore is blocked (rule S8), or a newer
 //! value turns up before its first proposal (rule F4).
 
 use std::time::Duration;
@@ -25,8 +25,14 @@ pub(super) struct Challenges {
 }
 
 impl Server {
+    /// Returns whether this server holds an epoch, but is restoring or has not saved the offered writes for some time.
+    pub fn is_site_waiting(&self, now: Instant) -> bool {
+        let leadership = self.leadership.as_ref();
+        leadership.is_some_and(|leadership| !leadership.is_restored() || leadership.find_write_stall(now).is_some())
+    }
+
     pub(super) fn check_restore_progress(&mut self) {
-        if let Some(error) = self.context.archive.get_persistent_restore_error() {
+        if let Some(error) = self.context.archive.get_persistent_error() {
             self.record_fault(ServerFault::Disk(error));
         }
         let (now, is_serving) = (self.context.now, self.get_state() == ServerState::Serving);

@@ -346,6 +346,7 @@ impl Server {
             tracing::error!(%fault, "this server is unfit to serve");
         }
         self.fault = Some(fault);
+        self.update_leadership(Leadership::release_voters);
         self.end_leadership();
         self.election = Election::start_backoff(&mut self.context, FAULT_BACKOFF);
     }

@@ -108,7 +108,10 @@ impl ArchiveExecutor {
                 }
             }
             let result = match workspace {
-                Workspace::Live => run_work(&mut state.live.clone(), &state.data_key, work),
+                Workspace::Live => match state.live.files.restore_directory() {
+                    Ok(()) => run_work(&mut state.live.clone(), &state.data_key, work),
+                    Err(error) => Err(error.into()),
+                },
                 Workspace::Salvage => state.salvage.lock().run_work(&state.data_key, work),
                 Workspace::Scratch => state.scratch.lock().run_work(&state.data_key, work),
             };

@@ -10,10 +10,12 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use hex::FromHex;
 use pallas_codec::hash::Hash;
-use pallas_net::files::remove_temporary_files;
+use pallas_net::files::{create_directory_if_absent, remove_temporary_files};
 use pallas_server_core::archive::LocalInventory;
 use pallas_wire::stripe::{FragmentId, verify_stripe};
 use tempfile::NamedTempFile;
+
+use crate::disk_watchdog::{watch_durable_write, watch_operation};
 
 const DIRECTORY_NAME: &str = "stripes";
 /// A FAT32 directory holds about 10,900 names of stripes. A backup with more files than this therefore puts each new one
@@ -70,6 +72,11 @@ impl StripeFiles {
         Self { directory: if matches!(nested.try_exists(), Ok(false)) { directory.to_owned() } else { nested } }
     }
 
+    /// Creates the directory again if it has been deleted since [`Self::open`].
+    pub fn restore_directory(&self) -> io::Result<()> {
+        create_directory_if_absent(&self.directory)
+    }
+
     /// Returns the stripe only if it has this hash.
     pub fn read_verified_stripe(&self, hash: Hash) -> Option<Bytes> {
         verify_stripe(hash, self.read_file(FileId::Stripe(hash))?)
@@ -87,7 +94,7 @@ impl StripeFiles {
     }
 
     pub fn read_file(&self, id: FileId) -> Option<Bytes> {
-        self.access_file(id, |path| std::fs::read(path)).ok().map(Bytes::from)
+        self.access_file(id, |path| watch_operation(path, || std::fs::read(path))).ok().map(Bytes::from)
     }
 
     pub fn read_metadata(&self, hash: Hash) -> io::Result<Metadata> {
@@ -101,7 +108,7 @@ impl StripeFiles {
 
     /// A concurrent reader sees the old or the new content.
     pub fn write_file(&self, id: FileId, content: &[u8]) -> io::Result<()> {
-        write_file_in(&self.directory, id, content)
+        watch_operation(&self.directory, || write_file_in(&self.directory, id, content))
     }
 
     /// Adds or replaces a stripe in a backup that has `file_count` stripes.
@@ -179,7 +186,7 @@ fn write_file_in(directory: &Path, id: FileId, content: &[u8]) -> io::Result<()>
     file.as_file_mut().write_all(content)?;
     if matches!(id, FileId::Stripe(_)) {
         // Without this, a power loss discards the last 30 s of a rebuild, which is half of it.
-        file.as_file().sync_data()?;
+        watch_durable_write(directory, || file.as_file().sync_data())?;
     }
     file.persist(directory.join(id.format_name()))?;
     Ok(())

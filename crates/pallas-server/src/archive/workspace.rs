@@ -68,7 +68,7 @@ impl WorkspaceIo for DiskWorkspace {
     }
 
     fn write_stripe(&mut self, hash: Hash, stripe: Bytes) -> WorkResult<()> {
-        self.files.write_file(FileId::Stripe(hash), &stripe).map_err(WorkError::from_cause)
+        Ok(self.files.write_file(FileId::Stripe(hash), &stripe)?)
     }
 
     fn read_fragment(&self, id: FragmentId) -> Option<Bytes> {
@@ -76,11 +76,11 @@ impl WorkspaceIo for DiskWorkspace {
     }
 
     fn write_fragment(&mut self, id: FragmentId, fragment: Bytes) -> WorkResult<()> {
-        self.files.write_file(FileId::Fragment(id), &fragment).map_err(WorkError::from_cause)
+        Ok(self.files.write_file(FileId::Fragment(id), &fragment)?)
     }
 
     fn retain_stripes(&mut self, hashes: BTreeSet<Hash>) -> WorkResult<()> {
-        self.files.retain_stripes(&hashes).map_err(WorkError::from_cause)?;
+        self.files.retain_stripes(&hashes)?;
         Ok(self.store.retain_stripes(&hashes.into_iter().collect())?)
     }
 
@@ -118,6 +118,7 @@ impl From<StoreError> for WorkError {
         match error {
             // The store has already tried the local stripe, so the archive must pull it from the devices.
             StoreError::Damaged { file } => Self::Damaged(file.id),
+            StoreError::Io(error) => error.into(),
             error => Self::from_cause(error),
         }
     }

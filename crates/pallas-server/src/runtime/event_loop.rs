@@ -11,6 +11,7 @@ use super::genesis_file::GenesisFile;
 use super::store_worker::StoreWorker;
 use crate::archive::ArchiveExecutor;
 use crate::copy::{CopyCommand, CopyWriter};
+use crate::disk_watchdog::{CHECK_INTERVAL, DiskWatchdog};
 use crate::handle::Call;
 use crate::timing::run_timed_step;
 
@@ -28,12 +29,15 @@ pub(super) struct EventLoop {
     pub genesis_file: GenesisFile,
     pub copy: CopyWriter,
     pub store_worker: StoreWorker,
+    pub disk_watchdog: DiskWatchdog,
     pub archive: ArchiveExecutor,
 }
 
 impl EventLoop {
     /// Returns only when the server must stop.
     pub async fn run(mut self, mut inputs: Inputs) -> Result<()> {
+        let mut disk_checks = tokio::time::interval(CHECK_INTERVAL);
+        disk_checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             self.endpoint.set_congested(self.server.expects_congestion());
             while let Some(effect) = self.server.poll_effect() {
@@ -46,6 +50,10 @@ impl EventLoop {
                     let now = self.get_time();
                     run_timed_step("status or admin call", || call(&mut self.server, now));
                     None
+                }
+                _ = disk_checks.tick() => {
+                    let is_waiting = self.server.is_site_waiting(self.get_time());
+                    self.disk_watchdog.check_disk(is_waiting).map(Event::DiskFailed)
                 }
                 () = tokio::time::sleep_until(self.start_time + self.server.next_deadline().0) => Some(Event::Timer),
             };

@@ -25,6 +25,7 @@ use crate::archive::ArchiveExecutor;
 use crate::copy::CopyWriter;
 use crate::copy::backup::schedule::BackupSchedule;
 use crate::copy::backup::source::BackupSource;
+use crate::disk_watchdog::DiskWatchdog;
 use crate::handle::ServerHandle;
 use crate::http::StatusSource;
 use crate::store::RecordStore;
@@ -92,6 +93,7 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
     let data_key = credential.data_key()?;
     let directory = DataDirectory::open(&data_directory, &credential, DIRECTORY_FORMAT_VERSION)?;
     let genesis_file = GenesisFile::new(directory.path(), data_key.clone());
+    let disk_watchdog = DiskWatchdog::new(directory.path(), seed_directory.as_deref());
     let merge_policy = archive_config.merge_policy;
     let config = ServerConfig {
         site: credential.site().clone(),
@@ -150,6 +152,7 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
         genesis_file,
         copy,
         store_worker,
+        disk_watchdog,
         archive,
     };
     let result = tokio::select! {

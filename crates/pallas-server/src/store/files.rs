@@ -8,13 +8,14 @@ use std::sync::{Arc, Weak};
 use itertools::Itertools;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
-use pallas_net::files::remove_file_if_present;
+use pallas_net::files::{create_directory_if_absent, remove_file_if_present};
 use parking_lot::Mutex;
 
 use super::error::StoreError;
 use super::file_name::{FileKind, FileName};
 use super::page::PageCodec;
 use super::page_file::{PageCaches, PageFile};
+use crate::disk_watchdog::{watch_durable_write, watch_operation};
 
 pub(super) struct FileSet {
     directory: PathBuf,
@@ -54,19 +55,22 @@ impl FileSet {
         let temporary = self.get_handle(FileName::create_temporary());
         let temporary_path = self.get_path(temporary.name);
         let write_and_rename = || {
+            self.restore_directory(temporary.name.kind)?;
+            self.restore_directory(name.kind)?;
             let mut file = std::fs::File::create(&temporary_path)?;
             file.write_all(content)?;
             if name.kind != FileKind::Staged {
-                file.sync_data()?;
+                watch_durable_write(&self.directory, || file.sync_data())?;
             }
             std::fs::rename(&temporary_path, self.get_path(name))
         };
         // On a full disk, the partial file must not keep the space that is left.
-        write_and_rename().or_else(|error| remove_file_if_present(&temporary_path).and(Err(error)))
+        watch_operation(&self.directory, write_and_rename)
+            .or_else(|error| remove_file_if_present(&temporary_path).and(Err(error)))
     }
 
     pub fn list_ids(&self, kind: FileKind) -> io::Result<Vec<Hash>> {
-        let entries = std::fs::read_dir(self.directory.join(kind.get_directory_name()))?;
+        let entries = std::fs::read_dir(self.restore_directory(kind)?)?;
         entries
             .filter_map_ok(|entry| hex::FromHex::from_hex(entry.file_name().as_encoded_bytes()).ok().map(Hash))
             .collect()
@@ -78,7 +82,7 @@ impl FileSet {
 
     /// Fails unless the disk has `required_bytes` free.
     pub fn check_free_space(&self, required_bytes: u64) -> Result<(), StoreError> {
-        let statistics = rustix::fs::statvfs(&self.directory).map_err(io::Error::from)?;
+        let statistics = rustix::fs::statvfs(self.restore_directory(FileKind::Staged)?).map_err(io::Error::from)?;
         match statistics.f_bavail.saturating_mul(statistics.f_frsize) {
             free_bytes if free_bytes < required_bytes => Err(StoreError::NoSpaceToMerge { required_bytes, free_bytes }),
             _ => Ok(()),
@@ -98,7 +102,7 @@ impl FileSet {
     /// Deletes the files of `kind` that have no handle.
     pub fn remove_unused_files(&self, kind: FileKind) -> io::Result<()> {
         self.handles.lock().retain(|_, handle| handle.strong_count() > 0);
-        for directory_entry in std::fs::read_dir(self.directory.join(kind.get_directory_name()))? {
+        for directory_entry in std::fs::read_dir(self.restore_directory(kind)?)? {
             let path = directory_entry?.path();
             let handles = self.handles.lock();
             if !handles.contains_key(&path) {
@@ -106,6 +110,13 @@ impl FileSet {
             }
         }
         Ok(())
+    }
+
+    /// Returns the directory of `kind`, and creates it again if it has been deleted.
+    fn restore_directory(&self, kind: FileKind) -> io::Result<PathBuf> {
+        let path = self.directory.join(kind.get_directory_name());
+        create_directory_if_absent(&self.directory)?;
+        create_directory_if_absent(&path).map(|()| path)
     }
 
     fn get_path(&self, name: FileName) -> PathBuf {

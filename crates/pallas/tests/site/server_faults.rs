@@ -73,6 +73,48 @@ fn server_with_a_full_disk_steps_down_and_resumes_once_there_is_space() {
 }
 
 #[test]
+fn standby_succeeds_a_server_whose_fsync_never_returns() {
+    let (mut site, mut server, devices) = Site::start(7);
+    let shim = restart_under_shim(&site, &mut server, 0);
+    let mut receipts = vec![devices[0].save_write("PUT", "forms/f", &json!({}))];
+
+    shim.set_disk_fault(DiskFault::StalledFsync, true).unwrap();
+    let write_id = devices[0].enqueue_write("PUT", "forms/f", &json!({}));
+    server.wait_for_page_text("cannot use its disk");
+    let standby = site.start_spare("standby");
+
+    receipts.push(devices[0].wait_until_saved(&write_id));
+    standby.wait_for_state("serving");
+    assert_log_matches(&devices[0], &receipts);
+}
+
+#[test]
+fn server_that_can_append_batches_but_cannot_write_a_seal_steps_down() {
+    let (_site, server, devices) = Site::start(7);
+    let records_path = server.data_directory.join("records");
+    wait_until("a file replaces the directory", || {
+        std::fs::remove_dir_all(&records_path).and_then(|()| std::fs::write(&records_path, "")).is_ok()
+    });
+
+    devices[0].enqueue_write("PUT", "forms/f", &json!({}));
+
+    wait_until("the server reports its disk", || server.get_status()["fault"]["disk"].is_string());
+}
+
+#[test]
+fn server_seals_and_reads_after_the_deletion_of_its_directories() {
+    let (_site, server, devices) = Site::start(7);
+    let mut receipts = vec![devices[0].save_write("PUT", "forms/f", &json!({}))];
+    server.wait_until_sealed();
+    for name in ["records", "stripes"] {
+        wait_until("the directory is deleted", || std::fs::remove_dir_all(server.data_directory.join(name)).is_ok());
+        receipts.push(devices[0].save_write("PUT", "forms/f", &json!({})));
+        server.wait_until_sealed();
+    }
+    assert_log_matches(&devices[0], &receipts);
+}
+
+#[test]
 fn writes_are_saved_and_the_status_answers_while_devices_read_the_whole_history() {
     const FORM_COUNT: usize = 40;
     const SCANS_PER_READER: usize = 5;

@@ -14,7 +14,7 @@ use crate::archive::pull::Puller;
 
 pub(super) struct LocalFiles {
     /// The job that installs segments and deletes unlisted files.
-    update_job: JobId,
+    pub update_job: JobId,
     is_updating: bool,
     needs_install: bool,
     needs_cleanup: bool,

@@ -5,6 +5,7 @@
 mod arrivals;
 mod audit;
 mod deferred_restore;
+mod disk_failures;
 mod drill;
 mod edit;
 mod garbage;
@@ -32,6 +33,7 @@ use pallas_wire::time::Instant;
 use self::arrivals::Arrivals;
 use self::audit::{Auditor, Inventory};
 use self::deferred_restore::DeferredRestore;
+use self::disk_failures::{DiskFailures, EssentialWork};
 use self::drill::DrillRunner;
 use self::edit::{Edit, PlacedSegment};
 use self::garbage::Garbage;
@@ -69,6 +71,7 @@ pub(super) struct Maintenance {
     arrivals: Arrivals,
     auditor: Auditor,
     local_files: LocalFiles,
+    pub disk_failures: DiskFailures,
     deferred: Option<DeferredRestore>,
     sealer: Sealer,
     repairer: Repairer,
@@ -103,6 +106,7 @@ impl Maintenance {
             auditor,
             local_files: LocalFiles::new(context),
             deferred: DeferredRestore::start(context, restore.deferred_stripes, restore.local),
+            disk_failures: DiskFailures::default(),
             sealer: Sealer::default(),
             repairer: Repairer::new(context),
             merger: Merger::new(),
@@ -251,6 +255,14 @@ impl Maintenance {
         }
         if let Err(WorkError::Damaged(hash)) = result {
             self.on_stripe_needed(context, hash);
+        }
+        match self.jobs.get_kind(job) {
+            Some(JobKind::Seal) => self.disk_failures.record_result(EssentialWork::Seal, &result),
+            Some(JobKind::Manifest) => self.disk_failures.record_result(EssentialWork::Manifest, &result),
+            _ if job == self.local_files.update_job => {
+                self.disk_failures.record_result(EssentialWork::LocalFiles, &result)
+            }
+            _ => {}
         }
         match result {
             result if self.local_files.owns_job(job) => self.local_files.on_finished(context, job, result),
