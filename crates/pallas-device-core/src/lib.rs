@@ -194,7 +194,8 @@ impl Device {
         }
         self.report_changed_space(storage);
         let messages = std::iter::from_fn(|| self.acceptor.poll_message()).collect();
-        Ok(Ready(Output { messages, events: self.client.events.drain(..).collect() }))
+        let closed_connections = self.acceptor.take_closed_connections();
+        Ok(Ready(Output { messages, events: self.client.events.drain(..).collect(), closed_connections }))
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {

@@ -13,6 +13,8 @@ pub struct Ready(pub(crate) Output);
 pub struct Output {
     pub messages: Vec<(ConnectionId, DeviceMessage)>,
     pub events: Vec<Event>,
+    /// The driver must close these connections.
+    pub closed_connections: Vec<ConnectionId>,
 }
 
 impl Ready {

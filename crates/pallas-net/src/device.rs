@@ -12,7 +12,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::discovery::admission::request_grant;
-use crate::discovery::device_socket::{DeviceSocket, REBIND_INTERVAL, SocketError};
+use crate::discovery::device_socket::{DeviceSocket, REBIND_INTERVAL, SILENCE_TIMEOUT, SocketError};
 use crate::discovery::dial_schedule::{BeaconAction, DialOutcome, DialSchedule, FIRST_CONNECT_TIMEOUT};
 use crate::discovery::dns_sd::Browser;
 use crate::discovery::socket::{BoundEndpoint, bind_beacon_socket, create_endpoint};
@@ -28,7 +28,7 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The probe interval is the length of the search so far divided by this value, so it adds little to any outage.
 const PROBE_BACKOFF_DIVISOR: u32 = 64;
 const VOTER_PROBE_INTERVAL: Duration = Duration::from_secs(10);
-/// A voter gets a heartbeat every 2 s. While its socket is silent, it probes at this interval.
+/// A voter gets a heartbeat every 2 s. While its certified connection is silent, it probes at this interval.
 const SILENT_VOTER_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A device that finds a server this soon after waking is not part of a stampede, and dials at once.
 const WAKE_DURATION: Duration = Duration::from_secs(2);
@@ -123,6 +123,7 @@ pub fn start_device(
         connections: BTreeMap::new(),
         grants: BTreeMap::new(),
         last_beacon: None,
+        silent_address: None,
         rebind_time: Instant::now(),
         wake_time: Instant::now(),
         next_broadcast_time: Instant::now(),
@@ -170,6 +171,8 @@ struct Dialer {
     grants: BTreeMap<SocketAddr, Arc<Notify>>,
     /// The last beacon that caused a handshake or a keep-alive, with its source and arrival time.
     last_beacon: Option<(SocketAddr, Packet, Instant)>,
+    /// The address of a voter's silent connection, which the next beacon from there makes it test.
+    silent_address: Option<SocketAddr>,
     client_config: quinn::ClientConfig,
     table: Arc<ConnectionTable>,
     probe: Packet,
@@ -210,13 +213,17 @@ impl Dialer {
         }
     }
 
-    /// A voter's replies need no acknowledgement, so nothing else shows it that its server has restarted. Returns the time
-    /// of the next check.
+    /// A voter's replies need no acknowledgement, so nothing else shows it that its server has restarted or has given
+    /// up the connection. Returns the time of the next check.
     fn probe_if_silent(&mut self) -> Instant {
-        self.socket.get_silence_deadline().unwrap_or_else(|| {
-            self.send_probes();
-            Instant::now() + SILENT_VOTER_PROBE_INTERVAL
-        })
+        match self.table.get_last_certified_contact() {
+            Some((_, time)) if time.elapsed() < SILENCE_TIMEOUT => time + SILENCE_TIMEOUT,
+            contact => {
+                self.silent_address = contact.map(|(address, _)| canonicalize_address(address));
+                self.send_probes();
+                Instant::now() + SILENT_VOTER_PROBE_INTERVAL
+            }
+        }
     }
 
     fn handle_network_change(&mut self) {
@@ -344,7 +351,11 @@ impl Dialer {
             return;
         }
         let address = canonicalize_address(source);
-        let action = self.schedule.handle_beacon(Instant::now(), address, packet.instance_id);
+        let is_silent = self.silent_address.take_if(|silent| *silent == address).is_some();
+        let action = match self.schedule.handle_beacon(Instant::now(), address, packet.instance_id) {
+            BeaconAction::Ignore if is_silent => BeaconAction::SendKeepAlive,
+            action => action,
+        };
         if action != BeaconAction::Ignore && packet.supports_admission {
             self.last_beacon = Some((address, packet.clone(), Instant::now()));
         }

@@ -184,6 +184,10 @@ impl RosterContext for Context {
         Context::send_fenced(self, connection, epoch, body);
     }
 
+    fn close_connection(&mut self, connection: ConnectionId) {
+        self.emit_effect(Effect::Close(connection));
+    }
+
     fn set_online(&mut self, connection: ConnectionId, member: Member) {
         let Session { peer, report, .. } = &self.sessions[&connection];
         let report = report.as_ref();

@@ -80,6 +80,7 @@ pub struct Acceptor {
     quorum_contact: Option<QuorumContact>,
     link_advice: LinkAdvice,
     messages: VecDeque<(ConnectionId, DeviceMessage)>,
+    closed_connections: Vec<ConnectionId>,
 }
 
 /// Returns the newest certified epoch, and changes no row.
@@ -116,6 +117,7 @@ impl Acceptor {
             quorum_contact: None,
             link_advice: LinkAdvice::default(),
             messages: VecDeque::new(),
+            closed_connections: Vec::new(),
         })
     }
 
@@ -172,9 +174,19 @@ impl Acceptor {
         );
     }
 
+    /// A server certifies each connection once, so the end of the one in use closes the others that it has certified. The
+    /// device then dials them again (rule S10).
     pub fn on_disconnected(&mut self, connection: ConnectionId) {
         self.sessions.remove(&connection);
-        self.certified_server.take_if(|server| server.connection == connection);
+        if self.certified_server.take_if(|server| server.connection == connection).is_some() {
+            let unused = self.sessions.extract_if(.., |_, session| session.claim == self.record.certified);
+            self.closed_connections.extend(unused.map(|(other, _)| other));
+        }
+    }
+
+    /// Returns the connections that the driver must close.
+    pub fn take_closed_connections(&mut self) -> Vec<ConnectionId> {
+        std::mem::take(&mut self.closed_connections)
     }
 
     /// Queues `body` for the certified server. Without one it is dropped, as if its connection had closed.

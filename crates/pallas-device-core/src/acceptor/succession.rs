@@ -140,7 +140,7 @@ impl Acceptor {
             self.update_membership(storage, &certificate.membership)?;
             self.store_promise(storage, claim)?;
         }
-        // Of two connections to one server, both sides use the newer.
+        // Of two connections to one server, the device uses the newer, and the server follows it (rule S10).
         if self.certified_server.is_none_or(|server| server.connection < connection) {
             self.certified_server = Some(CertifiedServer { connection, epoch: claim.epoch });
         }

@@ -240,7 +240,9 @@ impl<'a> Driver<'a> {
             self.network.send_message(connection, &message);
         }
         self.network.set_link_advice(engine.machine.acceptor().link_advice());
-        self.network.set_site_restoring(self.status.state == ConnectionState::Restoring);
+        output.closed_connections.into_iter().for_each(|connection| self.network.close_connection(connection));
+        self.network
+            .set_certified_connection(engine.machine.acceptor().certified_server().map(|server| server.connection));
         self.network.set_discovery_mode(engine.machine.discovery_mode());
         engine.store.run_maintenance()
     }

@@ -159,8 +159,12 @@ impl Network {
         self.active.iter().for_each(|active| active.endpoint.set_link_advice(advice));
     }
 
-    pub fn set_site_restoring(&self, is_restoring: bool) {
-        self.active.iter().for_each(|active| active.endpoint.set_site_restoring(is_restoring));
+    pub fn close_connection(&self, connection: ConnectionId) {
+        self.active.iter().for_each(|active| active.endpoint.close(connection));
+    }
+
+    pub fn set_certified_connection(&self, connection: Option<ConnectionId>) {
+        self.active.iter().for_each(|active| active.endpoint.set_certified_connection(connection));
     }
 
     pub fn get_endpoint(&self) -> Option<Endpoint> {

@@ -18,7 +18,7 @@ const MIN_WINDOW: f64 = 2.0;
 const MAX_WINDOW: f64 = 20.0;
 const WINDOW_STEP: f64 = 0.5;
 const WINDOW_DECREASE_FACTOR: f64 = 0.85;
-/// Nothing is granted while packets wait this long for the link.
+/// While packets wait this long for the link, only [`MIN_WINDOW`] dials are granted in each [`GRANT_LIFETIME`].
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(15);
 /// A handshake that takes longer waits for a retransmission, and leaves the link to the next.
 const GRANT_LIFETIME: Duration = Duration::from_millis(250);
@@ -85,13 +85,21 @@ impl Admission {
         self.queue_changed.notify_one();
     }
 
-    pub async fn send_grants(&self, socket: &SharedSocket, beacon: &Packet, monitor: &QueueMonitor) {
-        let grant = Packet { kind: PacketKind::DialGrant, ..beacon.clone() };
-        loop {
+    async fn wait_for_grants(&self, monitor: &QueueMonitor) -> Vec<Requester> {
+        let wait_until_drained = async {
             while monitor.get_delay(Instant::now()) > MAX_QUEUE_DELAY {
                 tokio::time::sleep(MAX_QUEUE_DELAY).await;
             }
-            while let Some((address, local_ip)) = self.queue.lock().poll_grant(Instant::now()) {
+        };
+        let is_drained = tokio::time::timeout(GRANT_LIFETIME, wait_until_drained).await.is_ok();
+        let grants = std::iter::from_fn(|| self.queue.lock().poll_grant(Instant::now()));
+        grants.take(if is_drained { MAX_WINDOW } else { MIN_WINDOW } as usize).collect()
+    }
+
+    pub async fn send_grants(&self, socket: &SharedSocket, beacon: &Packet, monitor: &QueueMonitor) {
+        let grant = Packet { kind: PacketKind::DialGrant, ..beacon.clone() };
+        loop {
+            for (address, local_ip) in self.wait_for_grants(monitor).await {
                 socket.send_packet(&grant, address, local_ip);
             }
             let oldest_grant = self.queue.lock().granted.front().copied();
@@ -125,6 +133,18 @@ pub async fn request_grant(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn the_minimum_window_is_granted_although_the_queue_never_drains() {
+        let (admission, monitor) = (Admission::default(), QueueMonitor::default());
+        admission.queue.lock().extra_window = 10.0;
+        for port in 1..=5 {
+            monitor.record_delay(Instant::now(), port.into(), Duration::from_hours(1));
+            admission.add_request((([127, 0, 0, 1], port).into(), None), false);
+        }
+        let grants = tokio::time::timeout(Duration::from_secs(30), admission.wait_for_grants(&monitor)).await;
+        assert_eq!(grants.unwrap().len(), MIN_WINDOW as usize);
+    }
 
     #[test]
     fn voters_go_first_and_the_window_follows_finished_and_expired_handshakes() {

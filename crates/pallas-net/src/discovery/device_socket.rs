@@ -19,8 +19,8 @@ use tokio::net::UdpSocket;
 
 use super::socket::bind_udp_socket;
 
-/// A socket that has received nothing for this long may be dead. It exceeds the interval of heartbeats.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A socket or connection that has received nothing for this long may be dead. It exceeds the interval of heartbeats.
+pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A socket that keeps failing is replaced this often.
 pub const REBIND_INTERVAL: Duration = Duration::from_secs(3);
 /// A burst is larger than a phone's send buffer, which takes several times this long to drain.
@@ -116,12 +116,7 @@ impl DeviceSocket {
     }
 
     pub fn is_silent(&self) -> bool {
-        self.get_silence_deadline().is_none()
-    }
-
-    /// Returns when the socket will count as silent, or `None` if it does already.
-    pub fn get_silence_deadline(&self) -> Option<Instant> {
-        Some(self.state.lock().last_receive_time? + SILENCE_TIMEOUT).filter(|&deadline| deadline > Instant::now())
+        self.state.lock().last_receive_time.is_none_or(|time| time.elapsed() >= SILENCE_TIMEOUT)
     }
 
     /// Returns a failure of the last `max_age`. While packets arrive, a failure concerns only some outdated address.

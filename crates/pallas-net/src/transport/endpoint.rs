@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -72,7 +72,8 @@ pub struct ConnectionTable {
     link_advice: Mutex<LinkAdvice>,
     pub queue_monitor: QueueMonitor,
     pub admission: Admission,
-    is_site_restoring: AtomicBool,
+    /// On a device, the connection to the server that it obeys, and the arrival time of its last message.
+    certified_connection: Mutex<Option<(ConnectionId, Instant)>>,
     statistics: Mutex<NetworkStatistics>,
     status_handler: Mutex<Option<mpsc::Sender<StatusQuery>>>,
 }
@@ -80,7 +81,7 @@ pub struct ConnectionTable {
 impl ConnectionTable {
     pub fn new(site: Site, socket: Arc<SharedSocket>) -> (Arc<Self>, mpsc::Receiver<Event>) {
         let (events, receiver) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
-        let (connections, lost_peers, link_advice, queue_monitor, is_site_restoring, statistics, status_handler) =
+        let (connections, lost_peers, link_advice, queue_monitor, certified_connection, statistics, status_handler) =
             Default::default();
         (
             Arc::new(Self {
@@ -92,7 +93,7 @@ impl ConnectionTable {
                 link_advice,
                 queue_monitor,
                 admission: Admission::default(),
-                is_site_restoring,
+                certified_connection,
                 statistics,
                 status_handler,
             }),
@@ -132,7 +133,7 @@ impl ConnectionTable {
             result = self.deliver_messages(id, &connection, close_request) => result,
             result = self.run_exchange(id, exchange) => result,
             result = status_query::answer_queries(&connection, || self.status_handler.lock().clone()) => result,
-            failure = self.monitor_liveness(&connection, sends_keep_alives) => Err(failure),
+            failure = self.monitor_liveness(id, &connection, sends_keep_alives) => Err(failure),
         };
         tracing::debug!(connection = id.0, ?result, "disconnected");
         if matches!(result, Err(ConnectionFailure::Unresponsive)) && !sends_keep_alives {
@@ -185,10 +186,18 @@ impl ConnectionTable {
 
     async fn emit_message(&self, id: ConnectionId, bytes: Bytes) {
         self.statistics.lock().received_message_bytes += bytes.len() as u64;
+        if let Some((_, time)) = self.certified_connection.lock().as_mut().filter(|(certified, _)| *certified == id) {
+            *time = Instant::now();
+        }
         self.emit_event(Event::Message { id, bytes }).await;
     }
 
-    async fn monitor_liveness(&self, connection: &Connection, sends_keep_alives: bool) -> ConnectionFailure {
+    async fn monitor_liveness(
+        &self,
+        id: ConnectionId,
+        connection: &Connection,
+        sends_keep_alives: bool,
+    ) -> ConnectionFailure {
         let mut liveness = Liveness::default();
         let (mut counted_sent, mut counted_received) = (0, 0);
         loop {
@@ -201,15 +210,28 @@ impl ConnectionTable {
             self.statistics.lock().sent_packets += counts.sent - std::mem::replace(&mut counted_sent, counts.sent);
             self.statistics.lock().received_packets +=
                 counts.received - std::mem::replace(&mut counted_received, counts.received);
-            let is_restoring = self.is_site_restoring.load(Ordering::Relaxed);
-            let connection_count = self.connections.lock().len();
-            match liveness.check(counts, if is_restoring { liveness::MAX_KEEP_ALIVE_FACTOR } else { connection_count })
-            {
+            match liveness.check(counts, self.get_keep_alive_factor(id)) {
                 Verdict::Unresponsive => return ConnectionFailure::Unresponsive,
                 Verdict::KeepAliveDue if sends_keep_alives => send_keep_alive(connection),
                 Verdict::KeepAliveDue | Verdict::Alive => {}
             }
         }
+    }
+
+    /// Only the certified connection must show the loss of its server soon.
+    fn get_keep_alive_factor(&self, id: ConnectionId) -> usize {
+        let certified_connection = *self.certified_connection.lock();
+        match certified_connection {
+            Some((certified, _)) if certified == id => 1,
+            Some(_) => liveness::MAX_KEEP_ALIVE_FACTOR,
+            None => self.count_connections(),
+        }
+    }
+
+    /// Returns the address of the certified connection, and the arrival time of its last message.
+    pub fn get_last_certified_contact(&self) -> Option<(SocketAddr, Instant)> {
+        let (id, time) = (*self.certified_connection.lock())?;
+        Some((self.connections.lock().get(&id)?.connection.remote_address(), time))
     }
 
     /// Sends a keep-alive to each address that `is_selected`. A restarted server answers with a stateless reset.
@@ -348,9 +370,12 @@ impl Endpoint {
         self.0.table.connections.lock().get_mut(&id)?.cost_sample.take()
     }
 
-    /// On a device, sends keep-alives rarely while they would collide with the turns of a rebuild.
-    pub fn set_site_restoring(&self, is_restoring: bool) {
-        self.0.table.is_site_restoring.store(is_restoring, Ordering::Relaxed);
+    /// On a device, names the connection to the server that it obeys. The others get fewer keep-alives.
+    pub fn set_certified_connection(&self, id: Option<ConnectionId>) {
+        let mut certified = self.0.table.certified_connection.lock();
+        if certified.map(|(previous, _)| previous) != id {
+            *certified = id.map(|id| (id, Instant::now()));
+        }
     }
 
     /// Returns how many devices wait for the grant of a handshake.
@@ -371,7 +396,10 @@ impl Endpoint {
     pub fn get_min_round_trip(&self, id: ConnectionId) -> Option<Duration> {
         let connections = self.0.table.connections.lock();
         let OpenConnection { connection, exchange_queue, .. } = connections.get(&id)?;
-        exchange_queue.as_ref().and_then(|queue| *queue.min_round_trip.lock()).or_else(|| Some(connection.min_rtt()))
+        exchange_queue
+            .as_ref()
+            .and_then(|queue| queue.min_round_trip.lock().get_minimum())
+            .or_else(|| Some(connection.min_rtt()))
     }
 
     /// Discards the undelivered messages of connection `id` that have [`Priority::Cancellable`].

@@ -10,13 +10,12 @@ use quinn::Connection;
 
 /// How often [`Liveness::check`] is called. Time is counted in calls, so a paused process does not blame its peers.
 pub const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Exceeds the longest keep-alive interval, which is that of a device with [`MAX_KEEP_ALIVE_FACTOR`] connections.
+/// Exceeds the longest keep-alive interval, which [`MAX_KEEP_ALIVE_FACTOR`] sets.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(80);
 
 /// With its retransmissions on a lossy link, an idle device still averages less than one packet in 20 s.
 const KEEP_ALIVE_CHECKS: usize = 25;
-/// A device multiplies the keep-alive interval by its connection count, up to this factor, so that a standby server
-/// adds no traffic.
+/// Multiplies the keep-alive interval of a connection other than the certified one, so that a standby adds little traffic.
 pub const MAX_KEEP_ALIVE_FACTOR: usize = 3;
 const UNRESPONSIVE_CHECKS: usize = 4;
 /// A lone acknowledgement needs no answer. This many unanswered packets imply retransmissions.
@@ -45,7 +44,7 @@ pub struct Liveness {
 }
 
 impl Liveness {
-    pub fn check(&mut self, counts: PacketCounts, connection_count: usize) -> Verdict {
+    pub fn check(&mut self, counts: PacketCounts, interval_factor: usize) -> Verdict {
         if counts.received != self.last_contact.received {
             *self = Self { last_contact: counts, ..Self::default() };
             return Verdict::Alive;
@@ -55,7 +54,7 @@ impl Liveness {
         self.unanswered_checks += usize::from(unanswered_packets > 1);
         if self.unanswered_checks >= UNRESPONSIVE_CHECKS && unanswered_packets >= RETRANSMISSION_PACKETS {
             Verdict::Unresponsive
-        } else if self.silent_checks >= KEEP_ALIVE_CHECKS * connection_count.clamp(1, MAX_KEEP_ALIVE_FACTOR) {
+        } else if self.silent_checks >= KEEP_ALIVE_CHECKS * interval_factor.clamp(1, MAX_KEEP_ALIVE_FACTOR) {
             self.silent_checks = 0;
             Verdict::KeepAliveDue
         } else {

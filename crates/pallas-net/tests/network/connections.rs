@@ -153,6 +153,44 @@ async fn unanswered_message_ends_the_connection_before_the_idle_timeout() {
     pair.device.expect_disconnected().await;
 }
 
+/// Without the keep-alive, the idle timeout would end the connection only after the timeout of the test.
+#[tokio::test]
+async fn standbys_do_not_delay_the_keep_alive_of_the_certified_connection() {
+    static IS_LINK_UP: AtomicBool = AtomicBool::new(true);
+    let mut pair = connect_through_relay(|_| IS_LINK_UP.load(Ordering::Relaxed)).await;
+    pair.discovery.set_mode(DiscoveryMode::Settled);
+    pair.device.endpoint.set_certified_connection(Some(pair.id));
+    let mut standbys = Vec::new();
+    for _ in 0..2 {
+        standbys.push(start_north_server(&pair.fleet, &[pair.device.address()]).await);
+        pair.device.expect_connected().await;
+    }
+    IS_LINK_UP.store(false, Ordering::Relaxed);
+    pair.device.expect_disconnected().await;
+}
+
+#[tokio::test]
+async fn voter_without_heartbeats_tests_its_connection_whenever_a_probe_is_answered() {
+    const DISCOVERY_PREFIX: &[u8] = b"\0PLS";
+    let (sender, keep_alives) = std::sync::mpsc::channel();
+    let mut follows_beacon = false;
+    let pair = connect_through_relay(move |datagram: &mut [u8]| {
+        let is_reaction = std::mem::replace(&mut follows_beacon, datagram.starts_with(BEACON_PREFIX));
+        !is_reaction || datagram.starts_with(DISCOVERY_PREFIX) || sender.send(()).is_ok()
+    })
+    .await;
+    pair.device.endpoint.set_certified_connection(Some(pair.id));
+    pair.discovery.set_mode(DiscoveryMode::Voter);
+    keep_alives.try_iter().for_each(drop);
+    let mut keep_alive_count = 0;
+    // The periodic keep-alives are too rare to reach this count before the timeout.
+    wait_for_value(|| {
+        keep_alive_count += keep_alives.try_iter().count();
+        (keep_alive_count >= 6).then_some(())
+    })
+    .await;
+}
+
 /// Starts a device of `site_name` whose beacons from a server of "north" pass through `edit_beacon`. Returns the
 /// device's refusal, after checking that neither runtime saw an event.
 async fn get_refusal(site_name: &str, edit_beacon: fn(&mut [u8], [u8; 16])) -> Refusal {

@@ -8,6 +8,8 @@ mod background_share;
 pub mod link_model;
 mod request_rate;
 mod sender_limit;
+#[cfg(test)]
+mod tests;
 mod turn;
 
 use std::collections::BTreeMap;
@@ -21,7 +23,7 @@ use rustc_hash::FxHashMap;
 
 use self::background_share::BackgroundShare;
 use self::request_rate::RequestRate;
-use self::sender_limit::SenderLimit;
+use self::sender_limit::{SenderLimit, clamp_duration_ratio};
 use self::turn::{Arrival, Turn};
 pub use self::turn::{TurnId, TurnRequest, Urgency};
 
@@ -66,6 +68,8 @@ const HANDSHAKE_PAUSE: Duration = Duration::from_millis(25);
 const MAX_PAUSE: Duration = Duration::from_millis(150);
 /// Turns pause while small messages wait longer than this for the link.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(80);
+/// Each urgency still gets one turn in this interval, because that wait is only an estimate.
+const MAX_QUEUE_PAUSE: Duration = Duration::from_secs(1);
 /// A site with more connections has many cells, and its handshakes take too long to wait for.
 const MAX_PAUSING_CONNECTIONS: usize = 640;
 /// A turn that its owner never finishes is forgotten after this long.
@@ -96,6 +100,10 @@ pub struct AirtimeScheduler {
     max_round_trip: Duration,
     last_arrival_time: Instant,
     paused_until: Instant,
+    /// Until then, the link has a queue.
+    queue_drain_time: Instant,
+    /// For each [`Urgency`], the later of the start of that queue and the last turn.
+    queue_pause_starts: [Instant; 3],
     /// Until then, turns are rare and only as large as a sample.
     handshakes_end: Instant,
     pub waiting_handshake_count: usize,
@@ -158,7 +166,12 @@ impl AirtimeScheduler {
     /// An access point gets the channel no more often than each station, so its queue drains only while turns pause.
     pub fn record_queue_delay(&mut self, now: Instant, delay: Duration) {
         self.background_share.record_queue_delay(now, delay);
-        self.paused_until = self.paused_until.max(now + delay.saturating_sub(MAX_QUEUE_DELAY).min(MAX_PAUSE));
+        if now - self.queue_drain_time >= MAX_PAUSE {
+            self.queue_pause_starts = [now; _];
+        }
+        if delay > MAX_QUEUE_DELAY {
+            self.queue_drain_time = self.queue_drain_time.max(now + (delay - MAX_QUEUE_DELAY).min(MAX_PAUSE));
+        }
     }
 
     /// Starts every device with a short turn again.
@@ -190,7 +203,9 @@ impl AirtimeScheduler {
         let last_grant_time = self.turns.values().next_back().map_or(Instant::default(), |turn| turn.granted_at);
         let has_handshakes = self.handshakes_end - now > HANDSHAKE_PAUSE;
         let earliest_time = earliest_time.max(last_grant_time + MIN_UNANSWERED_AIRTIME * u32::from(has_handshakes));
-        let start_time = earliest_time.max(self.paused_until).max(self.find_start_time(now, request, airtime));
+        let max_pause_end = self.queue_pause_starts[request.urgency as usize] + MAX_QUEUE_PAUSE;
+        let pause_end = self.paused_until.max(self.queue_drain_time.min(max_pause_end));
+        let start_time = earliest_time.max(pause_end).max(self.find_start_time(now, request, airtime));
         if request.urgency == Urgency::Critical {
             self.critical_request_expiry = start_time + MIN_UNANSWERED_AIRTIME * u32::from(start_time > now);
         }
@@ -246,6 +261,7 @@ impl AirtimeScheduler {
             measured_seconds_per_byte: None,
             foreign_airtimes: Default::default(),
         };
+        self.queue_pause_starts[request.urgency as usize] = now;
         self.turn_count += 1;
         tracing::trace!(turn = self.turn_count, holder = %request.holder, byte_count, ?airtime, round_trip = ?device.round_trip, lead_time = ?self.lead_time, "granted a turn");
         self.turns.insert(TurnId(self.turn_count), turn);
@@ -345,7 +361,8 @@ impl AirtimeScheduler {
             _ => 1.0,
         };
         let is_significant = relative_duration.max(relative_duration.recip()) > DURATION_TOLERANCE;
-        cost.get_airtime(1).as_secs_f64() * usual_ratio * if is_significant { relative_duration } else { 1.0 }
+        let ratio = usual_ratio * if is_significant { relative_duration } else { 1.0 };
+        cost.get_airtime(1).as_secs_f64() * clamp_duration_ratio(ratio)
     }
 
     /// Returns a sender that has a cell to itself and whose turn is about to end. Any other may be in a busy cell.

@@ -27,6 +27,8 @@ const ACCEPTED_WEIGHT: f64 = 0.15;
 const TRIAL_WEIGHT: f64 = 0.6;
 /// Steps of this size toward each sample follow the median, which a few disturbed turns do not move.
 const DURATION_RATIO_STEP: f64 = 1.03;
+/// No turn is planned as this many times shorter or longer than its cost implies.
+const MAX_DURATION_FACTOR: f64 = 100.0;
 /// The intervals between two trials grow by this factor with each rejected one. With hidden stations, a trial of two
 /// senders loses half of its airtime, so it is the rarest.
 const WAIT_GROWTH_FACTOR: u32 = 3;
@@ -68,7 +70,7 @@ impl SenderLimit {
     pub fn record_duration_ratio(&mut self, ratio: f64) {
         let previous = self.get_duration_ratio();
         self.statistics[self.get_current_index()].duration_ratio =
-            Some(ratio.clamp(previous / DURATION_RATIO_STEP, previous * DURATION_RATIO_STEP));
+            Some(clamp_duration_ratio(ratio).clamp(previous / DURATION_RATIO_STEP, previous * DURATION_RATIO_STEP));
     }
 
     /// Discards the current measurement, because no turn starts before `time`.
@@ -156,4 +158,8 @@ impl SenderLimit {
             self.index + usize::from(higher > current * if higher > 1.0 { MIN_GAIN } else { MIN_SINGLE_CELL_GAIN })
         }
     }
+}
+
+pub(super) fn clamp_duration_ratio(ratio: f64) -> f64 {
+    ratio.clamp(MAX_DURATION_FACTOR.recip(), MAX_DURATION_FACTOR)
 }

@@ -12,6 +12,7 @@ use pallas_wire::identity::Peer;
 use pallas_wire::ids::{ConnectionId, Epoch, Member};
 use pallas_wire::message::ServerBody;
 use pallas_wire::quorum::QUORUM_CONTACT_TIMEOUT;
+use pallas_wire::stripe::FragmentId;
 use pallas_wire::time::Instant;
 
 /// The interval and the timeout together detect an absent voter or ensemble member within 6 s.
@@ -31,6 +32,7 @@ pub trait RosterContext {
     fn now(&self) -> Instant;
     fn get_peer(&self, connection: ConnectionId) -> Option<&Peer>;
     fn send_fenced(&mut self, connection: ConnectionId, epoch: Epoch, body: ServerBody);
+    fn close_connection(&mut self, connection: ConnectionId);
     /// `connection` must be open.
     fn set_online(&mut self, connection: ConnectionId, member: Member);
     fn set_offline(&mut self, member: Member);
@@ -46,7 +48,7 @@ struct Ping {
 #[derive(Debug)]
 struct Contact {
     name: Arc<str>,
-    /// The connection for requests. A member has several only if it was cloned or has just reconnected.
+    /// The connection for requests. A member has one for each address of the server, and more if it was cloned.
     connection: ConnectionId,
     last_heard_at: Instant,
     next_heartbeat_at: Instant,
@@ -63,6 +65,8 @@ pub struct Roster {
     epoch: Epoch,
     contacts: BTreeMap<Member, Contact>,
     members: BTreeMap<ConnectionId, Member>,
+    /// The request id of each unanswered session probe. A device answers only on the connection that it uses (rule S10).
+    session_probes: BTreeMap<ConnectionId, u64>,
     /// Whether the server is in contact with a voter quorum, as its heartbeats state (rule S2).
     pub has_quorum: bool,
     /// Whether its heartbeats invite other candidates, whose disks may have what the devices lack (rule S2).
@@ -80,6 +84,7 @@ impl Roster {
             epoch,
             contacts: BTreeMap::new(),
             members: BTreeMap::new(),
+            session_probes: BTreeMap::new(),
             has_quorum: true,
             is_restore_blocked: false,
             smoothed_round_trip: Duration::ZERO,
@@ -134,16 +139,55 @@ impl Roster {
         if self.contacts.get(&member).is_none_or(|contact| contact.connection < connection) {
             self.activate_connection(context, connection, member);
         }
+        let connections = self.list_connections(member);
+        if connections.len() > 1 {
+            // Every release answers the read of a missing fragment. The archive's request ids count up from 1.
+            let request_id = u64::MAX - connection.0;
+            for probed in connections {
+                let probe = HolderRequest::Read { request_id, id: FragmentId::default(), offset: 0, length: 0 };
+                self.session_probes.insert(probed, request_id);
+                context.send_fenced(probed, self.epoch, ServerBody::Holder(probe));
+            }
+        }
     }
 
+    pub fn is_session_probe(&self, connection: ConnectionId, request_id: u64) -> bool {
+        self.session_probes.get(&connection) == Some(&request_id)
+    }
+
+    /// Returns false if the device may have moved to another of its connections.
+    pub fn is_in_use(&self, connection: ConnectionId) -> bool {
+        !self.session_probes.contains_key(&connection)
+    }
+
+    /// Records that `member` uses `connection`. If clones use several, the requests go to the newest.
+    pub fn finish_session_probe(&mut self, context: &mut impl RosterContext, connection: ConnectionId, member: Member) {
+        self.session_probes.remove(&connection);
+        let active = self.contacts.get(&member).map(|contact| contact.connection);
+        if active.is_none_or(|active| active < connection || !self.is_in_use(active)) {
+            self.activate_connection(context, connection, member);
+        }
+    }
+
+    /// Also closes the member's unused connections, because a device resumes only on a new one.
     pub fn remove_connection(&mut self, context: &mut impl RosterContext, connection: ConnectionId) {
         let Some(member) = self.members.remove(&connection) else { return };
-        if self.contacts.get(&member).is_some_and(|contact| contact.connection == connection) {
+        let was_in_use = self.session_probes.remove(&connection).is_none();
+        let (used, unused): (Vec<_>, Vec<_>) =
+            self.list_connections(member).into_iter().partition(|&other| self.is_in_use(other));
+        if was_in_use || used.is_empty() {
+            unused.into_iter().for_each(|other| context.close_connection(other));
+        }
+        if self.is_active(connection, &member) {
             self.remove_contact(context, member);
-            if let Some((&other, _)) = self.members.iter().rfind(|(_, other_member)| **other_member == member) {
+            if let Some(&other) = used.last() {
                 self.activate_connection(context, other, member);
             }
         }
+    }
+
+    fn list_connections(&self, member: Member) -> Vec<ConnectionId> {
+        self.iter_connections().filter(|&(_, other)| other == member).map(|(connection, _)| connection).collect()
     }
 
     /// Records that a message has arrived from `member` on `connection`.
@@ -156,7 +200,7 @@ impl Roster {
                 self.smoothed_round_trip = (self.smoothed_round_trip * 31 + round_trip) / 32;
             }
         }
-        if !contact.is_online {
+        if !contact.is_online && (contact.connection == connection || self.is_in_use(connection)) {
             self.activate_connection(context, connection, member);
         }
     }

@@ -30,8 +30,11 @@ impl Grants {
         self.requests.push_back((connection, byte_count.min(MAX_GRANTED_BYTES as u32)));
     }
 
-    pub fn pop_grant(&mut self) -> Option<(ConnectionId, u32)> {
-        let granted_bytes = self.granted_bytes.values().sum::<usize>();
+    /// The grants of a connection count toward the limit only while `is_in_use` accepts it.
+    pub fn pop_grant(&mut self, is_in_use: impl Fn(ConnectionId) -> bool) -> Option<(ConnectionId, u32)> {
+        self.requests.front()?;
+        let used_grants = self.granted_bytes.iter().filter(|&(&connection, _)| is_in_use(connection));
+        let granted_bytes = used_grants.map(|(_, byte_count)| byte_count).sum::<usize>();
         let is_grantable = |(index, &(_, byte_count)): (usize, &(ConnectionId, u32))| match byte_count as usize {
             byte_count @ ..=MAX_CREDIT_BYTES => granted_bytes + byte_count <= MAX_GRANTED_BYTES + SMALL_GRANT_BYTES,
             byte_count => index == 0 && granted_bytes + byte_count <= MAX_GRANTED_BYTES,

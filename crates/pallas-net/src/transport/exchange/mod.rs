@@ -71,6 +71,7 @@ impl Session {
 pub struct Exchange {
     link: DatagramLink,
     session: Session,
+    opened_at: Instant,
     pub queue: Arc<ExchangeQueue>,
 }
 
@@ -80,7 +81,9 @@ impl Exchange {
         let mut session = Session::default();
         session.channel.timer = RetryTimer::new(connection.min_rtt());
         session.channel.service_time = socket.service_time.clone();
-        Some(Self { link: DatagramLink::open(socket, connection.clone())?, session, queue: Arc::default() })
+        let queue = Arc::<ExchangeQueue>::default();
+        queue.min_round_trip.lock().record_sample(Default::default(), connection.min_rtt());
+        Some(Self { link: DatagramLink::open(socket, connection.clone())?, session, opened_at: Instant::now(), queue })
     }
 
     /// Sends one queued message, receives one packet or handles one timeout. Returns the messages that have arrived.
@@ -89,7 +92,7 @@ impl Exchange {
         statistics: &Mutex<NetworkStatistics>,
         monitor: &QueueMonitor,
     ) -> Result<Vec<Bytes>, ExchangeFailure> {
-        let (Self { link, session, queue }, mut messages) = (self, Vec::new());
+        let (Self { link, session, opened_at, queue }, mut messages) = (self, Vec::new());
         session.channel.timer.queue_delay = monitor.get_delay(Instant::now());
         let deadline = session.channel.next_deadline();
         tokio::select! {
@@ -102,8 +105,8 @@ impl Exchange {
                 }
                 if let Some(round_trip) = session.channel.timer.take_sample() {
                     queue.record_round_trip(round_trip);
-                    let min_round_trip = queue.min_round_trip.lock().unwrap_or(link.connection.min_rtt()).min(round_trip);
-                    *queue.min_round_trip.lock() = Some(min_round_trip);
+                    let sample_time = pallas_wire::time::Instant(opened_at.elapsed());
+                    let min_round_trip = queue.min_round_trip.lock().record_sample(sample_time, round_trip);
                     monitor.record_delay(Instant::now(), link.connection.stable_id(), round_trip - min_round_trip);
                 }
             }

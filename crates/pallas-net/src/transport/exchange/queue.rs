@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use pallas_wire::message::exchange_role::ExchangeRole;
 use pallas_wire::message::{OutgoingMessage, Priority};
+use pallas_wire::time::WindowedMinimum;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -13,6 +14,8 @@ pub const MAX_QUEUED_BYTES: usize = 24 << 10;
 /// The limit on a message that cannot be compressed. The packets of longer ones measure the link on their stream.
 const MAX_INCOMPRESSIBLE_BYTES: usize = 8 << 10;
 const ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(1);
+/// An increase of the round trip that lasts for two such periods counts as distance, and no longer as a queue.
+const MIN_ROUND_TRIP_PERIOD_SECONDS: u64 = 15;
 const MAX_LENGTH_PREFIX_BYTES: usize = 3;
 
 /// The concatenation of plain frames, each after its length.
@@ -40,7 +43,7 @@ pub struct ExchangeQueue {
     message_queued: Notify,
     /// An acknowledgement must precede a burst, or it would wait behind it in the radio's queue.
     pub(super) burst_queued: Notify,
-    pub min_round_trip: Mutex<Option<Duration>>,
+    pub min_round_trip: Mutex<WindowedMinimum<MIN_ROUND_TRIP_PERIOD_SECONDS>>,
     /// The shortest recent round trip, and when it was measured.
     recent_round_trip: Mutex<Option<(Duration, Instant)>>,
 }

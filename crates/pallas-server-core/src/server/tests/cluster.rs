@@ -49,6 +49,8 @@ pub struct Cluster {
     /// The number of messages that each device has sent.
     pub sent_counts: BTreeMap<usize, usize>,
     links: BTreeMap<ConnectionId, Link>,
+    /// Pairs of connections, in both directions, whose ids the device has in the opposite order.
+    crossed_ids: BTreeMap<ConnectionId, ConnectionId>,
     max_voter_count: usize,
     connection_count: u64,
     in_flight: VecDeque<(ConnectionId, ServerMessage)>,
@@ -96,9 +98,25 @@ impl Cluster {
             self.connection_count += 1;
             let connection = ConnectionId(self.connection_count);
             self.links.insert(connection, Link { server, device });
-            self.devices[device].acceptor.on_connected(connection, self.servers[server].peer.clone());
+            let device_id = self.translate_id(connection);
+            self.devices[device].acceptor.on_connected(device_id, self.servers[server].peer.clone());
             self.pass_event(server, Event::Connected { connection, peer: self.devices[device].peer.clone() });
         }
+    }
+
+    /// Connects `device` to two addresses of `server`, and returns the server's id of the newer connection.
+    pub fn connect_twice(&mut self, server: usize, device: usize, is_crossed: bool) -> ConnectionId {
+        let [first, second] = [1, 2].map(|offset| ConnectionId(self.connection_count + offset));
+        if is_crossed {
+            self.crossed_ids.extend([(first, second), (second, first)]);
+        }
+        self.connect_devices(server, &[device, device]);
+        second
+    }
+
+    /// Converts one side's id of a connection into the other side's.
+    fn translate_id(&self, connection: ConnectionId) -> ConnectionId {
+        self.crossed_ids.get(&connection).copied().unwrap_or(connection)
     }
 
     /// Cuts `server` off. To the devices it has died; reconnected, it is a zombie.
@@ -117,10 +135,21 @@ impl Cluster {
     }
 
     fn close_links(&mut self, is_closed: impl Fn(Link) -> bool) {
-        for (connection, link) in self.links.extract_if(.., |_, link| is_closed(*link)).collect::<Vec<_>>() {
-            self.devices[link.device].acceptor.on_disconnected(connection);
+        for (connection, _) in self.links.clone().into_iter().filter(|&(_, link)| is_closed(link)) {
+            self.close_connection(connection);
+        }
+    }
+
+    pub fn close_connection(&mut self, connection: ConnectionId) {
+        if let Some(link) = self.links.remove(&connection) {
+            let device_id = self.translate_id(connection);
+            self.devices[link.device].acceptor.on_disconnected(device_id);
             self.pass_event(link.server, Event::Disconnected { connection });
         }
+    }
+
+    pub fn is_connected(&self, server: usize, device: usize) -> bool {
+        self.links.values().any(|&link| link == Link { server, device })
     }
 
     /// Keeps the requests that `filter` accepts in flight, until [`Self::release_requests`] or another filter.
@@ -156,12 +185,14 @@ impl Cluster {
                 self.in_flight.push_back((connection, message));
             } else {
                 let message = ServerMessage::decode(&message.encode()).unwrap();
-                self.devices[link.device].handle_message(self.now, connection, message);
+                let device_id = self.translate_id(connection);
+                self.devices[link.device].handle_message(self.now, device_id, message);
             }
         }
         for device in 0..self.devices.len() {
             while let Some((connection, message)) = self.devices[device].acceptor.poll_message() {
                 *self.sent_counts.entry(device).or_default() += 1;
+                let connection = self.translate_id(connection);
                 if let Some(link) = self.links.get(&connection) {
                     let encoded = message.encode();
                     if let Some(sample) = CostSample::simulate(encoded.len() as u64, Duration::ZERO) {
@@ -173,6 +204,9 @@ impl Cluster {
             }
         }
         for server in 0..self.servers.len() {
+            while let Some(connection) = self.servers[server].closed_connections.pop() {
+                self.close_connection(connection);
+            }
             if self.servers[server].machine.next_deadline() <= self.now {
                 self.pass_event(server, Event::Timer);
             }

@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod cluster;
+mod connections;
 mod device_node;
 mod forced_recovery;
 mod identity;

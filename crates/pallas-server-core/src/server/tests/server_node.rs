@@ -36,6 +36,7 @@ pub struct ServerNode {
     /// Its log has one entry for each write, because the scenarios' writes have one change each.
     pub workspace: MemoryWorkspace<LogEntry>,
     pub stop_reason: Option<StopReason>,
+    pub closed_connections: Vec<ConnectionId>,
 }
 
 impl ServerNode {
@@ -59,7 +60,14 @@ impl ServerNode {
                 _ => QueryResult::Entries(Page { items: Vec::new(), next: None }),
             })
         };
-        Self { machine: Server::new(now, config), peer, disk, workspace, stop_reason: None }
+        Self {
+            machine: Server::new(now, config),
+            peer,
+            disk,
+            workspace,
+            stop_reason: None,
+            closed_connections: Vec::new(),
+        }
     }
 
     /// Handles `event` and the completions that follow from it, and returns the messages to send.
@@ -97,6 +105,10 @@ impl ServerNode {
                 job,
                 result: run_work(&mut self.workspace, &DATA_KEY, work),
             })),
+            Effect::Close(connection) => {
+                self.closed_connections.push(connection);
+                None
+            }
             Effect::Stop(reason) => {
                 self.stop_reason = Some(reason);
                 None

@@ -18,7 +18,7 @@ use rand::Rng;
 use super::app::App;
 use super::process::ProcessClock;
 use super::{Credential, World};
-use crate::action::{Action, DeviceTask, Side};
+use crate::action::{Action, DeviceTask, NetworkAction, Side};
 use crate::checks::{Holder, PendingRead};
 use crate::environment::{Environment, Situation};
 use crate::settings::Bug;
@@ -274,6 +274,10 @@ impl World {
         for event in output.events {
             self.environment.print_trace(format_args!("d{index} tells its app {}", Abbreviated(&event)));
             self.handle_app_event(index, epoch, event);
+        }
+        for connection in output.closed_connections {
+            let action = Action::Network(NetworkAction::Close(connection, Side::Device));
+            self.environment.schedule_action(Duration::ZERO, action);
         }
     }
 

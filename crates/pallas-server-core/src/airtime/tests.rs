@@ -1,0 +1,41 @@
+//! No estimate of the link stops the turns.
+
+use super::*;
+
+fn create_request(urgency: Urgency) -> TurnRequest {
+    TurnRequest { holder: HolderId(Default::default()), cost: ByteCost::MIN, reports_progress: false, urgency }
+}
+
+#[test]
+fn each_urgency_gets_a_turn_every_second_while_the_queue_delay_stays_high() {
+    let (mut scheduler, mut turn_counts) = (AirtimeScheduler::default(), [0; 3]);
+    for now in (1_000..11_500).step_by(10).map(|milliseconds| Instant(Duration::from_millis(milliseconds))) {
+        scheduler.record_queue_delay(now, Duration::from_millis(200));
+        for (index, urgency) in [Urgency::Critical, Urgency::Foreground, Urgency::Background].into_iter().enumerate() {
+            if let Ok(byte_count) = scheduler.request_turn(now, create_request(urgency)) {
+                let turn = scheduler.start_turn(now, create_request(urgency), byte_count);
+                scheduler.finish_turn(now, turn);
+                turn_counts[index] += 1;
+            }
+        }
+    }
+    assert_eq!(turn_counts, [10; 3]);
+}
+
+#[test]
+fn estimates_stay_finite_after_many_turns_that_take_no_time() {
+    let (mut scheduler, now, request) =
+        (AirtimeScheduler::default(), Instant::default(), create_request(Urgency::Background));
+    for _ in 0..30_000 {
+        let turn = scheduler.start_turn(now, request, 20_000);
+        scheduler.finish_turn(now, turn);
+    }
+    let request = TurnRequest { reports_progress: true, ..request };
+    let (turn, end_time) = (scheduler.start_turn(now, request, 1 << 20), now + Duration::from_millis(100));
+    assert!(!scheduler.turns[&turn].get_remaining_airtime().is_zero());
+    scheduler.record_progress(now, turn, 1);
+    scheduler.finish_turn(end_time, turn);
+
+    let turn = scheduler.start_turn(end_time, request, 1 << 20);
+    assert!(scheduler.get_deadline(turn) - end_time < Duration::from_secs(10));
+}

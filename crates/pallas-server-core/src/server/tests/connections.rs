@@ -1,0 +1,44 @@
+//! Servers with two addresses (rule S10). The devices close no connection themselves, like those of 0.3.0.
+
+use pallas_wire::ids::ConnectionId;
+
+use super::cluster::Cluster;
+use crate::ServerState::Serving;
+
+const DEVICE_COUNT: usize = 7;
+
+#[test]
+fn a_spare_rebuilds_although_each_side_takes_another_connection_for_the_newer() {
+    let mut cluster = Cluster::start_site(DEVICE_COUNT as u8);
+    let sealed = cluster.save_write(0);
+    cluster.wait_until_sealed(0);
+    cluster.isolate_server(0);
+
+    let spare = cluster.start_spare(&[]);
+    (0..DEVICE_COUNT).for_each(|device| _ = cluster.connect_twice(spare, device, true));
+
+    cluster.wait_for_state(spare, Serving);
+    let later = cluster.save_write(0);
+    cluster.wait_until_sealed(spare);
+    assert_eq!(cluster.get_log(spare), [sealed.id, later.id]);
+}
+
+#[test]
+fn a_device_saves_writes_after_the_newer_of_its_connections_has_ended() {
+    let mut cluster = Cluster::start_site(DEVICE_COUNT as u8);
+    cluster.disconnect_devices(&[0]);
+    let newer = cluster.connect_twice(0, 0, false);
+    cluster.run_for_seconds(1);
+
+    cluster.close_connection(newer);
+    assert_eq!(cluster.devices[0].acceptor.take_closed_connections(), [ConnectionId(newer.0 - 1)]);
+    cluster.run_for_seconds(1);
+    // A device dials only an address to which it has no connection.
+    if !cluster.is_connected(0, 0) {
+        cluster.connect_devices(0, &[0]);
+    }
+    cluster.run_for_seconds(1);
+
+    let write = cluster.save_write(0);
+    assert_eq!(cluster.get_log(0), [write.id]);
+}
