@@ -19,6 +19,9 @@ use crate::write::{Receipt, Write};
 /// The limit on the ids in one [`ClientRequest::Inquire`].
 pub const MAX_INQUIRY_COUNT: usize = 512;
 
+/// A write id of this producer in [`ClientReply::AskKnownErasures`] stands for the next write that the device accepts.
+pub const NEXT_WRITE_PRODUCER: ProducerId = ProducerId([0xff; 12]);
+
 /// A message from a device.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientRequest {
@@ -121,6 +124,7 @@ pub enum ClientReply {
     /// The device is revoked, or its invitation is void. The server ignores its offers and refuses its reads.
     Revoked,
     /// The offered write changes a record that was erased, and waits for [`ClientRequest::KnownErasures`] (rule E4).
+    /// With [`NEXT_WRITE_PRODUCER`], an administrator's erasure waits instead.
     AskKnownErasures(WriteId),
     /// Lets the device send one [`ClientRequest::Turn`] of about `max_bytes` after compression.
     TurnGranted {

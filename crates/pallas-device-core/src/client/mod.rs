@@ -20,7 +20,7 @@ mod writes;
 use std::collections::{BTreeMap, VecDeque};
 
 use pallas_codec::entry::WritePosition;
-use pallas_wire::client_message::{ClientReply, ClientRequest, SiteState};
+use pallas_wire::client_message::{ClientReply, ClientRequest, NEXT_WRITE_PRODUCER, SiteState};
 use pallas_wire::identity::{Peer, RevocationList};
 use pallas_wire::ids::Epoch;
 use pallas_wire::message::measure_client_bytes;
@@ -174,7 +174,10 @@ impl Client {
                 return self.record_erased_position(storage, notice);
             }
             ClientReply::AskKnownErasures(write_id) => {
-                let index = self.outbox.producers.find_index(write_id);
+                let index = match write_id.producer {
+                    NEXT_WRITE_PRODUCER => Some(self.outbox.indexes().end),
+                    _ => self.outbox.producers.find_index(write_id),
+                };
                 let known = index.and_then(|index| self.known_erasures.find_marker(index));
                 session.requests.push(ClientRequest::KnownErasures { write_id, known });
             }

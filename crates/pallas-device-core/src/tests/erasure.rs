@@ -1,5 +1,6 @@
 use pallas_codec::entry::Operation::{Delete, Put};
-use pallas_codec::entry::RecordKey;
+use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
+use pallas_wire::client_message::{ClientReply, ClientRequest, NEXT_WRITE_PRODUCER};
 use pallas_wire::collection::ERASURE_COLLECTION;
 use pallas_wire::erasure::compute_key_digest;
 use pallas_wire::write::Change;
@@ -31,4 +32,21 @@ fn an_erasure_reaches_offline_reads_while_older_own_writes_are_unsealed() {
         assert_eq!(fixture.read_record("other"), Ok(json!({"note": "kept"})));
         fixture.connect();
     }
+}
+
+#[test]
+fn a_device_confirms_a_marker_only_after_its_notice() {
+    let mut fixture = Fixture::create_online();
+    let ask_position = |fixture: &mut Fixture| {
+        fixture.deliver_reply(ClientReply::AskKnownErasures(WriteId { producer: NEXT_WRITE_PRODUCER, sequence: 7 }));
+        fixture.take_requests().into_iter().find_map(|request| match request {
+            ClientRequest::KnownErasures { known, .. } => Some(known?.position.0),
+            _ => None,
+        })
+    };
+
+    assert_eq!(ask_position(&mut fixture), Some(0));
+    fixture.notice.erased_position = WritePosition(7);
+    fixture.send_notice();
+    assert_eq!(ask_position(&mut fixture), Some(7));
 }

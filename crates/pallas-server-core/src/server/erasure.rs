@@ -1,5 +1,9 @@
 //! The state machine's part in an erasure. The driver chooses what to erase, because only it can read the history.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pallas_codec::entry::WritePosition;
 use pallas_wire::erasure::ErasureOrder;
 use pallas_wire::ids::Epoch;
 use pallas_wire::time::Instant;
@@ -28,6 +32,13 @@ impl Server {
     /// Commits and stores a new value, although nothing has changed.
     pub fn request_commit(&mut self, now: Instant) {
         self.context.archive.request_publication(now, &mut self.context.presence);
+    }
+
+    /// Returns, by the name of each connected device, whether its next write is made with knowledge of the marker at
+    /// `position` (rule E4). The others are asked.
+    pub fn poll_erasure_confirmations(&mut self, position: WritePosition) -> BTreeMap<Arc<str>, bool> {
+        let leadership = self.leadership.as_mut();
+        leadership.map(|leadership| leadership.poll_erasure_confirmations(&self.context, position)).unwrap_or_default()
     }
 
     /// Offers `writes` for the log (rule E1). They are dropped unless the server serves in `epoch`.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_wire::attachment::is_progress_key;
+use pallas_wire::client_message::NEXT_WRITE_PRODUCER;
 use pallas_wire::compatibility::{Feature, FormatLevel};
 use pallas_wire::erasure::{BranchPosition, Erasure, ErasureIndex, ErasureMarker, WriteFilter, is_marker_write};
 use pallas_wire::identity::Peer;
@@ -14,6 +15,7 @@ use pallas_wire::ids::ConnectionId;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::write::{AdmittedWrite, Authorization, Change, Receipt, Write};
 
+use super::Service;
 use crate::archive::UNMATCHED_VERSION;
 use crate::effect::Source;
 
@@ -33,6 +35,9 @@ struct Author {
     backlog_end: Option<WriteId>,
     last_dequeued: Option<WriteId>,
     is_backlog_admitted: bool,
+    /// The newest marker that the device has confirmed for all its later writes.
+    confirmed_position: WritePosition,
+    is_confirmation_requested: bool,
 }
 
 impl Author {
@@ -97,11 +102,26 @@ impl ErasureGate {
     }
 
     pub fn record_answer(&mut self, connection: ConnectionId, write_id: WriteId, knowledge: Option<Knowledge>) {
-        if let Some(author) = self.authors.get_mut(&connection)
-            && author.asked_write.take_if(|asked| *asked == write_id).is_some()
-        {
+        let Some(author) = self.authors.get_mut(&connection) else { return };
+        if write_id.producer == NEXT_WRITE_PRODUCER {
+            // Release 0.3 answers with `None`. Its answer shows that the link has carried what followed the notice.
+            let position = knowledge.map(|(known, shared_position)| known.position.min(shared_position));
+            author.confirmed_position = position.unwrap_or(WritePosition(write_id.sequence));
+            author.is_confirmation_requested = false;
+        } else if author.asked_write.take_if(|asked| *asked == write_id).is_some() {
             author.answer = Some((write_id, knowledge));
         }
+    }
+
+    /// Returns whether the device has confirmed that it knows of the marker at `position`, and asks it otherwise.
+    fn poll_confirmation(&mut self, connection: ConnectionId, position: WritePosition) -> bool {
+        let author = self.authors.entry(connection).or_default();
+        let is_confirmed = author.confirmed_position >= position;
+        if !is_confirmed && position <= self.erased_position && !author.is_confirmation_requested {
+            author.is_confirmation_requested = true;
+            self.pending_queries.push((connection, WriteId { producer: NEXT_WRITE_PRODUCER, sequence: position.0 }));
+        }
+        is_confirmed
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
@@ -173,6 +193,12 @@ impl ErasureGate {
     }
 }
 
+impl Service {
+    pub fn poll_erasure_confirmation(&mut self, connection: ConnectionId, position: WritePosition) -> bool {
+        self.admission.erasures.poll_confirmation(connection, position)
+    }
+}
+
 /// Returns whether `write` creates a marker and has taken effect, or is certain to.
 fn insert_marker(index: &mut ErasureIndex, write: &Write, receipt: Option<&Receipt>) -> bool {
     let (position, is_effective) = match receipt {
@@ -194,6 +220,27 @@ mod tests {
     fn create_write(producer: u8, time_ms: i64, changes: Vec<Change>) -> AdmittedWrite {
         let id = WriteId { producer: ProducerId([producer; 12]), sequence: 1 };
         AdmittedWrite::new(Write { id, previous_producer_write: None, time_ms, changes }, "ana".into())
+    }
+
+    #[test]
+    fn a_device_is_asked_until_it_confirms_the_marker() {
+        let (connection, position) = (ConnectionId(1), WritePosition(5));
+        let create_knowledge =
+            |position| Some((BranchPosition { branch: 0, position: WritePosition(position) }, WritePosition(u64::MAX)));
+        for last_answer in [create_knowledge(5), None] {
+            let mut gate = ErasureGate::default();
+            assert!(!gate.poll_confirmation(connection, position));
+            assert_eq!(gate.pending_queries, [], "a question must follow the notice");
+            gate.erased_position = position;
+
+            for answer in [create_knowledge(2), last_answer] {
+                assert!(!gate.poll_confirmation(connection, position) && !gate.poll_confirmation(connection, position));
+                let [(_, write_id)] = std::mem::take(&mut gate.pending_queries).try_into().unwrap();
+                gate.record_answer(connection, write_id, answer);
+            }
+
+            assert!(gate.poll_confirmation(connection, position));
+        }
     }
 
     #[test]

@@ -40,8 +40,13 @@ impl AdminClient {
         self.send_request(&AdminRequest::RevokeKey(Box::new(revocation)))
     }
 
-    /// Returns once the deletions are saved, or what would be erased if `is_dry_run`.
-    pub fn begin_erasure(&mut self, order: ErasureOrder, is_dry_run: bool) -> Result<super::ErasureSummary> {
+    /// Returns once the deletions are saved and the connected devices know of them, or what would be erased if
+    /// `is_dry_run`. The names are those of the devices whose confirmation has timed out.
+    pub fn begin_erasure(
+        &mut self,
+        order: ErasureOrder,
+        is_dry_run: bool,
+    ) -> Result<(super::ErasureSummary, Vec<String>)> {
         self.send_request(&AdminRequest::BeginErasure { order: Box::new(order), is_dry_run })
     }
 

@@ -1,5 +1,6 @@
 //! Logs the erasures that an administrator orders, and those of abandoned uploads (rule E1). The archive does the rest.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
@@ -16,6 +17,8 @@ use crate::handle::ServerHandle;
 use crate::store::RecordStore;
 
 const RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Lets a device whose link has failed for a few seconds connect again.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 const EPOCH_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(60 * 60);
 /// Applies to the first sweep of an epoch, after a failure, and while space is short.
@@ -35,8 +38,9 @@ impl Eraser {
         Self { store, copy, server, runtime: tokio::runtime::Handle::current() }
     }
 
-    /// Returns once the markers are saved. No read returns the values from then on.
-    pub fn begin_erasure(&self, order: ErasureOrder, is_dry_run: bool) -> Result<ErasureSummary> {
+    /// Returns once the markers are saved, so that no read returns the values, and the connected devices know of them.
+    /// The names are those of the devices that have not confirmed this within [`CONFIRMATION_TIMEOUT`].
+    pub fn begin_erasure(&self, order: ErasureOrder, is_dry_run: bool) -> Result<(ErasureSummary, Vec<String>)> {
         let (epoch, signed_order, access) = (self.get_serving_epoch()?, order.clone(), order.get_access());
         if !self.call_server(move |server| server.is_erasure_authorized(&signed_order))? {
             return Err(AdminError::UnauthorizedErasure);
@@ -62,7 +66,24 @@ impl Eraser {
         if !is_dry_run {
             self.log_plan(epoch, plan, author)?;
         }
-        self.require_epoch(epoch).map(|()| summary)
+        self.require_epoch(epoch)?;
+        let affects_writes = !is_dry_run && matches!(order.target, ErasureTarget::Record(_));
+        Ok((summary, if affects_writes { self.wait_for_confirmations()? } else { Vec::new() }))
+    }
+
+    /// Returns the names of the devices that were connected and have not confirmed the newest marker (rule E4).
+    fn wait_for_confirmations(&self) -> Result<Vec<String>> {
+        let (position, start_time) = (self.store.get_erasures().find_last_position(), Instant::now());
+        let mut unconfirmed = BTreeMap::new();
+        loop {
+            // A device stays listed if its connection closes, because it may not have noticed that.
+            unconfirmed.extend(self.call_server(move |server| server.poll_erasure_confirmations(position))?);
+            unconfirmed.retain(|_, is_confirmed| !*is_confirmed);
+            if unconfirmed.is_empty() || start_time.elapsed() >= CONFIRMATION_TIMEOUT {
+                return Ok(unconfirmed.keys().map(ToString::to_string).collect());
+            }
+            thread::sleep(RECEIPT_POLL_INTERVAL);
+        }
     }
 
     /// Frees abandoned uploads and salvaged states, until the server stops.

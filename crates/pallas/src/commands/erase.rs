@@ -45,8 +45,8 @@ impl EraseArguments {
         };
         let order = self.authority.load_authority()?.sign_erasure(target.clone())?;
         let mut server = AdminClient::connect(&self.data_dir)?;
-        let ErasureSummary { version_count, attachment_count, value_bytes, disputed_count, is_preemptive } =
-            server.begin_erasure(order, self.dry_run)?;
+        let (summary, unconfirmed_devices) = server.begin_erasure(order, self.dry_run)?;
+        let ErasureSummary { version_count, attachment_count, value_bytes, disputed_count, is_preemptive } = summary;
         let size = ByteSize(value_bytes).display().si();
         let description = format!("record versions: {version_count}, attachments: {attachment_count}, size: {size}");
         if disputed_count > 0 {
@@ -58,6 +58,13 @@ impl EraseArguments {
         if self.dry_run {
             println!("Would erase {description}.");
             return Ok(());
+        }
+        if !unconfirmed_devices.is_empty() {
+            eprintln!(
+                "warning: these devices have not confirmed the erasure: {}; like an offline device's, their writes to \
+                 this record are logged without their values until they have reached the server",
+                unconfirmed_devices.join(", ")
+            );
         }
         if value_bytes > 0 {
             println!("Deleted {description}. Rewriting the history; this continues if you end the command.");
