@@ -85,6 +85,11 @@ impl PowerPolicy {
         }
     }
 
+    /// Records that a large message was in transit at `time`. The server says nothing until all of it has arrived.
+    pub fn observe_transfer(&mut self, time: Instant) {
+        self.last_activity_time = self.last_activity_time.max(time);
+    }
+
     pub fn observe_status(&mut self, now: Instant, status: DeviceStatus, has_fragments: bool, is_network_open: bool) {
         let has_new_write = status.pending_write_count > self.status.pending_write_count;
         if !is_network_open {
@@ -204,6 +209,16 @@ mod tests {
             let progress = RestoreProgress { verified_bytes, ..RestoreProgress::default() };
             assert_eq!(run_round(&mut policy, seconds, Some(SiteState::Restoring(progress))).0, expected_seconds);
         }
+    }
+
+    #[test]
+    fn a_round_outlasts_the_transfer_of_a_pending_write() {
+        let mut policy = PowerPolicy::default();
+        let status =
+            DeviceStatus { pending_write_count: 1, site_state: Some(SiteState::Serving), ..DeviceStatus::default() };
+        policy.observe_status(create_time(0), status, true, true);
+        policy.observe_transfer(create_time(9));
+        assert_eq!(policy.get_sleep_time(), create_time(9) + MAX_SERVING_DURATION);
     }
 
     #[test]

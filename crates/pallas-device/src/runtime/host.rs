@@ -109,6 +109,9 @@ impl Driver<'_> {
 
     fn observe_power_state(&mut self, now: Instant) {
         let status = self.engine.as_ref().map(|engine| engine.machine.get_status()).unwrap_or_default();
+        if let Some(elapsed) = self.network.get_endpoint().and_then(|endpoint| endpoint.get_time_since_transfer()) {
+            self.power.observe_transfer(Instant(now.0.saturating_sub(elapsed)));
+        }
         self.power.observe_status(now, status, self.status.storage.fragment_bytes > 0, self.is_network_allowed());
     }
 

@@ -39,6 +39,11 @@ const CLOSE_CODE: VarInt = VarInt::from_u32(0);
 /// About 200 ms of a 50 Mbit/s link.
 const SATURATION_BYTES: u64 = 4 * MAX_WINDOW_BYTES;
 
+/// With one more message of any size, and small answers to all its other reads, a connection's queue is still not full.
+const BACKLOG_BYTES: usize = MAX_QUEUED_BYTES / 8;
+/// The answers to heartbeats are far smaller.
+const MIN_TRANSFER_BYTES: usize = 16 << 10;
+
 /// Shared by all endpoints, because a device replaces its endpoint on resume and must not see an id twice.
 static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(1);
 
@@ -56,6 +61,8 @@ struct OpenConnection {
     exchange_queue: Option<Arc<ExchangeQueue>>,
     /// The newest sample that has not been taken.
     cost_sample: Option<CostSample>,
+    /// The last liveness check at which [`MIN_TRANSFER_BYTES`] were unacknowledged.
+    last_transfer_time: Option<Instant>,
     /// Dropping it tells the connection's task to close.
     _close_guard: oneshot::Sender<()>,
 }
@@ -119,7 +126,7 @@ impl ConnectionTable {
                 connection: connection.clone(),
                 queue,
                 exchange_queue: exchange.as_ref().map(|exchange| exchange.queue.clone()),
-
+                last_transfer_time: None,
                 cost_sample: None,
                 _close_guard,
             },
@@ -210,6 +217,11 @@ impl ConnectionTable {
             self.statistics.lock().sent_packets += counts.sent - std::mem::replace(&mut counted_sent, counts.sent);
             self.statistics.lock().received_packets +=
                 counts.received - std::mem::replace(&mut counted_received, counts.received);
+            if let Some(open) = self.connections.lock().get_mut(&id)
+                && open.queue.get_queued_bytes() >= MIN_TRANSFER_BYTES
+            {
+                open.last_transfer_time = Some(Instant::now());
+            }
             match liveness.check(counts, self.get_keep_alive_factor(id)) {
                 Verdict::Unresponsive => return ConnectionFailure::Unresponsive,
                 Verdict::KeepAliveDue if sends_keep_alives => send_keep_alive(connection),
@@ -358,6 +370,16 @@ impl Endpoint {
         let connections = self.0.table.connections.lock();
         let in_flight = connections.values().map(|open| MAX_WINDOW_BYTES.min(open.queue.get_queued_bytes() as u64));
         in_flight.sum::<u64>() > SATURATION_BYTES
+    }
+
+    /// Returns whether so much waits for connection `id` that further large messages could overflow its queue.
+    pub fn is_backlogged(&self, id: ConnectionId) -> bool {
+        self.0.table.connections.lock().get(&id).is_some_and(|open| open.queue.get_queued_bytes() >= BACKLOG_BYTES)
+    }
+
+    /// Returns the time since an open connection was last seen to send large messages.
+    pub fn get_time_since_transfer(&self) -> Option<Duration> {
+        Some(self.0.table.connections.lock().values().filter_map(|open| open.last_transfer_time).max()?.elapsed())
     }
 
     /// On a device, keeps `advice` for the next handshake.

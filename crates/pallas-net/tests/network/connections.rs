@@ -144,6 +144,28 @@ async fn many_busy_connections_saturate_an_endpoint_but_one_does_not() {
     wait_for_value(|| (!server.endpoint.is_saturated()).then_some(())).await;
 }
 
+/// The runtime has one thread, so nothing is transmitted between the calls of `send`.
+#[tokio::test]
+async fn connection_reports_a_backlog_before_its_queue_overflows() {
+    let ConnectedPair { mut server, device, id, .. } = connect_through_relay(|_| true).await;
+    let payload = create_payload(4 << 20);
+    for _ in (0..80).take_while(|_| !device.endpoint.is_backlogged(id)) {
+        device.endpoint.send(id, Priority::Bulk, payload.clone());
+    }
+    device.endpoint.send(id, Priority::Control, "overloaded".into());
+    assert_eq!(server.expect_message().await, "overloaded");
+}
+
+#[tokio::test]
+async fn large_message_counts_as_a_transfer_while_it_is_unacknowledged() {
+    static IS_LINK_UP: AtomicBool = AtomicBool::new(true);
+    let pair = connect_through_relay(|_| IS_LINK_UP.load(Ordering::Relaxed)).await;
+    assert_eq!(pair.device.endpoint.get_time_since_transfer(), None);
+    IS_LINK_UP.store(false, Ordering::Relaxed);
+    pair.device.endpoint.send(pair.id, Priority::Bulk, create_payload(100_000));
+    wait_for_value(|| pair.device.endpoint.get_time_since_transfer()).await;
+}
+
 #[tokio::test]
 async fn unanswered_message_ends_the_connection_before_the_idle_timeout() {
     static IS_LINK_UP: AtomicBool = AtomicBool::new(true);

@@ -26,7 +26,7 @@ use super::indexer::SegmentIndexer;
 use super::layer::Layer;
 use super::rows::{Rows, merge_rows};
 use super::segment::Segment;
-use super::snapshots::SnapshotCollector;
+use super::snapshots::{MAX_SNAPSHOT_BYTES, SnapshotCollector};
 use super::stripe::{BlockMetadata, Snapshot, StripeSink, encode_block_stripe};
 use super::view::View;
 use super::workers::{Priority, map_in_parallel, release_free_memory};
@@ -335,14 +335,18 @@ struct BlockSplitter<'a> {
 impl BlockSplitter<'_> {
     fn read_block(&mut self) -> Result<Option<BlockContent>> {
         let (mut content, mut raw_size) = (BlockContent::default(), 0);
-        let mut size_bound = SizeBound::default();
+        let (mut size_bound, mut snapshot_bytes) = (SizeBound::default(), 0);
         while raw_size < TARGET_BLOCK_RAW_SIZE
+            && snapshot_bytes < MAX_SNAPSHOT_BYTES
             && size_bound.is_below_limit(&content.entries, raw_size, self.max_block_bytes)
             && let Some(entry) = self.entries.next().transpose()?
         {
             if let Some(collector) = &mut self.snapshot_collector {
                 let is_final = !matches!(self.entries.peek(), Some(Ok(next)) if next.key == entry.key);
-                content.snapshots.extend(collector.add_entry(&entry, is_final)?);
+                if let Some(snapshot) = collector.add_entry(&entry, is_final)? {
+                    snapshot_bytes += snapshot.encoded_state.len();
+                    content.snapshots.push(snapshot);
+                }
             }
             raw_size += get_raw_size(&entry);
             content.entries.push(entry);

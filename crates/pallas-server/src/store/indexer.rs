@@ -19,7 +19,7 @@ use super::view::View;
 use super::workers::{Priority, map_in_parallel};
 
 /// Raise the version when terms change. Runs then get new file names and are built again.
-const NAME_FORMAT: Format = Format::new("index run name", 3);
+const NAME_FORMAT: Format = Format::new("index run name", 4);
 
 /// A run is sorted in memory, and a query reads one page of every run.
 const BLOCKS_PER_RUN: usize = 16;

@@ -194,6 +194,8 @@ impl RecordStore {
                 self.maintenance.request_pass();
                 self.shared.wait_for_view(|view| !view.is_index_building(name), INDEX_BUILD_TIMEOUT)
             }
+            // Each conflict needs a past state, and the shared checkpoints keep only the newest of a record.
+            Query::Conflicts { .. } => Arc::new(View { checkpoints: Arc::default(), ..View::clone(&view) }),
             _ => view,
         }
     }

@@ -12,8 +12,8 @@ use super::block::{Feed, get_decoded_bytes};
 use super::error::{Result, StoreError};
 use super::get_next_position;
 use super::layer::Order;
-use super::rows::{self, merge_distinct_rows};
-use super::view::{Index, View};
+use super::rows::merge_distinct_rows;
+use super::view::{View, get_replayed_bytes};
 
 type Rows<'a, T> = execution::Rows<'a, T, StoreError>;
 
@@ -61,7 +61,7 @@ impl QuerySource for View {
     }
 
     fn get_decoded_bytes(&self) -> u64 {
-        get_decoded_bytes()
+        get_decoded_bytes() + get_replayed_bytes()
     }
 
     fn find_index(&self, name: &str) -> Result<Option<IndexDefinition>> {
@@ -69,13 +69,9 @@ impl QuerySource for View {
     }
 
     fn scan_index(&self, name: &str, start: IndexCursor, order: SortOrder) -> Option<Rows<'_, IndexCursor>> {
-        let Index { definition, tail_candidates } = self.indexes.get(name)?;
-        let runs = self.get_index_runs(definition)?;
-        let tail_source: rows::Rows<'_, _> = match order {
-            SortOrder::Ascending => Box::new(tail_candidates.range(start.clone()..).cloned().map(Ok)),
-            SortOrder::Descending => Box::new(tail_candidates.range(..=start.clone()).rev().cloned().map(Ok)),
-        };
+        let index = self.indexes.get(name)?;
+        let runs = self.get_index_runs(&index.definition)?;
         let sources = runs.iter().flat_map(|runs| runs.iter()).map(|run| run.scan_rows(start.clone(), order));
-        Some(merge_distinct_rows(sources.chain([tail_source]), order))
+        Some(merge_distinct_rows(sources.chain(index.scan_tail(&start, order)), order))
     }
 }

@@ -1,7 +1,8 @@
 //! Snapshots of records with long chains of edits. They travel in the stripes, and bound the replay of every read.
 
 use bytes::Bytes;
-use pallas_codec::block::get_raw_size;
+use pallas_codec::block::{MAX_BLOCK_RAW_SIZE, get_raw_size};
+use pallas_codec::compression::compress;
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_wire::collection::CHUNK_COLLECTION;
 use pallas_wire::record::KeyState;
@@ -21,6 +22,11 @@ const FINAL_CHAIN_SIZE_FACTOR: usize = 32;
 /// Any other entry gets one after this raw size and this multiple. Only reads of past states need these.
 const INNER_CHAIN_BYTES: usize = if cfg!(test) { 16 << 10 } else { 1 << 20 };
 const INNER_CHAIN_SIZE_FACTOR: usize = 256;
+
+/// No snapshot is larger, and a block ends once its snapshots have this size. Its metadata may have four times as much.
+pub(super) const MAX_SNAPSHOT_BYTES: usize = MAX_BLOCK_RAW_SIZE / 4;
+/// A compressed snapshot may exceed its share of a chain by this much for each entry, which admission has reserved.
+const PROVENANCE_BYTES_PER_ENTRY: usize = 16;
 
 /// Computes the snapshots of one new segment.
 pub(super) struct SnapshotCollector<'a> {
@@ -94,7 +100,15 @@ impl<'a> SnapshotCollector<'a> {
         if chain.length == 1 || chain.raw_bytes < size_factor * get_value_size(state) {
             return Ok(None);
         }
+        // The state also names the authors of each edited or removed member, which can take far more than the value.
+        let encoded_state = STATE_FORMAT.encode(state);
+        let max_stored_bytes = chain.raw_bytes / FINAL_CHAIN_SIZE_FACTOR + chain.length * PROVENANCE_BYTES_PER_ENTRY;
+        if encoded_state.len() > MAX_SNAPSHOT_BYTES
+            || encoded_state.len() > max_stored_bytes && compress(&encoded_state).len() > max_stored_bytes
+        {
+            return Ok(None);
+        }
         (chain.length, chain.raw_bytes) = (0, 0);
-        Ok(Some(STATE_FORMAT.encode(state).into()))
+        Ok(Some(encoded_state.into()))
     }
 }

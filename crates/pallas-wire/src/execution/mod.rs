@@ -42,7 +42,7 @@ pub trait QuerySource: LogReader {
     /// As [`Self::scan_changes`], for the entries whose outcome is not `applied`.
     fn scan_conflicts<'a>(&'a self, filter: &'a ChangeFilter, after: WritePosition) -> Rows<'a, LogEntry, Self::Error>;
 
-    /// Returns a running total of the compressed data that this thread's reads have decoded, in raw bytes.
+    /// Returns a running total of the data that this thread's reads have decoded or replayed, in raw bytes.
     fn get_decoded_bytes(&self) -> u64 {
         0
     }
@@ -223,6 +223,8 @@ fn list_matches<S: QuerySource + ?Sized>(
     limit: u32,
     order: SortOrder,
 ) -> Result<Result<QueryResult, QueryError>, S::Error> {
+    let after = after.map(|after| IndexCursor { term: after.term.to_row_term(), id: after.id.clone() });
+    let after = after.as_ref();
     let scan_range = |range: &TermRange| {
         let term = if order == SortOrder::Ascending { &range.start } else { &range.end };
         let (first, range) = (IndexCursor { term: term.clone(), id: String::new() }, range.clone());

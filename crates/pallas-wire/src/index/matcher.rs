@@ -89,8 +89,11 @@ impl TermMatcher {
     }
 
     /// Returns the parts of the index that a query scans, in ascending order.
-    pub fn get_ranges(&self) -> &[TermRange] {
-        &self.ranges
+    pub fn get_ranges(&self) -> Vec<TermRange> {
+        let convert_range = |TermRange { start, end }: &TermRange| {
+            start.to_row_term()..if end.exceeds_row() { end.to_row_term().into_successor() } else { end.clone() }
+        };
+        self.ranges.iter().map(convert_range).collect()
     }
 
     /// Returns the term under which a record with the ascending `terms` is listed, or `None` if it does not match.

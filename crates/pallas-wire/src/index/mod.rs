@@ -98,8 +98,15 @@ impl std::str::FromStr for IndexCursor {
 pub type TermRange = std::ops::Range<IndexTerm>;
 
 impl IndexDefinition {
-    /// Returns the distinct terms of the JSON object `record`, in ascending order.
+    /// Returns the distinct terms of the rows of the JSON object `record`, in ascending order.
     pub fn extract_terms(&self, record: &[u8]) -> Vec<IndexTerm> {
+        let mut terms = self.extract_whole_terms(record);
+        terms.iter_mut().filter(|term| term.exceeds_row()).for_each(|term| *term = term.to_row_term());
+        terms.dedup();
+        terms
+    }
+
+    fn extract_whole_terms(&self, record: &[u8]) -> Vec<IndexTerm> {
         catch_panic(|| self.collect_terms(record)).unwrap_or_default()
     }
 
@@ -124,7 +131,7 @@ impl IndexDefinition {
 
     /// Returns the one term under which a query lists `record`, or `None` if it does not match.
     pub fn find_matching_term(&self, record: &[u8], matcher: &TermMatcher) -> Option<IndexTerm> {
-        matcher.find_term(self.extract_terms(record))
+        Some(matcher.find_term(self.extract_whole_terms(record))?.to_row_term())
     }
 
     /// Returns whether `operation` with `value` can make a record match that did not.

@@ -9,6 +9,10 @@ const BOOLEAN_TAG: u8 = 1;
 const NUMBER_TAG: u8 = 2;
 const STRING_TAG: u8 = 3;
 
+/// A row of an index holds only this prefix of its term, which bounds pages and cursors. Conditions apply to whole terms.
+/// It is about the most whose cursor fits into a URL, so the order differs from that of 0.3.0 only where paging failed.
+const MAX_ROW_TERM_BYTES: usize = 30_000;
+
 /// A type tag and a payload. Terms sort bytewise: booleans, then numbers by value, then strings.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct IndexTerm(pub Vec<u8>);
@@ -50,6 +54,15 @@ impl IndexTerm {
     /// Returns `None` unless this is the term of a string.
     pub(super) fn as_text(&self) -> Option<&str> {
         str::from_utf8(self.0.strip_prefix(&[STRING_TAG])?).ok()
+    }
+
+    /// Returns the part of this term that a row holds.
+    pub(crate) fn to_row_term(&self) -> Self {
+        Self(self.0[..self.0.len().min(MAX_ROW_TERM_BYTES)].to_vec())
+    }
+
+    pub(super) fn exceeds_row(&self) -> bool {
+        self.0.len() > MAX_ROW_TERM_BYTES
     }
 
     /// Returns the lowest term above this one.

@@ -160,3 +160,40 @@ fn subscribers_converge_although_writes_arrive_between_their_pages() {
         }
     }
 }
+
+fn put_name(fixture: &mut Fixture, id: &str, name: &str) {
+    fixture.apply_write([create_change("patients", id, Operation::Put, format!(r#"{{"name":"{name}"}}"#))]);
+}
+
+#[test]
+fn long_texts_have_bounded_rows_and_match_by_their_whole_value() {
+    let (mut fixture, prefix) = (create_indexed_fixture(0), "\u{fdfa}".repeat(2_000));
+    let definition = r#"{"collection":"patients","field":"name"}"#;
+    fixture.apply_write([create_change(INDEX_COLLECTION, "name", Operation::Put, definition)]);
+    for (id, suffix) in [("a", "z"), ("b", "xy"), ("c", "x")] {
+        put_name(&mut fixture, id, &format!("{prefix}{suffix}"));
+    }
+    fixture.seal_tail();
+    let quote_text = |suffix| format!(r#""{prefix}{suffix}""#);
+
+    assert_eq!(fixture.search_ids("name", IndexCondition::Equal(quote_text("x"))), ["c"]);
+    let condition = IndexCondition::Range { min: Some(quote_text("xa")), max: Some(quote_text("z")) };
+    assert_eq!(fixture.search_ids("name", condition.clone()), ["a", "b"]);
+    let query = Query::Index { name: "name".into(), condition, after: None, limit: 1, order: SortOrder::Ascending };
+    let Ok(QueryResult::Matches(page, _)) = fixture.run_query(query) else { panic!("expected a page of matches") };
+    assert!(page.next.unwrap().to_string().len() < 61_000);
+    assert_indexes_match_model(&fixture);
+}
+
+#[test]
+fn the_words_of_a_large_write_are_found_although_applying_it_does_not_index_them() {
+    let mut fixture = create_indexed_fixture(0);
+    let count_tail_rows = |fixture: &Fixture| fixture.store.shared.get_view().indexes["name"].tail_candidates.size();
+    let row_count = count_tail_rows(&fixture);
+
+    put_name(&mut fixture, "large", &format!("Ana{}Perez zebra", " ".repeat(600_000)));
+
+    assert_eq!(count_tail_rows(&fixture), row_count);
+    assert_eq!(fixture.search_ids("name", IndexCondition::Prefix("zeb".into())), ["large"]);
+    assert_indexes_match_model(&fixture);
+}

@@ -1,11 +1,15 @@
 //! Records with long chains of edits.
 
-use pallas_codec::entry::Operation;
+use itertools::Itertools;
+use pallas_codec::block::get_raw_size;
+use pallas_codec::entry::{Operation, WritePosition};
+use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::record::RecordReplay;
 
 use super::fixture::Fixture;
 use super::writes::{create_change, create_key};
 use crate::store::block::get_decoded_bytes;
+use crate::store::view::get_replayed_bytes;
 
 fn increment_counter(fixture: &mut Fixture, increment_count: usize) {
     for _ in 0..increment_count / 50 {
@@ -65,4 +69,40 @@ fn a_snapshot_that_includes_lost_entries_is_ignored() {
     fixture.merge_segments(0..3);
     fixture.rebuild_store();
     assert_eq!(fixture.read_value("stock", "ors").unwrap(), r#"{"count":500}"#);
+}
+
+#[test]
+fn a_record_whose_provenance_far_exceeds_its_value_is_sealed_and_rebuilt() {
+    let mut fixture = Fixture::new(0);
+    let changes = [(Operation::Put, "0"), (Operation::Patch, "null")].map(|(operation, member)| {
+        let members = (0..256).map(|index| format!(r#""{index:x}":{member}"#)).join(",");
+        let objects = (0..2200).map(|index| format!(r#""{index}":{{{members}}}"#)).join(",");
+        create_change("grids", "g", operation, format!("{{{objects}}}"))
+    });
+    let mut write = fixture.admit_write(changes.into());
+    write.device = "d".repeat(128).into();
+    fixture.store.apply(WritePosition(1), &[write]).unwrap();
+    fixture.apply_write(vec![create_change("grids", "g", Operation::Patch, r#"{"ward":1}"#); 32]);
+    let expected = fixture.read_value("grids", "g").unwrap();
+
+    fixture.seal_tail();
+    fixture.rebuild_store();
+
+    assert_eq!(fixture.read_value("grids", "g").unwrap(), expected);
+}
+
+#[test]
+fn a_page_of_conflicts_replays_the_history_of_a_record_once() {
+    let mut fixture = Fixture::new(0);
+    fixture.apply_write([create_change("stock", "ors", Operation::Put, r#"{"unit":"sachet"}"#)]);
+    fixture.apply_write(vec![create_change("stock", "ors", Operation::Increment, r#"{"unit":1}"#); 200]);
+    fixture.seal_tail();
+    let history_bytes = fixture.log.iter().map(get_raw_size).sum::<usize>() as u64;
+    for _ in 0..2 {
+        let replayed_bytes = get_replayed_bytes();
+        let query = Query::Conflicts { filter: Default::default(), after: WritePosition(0), limit: 200 };
+        assert!(matches!(fixture.run_query(query), Ok(QueryResult::Conflicts(page)) if page.items.len() == 200));
+        // A checkpoint follows every third entry.
+        assert!(get_replayed_bytes() - replayed_bytes < 3 * history_bytes);
+    }
 }

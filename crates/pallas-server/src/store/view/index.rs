@@ -4,22 +4,66 @@
 //! Nothing is ever removed from an older layer, so a query checks each candidate against the current record.
 
 use std::collections::{BTreeMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::{IndexCursor, IndexDefinition, IndexTerm};
+use pallas_wire::query::SortOrder;
 use rpds::RedBlackTreeSetSync;
 
 use super::View;
 use crate::store::error::Result;
 use crate::store::index_candidates::find_entry_terms;
 use crate::store::index_run::IndexRun;
+use crate::store::rows::Rows;
+
+/// Every write waits for the tail's index, which takes about 0.1 s for values of this size. Queries index the rest.
+const MAX_EAGER_VALUE_BYTES: usize = 512 << 10;
 
 #[derive(Clone)]
 pub struct Index {
     pub definition: Arc<IndexDefinition>,
     pub tail_candidates: RedBlackTreeSetSync<IndexCursor>,
+    deferred_candidates: Vec<Arc<DeferredCandidates>>,
+}
+
+/// Entries of the tail that hold their field's whole value, and their sorted candidates once a query has needed them.
+struct DeferredCandidates {
+    entries: Vec<Arc<LogEntry>>,
+    rows: OnceLock<Vec<IndexCursor>>,
+}
+
+impl DeferredCandidates {
+    fn get_rows(&self, definition: &IndexDefinition) -> &[IndexCursor] {
+        self.rows.get_or_init(|| {
+            let mut rows = Vec::from_iter(self.entries.iter().flat_map(|entry| {
+                let terms = find_entry_terms(definition, entry).into_iter().flatten();
+                terms.map(|term| IndexCursor { term, id: entry.key.id.clone() })
+            }));
+            rows.sort();
+            rows.dedup();
+            rows
+        })
+    }
+}
+
+impl Index {
+    /// Returns sorted runs that together hold the tail's candidates from `start` on in `order`.
+    pub fn scan_tail(&self, start: &IndexCursor, order: SortOrder) -> Vec<Rows<'_, IndexCursor>> {
+        let mut runs: Vec<Rows<'_, _>> = vec![match order {
+            SortOrder::Ascending => Box::new(self.tail_candidates.range(start.clone()..).cloned().map(Ok)),
+            SortOrder::Descending => Box::new(self.tail_candidates.range(..=start.clone()).rev().cloned().map(Ok)),
+        }];
+        for rows in self.deferred_candidates.iter().map(|deferred| deferred.get_rows(&self.definition)) {
+            let [first, end] = [rows.partition_point(|row| row < start), rows.partition_point(|row| row <= start)];
+            runs.push(match order {
+                SortOrder::Ascending => Box::new(rows[first..].iter().cloned().map(Ok)),
+                SortOrder::Descending => Box::new(rows[..end].iter().rev().cloned().map(Ok)),
+            });
+        }
+        runs
+    }
 }
 
 impl View {
@@ -42,7 +86,11 @@ impl View {
             let Some(Ok(definition)) = self.read_state(&key)?.map(|state| IndexDefinition::parse(&state.value)) else {
                 continue;
             };
-            let mut index = Index { definition: Arc::new(definition), tail_candidates: RedBlackTreeSetSync::default() };
+            let mut index = Index {
+                definition: Arc::new(definition),
+                tail_candidates: RedBlackTreeSetSync::default(),
+                deferred_candidates: Vec::new(),
+            };
             match self.indexes.get(&key.id).filter(|existing| existing.definition == index.definition) {
                 Some(existing) => index = existing.clone(),
                 None => self.add_tail_candidates(&mut index, WritePosition(0))?,
@@ -56,7 +104,17 @@ impl View {
     fn add_tail_candidates(&self, index: &mut Index, start: WritePosition) -> Result<()> {
         // All increments of one record yield its final terms, so it is read for one of them.
         let mut incremented_keys = HashSet::new();
+        let (mut value_bytes, mut deferred_entries) = (0, Vec::new());
         for entry in self.tail.list_entries_from(start) {
+            if entry.key.collection != index.definition.collection {
+                continue;
+            }
+            value_bytes += entry.value.len();
+            if value_bytes > MAX_EAGER_VALUE_BYTES && entry.operation != Operation::Increment && !entry.value.is_empty()
+            {
+                deferred_entries.push(entry.clone());
+                continue;
+            }
             let terms = match find_entry_terms(&index.definition, entry) {
                 Some(terms) => terms,
                 None if !incremented_keys.insert(&entry.key) => continue,
@@ -65,6 +123,11 @@ impl View {
             for term in terms {
                 index.tail_candidates.insert_mut(IndexCursor { term, id: entry.key.id.clone() });
             }
+        }
+        if !deferred_entries.is_empty() {
+            index
+                .deferred_candidates
+                .push(DeferredCandidates { entries: deferred_entries, rows: OnceLock::new() }.into());
         }
         Ok(())
     }

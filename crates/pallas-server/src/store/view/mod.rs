@@ -14,7 +14,8 @@ use pallas_wire::query::{ChangeFilter, SortOrder};
 use pallas_wire::record::Evaluator;
 use pallas_wire::write::{AdmittedWrite, Receipt};
 
-pub(super) use self::index::Index;
+use self::index::Index;
+pub(super) use self::replay::get_replayed_bytes;
 use super::block::Feed;
 use super::checkpoints::{Checkpoint, Checkpoints};
 use super::error::Result;

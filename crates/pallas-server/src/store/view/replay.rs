@@ -1,6 +1,9 @@
 //! Computes the states of records from their entries.
 
+use std::cell::Cell;
+
 use itertools::Itertools;
+use pallas_codec::block::get_raw_size;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_wire::record::{KeyState, RecordReplay, RecordState};
 use pallas_wire::write::{AdmittedWrite, Change};
@@ -22,6 +25,15 @@ const MIN_PREFETCH_KEY_COUNT: usize = 8;
 
 /// A replay of more entries reads them a second time instead of keeping them in memory.
 const MAX_BUFFERED_REPLAY_LENGTH: usize = 16;
+
+thread_local! {
+    static REPLAYED_BYTES: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Returns the raw size of all entries that this thread has replayed. A query bounds its cost with it.
+pub fn get_replayed_bytes() -> u64 {
+    REPLAYED_BYTES.get()
+}
 
 /// A state, and the entries of its record that follow it.
 #[derive(Default)]
@@ -89,6 +101,7 @@ impl View {
         let has_gaps = self.segments.iter().any(|segment| segment.has_gaps);
         for entry in entries {
             let entry = entry?;
+            REPLAYED_BYTES.set(REPLAYED_BYTES.get() + get_raw_size(&entry) as u64);
             // After a forced recovery, an entry may depend on one that was lost. It then has no effect.
             let fallback = has_gaps.then(|| replay.clone());
             let report_conflict = |source| StoreError::InconsistentLog { position: entry.position, source };
