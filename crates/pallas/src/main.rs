@@ -1,5 +1,9 @@
 //! The `pallas` command-line program.
 
+// Declared first, so that its macros apply to the other modules.
+#[macro_use]
+mod output;
+
 mod commands;
 mod configuration;
 mod device_api;

@@ -42,6 +42,7 @@ fn every_spelling_of_a_table_gives_the_same_records() {
         "Site\tNorth\tJanuary\nid\tprice\tday\tpaid\n 007\t1,234.50\t1/31/2026\tTrue\n\n008\t−2\t2/1/2026\t \t\n",
         "id,price,day,paid\n007,\"1\u{a0}234,50\",31-Jan-2026,true\n008,-2,\"February 1, 2026\",",
         "id, price, day, paid\n007, 1234.50, 2026/1/31, true\n008, -2, 2026/2/1, \n",
+        "id,price,day,paid\n007,１２３４．５０,２０２６／１／３１,true\n008,－２,２０２６／２／１,\n",
     ];
     let expected = [
         r#"stock/007 {"id":"007","price":1234.50,"day":"2026-01-31","paid":true}"#,
@@ -75,6 +76,33 @@ fn options_settle_ambiguous_cells() {
     ] {
         assert_eq!(read_records("t.csv", file, arguments), [format!(r#"t/1 {{"id":"1",{expected}}}"#)]);
     }
+}
+
+#[test]
+fn serial_dates_are_never_taken_for_numbers_without_an_option() {
+    for file in
+        ["id,dateOfBirth\n1,9000\n2,29221\n", "id,x\n1,46053\n2,46054\n3,45001\n", "id,x\n1,2026-02-01\n2,46053\n"]
+    {
+        let error = format!("{:#}", read_changes("t.csv", file, "").unwrap_err());
+        assert!(error.contains("serial number of the date") && error.contains("--serial-dates"), "{error}");
+    }
+    for (cell, arguments, expected) in [
+        ("46053", "--serial-dates day", r#""2026-01-31""#),
+        ("44591", "--serial-dates day --date-system 1904", r#""2026-01-31""#),
+        ("46053.75", "--serial-dates day", r#""2026-01-31T18:00:00""#),
+        ("46053", "--no-serial-dates day", "46053"),
+    ] {
+        let actual = read_records("t.csv", format!("id,day\n1,{cell}\n"), arguments);
+        assert_eq!(actual, [format!(r#"t/1 {{"id":"1","day":{expected}}}"#)]);
+    }
+    let expected = read_records("t.csv", "name,day\na,2026-01-31\nb,2026-02-13\n", "--generate-ids");
+    assert_eq!(
+        read_records("t.csv", "name,day\na,46053\nb,13.2.2026\n", "--generate-ids --serial-dates day"),
+        expected
+    );
+    let quantities =
+        "id,price,birth,cost_per_day,stock\n1,45000,1987,12001,46053\n2,40500,1990,12002,7\n3,41000,2001,12003,46055\n";
+    assert_eq!(read_records("t.csv", quantities, "").len(), 3);
 }
 
 #[test]

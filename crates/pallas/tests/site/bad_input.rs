@@ -46,3 +46,11 @@ fn malformed_and_oversized_writes_never_enter_the_log() {
     }
     assert_eq!(devices[0].save_write("PUT", "patients/p-1", &json!({}))["position"], 1);
 }
+
+#[test]
+fn command_whose_output_cannot_be_written_exits_with_code_1() {
+    let site = Site::create();
+    let open_full_device = || std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let mut command = site.create_command("fleet init --fleet-dir other-fleet");
+    assert_eq!(command.stdout(open_full_device()).stderr(open_full_device()).status().unwrap().code(), Some(1));
+}

@@ -65,11 +65,11 @@ impl CellType {
     }
 }
 
-/// Replaces the decimal digits of every script with those of ASCII.
+/// Replaces the decimal digits of every script, and the full-width marks between them, with those of ASCII.
 fn convert_digits(cell: &str) -> Cow<'_, str> {
     let convert_digit = |character: char| match CodePointMapData::<GeneralCategory>::new().get(character) {
-        GeneralCategory::DecimalNumber => any_ascii::any_ascii_char(character).parse().unwrap_or(character),
-        _ => character,
+        category if category != GeneralCategory::DecimalNumber && !"，－．／".contains(character) => character,
+        _ => any_ascii::any_ascii_char(character).parse().unwrap_or(character),
     };
     if cell.is_ascii() { cell.into() } else { cell.chars().map(convert_digit).collect() }
 }

@@ -4,6 +4,7 @@ use anyhow::{Result, bail};
 
 use super::CsvOptions;
 use super::cell_type::{CellType, DateOrder, DecimalSeparator};
+use super::serial_dates::SerialDateEvidence;
 
 pub struct TypeInference {
     name: String,
@@ -15,6 +16,8 @@ pub struct TypeInference {
     has_comma: bool,
     /// Whether a cell, such as `2,5` or `31.01.2026`, is from a locale that groups thousands with a point.
     pub suggests_decimal_comma: bool,
+    /// `None` once a cell or an option has ruled out serial dates.
+    pub serial_dates: Option<SerialDateEvidence>,
 }
 
 impl TypeInference {
@@ -29,6 +32,7 @@ impl TypeInference {
         }
         Self {
             name,
+            serial_dates: (!candidates.is_empty()).then(SerialDateEvidence::default),
             candidates,
             ambiguous_cell: None,
             has_value: false,
@@ -39,9 +43,10 @@ impl TypeInference {
 
     pub fn add_cell(&mut self, line: u64, cell: &str) {
         self.suggests_decimal_comma = self.suggests_decimal_comma || suggests_decimal_comma(cell);
-        if self.candidates.is_empty() || cell.trim().is_empty() {
+        if cell.trim().is_empty() {
             return;
         }
+        self.serial_dates = self.serial_dates.take().and_then(|evidence| evidence.with_cell(line, cell));
         self.has_value = true;
         self.has_comma |= cell.contains(',');
         let mut previous_value = None;
@@ -57,6 +62,7 @@ impl TypeInference {
 
     /// Returns the column's name and type. Unless the file `may_have_decimal_commas`, `1.500` is a fraction.
     pub fn choose_type(mut self, may_have_decimal_commas: bool) -> Result<(String, CellType)> {
+        self.serial_dates.map_or(Ok(()), |evidence| evidence.check_column(&self.name))?;
         if !self.has_comma && !may_have_decimal_commas && self.candidates.len() > 1 {
             self.candidates.retain(|candidate| *candidate != CellType::Number(DecimalSeparator::Comma));
         }

@@ -2,6 +2,9 @@
 
 mod cell_type;
 mod inference;
+mod serial_dates;
+
+use std::borrow::Cow;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -12,6 +15,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use self::cell_type::{CellType, DateOrder, DecimalSeparator, is_scientific_notation, normalize_cell, normalize_text};
 use self::inference::TypeInference;
+use self::serial_dates::DateSystem;
 use super::exported::convert_export_line;
 use super::input::{Input, Text};
 use super::{BadRow, ContentHash, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions};
@@ -29,6 +33,15 @@ pub struct CsvOptions {
     /// Settles whether 01/02/2026 is in February
     #[arg(long, value_name = "ORDER", help_heading = "CSV")]
     date_order: Option<DateOrder>,
+    /// Read the numbers of this column as a spreadsheet's serial dates, such as 46053 for 2026-01-31. Repeatable
+    #[arg(long = "serial-dates", value_name = "COLUMN", help_heading = "CSV")]
+    serial_date_columns: Vec<String>,
+    /// Settles that the numbers of this column are not serial dates. Repeatable
+    #[arg(long = "no-serial-dates", value_name = "COLUMN", help_heading = "CSV")]
+    plain_number_columns: Vec<String>,
+    /// The year from which serial dates count
+    #[arg(long, value_name = "YEAR", default_value = "1900", help_heading = "CSV")]
+    date_system: DateSystem,
     /// Settles which line is the header. The first line is 1
     #[arg(long, value_name = "NUMBER", help_heading = "CSV")]
     header_line: Option<u64>,
@@ -43,6 +56,7 @@ pub enum Table {
     Spreadsheet {
         collection: String,
         id_indexes: Vec<usize>,
+        serial_date_indexes: Vec<usize>,
         columns: Vec<(String, CellType)>,
     },
 }
@@ -77,10 +91,15 @@ impl Table {
             TypeInference::new(name, text_indexes.contains(&index), &options.csv)
         };
         let mut inferences: Vec<_> = reader.columns().iter().enumerate().map(create_inference).collect();
+        let serial_date_indexes = find_columns(&reader, &options.csv.serial_date_columns)?;
+        for index in find_columns(&reader, &options.csv.plain_number_columns)? {
+            inferences[index].serial_dates = None;
+        }
         let separator = reader.separator();
         // The next pass reports the bad rows.
         for row in reader.take_while(|row| !matches!(row, Err(SpreadsheetError::Io(_)))).flatten() {
-            inferences.iter_mut().zip(&row.cells).for_each(|(inference, cell)| inference.add_cell(row.line, cell));
+            let cells = convert_serial_dates(&row.cells, &serial_date_indexes, options);
+            inferences.iter_mut().zip(&*cells).for_each(|(inference, cell)| inference.add_cell(row.line, cell));
         }
         // A spreadsheet with decimal commas rarely separates its cells with commas.
         let may_have_decimal_commas =
@@ -89,7 +108,7 @@ impl Table {
             .into_iter()
             .map(|inference| inference.choose_type(may_have_decimal_commas))
             .collect::<Result<_>>()?;
-        Ok(Self::Spreadsheet { collection, id_indexes, columns })
+        Ok(Self::Spreadsheet { collection, id_indexes, serial_date_indexes, columns })
     }
 
     /// Describes each column whose cells do not stay text.
@@ -132,11 +151,12 @@ impl Table {
     }
 
     fn convert_row(&self, header: &[String], cells: &csv::StringRecord, options: &RowOptions) -> Result<Row> {
-        let Self::Spreadsheet { collection, id_indexes, columns } = self else {
+        let Self::Spreadsheet { collection, id_indexes, serial_date_indexes, columns } = self else {
             let (key, value) = parse_export_row(header, cells)?;
             let collection = super::parse_collection(options.collection.as_ref().unwrap_or(&key.collection))?;
             return Ok(Row::create_put(RecordKey { collection, ..key }, value));
         };
+        let cells = convert_serial_dates(cells, serial_date_indexes, options);
         let read_id_part = |&index: &usize| {
             let (name, part) = (&columns[index].0, cells[index].trim());
             ensure!(!part.is_empty(), "the id in column {name:?} is empty");
@@ -162,6 +182,23 @@ impl Table {
         let members: Vec<_> = members.collect::<Option<_>>().context("the file changed while it was read")?;
         let key = RecordKey { collection: collection.clone(), id };
         Ok(Row { content_hash, ..Row::create_put(key, join_members(members)) })
+    }
+}
+
+/// Replaces the serial numbers in the columns at `indexes` with their dates.
+fn convert_serial_dates<'a>(
+    cells: &'a csv::StringRecord,
+    indexes: &[usize],
+    options: &RowOptions,
+) -> Cow<'a, csv::StringRecord> {
+    let convert_cell = |(index, cell): (usize, &str)| {
+        let date = indexes.contains(&index).then(|| options.csv.date_system.convert_serial(cell));
+        date.flatten().unwrap_or_else(|| cell.to_owned())
+    };
+    if indexes.is_empty() {
+        Cow::Borrowed(cells)
+    } else {
+        Cow::Owned(cells.iter().enumerate().map(convert_cell).collect())
     }
 }
 
