@@ -810,6 +810,7 @@ components:
         - fsync_count
         - flash_bytes
         - repair_count
+        - has_interrupted_write
         - error
       properties:
         cap_bytes: {type: integer, format: int64}
@@ -820,6 +821,7 @@ components:
         fsync_count: {type: integer, format: int64}
         flash_bytes: {type: integer, format: int64}
         repair_count: {type: integer, format: int64}
+        has_interrupted_write: {type: boolean}
         error: {type: [string, "null"]}
     NetworkStatus:
       type: object

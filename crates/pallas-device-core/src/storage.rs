@@ -7,6 +7,9 @@
 use bytes::Bytes;
 use pallas_codec::versioned::DecodeError;
 
+/// The row of [`Table::ClientState`] with the bounds of the outbox. Each write within them is delivered or reported lost.
+pub const OUTBOX_HEAD_KEY: &[u8] = b"outbox";
+
 /// A key space of the device store. Stored keys start with the discriminant, so a new table goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Table {

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use pallas_device_core::storage::{Storage, StorageError, Table, Transaction};
+use pallas_device_core::storage::{OUTBOX_HEAD_KEY, Storage, StorageError, Table, Transaction};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -421,5 +421,45 @@ fn a_power_loss_and_damage_to_both_copies_of_one_row_keep_the_other_writes_of_th
         let expected = filter_rows(&read_rows(&store), Table::is_irreplaceable);
         disk.cut_power(&mut rng);
         assert!(filter_rows(&read_rows(&open_store(&disk)), Table::is_irreplaceable) == expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn writes_that_both_logs_lose_from_their_ends_are_reported_once_even_after_a_power_loss() {
+    const WRITE_COUNT: u8 = 5;
+    for (seed, lost_count, is_truncated) in itertools::iproduct!(0..20, 1..=3, [false, true]) {
+        let (disk, has_lost_power) = (MemoryDisk::default(), seed > 0);
+        let mut store = open_store(&disk);
+        for index in 1..=WRITE_COUNT {
+            store.put(Table::Outbox, &[index], &[index; 100]).unwrap();
+            store.put(Table::ClientState, OUTBOX_HEAD_KEY, &[index]).unwrap();
+            store.commit().unwrap();
+        }
+        if has_lost_power {
+            disk.cut_power(&mut StdRng::seed_from_u64(seed));
+        }
+        let intact_count = WRITE_COUNT - lost_count;
+        for (file, contents) in read_files(&disk) {
+            let Some(offset) = contents.windows(100).position(|value| value == [intact_count + 1; 100]) else {
+                continue;
+            };
+            let overwrite = Damage::Overwrite { offset, length: SECTOR_BYTES };
+            disk.damage_file(file, if is_truncated { Damage::Truncate { length: offset - 30 } } else { overwrite });
+        }
+        for expected_report_count in [1, 0] {
+            let (store, case) = (open_store(&disk), format!("seed {seed}, {lost_count} lost"));
+            let statistics = store.get_statistics();
+            assert_eq!(
+                statistics.repair_count + u64::from(statistics.has_interrupted_write),
+                expected_report_count,
+                "{case}"
+            );
+            assert!((1..=intact_count).all(|index| store.get(Table::Outbox, &[index]).unwrap().is_some()), "{case}");
+            // A power loss alone can leave the same files as the loss of the one last write.
+            if !has_lost_power || lost_count > 1 || statistics.repair_count > 0 {
+                let head = store.get(Table::ClientState, OUTBOX_HEAD_KEY).unwrap().unwrap();
+                assert_eq!(*head, [WRITE_COUNT], "{case}");
+            }
+        }
     }
 }

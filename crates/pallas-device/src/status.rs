@@ -80,6 +80,9 @@ pub struct StorageStatus {
     pub flash_bytes: u64,
     /// How often the store was found damaged, and was repaired.
     pub repair_count: u64,
+    /// Whether the last write before a power loss was incomplete, and has been discarded.
+    #[serde(default)]
+    pub has_interrupted_write: bool,
     /// Why the store is unusable now. The device retries by itself.
     pub error: Option<String>,
 }

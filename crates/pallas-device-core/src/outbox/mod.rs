@@ -22,9 +22,7 @@ use self::producers::Producers;
 use self::released::KeyDigests;
 pub(super) use self::released::{KeyFilter, ReleasedWrite};
 use super::rows::{load_row, load_row_with, store_row, try_store_row};
-use crate::storage::{Storage, StorageError, Table};
-
-const HEAD_KEY: &[u8] = b"outbox";
+use crate::storage::{OUTBOX_HEAD_KEY as HEAD_KEY, Storage, StorageError, Table};
 
 /// The number of released writes whose receipts the device can still report offline.
 const RETAINED_RECEIPT_COUNT: u64 = 10_000;

@@ -4,6 +4,7 @@ mod checksum;
 mod compaction;
 mod index;
 mod last_commit;
+mod marker;
 mod read_errors;
 mod record;
 mod recovery;
@@ -19,6 +20,7 @@ use pallas_device_core::storage::Table;
 
 use self::checksum::{BlockState, CHECKSUM_BYTES, append_block, correct_block};
 use self::index::{Entry, Index, Location};
+use self::marker::encode_head_key;
 pub use self::read_errors::ReadError;
 use self::read_errors::UnreadableSectors;
 pub use self::record::measure_row;
@@ -45,6 +47,8 @@ pub struct LogStatistics {
     pub repair_count: u64,
     /// Whether opening the log found that rows may be lost, and so emptied the tables that must be complete.
     pub has_lost_rows: bool,
+    /// Whether opening the log discarded the last write before a power loss, which may have been acknowledged.
+    pub has_interrupted_write: bool,
 }
 
 pub struct Log<D> {
@@ -61,6 +65,7 @@ pub struct Log<D> {
     unreadable_sectors: RefCell<UnreadableSectors>,
     repair_count: Cell<u64>,
     has_lost_rows: bool,
+    has_interrupted_write: bool,
     is_read_only: bool,
     /// Whether commits write the rows of [`Table::Outbox`] to the main log alone.
     pub omits_outbox_copies: bool,
@@ -70,10 +75,8 @@ pub fn needs_fsync(changes: &Changes) -> bool {
     changes.keys().any(|row_key| !get_table(row_key).is_some_and(Table::is_recomputable))
 }
 
-/// If a power loss reverts the marker, a commit with one record damaged in both logs is discarded as torn. That must not
-/// discard any other write, so the mirror's commit record has to prove that the main log was synced.
-fn has_several_writes(changes: &Changes) -> bool {
-    changes.iter().filter(|(row_key, value)| get_table(row_key) == Some(Table::Outbox) && value.is_some()).count() > 1
+fn count_new_writes(changes: &Changes) -> usize {
+    changes.iter().filter(|(row_key, value)| get_table(row_key) == Some(Table::Outbox) && value.is_some()).count()
 }
 
 /// Returns whether the mirrored part of `changes` is consistent without the rest, and without earlier unsynced commits.
@@ -91,11 +94,14 @@ fn is_mirrored_part_independent(changes: &Changes) -> bool {
 impl<D: Disk> Log<D> {
     pub fn get_statistics(&self) -> LogStatistics {
         let (file_bytes, repair_count) = (self.segments.sum_file_bytes(), self.repair_count.get());
-        LogStatistics { file_bytes, repair_count, has_lost_rows: self.has_lost_rows }
+        let Self { has_lost_rows, has_interrupted_write, .. } = *self;
+        LogStatistics { file_bytes, repair_count, has_lost_rows, has_interrupted_write }
     }
 
     pub fn commit_changes(&mut self, changes: Changes) -> io::Result<()> {
-        let is_main_first = !is_mirrored_part_independent(&changes) || has_several_writes(&changes);
+        // After a power loss, a last commit with one record damaged in both logs is discarded as torn. That must not
+        // discard any other write, so the marker has to prove that the main log was synced.
+        let is_main_first = !is_mirrored_part_independent(&changes) || count_new_writes(&changes) > 1;
         self.append_commit(changes, is_main_first)
     }
 
@@ -120,9 +126,13 @@ impl<D: Disk> Log<D> {
             if let Err(error) = self.write_commit(Side::Mirror, &changes) {
                 return Err(self.cancel_main_commit(start_offset).map_or_else(io::Error::other, |()| error));
             }
-            self.disk
-                .sync_files(&self.segments.active.map(FileName::from)[usize::from(is_main_first)..])
-                .map_err(io::Error::other)?;
+            let mut files = self.segments.active.map(FileName::from)[usize::from(is_main_first)..].to_vec();
+            if let Some(Some(head)) = changes.get(&encode_head_key()).filter(|_| count_new_writes(&changes) > 0) {
+                let result = self.write_marker().and_then(|()| self.write_head_copy(self.commit_number, head));
+                result.map_err(io::Error::other)?;
+                files.push(FileName::Marker);
+            }
+            self.disk.sync_files(&files).map_err(io::Error::other)?;
             (self.synced_commits, self.has_unsynced_commits) = ([self.commit_number; 2], false);
         }
         self.write_marker().map_err(io::Error::other)
@@ -161,13 +171,6 @@ impl<D: Disk> Log<D> {
             self.synced_commits[Side::Main as usize] = self.commit_number;
         }
         Ok(())
-    }
-
-    /// The marker tells the loss of the last commits from a torn append. An fsync of its own would double the latency.
-    fn write_marker(&self) -> io::Result<()> {
-        let mut block = Vec::new();
-        append_block(&mut block, 0, &encode_synced_commits(self.synced_commits));
-        self.disk.write_range(FileName::Marker, 0, &block)
     }
 
     /// Returns `None` if every copy is corrupt, or if a row that is not mirrored is in a bad sector. A copy that is

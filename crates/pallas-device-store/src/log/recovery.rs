@@ -10,6 +10,7 @@ use pallas_device_core::storage::Table;
 
 use super::index::Index;
 use super::last_commit::PartialCommit;
+use super::marker::{HeadCopy, encode_head_key};
 use super::record::{RecordBuffer, SyncedCommits, decode_synced_commits, measure_row};
 use super::scan::ScannedFile;
 use super::segments::{MIN_SPARE_COUNT, SEGMENT_LIST_FORMAT, SegmentList, Segments};
@@ -26,6 +27,7 @@ struct Integrity {
     unsynced_tails: Vec<UnsyncedTail>,
     unlisted_files: Vec<ScannedFile>,
     merged_commit: Option<RecordBuffer>,
+    missing_head: Option<HeadCopy>,
 }
 
 /// The part of a segment after its last commit that is known to be synced.
@@ -53,12 +55,12 @@ impl<D: Disk> Log<D> {
             rewritten_files: Default::default(),
             repair_count: Cell::new(0),
             has_lost_rows: false,
+            has_interrupted_write: false,
             unreadable_sectors: Default::default(),
             is_read_only,
             omits_outbox_copies: false,
         };
-        let marker = log.scan_block(FileName::Marker, 0, 0, size_of::<SyncedCommits>());
-        let marker = marker.as_deref().and_then(decode_synced_commits);
+        let marker = log.read_marker();
         let (files, partial_commits) = log.scan_files(marker)?;
         let merged_commit = log.merge_partial_commits(&partial_commits);
         let list = log.find_segment_list(&files)?;
@@ -68,6 +70,7 @@ impl<D: Disk> Log<D> {
         // If both logs are damaged, the newest list may be lost, so every file counts.
         let (unsynced_tails, unlisted_files) =
             log.load_files(files, list.filter(|_| is_main_intact || is_mirror_intact));
+        let missing_head = log.find_missing_head();
         log.verify_bad_sectors([is_main_intact, is_mirror_intact])?;
         Ok((
             log,
@@ -79,6 +82,7 @@ impl<D: Disk> Log<D> {
                 unsynced_tails,
                 unlisted_files,
                 merged_commit,
+                missing_head,
             },
         ))
     }
@@ -92,6 +96,16 @@ impl<D: Disk> Log<D> {
         }
         let Integrity { marker, is_new, is_main_intact, is_mirror_intact, unsynced_tails, unlisted_files, .. } =
             integrity;
+        let (missing_head, mut repairs) = (integrity.missing_head, Changes::new());
+        if let Some(head) = &missing_head {
+            log.commit_number = log.commit_number.max(head.commit_number);
+            if is_main_intact || is_mirror_intact {
+                // This write was either torn before its acknowledgement, or damaged in both logs after it.
+                log.has_interrupted_write = log.synced_commits.iter().all(|&synced| synced < head.commit_number);
+            } else {
+                repairs.insert(encode_head_key(), Some(head.value.clone()));
+            }
+        }
         unsynced_tails.iter().try_for_each(|tail| log.persist_tail(tail))?;
         log.release_unlisted_files(unlisted_files)?;
         if is_new {
@@ -106,24 +120,24 @@ impl<D: Disk> Log<D> {
             // The next list holds what is left of each damaged segment, so the damage is reported only once.
             Side::BOTH.into_iter().try_for_each(|side| log.segments.replace_active(&log.disk, side))?;
         }
-        log.commit_repairs(is_damaged)?;
+        log.commit_repairs(repairs, is_damaged)?;
         log.replace_bad_segments()?;
         log.sync_rewritten_files()?;
+        if missing_head.is_some() {
+            log.write_head_copy(0, &[])?;
+        }
         // Without this, damage to the last commit could pass for a torn append until the next commit.
-        if marker != Some(log.synced_commits) {
+        if marker != Some(log.synced_commits) || missing_head.is_some() {
             log.sync_marker()?;
         }
         if is_damaged {
             tracing::error!(is_main_intact, is_mirror_intact, "the store was damaged, and has been repaired");
         }
+        if log.has_interrupted_write {
+            tracing::warn!("the last write before a power loss is incomplete in both logs, and has been discarded");
+        }
         log.repair_count.update(|count| u64::from(count > 0 || is_damaged));
         Ok(log)
-    }
-
-    fn sync_marker(&self) -> io::Result<()> {
-        self.write_marker()?;
-        self.disk.sync_files(&[FileName::Marker])?;
-        self.disk.sync_directory()
     }
 
     /// Returns the segment files without their torn commits, and learns which commits are known to have been synced.
@@ -236,13 +250,13 @@ impl<D: Disk> Log<D> {
         self.disk.sync_files(&[file])
     }
 
-    /// Verifies the mirrored rows and writes those with one copy again. If rows are lost, it also empties the tables
-    /// that must be complete.
+    /// Verifies the mirrored rows, and commits `changes` and the rows with one copy. If rows are lost, it also empties
+    /// the tables that must be complete.
     ///
     /// A migration leaves outbox rows with one copy if a second does not fit. Unless the log `is_damaged`, they wait
     /// for space.
-    fn commit_repairs(&mut self, is_damaged: bool) -> io::Result<()> {
-        let (mut changes, mut outbox_bytes) = (Changes::new(), 0);
+    fn commit_repairs(&mut self, mut changes: Changes, is_damaged: bool) -> io::Result<()> {
+        let mut outbox_bytes = 0;
         let overhead_bytes = (Side::BOTH.len() + MIN_SPARE_COUNT) as u64 * self.segments.segment_bytes;
         let free_bytes = self.max_file_bytes.saturating_sub(self.index.row_bytes + overhead_bytes);
         for (row_key, entry) in self.index.iter_entries().filter(|(row_key, _)| is_mirrored(row_key)) {
@@ -258,7 +272,7 @@ impl<D: Disk> Log<D> {
                 }
                 outbox_bytes += row_bytes;
             }
-            changes.insert(row_key.clone(), value);
+            changes.entry(row_key.clone()).or_insert(value);
         }
         if outbox_bytes > 0 {
             self.reclaim_space(outbox_bytes)?;

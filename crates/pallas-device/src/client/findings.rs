@@ -130,9 +130,10 @@ fn add_device_findings(status: &Status, waiting_write: Option<String>, mut findi
         let detail = "The device did not store the last change. It still stores smaller ones.";
         findings.push(Finding::new(Headline::ChangeTooLarge).with_details([detail]));
     }
-    if status.unreadable_writes > 0 {
+    let unreadable_count = status.unreadable_writes + u64::from(status.storage.has_interrupted_write);
+    if unreadable_count > 0 {
         let finding = Finding::new(Headline::UnreadableWrites).with_details(["Check its latest entries."]);
-        findings.push(finding.with_figure(&format_count(status.unreadable_writes, "stored change")));
+        findings.push(finding.with_figure(&format_count(unreadable_count, "stored change")));
     }
     findings
 }

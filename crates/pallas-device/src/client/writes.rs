@@ -117,12 +117,12 @@ impl Device {
         let deadline = Instant::now() + if is_chunk { CHUNK_SEAL_TIMEOUT } else { RECORD_SEAL_TIMEOUT };
         loop {
             let request = WriteRequest { changes: changes.clone(), time_ms, idempotency_key: idempotency_key.clone() };
-            let result = self.call_engine(|engine| engine.machine.submit_write(&mut engine.store, request)).await;
+            // The seal may release every saved write between the refusal and the second look at the status.
             let awaits_seal = |status: &Status| status.has_quorum && status.outbox_writes > status.pending_writes;
-            if result != Err(ClientError::StorageFull)
-                || !awaits_seal(&self.status.borrow())
-                || Instant::now() >= deadline
-            {
+            let has_awaited_seal = awaits_seal(&self.status.borrow());
+            let result = self.call_engine(|engine| engine.machine.submit_write(&mut engine.store, request)).await;
+            let may_gain_space = has_awaited_seal || awaits_seal(&self.status.borrow());
+            if result != Err(ClientError::StorageFull) || !may_gain_space || Instant::now() >= deadline {
                 return result;
             }
             tokio::time::sleep(SEAL_POLL_INTERVAL).await;

@@ -39,23 +39,33 @@ pub struct DirectoryDisk {
     /// The most recently used first.
     open_files: RefCell<VecDeque<Rc<OpenFile>>>,
     counters: Rc<DiskCounters>,
-    /// The channels of a thread that syncs files, and ends when this value is dropped.
-    sync_requests: mpsc::Sender<Arc<File>>,
-    sync_results: mpsc::Receiver<io::Result<()>>,
+    /// Started when they are first needed.
+    sync_threads: RefCell<Vec<SyncThread>>,
+}
+
+/// The channels of a thread that syncs files, and ends when this value is dropped.
+struct SyncThread {
+    requests: mpsc::Sender<Arc<File>>,
+    results: mpsc::Receiver<io::Result<()>>,
+}
+
+impl SyncThread {
+    fn spawn() -> io::Result<Self> {
+        let ((requests, files), (result_sender, results)) = (mpsc::channel::<Arc<File>>(), mpsc::channel());
+        let sync_files = move || files.iter().try_for_each(|file| result_sender.send(file.sync_data()));
+        std::thread::Builder::new().name("pallas-fsync".into()).spawn(sync_files)?;
+        Ok(Self { requests, results })
+    }
 }
 
 impl DirectoryDisk {
-    pub fn open(directory: &Path, counters: Rc<DiskCounters>) -> io::Result<Self> {
-        let ((sync_requests, files), (results, sync_results)) = (mpsc::channel::<Arc<File>>(), mpsc::channel());
-        let sync_files = move || files.iter().try_for_each(|file| results.send(file.sync_data()));
-        std::thread::Builder::new().name("pallas-fsync".into()).spawn(sync_files)?;
-        Ok(Self {
+    pub fn new(directory: &Path, counters: Rc<DiskCounters>) -> Self {
+        Self {
             directory: directory.to_owned(),
             open_files: RefCell::default(),
             counters,
-            sync_requests,
-            sync_results,
-        })
+            sync_threads: RefCell::default(),
+        }
     }
 
     fn get_path(&self, name: FileName) -> PathBuf {
@@ -139,9 +149,15 @@ impl Disk for DirectoryDisk {
         open_files.iter().for_each(|open_file| open_file.dirty_page.set(None));
         self.counters.fsync_count.update(|count| count + names.len() as u64);
         let Some((first, others)) = open_files.split_first() else { return Ok(()) };
-        others.iter().try_for_each(|other| self.sync_requests.send(other.file.clone())).map_err(io::Error::other)?;
-        let receive_result = || self.sync_results.recv().map_err(io::Error::other)?;
-        others.iter().map(|_| receive_result()).fold(first.file.sync_data(), Result::and)
+        let mut threads = self.sync_threads.borrow_mut();
+        while threads.len() < others.len() {
+            threads.push(SyncThread::spawn()?);
+        }
+        for (thread, other) in threads.iter().zip(others) {
+            thread.requests.send(other.file.clone()).map_err(io::Error::other)?;
+        }
+        let receive_result = |thread: &SyncThread| thread.results.recv().map_err(io::Error::other)?;
+        threads[..others.len()].iter().map(receive_result).fold(first.file.sync_data(), Result::and)
     }
 
     fn rename_file(&self, source: FileName, destination: FileName) -> io::Result<()> {

@@ -35,6 +35,7 @@ pub struct StoreFiles {
     pub(super) cap_bytes: u64,
     pub(super) counters: Rc<DiskCounters>,
     pub(super) repair_count: Cell<u64>,
+    pub(super) has_interrupted_write: Cell<bool>,
     free_space: Cell<Option<FreeSpaceSample>>,
 }
 
@@ -48,6 +49,7 @@ impl StoreFiles {
             cap_bytes,
             counters: Rc::default(),
             repair_count: Cell::default(),
+            has_interrupted_write: Cell::default(),
             free_space: Cell::default(),
         }))
     }

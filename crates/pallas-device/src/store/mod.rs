@@ -37,7 +37,7 @@ impl Store {
         let quota = Quota::new(files.cap_bytes);
         // The log may use the part of the cap that a database of version 1 leaves.
         let open_log = |database_bytes| {
-            let disk = DirectoryDisk::open(&files.directory, files.counters.clone()).map_err(convert_io_error)?;
+            let disk = DirectoryDisk::new(&files.directory, files.counters.clone());
             let config = quota.create_log_config();
             LogStorage::open(
                 disk,
@@ -46,6 +46,7 @@ impl Store {
         };
         let database_bytes = migration::measure_database(&files.directory);
         let mut log = open_log(database_bytes)?;
+        files.has_interrupted_write.update(|previous| previous || log.get_statistics().has_interrupted_write);
         let mut was_damaged = migration::migrate_version_1(&files.directory, &files.codec, &quota, &mut log)?;
         if database_bytes > 0 {
             was_damaged |= log.get_statistics().repair_count > 0;
@@ -58,7 +59,7 @@ impl Store {
 
     /// Reads the epoch of a store that cannot be opened, because its repair needs space.
     pub fn read_certified_epoch(files: &Rc<StoreFiles>) -> Result<Epoch, StorageError> {
-        let disk = DirectoryDisk::open(&files.directory, files.counters.clone()).map_err(convert_io_error)?;
+        let disk = DirectoryDisk::new(&files.directory, files.counters.clone());
         let log = LogStorage::open_without_repair(disk, Quota::new(files.cap_bytes).create_log_config())?;
         load_certified_epoch(&Self { files: files.clone(), committed_bytes: 0, log })
     }
@@ -85,6 +86,7 @@ impl Store {
             fsync_count: self.files.counters.fsync_count.get(),
             flash_bytes: self.files.counters.flash_bytes.get(),
             repair_count: self.files.repair_count.get() + self.log.get_statistics().repair_count,
+            has_interrupted_write: self.files.has_interrupted_write.get(),
             error: None,
         }
     }

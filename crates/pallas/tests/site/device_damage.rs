@@ -66,6 +66,29 @@ fn damage_to_any_one_file_loses_no_pending_write() {
     }
 }
 
+#[test]
+fn each_write_that_both_logs_have_lost_from_their_ends_is_logged_as_lost() {
+    let (_site, mut primary, mut devices) = Site::start(7);
+    primary.kill();
+    let device = &mut devices[0];
+    device.enqueue_write("PUT", "patients/intact", &json!({}));
+    device.kill();
+    let paths = fs::read_dir(&device.data_directory).unwrap().map(|entry| entry.unwrap().path());
+    let segments = paths.filter(|path| path.extension().is_some_and(|extension| extension == "segment"));
+    let earlier_segments = Vec::from_iter(segments.map(|path| (fs::read(&path).unwrap(), path)));
+    device.start();
+    let lost_ids = [0, 1, 2].map(|index| device.enqueue_write("PUT", &format!("patients/{index}"), &json!({})));
+    device.kill();
+    earlier_segments.iter().for_each(|(contents, path)| fs::write(path, contents).unwrap());
+    device.start();
+    assert_eq!(device.get_status()["unreadable_writes"], 3);
+
+    primary.start();
+    device.save_write("PUT", "patients/later", &json!({}));
+    lost_ids.iter().for_each(|write_id| assert_eq!(device.wait_until_saved(write_id)["outcome"], "lost"));
+    assert_eq!(device.read_confirmed("patients/intact"), json!({}));
+}
+
 /// Damages the first record of each main segment, which holds no fragment. Asserts that `device` has lost its vote, so
 /// no server may run meanwhile: it would make `device` a voter again.
 pub fn damage_main_log(device: &mut Node) {
