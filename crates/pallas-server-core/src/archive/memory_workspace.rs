@@ -19,6 +19,7 @@ use super::worker::{WorkResult, WorkspaceIo};
 use crate::erasure::{ErasedValues, ErasureSurvey, survey_erasures};
 
 const MAX_BLOCK_BYTES: usize = 1 << 30;
+const MIN_COMPRESSED_VALUE_BYTES: usize = 16 << 10;
 
 /// The part of a workspace that survives a restart.
 #[derive(Clone, Debug, Default)]
@@ -33,6 +34,11 @@ pub trait MemoryEntry: Clone + Serialize + DeserializeOwned {
         ErasureSurvey { settled_position: WritePosition(log.len() as u64), ..ErasureSurvey::default() }
     }
 
+    /// Returns what the entry counts towards the limit on a block.
+    fn estimate_stored_bytes(&self) -> u64 {
+        0
+    }
+
     /// Returns the `entries` of one segment without `values`, and without those that its own markers erase.
     fn remove_values(entries: &[Self], _values: &ErasedValues) -> Vec<Self> {
         entries.to_vec()
@@ -45,6 +51,14 @@ impl MemoryEntry for LogEntry {
     fn survey_erasures(log: &[Self], after: WritePosition, seed: [u8; 32]) -> ErasureSurvey {
         let Ok(survey) = survey_erasures(log, after, seed);
         survey
+    }
+
+    fn estimate_stored_bytes(&self) -> u64 {
+        if self.value.len() < MIN_COMPRESSED_VALUE_BYTES {
+            self.value.len() as u64
+        } else {
+            compress(&self.value).len() as u64
+        }
     }
 
     fn remove_values(entries: &[Self], values: &ErasedValues) -> Vec<Self> {
@@ -66,12 +80,21 @@ pub struct MemoryWorkspace<Entry> {
     pub run_query: fn(&[Entry], Query) -> Result<QueryResult, QueryFailure>,
     entries_per_stripe: usize,
     ingested: BTreeMap<Hash, Vec<Entry>>,
+    /// The last position of each installed block.
+    block_ends: BTreeSet<u64>,
 }
 
 impl<Entry> MemoryWorkspace<Entry> {
     pub fn new(files: MemoryFiles, entries_per_stripe: usize) -> Self {
         let run_query = |_: &[Entry], _| Err(QueryFailure("`run_query` is not set".into()));
-        Self { files, log: Vec::new(), run_query, entries_per_stripe, ingested: BTreeMap::new() }
+        Self {
+            files,
+            log: Vec::new(),
+            run_query,
+            entries_per_stripe,
+            ingested: BTreeMap::new(),
+            block_ends: BTreeSet::new(),
+        }
     }
 
     /// Returns no entries for a stripe of the manifest.
@@ -121,10 +144,12 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
     }
 
     fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()> {
-        let mut sealed = Vec::new();
+        let (mut sealed, mut block_ends) = (Vec::new(), BTreeSet::new());
         for hash in listings.iter().flat_map(|listing| &listing.stripes) {
             sealed.extend_from_slice(self.ingested.get(hash).ok_or(WorkError::Damaged(*hash))?);
+            block_ends.insert(sealed.len() as u64);
         }
+        self.block_ends = block_ends;
         self.log.splice(..sealed.len().min(self.log.len()), sealed);
         Ok(())
     }
@@ -133,27 +158,68 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
         (self.run_query)(&self.log, query)
     }
 
-    fn build_segment(&mut self, positions: RangeInclusive<WritePosition>, _max_block_bytes: u64) -> WorkResult {
-        self.rewrite_segment(positions, &ErasedValues::new(), u64::MAX)
+    fn build_segment(&mut self, positions: RangeInclusive<WritePosition>, max_block_bytes: u64) -> WorkResult {
+        let (mut blocks, mut block_bytes) = (Vec::<Block<Entry>>::new(), 0);
+        for (position, entry) in (positions.start().0..).zip(self.read_entries(&positions, &ErasedValues::new())?) {
+            let entry_bytes = entry.estimate_stored_bytes();
+            match blocks.last_mut() {
+                Some((_, entries)) if entries.len() < self.entries_per_stripe && block_bytes < max_block_bytes => {
+                    entries.push(entry)
+                }
+                _ => {
+                    blocks.push((position, vec![entry]));
+                    block_bytes = 0;
+                }
+            }
+            block_bytes += entry_bytes;
+        }
+        self.write_blocks(blocks)
     }
 
     fn survey_erasures(&self, after: WritePosition, seed: [u8; 32]) -> WorkResult<ErasureSurvey> {
         Ok(Entry::survey_erasures(&self.log, after, seed))
     }
 
-    /// A block without `values` is encoded to the same stripe as before.
+    /// A block that loses no value is encoded to the same stripe as before.
     fn rewrite_segment(
         &mut self,
         positions: RangeInclusive<WritePosition>,
         values: &ErasedValues,
-        _max_bytes: u64,
+        max_bytes: u64,
     ) -> WorkResult {
+        let ends = self.block_ends.range(positions.start().0..=positions.end().0).copied();
+        let bounds = Vec::from_iter(std::iter::once(positions.start().0 - 1).chain(ends));
+        let (mut blocks, mut byte_count) = (Vec::new(), 0);
+        for pair in bounds.windows(2).rev() {
+            let range = WritePosition(pair[0] + 1)..=WritePosition(pair[1]);
+            let mut entries = self.read_entries(&range, &ErasedValues::new())?;
+            if values.iter().any(|(_, position)| range.contains(position)) {
+                let block_bytes: u64 = entries.iter().map(Entry::estimate_stored_bytes).sum();
+                if byte_count == 0 || byte_count + block_bytes <= max_bytes {
+                    entries = self.read_entries(&range, values)?;
+                }
+                byte_count += block_bytes;
+            }
+            blocks.insert(0, (range.start().0, entries));
+        }
+        self.write_blocks(blocks)
+    }
+}
+
+/// The first position and the entries of one stripe.
+type Block<Entry> = (u64, Vec<Entry>);
+
+impl<Entry: MemoryEntry> MemoryWorkspace<Entry> {
+    fn read_entries(&self, positions: &RangeInclusive<WritePosition>, erased: &ErasedValues) -> WorkResult<Vec<Entry>> {
         let (first, last) = (positions.start().0, positions.end().0);
         let entries =
-            self.log.get(first as usize - 1..last as usize).map(|entries| Entry::remove_values(entries, values));
-        let entries = entries.ok_or_else(|| WorkError::Failed(format!("the log lacks positions {first} to {last}")))?;
+            self.log.get(first as usize - 1..last as usize).map(|entries| Entry::remove_values(entries, erased));
+        entries.ok_or_else(|| WorkError::Failed(format!("the log lacks positions {first} to {last}")))
+    }
+
+    fn write_blocks(&mut self, blocks: Vec<Block<Entry>>) -> WorkResult {
         let (mut stripes, mut raw_bytes) = (Vec::new(), 0);
-        for block in (first..).step_by(self.entries_per_stripe).zip(entries.chunks(self.entries_per_stripe)) {
+        for block in blocks {
             let encoded = postcard::to_stdvec(&block).map_err(WorkError::from_cause)?;
             raw_bytes += encoded.len() as u64;
             // The space budget relies on a segment being compressed about as well as its batches.

@@ -119,6 +119,7 @@ impl Leadership {
                 self.roster.send_request(context, member, AcceptorRequest::TrimTail(trim));
             }
             self.delete_abandoned_copies(context, member);
+            self.recount_holders(context);
             self.resend_requests(context, member);
         }
         if let Phase::RecoveringTail(recovery) = &mut self.phase {

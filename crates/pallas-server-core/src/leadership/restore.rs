@@ -17,7 +17,7 @@ use super::proposer::Change;
 use super::{Leadership, Phase};
 use crate::context::Context;
 use crate::service::{Service, measure_raw_bytes};
-use crate::tail::Replicator;
+use crate::tail::{Replicator, TailRecovery};
 use crate::{Effect, StoreEffect};
 
 /// Bounds the size of the register value. No decision depends on the history: hashes identify stale local data.
@@ -63,16 +63,37 @@ impl Leadership {
     /// No value lists that extent yet, so another ensemble can take its place without a commit.
     fn rewrite_unplaced_batches(&mut self, context: &mut Context, ensemble: Ensemble) {
         let Phase::CommittingRestorePoint(tail) = &self.phase else { return };
+        let has_space = self.has_space_for_copy(context, &ensemble, tail.get_unplaced_batches());
+        let Phase::CommittingRestorePoint(tail) = &mut self.phase else { return };
+        if !has_space && tail.placed_end != tail.decodable_end {
+            RareState::SavedBatchLeftInExtent.record();
+            (tail.placed_end, tail.needs_seal) = (tail.decodable_end, true);
+        }
         self.tail_holders.extend(&ensemble.members);
         let extent = self.reconfiguration.create_extent(&self.roster, ensemble, tail.placed_end);
         let replicator = self.replicator.insert(Replicator::new(extent, tail.placed_end));
-        for batch in tail.batches.iter().filter(|batch| batch.end.batch > tail.placed_end.batch) {
+        for batch in tail.get_unplaced_batches() {
             replicator.push_batch(context, batch.clone(), true);
         }
         if !replicator.is_drained() {
             RareState::TailRewritten.record();
             replicator.start_round(context, &self.roster);
         }
+    }
+
+    /// Recovers the tail again if its copy waits for space, and a member that may make it unnecessary has arrived.
+    pub(super) fn recount_holders(&mut self, context: &mut Context) {
+        let (Phase::CommittingRestorePoint(tail), Some(replicator)) = (&self.phase, &self.replicator) else { return };
+        if replicator.is_drained() || !tail.unanswered_members.iter().any(|member| self.is_online(member)) {
+            return;
+        }
+        let excluded = self.certificate.order.as_ref().map(|order| order.request.get_excluded_members());
+        let mut recovery = TailRecovery::start(context, self.value(), excluded);
+        recovery.max_immediate_rewrite_bytes = 0;
+        for member in self.roster.list_online_members() {
+            recovery.request_inventory(context, &self.roster, member);
+        }
+        (self.phase, self.replicator) = (Phase::RecoveringTail(recovery), None);
     }
 
     /// Frees the space that uncommitted copies take on `member`, while the current copy waits for it (rule S6).

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use pallas_wire::quorum::Ensemble;
 use pallas_wire::register::Extent;
 use pallas_wire::simulation::{Mutation, RareState};
 
 use super::proposer::Change;
 use super::{Leadership, Phase};
 use crate::context::Context;
-use crate::tail::{RecoveredTail, Replicator};
+use crate::tail::{LoggedBatch, RecoveredTail, Replicator};
 
 /// An ordinary restore ends sooner, and needs the whole link until then.
 const SLOW_RESTORE_DELAY: Duration = Duration::from_secs(150);
@@ -68,14 +69,16 @@ impl Leadership {
                 && extent.end.is_some()
                 && extent.ensemble.write_quorum < extent.ensemble.get_min_holder_count() + absent_count
         };
-        let has_space = || {
-            let byte_count: usize = tail.batches.iter().map(|batch| batch.ciphertext.len()).sum();
-            let members = ensemble.members.iter().filter(|&&member| {
-                let free_bytes = context.presence.get_tail_free_bytes(context.presence.get_holder_id(member));
-                self.is_online(&member) && free_bytes >= FREE_SPACE_FACTOR * (byte_count / ensemble.data_count) as u64
-            });
-            members.count() >= ensemble.write_quorum
-        };
-        (tail.needs_seal || self.value().extents.iter().any(lacks_holders)) && has_space()
+        (tail.needs_seal || self.value().extents.iter().any(lacks_holders))
+            && self.has_space_for_copy(context, ensemble, &tail.batches)
+    }
+
+    pub(super) fn has_space_for_copy(&self, context: &Context, ensemble: &Ensemble, batches: &[LoggedBatch]) -> bool {
+        let byte_count: usize = batches.iter().map(|batch| batch.ciphertext.len()).sum();
+        let members = ensemble.members.iter().filter(|&&member| {
+            let free_bytes = context.presence.get_tail_free_bytes(context.presence.get_holder_id(member));
+            self.is_online(&member) && free_bytes >= FREE_SPACE_FACTOR * (byte_count / ensemble.data_count) as u64
+        });
+        members.count() >= ensemble.write_quorum
     }
 }

@@ -32,12 +32,22 @@ pub struct RecoveredTail {
     pub restore_point: LogPoint,
     /// Each batch up to here was saved or has k + 2f holders, and stays in its extent. Later ones move to the new extent.
     pub placed_end: LogPoint,
+    /// The same if the new extent lacks space. It is later only under an order, whose excluded holders will not return.
+    pub decodable_end: LogPoint,
     /// Whether one of those that stay has fewer holders in reach. A seal gives it new ones.
     pub needs_seal: bool,
+    /// The members that had not answered, and may hold the first batch after `placed_end`.
+    pub unanswered_members: Vec<Member>,
     /// The parts of extents that a forced recovery gave up.
     pub abandoned_extents: Vec<Extent>,
     /// The bytes of fragments that the members have sent.
     pub received_bytes: u64,
+}
+
+impl RecoveredTail {
+    pub fn get_unplaced_batches(&self) -> &[LoggedBatch] {
+        &self.batches[self.batches.partition_point(|batch| batch.end.batch <= self.placed_end.batch)..]
+    }
 }
 
 #[derive(Debug)]
@@ -56,6 +66,8 @@ pub struct TailRecovery {
     /// The members that a recovery order gives up.
     excluded: Option<BTreeSet<Member>>,
     start_time: Instant,
+    /// A larger rewrite waits for [`INVENTORY_TIMEOUT`].
+    pub max_immediate_rewrite_bytes: usize,
 }
 
 impl TailRecovery {
@@ -72,6 +84,7 @@ impl TailRecovery {
             abandoned_extents: Vec::new(),
             excluded,
             start_time: context.now,
+            max_immediate_rewrite_bytes: MAX_IMMEDIATE_REWRITE_BYTES,
         }
     }
 
@@ -132,7 +145,12 @@ impl TailRecovery {
                 self.batches.push(self.log.append_batch(local));
             }
         }
-        let placed_end = self.find_placed_end(context.now)?;
+        let (placed_end, decodable_end) = (self.find_placed_end(self.excluded.is_none()), self.find_placed_end(true));
+        let unplaced = self.batches.iter().filter(|batch| batch.end.batch > placed_end.batch);
+        let rewrite_bytes: usize = unplaced.map(|batch| batch.ciphertext.len()).sum();
+        if rewrite_bytes > self.max_immediate_rewrite_bytes && context.now - self.start_time < INVENTORY_TIMEOUT {
+            return None;
+        }
         if self.count_holders(next_position) > 0 {
             RareState::PartialBatchCut.record();
         }
@@ -144,10 +162,15 @@ impl TailRecovery {
         if needs_seal {
             RareState::SavedBatchLeftInExtent.record();
         }
+        let first_unplaced = placed_end.batch.next();
+        let answers =
+            self.get_reader(first_unplaced).into_iter().flat_map(|reader| reader.iter_answers(first_unplaced));
         Some(RecoveredTail {
+            unanswered_members: answers.filter(|(_, answer)| answer.is_none()).map(|(member, _)| *member).collect(),
             batches,
             restore_point: self.log.end(),
             placed_end,
+            decodable_end,
             needs_seal,
             abandoned_extents,
             received_bytes: self.measure_transfer().0,
@@ -198,17 +221,13 @@ impl TailRecovery {
         })
     }
 
-    /// Returns the end of the batches that have enough holders, unless more answers are worth waiting for.
-    fn find_placed_end(&self, now: Instant) -> Option<LogPoint> {
+    /// Returns the end of the batches that have enough holders. With `keeps_saved_batches`, k suffice for a saved one.
+    fn find_placed_end(&self, keeps_saved_batches: bool) -> LogPoint {
         let is_placed = |batch: &&LoggedBatch| {
-            // The holders that an order excludes will not return.
-            let was_saved = batch.end.batch <= self.saved_position && self.excluded.is_none();
+            let was_saved = batch.end.batch <= self.saved_position && keeps_saved_batches;
             self.has_enough_holders(batch.end.batch, was_saved) || Mutation::NoTailRewrite.is_enabled()
         };
-        let (placed, unplaced) = self.batches.split_at(self.batches.iter().take_while(is_placed).count());
-        let rewrite_bytes: usize = unplaced.iter().map(|batch| batch.ciphertext.len()).sum();
-        let is_waiting = rewrite_bytes > MAX_IMMEDIATE_REWRITE_BYTES && now - self.start_time < INVENTORY_TIMEOUT;
-        (!is_waiting).then(|| placed.last().map_or(self.sealed, |batch| batch.end))
+        self.batches.iter().take_while(is_placed).last().map_or(self.sealed, |batch| batch.end)
     }
 
     /// A batch that `was_saved` had k + 2f holders, so it suffices that those in reach can decode it.

@@ -30,7 +30,7 @@ pub(super) enum Purpose {
         positions: RangeInclusive<WritePosition>,
         sealed: LogPoint,
     },
-    /// No stripe of the result has a k below `min_data_count`.
+    /// A stripe of the result has a k below `min_data_count` only if no other fits.
     Merge {
         positions: RangeInclusive<WritePosition>,
         min_data_count: u8,
@@ -196,9 +196,10 @@ impl Jobs {
             // The space for an import is freed only after this.
             if kind != JobKind::Import {
                 let equal_stripe_count = (incoming_bytes / u64::from(content.size.max(1))).clamp(1, stripe_count);
-                data_count = balances.find_data_count(space_use, data_count, incoming_bytes, equal_stripe_count)?;
+                let preferred = min_data_count..=data_count.max(min_data_count);
+                data_count = balances.find_data_count(space_use, preferred, incoming_bytes, equal_stripe_count)?;
             }
-            Some(Stripe { content, data_count: data_count.max(min_data_count), locations: Vec::new() })
+            Some(Stripe { content, data_count, locations: Vec::new() })
         };
         let stripes: Option<Vec<Stripe>> = new_contents.into_iter().map(create_stripe).collect();
         if let Purpose::Seal { sealed, .. } = job.purpose {

@@ -1,5 +1,7 @@
 //! What each device has left after the ledger's reservations, and what that suffices for.
 
+use std::ops::RangeInclusive;
+
 use pallas_wire::simulation::Mutation;
 use pallas_wire::stripe::HolderId;
 
@@ -81,6 +83,20 @@ impl DeviceBalance {
     }
 }
 
+/// One way in which the running seal can end. Its holders may still leave or lose their space, so the reservations must
+/// suffice for both.
+#[derive(Clone, Copy)]
+struct SealOutcome {
+    is_abandoned: bool,
+    unsealed_bytes: u64,
+}
+
+impl SealOutcome {
+    fn get_released_bytes(self, device: &DeviceBalance) -> u64 {
+        if self.is_abandoned { device.sealing_bytes } else { 0 }
+    }
+}
+
 /// A snapshot of the devices that are not lost, in the order of their holder ids. Sizes are before erasure coding.
 #[derive(Clone)]
 pub struct Balances<'a> {
@@ -88,6 +104,7 @@ pub struct Balances<'a> {
     pub(in crate::archive) redundancy: Redundancy,
     pub(in crate::archive) devices: Vec<DeviceBalance>,
     unsealed_bytes: u64,
+    planned_seal_bytes: u64,
     /// What a seal of no bytes takes on each holder.
     seal_overhead_bytes: u64,
 }
@@ -97,7 +114,7 @@ impl<'a> Balances<'a> {
         let root = manifest.root.and_then(|hash| manifest.get_stripe(hash));
         let root_bytes = root.map_or(0, |root| u64::from(root.content.size));
         let (seal_overhead_bytes, usages) = (root_bytes + SEAL_OVERHEAD_BYTES, ledger.sum_job_usage());
-        let devices = presence.iter().filter(|(_, device)| !presence.is_lost(device)).map(|(holder, device)| {
+        let balances = presence.iter().filter(|(_, device)| !presence.is_lost(device)).map(|(holder, device)| {
             let usage = usages.get(&holder).copied().unwrap_or_default();
             let reported_bytes = device.free_bytes.min(MAX_DEVICE_BYTES);
             DeviceBalance {
@@ -110,27 +127,39 @@ impl<'a> Balances<'a> {
                 seal_reserve_bytes: 0,
             }
         });
-        let devices = Vec::from_iter(devices);
+        let mut devices = Vec::with_capacity(presence.device_count());
+        devices.extend(balances);
         let redundancy = Redundancy {
             capacity_bytes: devices.iter().map(|device| device.capacity_bytes).sum(),
             stored_bytes: ledger.stored_bytes,
         };
-        let unsealed_bytes = ledger.sum_unsealed_bytes();
-        let mut balances = Self { config, redundancy, devices, unsealed_bytes, seal_overhead_bytes };
-        balances.reserve_seal();
+        let (unsealed_bytes, planned_seal_bytes) = (ledger.sum_unsealed_bytes(), ledger.get_planned_seal_bytes());
+        let mut balances =
+            Self { config, redundancy, devices, unsealed_bytes, planned_seal_bytes, seal_overhead_bytes };
+        balances.iter_seal_outcomes().for_each(|outcome| balances.reserve_seal(outcome));
         balances
     }
 
+    fn iter_seal_outcomes(&self) -> impl Iterator<Item = SealOutcome> + use<> {
+        let committed = SealOutcome { is_abandoned: false, unsealed_bytes: self.unsealed_bytes };
+        let abandoned =
+            SealOutcome { is_abandoned: true, unsealed_bytes: self.unsealed_bytes + self.planned_seal_bytes };
+        std::iter::once(committed).chain((self.planned_seal_bytes > 0).then_some(abandoned))
+    }
+
     /// Reserves one fragment of the seal on every device, because any of them may have to take it.
-    fn reserve_seal(&mut self) {
+    fn reserve_seal(&mut self, outcome: SealOutcome) {
         let get_reserve_bytes = |data_count: usize| {
-            SEAL_RESERVATION_FACTOR * (self.seal_overhead_bytes + self.unsealed_bytes.div_ceil(data_count as u64))
+            SEAL_RESERVATION_FACTOR * (self.seal_overhead_bytes + outcome.unsealed_bytes.div_ceil(data_count as u64))
         };
-        let sizes = self.list_online_bytes(|device| device.free_bytes);
+        let sizes = self.list_online_bytes(|device| device.free_bytes + outcome.get_released_bytes(device));
         let sufficient = iter_fragment_limits(&sizes, self.choose_site_data_count(sizes.len()))
             .filter(|&(data_count, limit)| get_reserve_bytes(data_count) <= limit);
         let reserve_bytes = get_reserve_bytes(sufficient.last().map_or(1, |(data_count, _)| data_count));
-        self.devices.iter_mut().for_each(|device| device.seal_reserve_bytes = reserve_bytes);
+        for device in &mut self.devices {
+            let remaining_bytes = reserve_bytes.saturating_sub(outcome.get_released_bytes(device));
+            device.seal_reserve_bytes = device.seal_reserve_bytes.max(remaining_bytes);
+        }
     }
 
     pub fn stored_bytes(&self) -> u64 {
@@ -149,14 +178,19 @@ impl<'a> Balances<'a> {
 
     /// Returns how many more bytes of a segment the writes of `space_use` may reserve.
     pub fn compute_admissible_bytes(&self, space_use: SpaceUse) -> u64 {
-        let seal_reserve_bytes = SEAL_RESERVATION_FACTOR * self.seal_overhead_bytes;
-        let sizes = self
-            .list_online_bytes(|device| DeviceBalance { seal_reserve_bytes, ..*device }.get_available_bytes(space_use));
-        let max_bytes = compute_max_stripe_bytes(&sizes, self.choose_site_data_count(sizes.len()));
         if Mutation::NoSealReservation.is_enabled() {
             return MAX_DEVICE_BYTES;
         }
-        (max_bytes / SEAL_RESERVATION_FACTOR).saturating_sub(self.unsealed_bytes)
+        let seal_reserve_bytes = SEAL_RESERVATION_FACTOR * self.seal_overhead_bytes;
+        let compute_bytes = |outcome: SealOutcome| {
+            let sizes = self.list_online_bytes(|device| {
+                let free_bytes = device.free_bytes + outcome.get_released_bytes(device);
+                DeviceBalance { free_bytes, seal_reserve_bytes, ..*device }.get_available_bytes(space_use)
+            });
+            let max_bytes = compute_max_stripe_bytes(&sizes, self.choose_site_data_count(sizes.len()));
+            (max_bytes / SEAL_RESERVATION_FACTOR).saturating_sub(outcome.unsealed_bytes)
+        };
+        self.iter_seal_outcomes().map(compute_bytes).min().unwrap_or(0)
     }
 
     /// Returns the size of the stripes that a job of `space_use` can place now, without a higher k than the site's.
@@ -184,16 +218,20 @@ impl<'a> Balances<'a> {
         self.iter_available_bytes(space_use).filter(|&bytes| bytes > FRAGMENT_OVERHEAD_BYTES).count()
     }
 
-    /// Returns the k nearest to `preferred` with which `stripe_count` stripes of `total_bytes` get their required holders.
-    /// A lower k needs fewer devices with space, and a higher one less space on each.
+    /// Returns the k nearest to the end of `preferred` with which `stripe_count` stripes of `total_bytes` get their
+    /// required holders.
+    ///
+    /// A lower k needs fewer devices with space, and a higher one less space on each. One below `preferred` comes
+    /// last, because its stripe takes more space for good.
     pub fn find_data_count(
         &self,
         space_use: SpaceUse,
-        preferred: u8,
+        preferred: RangeInclusive<u8>,
         total_bytes: u64,
         stripe_count: u64,
     ) -> Option<u8> {
-        (1..=preferred).rev().chain(preferred..=self.config.max_data_count).find(|&data_count| {
+        let (higher, lower) = (*preferred.end()..=self.config.max_data_count, 1..*preferred.start());
+        preferred.rev().chain(higher).chain(lower.rev()).find(|&data_count| {
             let fragment_bytes = total_bytes.div_ceil(stripe_count * u64::from(data_count)) + FRAGMENT_OVERHEAD_BYTES;
             let slot_counts =
                 self.iter_available_bytes(space_use).map(|bytes| (bytes / fragment_bytes).min(stripe_count));

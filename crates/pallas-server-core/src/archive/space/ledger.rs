@@ -76,8 +76,12 @@ impl SpaceLedger {
 
     /// Returns the most that the admitted writes still have to place, before erasure coding.
     pub fn sum_unsealed_bytes(&self) -> u64 {
-        let bound = self.batch_segment_bytes + self.large_write_segment_bytes;
-        bound.saturating_sub(self.built_seal.as_ref().map_or(0, |seal| seal.planned_bytes))
+        (self.batch_segment_bytes + self.large_write_segment_bytes).saturating_sub(self.get_planned_seal_bytes())
+    }
+
+    /// Returns the size of the running seal's planned stripes, which are unsealed again if it is abandoned.
+    pub(super) fn get_planned_seal_bytes(&self) -> u64 {
+        self.built_seal.as_ref().map_or(0, |seal| seal.planned_bytes)
     }
 
     /// Returns the end of a seal with about half the bytes of one up to `end`, or `None` if none has fewer writes.

@@ -2,7 +2,8 @@ use pallas_wire::ids::{BatchPosition, LogPoint};
 
 use super::sealing::start_site_with_staged_merge;
 use super::site::*;
-use crate::archive::status::{Shortage, SpaceStatus};
+use crate::archive::SpaceUse;
+use crate::archive::status::{JobKind, Shortage, SpaceStatus};
 
 /// Reserves and saves a batch of one entry, as admission does.
 fn save_batch(site: &mut Site) {
@@ -67,4 +68,22 @@ fn a_staged_merge_is_dropped_without_any_free_space() {
 
     site.run_until(Site::is_sealed);
     site.rebuild_from_devices();
+}
+
+#[test]
+fn admission_leaves_the_space_of_a_running_seal_that_has_lost_a_holder() {
+    let mut site = Site::start_with(create_config(), 5, 1_000_000);
+    site.add_devices(1, 100_000);
+    site.run_for(SECOND);
+    (0..22).for_each(|_| save_batch(&mut site));
+    site.archive.request_seal(site.now, &mut site.presence);
+    site.run_until(|site| site.get_status().traffic.contains_key(&JobKind::Seal));
+    let get_admissible_bytes =
+        |site: &Site| site.archive.compute_balances(&site.presence).compute_admissible_bytes(SpaceUse::Record);
+    assert!(get_admissible_bytes(&site) > 300_000);
+
+    site.disconnect(0..1);
+
+    assert_eq!(get_admissible_bytes(&site), 0);
+    site.run_until(Site::is_sealed);
 }

@@ -8,6 +8,7 @@ use pallas_codec::signing::SigningKey;
 use pallas_device_core::acceptor::{Acceptor, AcceptorConfig, Delivery};
 use pallas_device_core::holder;
 use pallas_device_core::memory_storage::MemoryStorage;
+use pallas_device_core::space::FreeSpace;
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRefusal};
 use pallas_wire::identity::{Peer, Role};
 use pallas_wire::ids::{ConnectionId, StoreId};
@@ -88,9 +89,17 @@ impl DeviceNode {
             Some(Delivery::Client(_) | Delivery::Prefetch(..)) | None => {}
         }
         if self.acceptor.certified_server() != previous_server {
-            self.acceptor.send(DeviceBody::Holder(
-                pallas_device_core::space::FreeSpace::measure(&self.storage).to_report(false),
-            ));
+            self.report_free_space();
         }
+    }
+
+    pub fn limit_free_space(&mut self, free_bytes: u64) {
+        let used_bytes: usize = self.storage.entries.values().map(Bytes::len).sum();
+        self.storage.capacity_bytes = Some(used_bytes as u64 + free_bytes);
+        self.report_free_space();
+    }
+
+    fn report_free_space(&mut self) {
+        self.acceptor.send(DeviceBody::Holder(FreeSpace::measure(&self.storage).to_report(false)));
     }
 }

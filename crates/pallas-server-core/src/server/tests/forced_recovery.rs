@@ -8,6 +8,7 @@ use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::client_message::ClientRequest;
 
 use super::cluster::{Cluster, create_fleet_key};
+use super::write_path::create_random_write;
 use crate::AdministrationError;
 use crate::ServerState::{Electing, Serving};
 
@@ -161,4 +162,26 @@ fn a_member_keeps_its_batches_until_it_has_the_value_that_seals_them() {
         cluster.release_requests();
         cluster.wait_until(|cluster| !has_batches(cluster));
     }
+}
+
+#[test]
+fn saved_batches_stay_in_their_extent_if_the_survivors_lack_space_for_a_copy() {
+    let mut cluster = Cluster::start_site(30);
+    let (voters, ensemble) = (cluster.list_voters(0), cluster.list_ensemble(0));
+    let (_, mut survivors) = split_devices(&cluster);
+    survivors.extend(ensemble.iter().filter(|member| !voters.contains(member)).take(2));
+    let write_ids = [(); 40].map(|()| {
+        let write = create_random_write(&mut cluster, voters[0], 10_000);
+        cluster.devices[voters[0]].offer_write(&write);
+        cluster.wait_until_saved(voters[0], &write);
+        write.id
+    });
+    cluster.run_for_seconds(1);
+    cluster.isolate_server(0);
+    cluster.devices.iter_mut().for_each(|device| device.limit_free_space(150_000));
+
+    let spare = force_recovery(&mut cluster, &survivors);
+
+    assert_eq!(cluster.get_log(spare), write_ids);
+    cluster.wait_until_sealed(spare);
 }

@@ -119,9 +119,7 @@ fn copies_of_spares_that_died_before_their_commit_do_not_block_a_rebuild() {
     cluster.release_requests();
     let copy_bytes = (get_tail_bytes(&cluster) - initial_bytes) / 3;
     assert!(copy_bytes > 0);
-    for storage in cluster.devices.iter_mut().map(|device| &mut device.storage) {
-        storage.capacity_bytes = Some(storage.entries.values().map(|value| value.len() as u64).sum());
-    }
+    cluster.devices.iter_mut().for_each(|device| device.limit_free_space(0));
 
     let spare = cluster.start_spare(&ensemble);
 
@@ -187,4 +185,47 @@ fn the_progress_of_a_rebuild_counts_the_unsealed_batches() {
         expected_percent > 10 && actual_percent.abs_diff(expected_percent) <= 2,
         "{expected_percent}%: {restore:?}"
     );
+}
+
+/// Restarts the server on full devices, without the holders of a saved write. Returns it, the write and the devices in reach.
+fn restart_without_holders_or_space() -> (Cluster, usize, Write, Vec<usize>) {
+    let mut cluster = Cluster::start_site(20);
+    let (voters, mut holders) = (cluster.list_voters(0), cluster.list_ensemble(0));
+    holders.sort_by_key(|member| voters.contains(member));
+    let write = cluster.save_write(voters[0]);
+    cluster.disconnect_devices(&holders[..7]);
+    cluster.wait_until(|cluster| cluster.get_value(0).extents.len() == 2);
+    cluster.run_step();
+    cluster.isolate_server(0);
+    let (adopted, others) = (cluster.get_value(0).clone(), cluster.list_devices_except(&holders[..7]));
+    cluster.devices.iter_mut().for_each(|device| device.limit_free_space(0));
+
+    let restarted = cluster.add_server(cluster.servers[0].disk.clone());
+    cluster.connect_devices(restarted, &others);
+
+    cluster.wait_for_state(restarted, Restoring);
+    cluster.run_for_seconds(60);
+    let value = cluster.get_value(restarted);
+    assert!(value.version().epoch > adopted.version().epoch);
+    assert_eq!((&value.extents, cluster.get_state(restarted)), (&adopted.extents, Restoring));
+    (cluster, restarted, write, others)
+}
+
+#[test]
+fn a_copy_that_lacks_space_is_abandoned_once_the_holders_return() {
+    let (mut cluster, restarted, write, others) = restart_without_holders_or_space();
+    cluster.connect_devices(restarted, &cluster.list_devices_except(&others));
+    cluster.wait_for_state(restarted, Serving);
+    assert_eq!(cluster.get_log(restarted), [write.id]);
+}
+
+#[test]
+fn no_restore_point_is_committed_while_a_batch_is_only_on_the_servers_disk() {
+    let (mut cluster, restarted, write, others) = restart_without_holders_or_space();
+    cluster.devices.iter_mut().for_each(|device| device.limit_free_space(1 << 30));
+    cluster.wait_for_state(restarted, Serving);
+    cluster.isolate_server(restarted);
+    let spare = cluster.start_spare(&others);
+    cluster.wait_for_state(spare, Serving);
+    assert_eq!(cluster.get_log(spare), [write.id]);
 }

@@ -11,7 +11,7 @@ use rand::{RngCore, SeedableRng};
 use super::cluster::Cluster;
 use crate::ServerState::Serving;
 
-fn create_random_write(cluster: &mut Cluster, device: usize, size: usize) -> Write {
+pub fn create_random_write(cluster: &mut Cluster, device: usize, size: usize) -> Write {
     let mut write = cluster.devices[device].create_write("");
     let mut value = vec![0; size];
     rand_chacha::ChaCha8Rng::seed_from_u64(write.id.sequence << 8 | device as u64).fill_bytes(&mut value);
