@@ -46,3 +46,14 @@ existing backups, and hide new ones from a spare of 0.2.0. Only the stripes beyo
   `pallas backup` and 6 with `backup_dir`. Each backup verified and exported every write that it had claimed, up to 1,763.
   That machine makes all renames durable at any fsync, so a missing fsync of a directory would not show.
 - In 3,000 simulator seeds with `--floods`, 813 sites continued from a backup, without a violation. Two other seeds stalled.
+
+## A full disk
+
+The first version deleted the previous state if the new one fitted only in its place. A fire or an unplugged disk during that update
+left no backup at all. The previous state now always stays, and the error names the missing bytes. Stripes of the two states cannot be
+exchanged one by one, because a merged segment shares none with its inputs.
+
+## The high-water mark
+
+The mark had no fsync, so a power loss and then damage to the end of the batch log shortened an export silently. It is now synced after
+each batch and before its writes are confirmed. That adds an fsync on the server, which runs beside the round to the ensemble.

@@ -16,6 +16,7 @@ mod effect;
 pub mod erasure;
 mod leadership;
 pub mod local_copy;
+pub mod local_state;
 pub mod membership;
 pub mod merge_policy;
 mod queue_delay;

@@ -57,7 +57,7 @@ fn list_contained_states(value: &RegisterValue) -> Vec<(Version, WritePosition)>
         return Vec::new();
     }
     let find_last_version = |epoch| {
-        let base = value.branches.iter().find(|branch| branch.is_base() && branch.version.epoch == epoch);
+        let base = value.branches.iter().rfind(|branch| branch.is_base() && branch.version.epoch == epoch);
         base.map_or(Version { epoch, counter: u64::MAX }, |base| base.version)
     };
     let continued =

@@ -27,12 +27,20 @@ pub struct BackupStatus {
     pub has_stopped: bool,
     /// Whether the last backup is dated in the future, so that its age is unknown.
     pub is_future_dated: bool,
+    /// The states of other branches, on this server's disk or in its seed directory, whose writes no server is salvaging.
+    pub unsalvaged_state_count: usize,
 }
 
 impl BackupStatus {
     pub(crate) fn format_age(&self) -> String {
         let location = if self.is_on_server_disk { ", on the server's own disk" } else { "" };
         self.age_seconds.map_or("none".to_owned(), |seconds| format!("{} ago{location}", format_duration(seconds)))
+    }
+
+    pub(crate) fn describe_unsalvaged_states(&self) -> Option<Finding> {
+        let cause =
+            "This server's disk or `seed_dir` has a state of another branch. `pallas export --offline` reads it.";
+        (self.unsalvaged_state_count > 0).then(|| Finding::new(Headline::UnsalvagedCopy).with_details([cause]))
     }
 
     pub(crate) fn describe_problem(&self, state: ServerState) -> Option<Finding> {

@@ -48,6 +48,7 @@ pub enum Headline {
     ForeignDevices,
     Forked,
     HistoryMissing,
+    UnsalvagedCopy,
 }
 
 pub(crate) struct Definition {
@@ -178,6 +179,11 @@ impl Headline {
                 Warning,
                 "A forced recovery left out part of the history.",
                 "If one of the lost devices turns up, switch it on and open the app.",
+            ),
+            Self::UnsalvagedCopy => (
+                Warning,
+                "A disk or backup has work that the site lacks.",
+                "Keep that disk, and tell headquarters if this lasts.",
             ),
         };
         Definition { level, text, action }

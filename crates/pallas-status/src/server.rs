@@ -127,6 +127,7 @@ impl ServerOverview {
 
     pub fn with_backup(mut self, backup: BackupStatus) -> Self {
         self.findings.extend(backup.describe_problem(self.status.state));
+        self.findings.extend(backup.describe_unsalvaged_states());
         Self { backup, ..self }
     }
 }

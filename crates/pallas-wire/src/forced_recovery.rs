@@ -33,7 +33,7 @@ pub struct RecoveryRequest {
     /// The members that are given up, with their device names.
     pub excluded: BTreeMap<Member, Arc<str>>,
     pub lost_stripes: LostStripes,
-    /// The sealed position of the newest value, for the signer's review.
+    /// The sealed position of `base`, for the signer's review. A rollback adopts no value with a lower one.
     pub sealed_position: WritePosition,
     /// For the signer's review.
     pub connected_device_count: usize,

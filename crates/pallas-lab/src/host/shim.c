@@ -6,6 +6,8 @@
  *                             "fsync-countdown" does the same, but counts only fsyncs.
  *                             "read-errors" holds "PATTERN START END": a read fails with EIO if the file's path
  *                             contains PATTERN and the read overlaps the bytes in START..END.
+ *                             While "track-names" exists, the fsync of a directory records its entries in
+ *                             "names-INODE": a hard link for each file, and an empty directory for each directory.
  *                             The length of "network-id" becomes the mark of each new UDP socket, as on Android.
  * PALLAS_SHIM_FSYNC_US        "MIN MAX": each fsync takes a random time in this range, in microseconds, longer.
  * PALLAS_SHIM_CLOCK_OFFSET_S  Seconds that are added to the wall clock.
@@ -15,6 +17,7 @@
  */
 #define _GNU_SOURCE
 #undef _FORTIFY_SOURCE /* It would define `read` and `pread` inline. */
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -186,6 +189,44 @@ static bool prepare_write(const struct locked_file *file, off64_t offset, size_t
     return true;
 }
 
+static void record_names(int descriptor) {
+    static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+    struct stat64 status, recorded;
+    if (!has_fault("track-names") || fstat64(descriptor, &status) != 0 || !S_ISDIR(status.st_mode)) return;
+    char path[PATH_MAX], temporary_path[PATH_MAX];
+    /* The directories above that of the node are not the test's. */
+    snprintf(temporary_path, sizeof temporary_path, "%s/..", shim_directory);
+    require_success(realpath(temporary_path, path));
+    char descriptor_path[64];
+    snprintf(descriptor_path, sizeof descriptor_path, "/proc/self/fd/%d", descriptor);
+    if (!realpath(descriptor_path, temporary_path) || strncmp(temporary_path, path, strlen(path)) != 0) return;
+
+    snprintf(path, sizeof path, "%s/names-%ju", shim_directory, (uintmax_t)status.st_ino);
+    snprintf(temporary_path, sizeof temporary_path, "%s/new-name", shim_directory);
+    pthread_mutex_lock(&lock);
+    mkdir(path, 0700);
+    DIR *source = opendir(descriptor_path), *names = opendir(path);
+    require_success(source && names);
+    /* Each name changes atomically, so a kill leaves what an interrupted fsync may. */
+    for (struct dirent64 *entry; (entry = readdir64(source));) {
+        if (fstatat64(descriptor, entry->d_name, &status, 0) != 0) continue;
+        bool is_recorded = fstatat64(dirfd(names), entry->d_name, &recorded, 0) == 0 && recorded.st_ino == status.st_ino;
+        if (S_ISDIR(status.st_mode)) {
+            mkdirat(dirfd(names), entry->d_name, 0700);
+        } else if (!is_recorded && linkat(descriptor, entry->d_name, AT_FDCWD, temporary_path, 0) == 0) {
+            require_success(renameat(AT_FDCWD, temporary_path, dirfd(names), entry->d_name) == 0);
+        }
+    }
+    for (struct dirent64 *entry; (entry = readdir64(names));) {
+        if (faccessat(descriptor, entry->d_name, F_OK, 0) != 0 && unlinkat(dirfd(names), entry->d_name, 0) != 0) {
+            unlinkat(dirfd(names), entry->d_name, AT_REMOVEDIR);
+        }
+    }
+    closedir(source);
+    closedir(names);
+    pthread_mutex_unlock(&lock);
+}
+
 static int sync_file(int descriptor, int (*real_sync)(int)) {
     count_disk_operation("kill-countdown");
     count_disk_operation("fsync-countdown");
@@ -196,6 +237,7 @@ static int sync_file(int descriptor, int (*real_sync)(int)) {
         return -1;
     }
     if (real_sync(descriptor) != 0) return -1;
+    record_names(descriptor);
     LOCK_FILE(descriptor);
     clear_undo_log(&file);
     return 0;

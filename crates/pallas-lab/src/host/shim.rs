@@ -84,6 +84,29 @@ impl Shim {
         Ok(fs::write(self.directory.join("read-errors"), format!("{pattern} {} {}", offsets.start, offsets.end))?)
     }
 
+    /// Prepares [`Self::discard_unsynced_names`] for directories that the node has yet to fill.
+    pub fn track_names(&self) -> Result<()> {
+        Ok(fs::write(self.directory.join("track-names"), "")?)
+    }
+
+    /// Returns `directory` of a stopped node, and each below it, to its entries at its last fsync.
+    pub fn discard_unsynced_names(&self, directory: &Path) -> Result<()> {
+        let names = self.directory.join(format!("names-{}", directory.metadata()?.ino()));
+        files::create_directory(&names)?;
+        for entry in fs::read_dir(directory)? {
+            let entry = entry?;
+            match (entry.file_type()?.is_dir(), names.join(entry.file_name()).is_dir()) {
+                (true, true) => self.discard_unsynced_names(&entry.path())?,
+                (true, false) => fs::remove_dir_all(entry.path())?,
+                (false, _) => fs::remove_file(entry.path())?,
+            }
+        }
+        for (path, _) in files::list_files(&names) {
+            fs::hard_link(&path, directory.join(path.strip_prefix(&names)?))?;
+        }
+        Ok(())
+    }
+
     /// Returns each file of a stopped node to its contents at its last fsync.
     pub fn discard_unsynced_writes(&self, data_directory: &Path) -> Result<()> {
         for (path, metadata) in files::list_files(data_directory) {

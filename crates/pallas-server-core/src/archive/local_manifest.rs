@@ -54,9 +54,19 @@ pub struct LocalManifest {
 impl LocalManifest {
     /// Returns `None` unless `root` is a readable root. `read_stripe` must return only verified stripes.
     pub fn read(data_key: &DataKey, root: Hash, read_stripe: impl Fn(Hash) -> Option<Bytes>) -> Option<Self> {
+        Self::read_with(data_key, root, &read_stripe, |hash| read_stripe(hash).is_some())
+    }
+
+    /// As [`Self::read`], but reads only the root and the pages, and asks `is_readable` about the other stripes.
+    pub fn read_with(
+        data_key: &DataKey,
+        root: Hash,
+        read_stripe: impl Fn(Hash) -> Option<Bytes>,
+        mut is_readable: impl FnMut(Hash) -> bool,
+    ) -> Option<Self> {
         let (mut manifest, mut unreadable_stripes) = read_pages(data_key, root, &read_stripe)?;
         let required = manifest.list_stripes().required;
-        unreadable_stripes.extend(required.into_iter().filter(|&hash| read_stripe(hash).is_none()));
+        unreadable_stripes.extend(required.into_iter().filter(|&hash| !is_readable(hash)));
         manifest.remove_lost_stripes(&unreadable_stripes);
         Some(Self { segments: manifest.list_segments(), unreadable_stripes })
     }

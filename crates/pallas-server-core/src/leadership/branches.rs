@@ -1,5 +1,6 @@
 //! Recording the values of other branches in the register, before any device replaces them (rule F4).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pallas_wire::acceptor_message::Probe;
@@ -12,6 +13,7 @@ use super::proposer::Change;
 use super::{Leadership, Phase};
 use crate::Effect;
 use crate::context::Context;
+use crate::local_state::{LocalState, select_ancestors};
 
 impl Leadership {
     /// Returns whether this epoch is the first of its generation, and has proposed no value.
@@ -68,6 +70,19 @@ impl Leadership {
         }
     }
 
+    /// Adds those of `states` to the next proposal that may have writes which the log lacks. The newest must be first.
+    pub fn record_local_states(&mut self, context: &mut Context, states: &[LocalState]) {
+        let (current, mut recorded) = (self.proposer.newest_value().clone(), BTreeSet::new());
+        for state in states.iter().filter(|state| state.is_other_branch_of(&current)) {
+            // Of each branch, that is the newest state, and the newest one without damage.
+            let branch = state.value.version().epoch.branch();
+            if !recorded.contains(&(branch, true)) && recorded.insert((branch, state.has_all_stripes())) {
+                self.record_branch(context, state.value.clone());
+            }
+        }
+        self.proposer.unproposed_ancestors = select_ancestors(&current, states);
+    }
+
     /// Returns whether the device on `connection` comes from a branch whose sealed writes are being salvaged. It may have
     /// released some of them from its outbox, so an answer could lack its own writes (rule F6).
     pub(super) fn is_awaiting_salvage(&self, context: &Context, connection: ConnectionId) -> bool {
@@ -82,7 +97,9 @@ impl Leadership {
     }
 
     pub(super) fn has_branch_changes(&self, context: &Context) -> bool {
-        !self.proposer.unproposed_branches.is_empty() || context.archive.salvager().iter_finished().next().is_some()
+        !self.proposer.unproposed_branches.is_empty()
+            || !self.proposer.unproposed_ancestors.is_empty()
+            || context.archive.salvager().iter_finished().next().is_some()
     }
 
     pub(super) fn propose_branches(&mut self, context: &mut Context) {

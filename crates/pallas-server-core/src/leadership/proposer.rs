@@ -7,6 +7,7 @@ use std::time::Duration;
 use pallas_wire::acceptor_message::{AcceptorRequest, TailTrim};
 use pallas_wire::ids::Member;
 use pallas_wire::quorum::FAULT_BOUND;
+use pallas_wire::register::branch::Branch;
 use pallas_wire::register::{RegisterValue, Version};
 use pallas_wire::time::Instant;
 
@@ -58,6 +59,8 @@ pub struct Proposer {
     witnesses: BTreeSet<Member>,
     /// The values of other branches that the next proposal records.
     pub unproposed_branches: BTreeMap<Version, Arc<RegisterValue>>,
+    /// The same for ancestors of this log (rule C4).
+    pub unproposed_ancestors: Vec<Branch>,
     /// The slow voters that have not been sent the newest value.
     deferred_voters: VecDeque<Member>,
     /// Each is sent once its member has accepted the version.
@@ -73,6 +76,7 @@ impl Proposer {
             accepted: BTreeMap::new(),
             witnesses: BTreeSet::new(),
             unproposed_branches: BTreeMap::new(),
+            unproposed_ancestors: Vec::new(),
             deferred_voters: VecDeque::new(),
             pending_trims: BTreeMap::new(),
         }
@@ -109,6 +113,7 @@ impl Proposer {
         edit(&mut value);
         value.membership.version = Version { epoch: roster.epoch(), counter: self.proposal_count };
         std::mem::take(&mut self.unproposed_branches).values().for_each(|other| value.add_branch(other));
+        self.unproposed_ancestors.drain(..).for_each(|ancestor| value.add_ancestor(ancestor));
         let mut recipients: BTreeSet<Member> = value
             .membership
             .iter_voters()

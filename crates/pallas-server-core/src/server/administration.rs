@@ -61,7 +61,10 @@ impl Server {
     /// Returns a request to give up every voter and tail holder that is not connected, and every blocked stripe.
     pub fn create_recovery_request(&self) -> Result<RecoveryRequest, AdministrationError> {
         self.check_blocked()?;
-        let value = self.get_newest_value().ok_or(AdministrationError::NoValue)?;
+        let seed_value = self.discovery.find_later_seed_value().map(|local| local.value.as_ref());
+        let value = seed_value.filter(|_| self.leadership.is_none()).or(self.get_newest_value());
+        let value = value.ok_or(AdministrationError::NoValue)?;
+        let highest_epoch = self.discovery.epochs.highest.max(seed_value.unwrap_or(value).version().epoch);
         let connected = self.list_connected_members();
         let lost_stripes = self.context.archive.list_blocked_stripes(&self.context.presence);
         let rollback_version = if self.context.archive.is_root_blocked(&self.context.presence) {
@@ -70,7 +73,7 @@ impl Server {
             self.find_rollback_value(value, &lost_stripes).map(|local| local.version())
         };
         let (is_rollback, base) = (rollback_version.is_some(), rollback_version.unwrap_or(value.version()));
-        let values = self.discovery.local_values.get(&base).map(AsRef::as_ref).into_iter().chain([value]);
+        let values = self.discovery.local_values.complete.get(&base).map(AsRef::as_ref).into_iter().chain([value]);
         let memberships =
             self.discovery.membership.as_deref().into_iter().chain(values.clone().map(|value| &value.membership));
         let voters = memberships.flat_map(|membership| membership.voter_sets.iter().flatten());
@@ -87,16 +90,34 @@ impl Server {
             base,
             is_rollback,
             candidate: self.context.candidate,
-            generation: self.discovery.epochs.highest.generation.saturating_add(1),
+            generation: highest_epoch.generation.saturating_add(1),
             excluded: voters
                 .chain(tail_holders)
                 .filter(|(member, _)| !connected.contains(member) || newer_members.contains(member))
                 .map(|(member, name)| (*member, name.clone()))
                 .collect(),
             lost_stripes: if is_rollback { LostStripes::default() } else { lost_stripes },
-            sealed_position: value.archive.sealed.write,
+            sealed_position: if is_rollback {
+                self.find_rollback_position(value, base)
+            } else {
+                value.archive.sealed.write
+            },
             connected_device_count: connected.len(),
         })
+    }
+
+    /// Asks a device for the value with `version`, unless it is known. A request for a rollback to it then has the exact
+    /// position instead of a lower bound. Returns whether a device was asked.
+    pub fn fetch_older_value(&mut self, version: Version) -> bool {
+        let is_known = self.discovery.local_values.complete.contains_key(&version)
+            || self.discovery.older_value.as_ref().is_some_and(|older| older.version() == version);
+        let holder = self.context.sessions.iter().find(|(_, session)| {
+            session.report.as_ref().is_some_and(|report| report.value_version == version)
+                && !self.discovery.is_foreign(session)
+        });
+        let Some((&connection, _)) = holder.filter(|_| !is_known) else { return false };
+        self.discovery.send_probe_with(&mut self.context, connection, true);
+        true
     }
 
     fn iter_value_versions(&self) -> impl Iterator<Item = (Member, Version)> {
@@ -110,7 +131,7 @@ impl Server {
         let versions = self.iter_value_versions().map(|(_, reported)| reported);
         versions
             .filter(|&reported| Version::default() < reported && reported < value.version())
-            .chain(self.find_older_local_value(value).map(|local| local.version()))
+            .chain(self.iter_older_local_values(value).map(|local| local.version()))
             .max()
             .ok_or(AdministrationError::NoManifest)
     }
@@ -136,6 +157,10 @@ impl Server {
             }
         }
         revocations.into_iter().for_each(|revocation| _ = self.ordered_revocations.insert(revocation));
+        if let Some(base) = self.discovery.find_later_seed_value().filter(|local| local.summary.version == request.base)
+        {
+            self.discovery.add_binding_value(base.clone());
+        }
         self.end_leadership();
         self.recovery_order = Some(order);
         self.election = Election::start_pre_vote(self.context.now, &mut self.discovery, false);

@@ -10,6 +10,7 @@ use pallas_wire::ids::{BranchId, ConnectionId, Member};
 use pallas_wire::message::ServerMessage;
 use pallas_wire::register::{Membership, RegisterValue, Version};
 
+use super::local_values::{LocalValues, SeedValues};
 use crate::Effect;
 use crate::context::{Context, Session};
 
@@ -26,8 +27,10 @@ pub(crate) struct Discovery {
     pub branch_values: BTreeMap<BranchId, Arc<RegisterValue>>,
     /// Whether probes ask to succeed a server whose restore is blocked.
     pub challenges_blocked_server: bool,
-    /// The stored values whose stripes are all on the server's disk or in its seed directory.
-    pub local_values: BTreeMap<Version, Arc<RegisterValue>>,
+    pub local_values: LocalValues,
+    pub(super) seed: SeedValues,
+    /// The last value seen that is older than `value`. A rollback may adopt it.
+    pub older_value: Option<Arc<RegisterValue>>,
     /// Set once the server has created or served the history, after which it follows no other.
     pub is_genesis_pinned: bool,
     /// The device that was asked for a newer value. Asking one at a time keeps 600 devices from all sending it.
@@ -55,13 +58,17 @@ impl Discovery {
     }
 
     pub fn send_probe(&self, context: &mut Context, connection: ConnectionId) {
+        self.send_probe_with(context, connection, self.value_request == Some(connection));
+    }
+
+    pub fn send_probe_with(&self, context: &mut Context, connection: ConnectionId, is_value_requested: bool) {
         let Some(session) = context.sessions.get_mut(&connection) else { return };
         session.probed_round = self.round;
         let probe = Probe {
             candidate: context.candidate,
             round: self.round,
             known_membership: self.membership.as_ref().map(|membership| (membership.genesis, membership.version)),
-            is_value_requested: self.value_request == Some(connection),
+            is_value_requested,
             challenges_blocked_server: self.challenges_blocked_server,
         };
         context.emit_effect(Effect::Send { connection, message: ServerMessage::Probe(probe) });
@@ -84,13 +91,19 @@ impl Discovery {
         let Some(session) = context.sessions.get_mut(&connection) else { return };
         // A report that was overtaken must not hide the version that a promise named.
         report.value_version = report.value_version.max(get_value_version(session));
+        let (previous_branch, contradicts_seed) = (self.get_branch(), self.select_branch(&report));
         session.report = Some(report);
+        if contradicts_seed {
+            // The devices have not sent a membership that is older than the seed's.
+            self.forget_history();
+            return self.probe_all_devices(context);
+        }
 
         if genesis.is_some() && genesis != self.genesis() {
             if membership.is_none() || !self.prefers_history(context, genesis) {
                 return;
             }
-            *self = Self { round: self.round, ..Self::default() };
+            self.forget_history();
         }
         self.record_epochs(epochs);
         if let Some(membership) = membership {
@@ -100,6 +113,13 @@ impl Discovery {
             self.value_request.take_if(|asked| *asked == connection);
             self.record_value(value);
         }
+        if self.get_branch() != previous_branch {
+            self.record_seed_values();
+        }
+    }
+
+    fn forget_history(&mut self) {
+        *self = Self { round: self.round, seed: std::mem::take(&mut self.seed), ..Self::default() };
     }
 
     /// A spare that meets two histories follows the one with more devices, so that one stray device captures nothing.
@@ -140,6 +160,8 @@ impl Discovery {
         if self.value.as_ref().is_none_or(|known| known.version() < value.version()) {
             self.record_membership(Arc::new(value.membership.clone()));
             self.value = Some(value);
+        } else if self.value.as_ref().is_some_and(|known| known.version() > value.version()) {
+            self.older_value = Some(value);
         }
     }
 
@@ -151,7 +173,7 @@ impl Discovery {
         // The device that was asked last may have replaced the value that it had reported.
         self.value.take_if(|value| order.is_some_and(|order| order.request.excludes_version(value.version())));
         if let Some(order) = order.filter(|_| self.value.is_none()) {
-            let mut local_values = self.local_values.values();
+            let mut local_values = self.local_values.complete.values();
             self.value = local_values.rfind(|local| !order.request.excludes_version(local.version())).cloned();
         }
         let known_version = self.value.as_deref().map(RegisterValue::version).unwrap_or_default();

@@ -155,6 +155,11 @@ impl Election {
         if order.is_some() && discovery.is_fetching_value() {
             return None;
         }
+        // The device with the base of a rollback may have left. An older value loses more than the signer has accepted.
+        let sealed_position = adopted_value.archive.sealed.write;
+        if order.is_some_and(|order| order.request.is_rollback && sealed_position < order.request.sealed_position) {
+            return None;
+        }
         let certificate = EpochCertificate::assemble(*claim, &adopted_value.membership, promises, order)?;
         Some(ElectionResult { certificate, adopted_value })
     }

@@ -3,4 +3,5 @@
 pub mod bootstrap;
 pub mod discovery;
 pub mod election;
+mod local_values;
 pub mod standby;

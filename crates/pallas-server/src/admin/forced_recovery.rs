@@ -1,13 +1,19 @@
 //! The admin requests of a forced recovery.
 
-use pallas_server_core::ServerStatus;
-use pallas_server_core::local_copy::LocalValue;
+use std::time::{Duration, Instant};
+
+use pallas_server_core::{ServerState, ServerStatus};
 use pallas_wire::forced_recovery::{OrderWithRevocations, RecoveryRequest};
 
 use super::AdminClient;
 use super::error::Result;
 use super::message::AdminRequest;
+use crate::copy::CopyWriter;
 use crate::handle::ServerHandle;
+
+/// How long a request waits for a device to send the base of a rollback.
+const BASE_FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+const BASE_FETCH_INTERVAL: Duration = Duration::from_millis(500);
 
 impl AdminClient {
     pub fn get_status(&mut self) -> Result<ServerStatus> {
@@ -25,13 +31,27 @@ impl AdminClient {
     }
 }
 
-/// `local_values` may come from a seed directory that was plugged in after the server's start.
-pub(super) async fn create_request(handle: &ServerHandle, local_values: Vec<LocalValue>) -> Result<RecoveryRequest> {
-    let request = handle.call(|server, _| {
+/// Blocks on the disks of `copy`, whose seed directory may have been plugged in after the server's start.
+pub(super) async fn create_request(handle: &ServerHandle, copy: &CopyWriter) -> Result<RecoveryRequest> {
+    let (local_values, seed_values) = (copy.list_local_values(), copy.list_seed_values());
+    // Only a server with an epoch requests a rollback.
+    let may_roll_back = handle.call(|server, _| server.get_state()).await? == ServerState::Restoring;
+    let states = copy.verify_states(|_| may_roll_back);
+    let addition = handle.call(move |server, _| {
         local_values.into_iter().for_each(|local| server.add_local_value(local));
-        server.create_recovery_request()
+        server.add_seed_values(seed_values);
+        server.record_damaged_states(&states);
     });
-    Ok(request.await??)
+    addition.await?;
+    let deadline = Instant::now() + BASE_FETCH_TIMEOUT;
+    loop {
+        let request = handle.call(|server, _| server.create_recovery_request()).await??;
+        let (may_fetch, base) = (request.is_rollback && Instant::now() < deadline, request.base);
+        if !may_fetch || !handle.call(move |server, _| server.fetch_older_value(base)).await? {
+            return Ok(request);
+        }
+        tokio::time::sleep(BASE_FETCH_INTERVAL).await;
+    }
 }
 
 pub(super) async fn apply_order(handle: &ServerHandle, order: OrderWithRevocations) -> Result<()> {

@@ -6,6 +6,7 @@ mod error;
 mod forced_recovery;
 mod format_level;
 mod import;
+mod local_salvage;
 mod message;
 mod reads;
 pub mod record_history;

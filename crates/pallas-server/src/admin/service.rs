@@ -13,6 +13,7 @@ use super::error::Result;
 use super::forced_recovery::{apply_order, create_request};
 use super::format_level::raise_format_level;
 use super::import::{IDLE_TIMEOUT, Importer};
+use super::local_salvage::LocalSalvage;
 use super::message::{AdminRequest, read_message, write_message};
 use super::reads::StoreReader;
 use super::record_history::{compare_changes, list_fingerprints, summarize_records};
@@ -60,6 +61,8 @@ impl AdminService {
         let listener = bind_socket(data_directory)?;
         let eraser = self.eraser.clone();
         thread::Builder::new().name("erasure".into()).spawn(move || eraser.run_sweeps())?;
+        let salvage = LocalSalvage::new(self.copy.clone(), self.server.clone());
+        thread::Builder::new().name("local-salvage".into()).spawn(move || salvage.run_checks())?;
         thread::Builder::new().name("admin".into()).spawn(move || {
             for stream in listener.incoming().flatten() {
                 let mut service = self.clone();
@@ -134,10 +137,9 @@ impl AdminService {
                 AdminRequest::GetStatus => {
                     send_response(stream, self.runtime.block_on(self.server.get_status()).map_err(Into::into))
                 }
-                AdminRequest::CreateRecoveryRequest => send_response(
-                    stream,
-                    self.runtime.block_on(create_request(&self.server, self.copy.list_local_values())),
-                ),
+                AdminRequest::CreateRecoveryRequest => {
+                    send_response(stream, self.runtime.block_on(create_request(&self.server, &self.copy)))
+                }
                 AdminRequest::ForceRecovery(order) => {
                     send_response(stream, self.runtime.block_on(apply_order(&self.server, *order)))
                 }

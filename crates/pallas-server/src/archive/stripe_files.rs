@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use hex::FromHex;
 use pallas_codec::hash::Hash;
-use pallas_net::files::{create_directory_if_absent, remove_temporary_files};
+use pallas_net::files::{create_directory_if_absent, ignore_not_found, remove_temporary_files};
 use pallas_server_core::archive::LocalInventory;
 use pallas_wire::stripe::{FragmentId, verify_stripe};
 use tempfile::NamedTempFile;
@@ -134,11 +134,20 @@ impl StripeFiles {
         self.list_directories()?.into_iter().try_for_each(|directory| File::open(directory)?.sync_all())
     }
 
-    /// Deletes all other stripes and all fragments.
+    /// Durably moves those of `hashes` that this data directory has into `target`.
+    pub fn move_stripes(&self, hashes: &BTreeSet<Hash>, target: &Self) -> io::Result<()> {
+        for name in hashes.iter().map(|&hash| FileId::Stripe(hash).format_name()) {
+            ignore_not_found(std::fs::rename(self.directory.join(&name), target.directory.join(&name)))?;
+        }
+        target.sync_directory().and_then(|()| self.sync_directory())
+    }
+
+    /// Durably deletes all other stripes and all fragments.
     pub fn retain_stripes(&self, hashes: &BTreeSet<Hash>) -> io::Result<()> {
         let is_retained = |id: &FileId| matches!(id, FileId::Stripe(hash) if hashes.contains(hash));
         let mut obsolete_files = self.list_files()?.into_iter().filter(|(_, id)| !is_retained(id));
-        obsolete_files.try_for_each(|(path, _)| std::fs::remove_file(path))
+        obsolete_files.try_for_each(|(path, _)| std::fs::remove_file(path))?;
+        self.sync_directories()
     }
 
     fn access_file<T>(&self, id: FileId, access: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {

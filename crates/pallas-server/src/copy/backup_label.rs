@@ -7,10 +7,10 @@ use std::time::{Duration, SystemTime};
 
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::Format;
-use pallas_net::files::{self, FileError};
+use pallas_net::files::FileError;
 use serde::{Deserialize, Serialize};
 
-use super::checked_file::{ReadError, append_checksum, decode_checked_file};
+use super::checked_file::{ReadError, append_checksum, decode_checked_file, replace_if_changed};
 
 pub(super) const FILE_NAME: &str = "backup-label";
 const FORMAT: Format = Format::new("the backup label", 1);
@@ -36,11 +36,7 @@ impl BackupLabel {
 
     /// Returns the number of bytes written, which is 0 if `directory` already has this label.
     pub fn write_durably(&self, directory: &Path) -> Result<u64, FileError> {
-        if Self::read(directory).is_ok_and(|stored| stored == *self) {
-            return Ok(0);
-        }
-        let contents = append_checksum(FORMAT.encode(self));
-        files::replace_file(&directory.join(FILE_NAME), &contents).map(|()| contents.len() as u64)
+        replace_if_changed(&directory.join(FILE_NAME), &append_checksum(FORMAT.encode(self)))
     }
 
     /// Returns whether another program may have put the files into `directory`, in any order.

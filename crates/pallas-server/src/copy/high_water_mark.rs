@@ -13,7 +13,8 @@ use pallas_wire::ids::{BatchPosition, Epoch, LogPoint};
 use pallas_wire::register::{EpochStart, Version};
 use serde::{Deserialize, Serialize};
 
-use super::checked_file::{ReadError, append_checksum, read_checked_file};
+use super::checked_file::{ReadError, append_checksum, read_checked_file, replace_if_changed};
+use super::sync_directory;
 use super::value_file::ValueFile;
 
 pub(super) const FILE_NAME: &str = "high-water-mark";
@@ -27,14 +28,18 @@ pub(super) struct HighWaterMark {
     /// The version of the newest value file.
     value_version: Version,
     /// The newest epoch that the server had a value of when it logged `last_batch`.
-    batch_epoch: Epoch,
+    pub batch_epoch: Epoch,
     pub last_batch: BatchPosition,
 }
 
 impl HighWaterMark {
     /// Returns `None` if the file is missing or damaged.
     pub fn read(directory: &Path) -> Result<Option<Self>, FileError> {
-        match read_checked_file(&directory.join(FILE_NAME)) {
+        Self::read_file(&directory.join(FILE_NAME))
+    }
+
+    pub fn read_file(path: &Path) -> Result<Option<Self>, FileError> {
+        match read_checked_file(path) {
             Ok(body) => Ok(body.last().and_then(|&length| FORMAT.decode(body.get(..length.into())?).ok())),
             Err(ReadError::Missing | ReadError::Damaged) => Ok(None),
             Err(ReadError::Unreadable(error)) => Err(error),
@@ -43,11 +48,7 @@ impl HighWaterMark {
 
     /// Returns the number of bytes written, which is 0 if `directory` already has this mark.
     pub fn write_durably(&self, directory: &Path) -> Result<u64, FileError> {
-        if Self::read(directory).is_ok_and(|stored| stored == Some(*self)) {
-            return Ok(0);
-        }
-        let contents = self.encode();
-        files::replace_file(&directory.join(FILE_NAME), &contents).map(|()| contents.len() as u64)
+        replace_if_changed(&directory.join(FILE_NAME), &self.encode())
     }
 
     pub fn with_values(self, values: &[ValueFile]) -> Self {
@@ -65,12 +66,7 @@ impl HighWaterMark {
         self.last_batch > end.batch && !is_discarded
     }
 
-    /// The part of [`Self::exceeds_log`] that needs no key, for a value whose batches are attached.
-    pub fn exceeds_attached_batches(&self, file: &ValueFile) -> bool {
-        self.batch_epoch >= file.summary.version.epoch && self.last_batch > file.summary.last_batch
-    }
-
-    fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self) -> Vec<u8> {
         let mut contents = FORMAT.encode(self);
         let encoded_length = contents.len() as u8;
         contents.resize(PADDED_BYTES, 0);
@@ -79,7 +75,7 @@ impl HighWaterMark {
     }
 }
 
-/// Keeps the mark of a running server current. Only the creation of the file needs an fsync.
+/// Keeps the mark of a running server current and durable.
 pub(super) struct MarkWriter {
     directory: PathBuf,
     file: Option<File>,
@@ -91,8 +87,8 @@ impl MarkWriter {
     /// Replaces a missing or damaged file with the lowest mark.
     pub fn open(directory: &Path) -> Self {
         let mut writer = Self { directory: directory.to_owned(), file: None, mark: None };
-        if let Some(mark) = writer.load_mark() {
-            writer.store_mark(mark);
+        if let Some(Err(error)) = writer.load_mark().map(|mark| writer.store_mark(mark)) {
+            tracing::warn!(%error, "cannot write the high-water mark");
         }
         writer
     }
@@ -103,41 +99,40 @@ impl MarkWriter {
     }
 
     /// A later `epoch` may lower the position, because it reuses the positions of discarded batches.
-    pub fn record_batch(&mut self, epoch: Epoch, position: BatchPosition) {
+    pub fn record_batch(&mut self, epoch: Epoch, position: BatchPosition) -> Result<(), FileError> {
         // A batch that this process has logged is above any stored mark, so it may replace an unreadable one.
         if let Some(mark) = self.load_mark().or((epoch > Epoch::default()).then(HighWaterMark::default))
             && (epoch, position) > (mark.batch_epoch, mark.last_batch)
         {
-            self.store_mark(HighWaterMark { batch_epoch: epoch, last_batch: position, ..mark });
+            self.store_mark(HighWaterMark { batch_epoch: epoch, last_batch: position, ..mark })?;
         }
+        Ok(())
     }
 
     /// A complete value follows a restore, which has logged every batch, so it may replace an unreadable mark.
-    pub fn record_values(&mut self, values: &[ValueFile]) {
+    pub fn record_values(&mut self, values: &[ValueFile]) -> Result<(), FileError> {
         let is_complete = values.last().is_some_and(|file| file.summary.is_complete);
-        if let Some(mark) = self.load_mark().or(is_complete.then(HighWaterMark::default)) {
-            self.store_mark(mark.with_values(values));
-        }
+        let mark = self.load_mark().or(is_complete.then(HighWaterMark::default));
+        mark.map_or(Ok(()), |mark| self.store_mark(mark.with_values(values)))
     }
 
-    /// A failure is only logged, because the previous mark is still a lower bound.
-    fn store_mark(&mut self, mark: HighWaterMark) {
-        self.mark = Some(mark);
-        if let Err(error) = self.overwrite_file(mark) {
-            tracing::warn!(%error, "cannot update the high-water mark");
-        }
-    }
-
-    fn overwrite_file(&mut self, mark: HighWaterMark) -> Result<(), FileError> {
+    fn store_mark(&mut self, mark: HighWaterMark) -> Result<(), FileError> {
         let path = self.directory.join(FILE_NAME);
         let file = match self.file.take() {
             Some(file) => file,
             None => {
-                mark.write_durably(&self.directory)?;
+                // A full disk has no space for a replacement, but accepts an overwrite.
+                match HighWaterMark::read(&self.directory) {
+                    Ok(Some(_)) => sync_directory(&self.directory)?,
+                    _ => files::replace_file(&path, &mark.encode())?,
+                }
                 File::options().write(true).open(&path).map_err(FileError::wrap("open", &path))?
             }
         };
-        self.file.insert(file).write_all_at(&mark.encode(), 0).map_err(FileError::wrap("write", &path))?;
+        file.write_all_at(&mark.encode(), 0)
+            .and_then(|()| file.sync_data())
+            .map_err(FileError::wrap("write", &path))?;
+        (self.file, self.mark) = (Some(file), Some(mark));
         Ok(())
     }
 }

@@ -4,11 +4,16 @@
 
 pub mod backup;
 mod backup_label;
+mod batch_link;
 mod batch_log;
 mod checked_file;
 mod earlier_states;
+mod gaps;
 mod high_water_mark;
+mod local_states;
+mod other_history;
 mod reader;
+mod seed;
 mod transfer;
 mod value_directory;
 mod value_file;
@@ -17,18 +22,24 @@ mod writer;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
+use itertools::Itertools;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
 use pallas_net::files::FileError;
 use pallas_server_core::local_copy::list_retained_stripes;
+use pallas_status::finding::format_bytes;
 use serde::{Deserialize, Serialize};
 
+use self::backup::BackupSummary;
+use self::batch_link::LogRow;
 use self::batch_log::StoredBatch;
+pub use self::gaps::CopyGap;
 use self::high_water_mark::HighWaterMark;
-pub use self::reader::{CopyGap, CopyReader};
-use self::transfer::{exclude_truncated_stripes, is_transferred_backup};
+pub use self::reader::CopyReader;
+use self::transfer::{find_transferred_state, get_mark_path, is_transferred_backup};
 use self::value_directory::ValueDirectory;
 use self::value_file::ValueFile;
+pub(crate) use self::value_file::ValueName;
 pub(crate) use self::writer::{CopyCommand, CopyWriter};
 use crate::archive::StripeFiles;
 use crate::store::StoreError;
@@ -53,8 +64,29 @@ pub enum CopyError {
     OtherHistory(PathBuf),
     #[error("stripe {hash} in {} is missing or damaged", directory.display())]
     DamagedStripe { directory: PathBuf, hash: Hash },
-    #[error("the batch log in {} is damaged; start the server, which repairs it from the devices", .0.display())]
-    DamagedBatchLog(PathBuf),
+    #[error(
+        "{} holds a state of a forced recovery that this server has not joined; keep it, and choose another directory",
+        .0.display()
+    )]
+    LaterBranch(PathBuf),
+    #[error(
+        "{} lacks saved writes: {}; start its server, which repairs the batch log and the values from the devices, or \
+         repeat its transfer", directory.display(), gaps.iter().join(", and ")
+    )]
+    IncompleteSource { directory: PathBuf, gaps: Vec<CopyGap> },
+    #[error(
+        "the newest state in {} is incomplete: {}; {}", directory.display(), gaps.iter().join(", and "),
+        restorable.as_ref().map_or("no state is whole".to_owned(), |summary| {
+            format!("it can still restore the writes up to position {}", summary.format_end())
+        })
+    )]
+    IncompleteBackup { directory: PathBuf, gaps: Vec<CopyGap>, restorable: Option<Box<BackupSummary>> },
+    #[error(
+        "No space left for the backup in {}, which keeps its previous state{}; use a larger disk, or free {}",
+        directory.display(), if *has_erased_values { ", with values that were erased since" } else { "" },
+        format_bytes(*missing_bytes)
+    )]
+    BackupDiskFull { directory: PathBuf, missing_bytes: u64, has_erased_values: bool },
     #[error("a server is running on {}; stop it, or export without --offline", .0.display())]
     InUse(PathBuf),
     #[error("the disk of {} is not mounted; plug it in and mount it", .0.display())]
@@ -67,10 +99,6 @@ pub enum CopyError {
     FaultyDisk(PathBuf),
     #[error("file {} is damaged", .0.display())]
     DamagedFile(PathBuf),
-    #[error("the newest value file in {} is missing or damaged", .0.display())]
-    MissingValue(PathBuf),
-    #[error("the file high-water-mark in {} is missing or damaged", .0.display())]
-    UnreadableMark(PathBuf),
 }
 
 /// The parts of a copy that change in place, as they were at one moment.
@@ -78,62 +106,64 @@ pub enum CopyError {
 pub struct CopySnapshot {
     /// Oldest first.
     values: Vec<ValueFile>,
-    /// The rows of the batch log.
+    /// The rows of the batch log, if there is no complete value to attach them to.
     batches: BTreeSet<StoredBatch>,
     is_batch_log_damaged: bool,
     /// The value files that are damaged and have no intact mirror.
     damaged_values: Vec<PathBuf>,
     /// `None` if its file is missing or damaged.
     mark: Option<HighWaterMark>,
-    /// Identifies the erasures in the log and their progress. Only a server that has restored the log knows it.
+    /// Identifies the erasures in the log and their progress. Only a running server knows it.
     erasure_digest: Option<Hash>,
     /// Whether the directory is a file copy of a backup, and has only some files of states after the last of `values`.
     pub is_partial_transfer: bool,
+    /// Whether some batches are from rows without a checksum, and were read without the key.
+    #[serde(skip)]
+    has_unchecked_batches: bool,
 }
 
 impl CopySnapshot {
-    /// Reads a directory that no server is using, and changes nothing in it. Only `data_key` tells a truncated stripe of
-    /// an interrupted transfer from a damaged one.
+    /// Reads a directory that no server is using, and changes nothing in it.
     pub fn read_directory(directory: &Path, data_key: Option<&DataKey>) -> Result<Self, CopyError> {
         directory.read_dir().map_err(FileError::wrap("list", directory))?;
         let mut values = ValueDirectory::read(directory);
         values.require_readable()?;
         let has_batch_log = batch_log::has_database(directory);
-        let (batches, is_batch_log_damaged) = batch_log::read_without_changes(directory)?;
+        let (rows, is_batch_log_damaged) = batch_log::read_without_changes(directory)?;
         // Release 0.1.0 wrote a batch log, but neither values nor a mark.
         let predates_mark =
             values.values.is_empty() && has_batch_log && !directory.join(high_water_mark::FILE_NAME).exists();
-        let mut mark = HighWaterMark::read(directory)?.or_else(|| predates_mark.then(HighWaterMark::default));
-        let mut is_partial_transfer = false;
-        if is_transferred_backup(directory) {
-            let mut present_stripes = list_stripes(directory)?;
-            if let Some(data_key) = data_key {
-                exclude_truncated_stripes(directory, &values.values, data_key, &mut present_stripes);
-            }
-            is_partial_transfer = values.ignore_partial_states(&present_stripes);
-            // A transfer may copy the mark long before or after the values.
-            if let Some(newest) = values.values.last().filter(|file| file.has_all_stripes(&present_stripes)) {
-                is_partial_transfer |= mark
-                    .replace(HighWaterMark::default())
-                    .is_none_or(|mark| mark.exceeds_values(&values.values) || mark.exceeds_attached_batches(newest));
-            }
-        }
-        let (damaged_values, values) = (values.list_faulty_paths(), values.values);
-        Ok(Self {
-            values,
-            batches,
+        let transferred = if is_transferred_backup(directory) { find_transferred_state(directory)? } else { None };
+        let (mark, is_partial_transfer) = match transferred {
+            Some(name) => (
+                HighWaterMark::read_file(&get_mark_path(directory, name))?,
+                values.ignore_partial_states(transferred, &list_stripes(directory)?),
+            ),
+            None => (HighWaterMark::read(directory)?.or_else(|| predates_mark.then(HighWaterMark::default)), false),
+        };
+        let mut snapshot = Self {
+            damaged_values: values.list_faulty_paths(),
+            values: values.values,
             is_batch_log_damaged,
-            damaged_values,
             mark,
-            erasure_digest: None,
             is_partial_transfer,
-        })
+            has_unchecked_batches: data_key.is_none() && rows.iter().any(|row| row.link.is_none()),
+            ..Self::default()
+        };
+        snapshot.attach_batches(rows, data_key);
+        Ok(snapshot)
     }
 
-    /// Moves the batches into the newest complete value, so that the value files and stripes are a whole copy.
-    pub fn attach_batches(&mut self, data_key: Option<&DataKey>) {
-        if let Some(newest) = self.values.iter_mut().rfind(|file| file.summary.is_complete) {
-            newest.attach_batches(&std::mem::take(&mut self.batches), data_key);
+    /// Counts the states from before a forced recovery. They may have writes that the newest state lacks or has erased.
+    pub fn count_earlier_states(&self) -> usize {
+        count_earlier_states(&self.values)
+    }
+
+    /// Moves `rows` into the newest complete value, so that the value files and stripes are a whole copy.
+    fn attach_batches(&mut self, rows: BTreeSet<LogRow>, data_key: Option<&DataKey>) {
+        match self.values.iter_mut().rfind(|file| file.summary.is_complete) {
+            Some(newest) => self.is_batch_log_damaged |= newest.attach_batches(&rows, data_key),
+            None => self.batches = rows.into_iter().map(|row| row.batch).collect(),
         }
     }
 
@@ -141,28 +171,45 @@ impl CopySnapshot {
         list_retained_stripes(self.values.iter().map(|file| &file.summary))
     }
 
-    /// Returns whether the newest value cannot be restored without the stripe `hash`.
-    fn is_required(&self, hash: Hash) -> bool {
-        self.values.last().is_some_and(|newest| newest.summary.stripes.required.contains(&hash))
+    /// Iterates over the values of the newest value's branch, newest first.
+    fn iter_newest_branch(&self) -> impl Iterator<Item = &ValueFile> {
+        self.values.iter().rev().filter(|file| is_of_newest_branch(file, &self.values))
     }
 
-    /// Returns the mark if it is readable and `values` includes the value that it names.
-    fn check_mark(&self, directory: &Path) -> Result<HighWaterMark, CopyError> {
-        let mark = self.mark.ok_or_else(|| CopyError::UnreadableMark(directory.into()))?;
-        if mark.exceeds_values(&self.values) { Err(CopyError::MissingValue(directory.into())) } else { Ok(mark) }
+    fn find_newest_complete_value(&self, directory: &Path) -> Result<&ValueFile, CopyError> {
+        let error = if self.values.is_empty() { CopyError::NoHistory(directory.into()) } else { CopyError::Incomplete };
+        self.iter_newest_branch().find(|file| file.summary.is_complete).ok_or(error)
     }
 
-    /// Returns the newest value if it has every write of `directory`. The batches must have been attached.
+    /// Returns the newest complete value if it has every write of `directory`, given its stripes.
     fn get_restorable_value(&self, directory: &Path) -> Result<&ValueFile, CopyError> {
-        let newest = self.values.last().ok_or_else(|| CopyError::NoHistory(directory.into()))?;
-        if !newest.summary.is_complete {
+        let newest = self.find_newest_complete_value(directory)?;
+        let mut gaps = self.list_gaps_of(newest, 0);
+        // The mark covers the newest value. Damage to an older one must not stop the backups.
+        gaps.retain(|gap| !matches!(gap, CopyGap::DamagedValue(_)));
+        if gaps.iter().any(|gap| matches!(gap, CopyGap::Outdated { .. })) {
             return Err(CopyError::Incomplete);
         }
-        if self.check_mark(directory)?.exceeds_attached_batches(newest) || self.is_batch_log_damaged {
-            return Err(CopyError::DamagedBatchLog(directory.into()));
+        if gaps.is_empty() {
+            Ok(newest)
+        } else {
+            Err(CopyError::IncompleteSource { directory: directory.into(), gaps })
         }
-        Ok(newest)
     }
+}
+
+fn is_of_newest_branch(file: &ValueFile, values: &[ValueFile]) -> bool {
+    values.last().is_some_and(|newest| newest.summary.has_same_branch(&file.summary))
+}
+
+fn count_earlier_states(values: &[ValueFile]) -> usize {
+    values.iter().filter(|file| !is_of_newest_branch(file, values)).count()
+}
+
+/// Makes the creations, renames and deletions in `directory` durable.
+fn sync_directory(directory: &Path) -> Result<(), FileError> {
+    let path = Path::new(".").join(directory);
+    std::fs::File::open(path).and_then(|handle| handle.sync_all()).map_err(FileError::wrap("fsync", directory))
 }
 
 fn list_stripes(directory: &Path) -> Result<BTreeSet<Hash>, FileError> {

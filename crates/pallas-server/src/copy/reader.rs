@@ -1,41 +1,21 @@
 //! Restores a copy into a temporary record store, with no device and no change to the copy.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::WritePosition;
+use pallas_codec::hash::Hash;
 use pallas_net::files::FileError;
 use pallas_server_core::LocalTail;
 use pallas_server_core::local_copy::{LocalManifest, LocalValue};
-use pallas_wire::ids::BatchPosition;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
-use super::value_directory::parse_path;
+use super::gaps::{CopyGap, ReadableLog};
 use super::value_file::ValueFile;
 use super::{CopyError, CopySnapshot};
 use crate::archive::StripeFiles;
 use crate::store::RecordStore;
-
-/// Evidence that a copy lacks saved writes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum CopyGap {
-    #[error("{0} of its stripes are missing or damaged")]
-    UnreadableStripes(usize),
-    #[error("a batch after position {} is missing or damaged", .0.0)]
-    TruncatedTail(WritePosition),
-    #[error("it ends at position {}, but the site has sealed position {}", end.0, sealed.0)]
-    Outdated { end: WritePosition, sealed: WritePosition },
-    #[error("value file {} is damaged or unreadable", .0.display())]
-    DamagedValue(PathBuf),
-    #[error("the batches after position {}, up to batch {}, are missing or damaged", end.0, last_batch.0)]
-    MissingBatches { end: WritePosition, last_batch: BatchPosition },
-    #[error("its newest value file is missing or damaged")]
-    MissingValue,
-    #[error("its file high-water-mark is missing or damaged, so its last write is unknown")]
-    UnreadableMark,
-}
 
 pub struct CopyReader {
     pub store: RecordStore,
@@ -76,7 +56,7 @@ impl CopyReader {
         let files = snapshot.values.iter().filter(|file| !is_checkpoint(file));
         let batches = files.flat_map(|file| &file.batches).chain(&snapshot.batches);
         let value = base.as_ref().map(|base| &base.value);
-        let ciphertexts = batches.map(|batch| batch.ciphertext.clone());
+        let ciphertexts = batches.clone().map(|batch| batch.ciphertext.clone());
         let mut tail = match value {
             Some(value) => LocalTail::read(data_key, value, ciphertexts),
             None => LocalTail::read_without_value(data_key, ciphertexts),
@@ -87,24 +67,29 @@ impl CopyReader {
         }
         store.apply(WritePosition(store.get_position().0 + 1), &tail.writes)?;
 
-        let end = store.get_position();
-        let sealed = snapshot.values.last().map(|file| file.summary.sealed_position).unwrap_or_default();
-        let unreadable_count = manifest.unreadable_stripes.len();
-        let mark = snapshot.mark.unwrap_or_default();
-        let lacks_batches = mark.exceeds_log(tail.end, value.and_then(|value| value.epoch_history.last()));
-        // The longest manifest and a batch log that reaches the mark have every write, even without a value.
-        let has_whole_log = snapshot.values.is_empty() && !snapshot.batches.is_empty() && !lacks_batches;
-        let gaps = [
-            snapshot.mark.is_none().then_some(CopyGap::UnreadableMark),
-            (mark.exceeds_values(&snapshot.values) && !has_whole_log).then_some(CopyGap::MissingValue),
-            lacks_batches.then_some(CopyGap::MissingBatches { end, last_batch: mark.last_batch }),
-            (unreadable_count > 0).then_some(CopyGap::UnreadableStripes(unreadable_count)),
-            (tail.is_truncated || snapshot.is_batch_log_damaged).then_some(CopyGap::TruncatedTail(end)),
-            (end < sealed).then_some(CopyGap::Outdated { end, sealed }),
-        ];
-        let is_needed = |path: &&PathBuf| parse_path(path).is_none_or(|name| !name.is_superseded_by(&snapshot.values));
-        let damaged_values = snapshot.damaged_values.iter().filter(is_needed).cloned().map(CopyGap::DamagedValue);
-        Ok(Self { store, gaps: gaps.into_iter().flatten().chain(damaged_values).collect(), _scratch: scratch })
+        tail.end.write = store.get_position();
+        // An older value's batches may be ones that a later epoch has discarded.
+        let newest_seal =
+            snapshot.values.last().and_then(|file| file.decrypt(data_key)).map(|newest| newest.value.archive.sealed);
+        let has_newest_seal = value.zip(newest_seal).is_none_or(|(value, seal)| {
+            let mut candidates = batches.filter(|batch| batch.position == seal.batch);
+            value.archive.sealed.write >= seal.write
+                || candidates.any(|batch| Hash::compute(&batch.ciphertext) == seal.batch_hash)
+        });
+        let skipped = snapshot
+            .find_newest_complete_value(directory)
+            .ok()
+            .filter(|newest| base.as_ref().is_some_and(|base| base.summary.version < newest.summary.version));
+        let skipped_stripes = skipped.into_iter().flat_map(|newest| &newest.summary.stripes.required);
+        let skipped_count = skipped_stripes.filter(|&&hash| stripes.read_verified_stripe(hash).is_none()).count();
+        let gaps = snapshot.list_gaps(ReadableLog {
+            end: tail.end,
+            last_epoch: value.and_then(|value| value.epoch_history.last().copied()),
+            unreadable_stripe_count: manifest.unreadable_stripes.len().max(skipped_count),
+            is_truncated: tail.is_truncated,
+            has_sealed_writes: has_newest_seal && tail.end.write >= snapshot.get_sealed_position(),
+        });
+        Ok(Self { store, gaps, _scratch: scratch })
     }
 }
 

@@ -10,6 +10,7 @@ use pallas_net::files::{self, FileError};
 use pallas_server_core::local_copy::list_retained_stripes;
 
 use super::checked_file::ReadError;
+use super::sync_directory;
 use super::value_file::{ValueFile, ValueName};
 
 const DIRECTORY_NAME: &str = "values";
@@ -32,16 +33,20 @@ impl ValueDirectory {
         parent.join(DIRECTORY_NAME).is_dir()
     }
 
+    pub fn list_names(parent: &Path) -> Result<BTreeSet<ValueName>, FileError> {
+        Ok(files::list_directory(&parent.join(DIRECTORY_NAME))?.iter().filter_map(|path| parse_path(path)).collect())
+    }
+
     /// A missing directory has no values. [`Self::require_readable`] reports I/O errors.
     pub fn read(parent: &Path) -> Self {
         let path = parent.join(DIRECTORY_NAME);
-        let (paths, listing_error) = match files::list_directory(&path) {
-            Ok(paths) => (paths, None),
-            Err(error) => (Vec::new(), Some(error).filter(|error| error.cause.kind() != ErrorKind::NotFound)),
+        let (names, listing_error) = match Self::list_names(parent) {
+            Ok(names) => (names, None),
+            Err(error) => (BTreeSet::new(), Some(error).filter(|error| error.cause.kind() != ErrorKind::NotFound)),
         };
         let (damaged_names, read_errors) = Default::default();
         let mut directory = Self { path, values: Vec::new(), damaged_names, read_errors, listing_error };
-        for name in BTreeSet::from_iter(paths.iter().filter_map(|path| parse_path(path))) {
+        for name in names {
             let read_file = |extension| ValueFile::read(&directory.get_path(name, extension));
             match read_file(EXTENSION).or_else(|error| read_file(MIRROR_EXTENSION).map_err(|other| (error, other))) {
                 Ok(file) => directory.values.push(file),
@@ -72,21 +77,28 @@ impl ValueDirectory {
         paths.chain(self.listing_error.iter().map(|error| error.path.clone())).collect()
     }
 
-    /// Returns whether the newest file, readable or not, has another genesis hash than all of `known_values`.
+    /// Returns whether a file, readable or not, has another genesis hash than all of `known_values`.
     pub fn has_other_history(&self, known_values: &[ValueFile]) -> bool {
         let faulty_names = self.damaged_names.iter().chain(self.read_errors.keys()).copied();
-        let newest = self.values.last().map(ValueFile::get_name).or(faulty_names.max());
-        newest.is_some_and(|name| known_values.iter().all(|file| file.get_name().genesis_prefix != name.genesis_prefix))
+        let names = self.values.iter().filter(|file| !file.is_quarantine()).map(ValueFile::get_name);
+        let is_known =
+            |name: ValueName| known_values.iter().any(|file| file.get_name().genesis_prefix == name.genesis_prefix);
+        !names.chain(faulty_names).all(is_known)
     }
 
     pub fn create_directory(&self) -> Result<(), FileError> {
         files::create_private_directory(&self.path)
     }
 
+    pub fn sync_names(&self) -> Result<(), FileError> {
+        sync_directory(&self.path)
+    }
+
     /// Durably adds `file` and returns its size, or 0 if the directory already has it.
     pub fn write_value(&mut self, file: ValueFile, is_mirrored: bool) -> Result<u64, FileError> {
         if self.values.contains(&file) {
-            return Ok(0);
+            // The process that renamed the file may have ended before its fsync.
+            return self.sync_names().map(|()| 0);
         }
         let (name, contents) = (file.get_name(), file.encode());
         files::replace_file(&self.get_path(name, EXTENSION), &contents)?;
@@ -103,32 +115,43 @@ impl ValueDirectory {
         Ok(contents.len() as u64)
     }
 
-    /// Deletes the files that are damaged, unfinished, or superseded by a later one (rule C2), except the values at
+    /// Durably deletes the files that are damaged, unfinished, or superseded by a later one (rule C2), except the values at
     /// `checkpoint_indexes`. An unreadable file is deleted only if its name proves that it is superseded.
-    pub fn remove_superseded_values(&mut self, checkpoint_indexes: &BTreeSet<usize>) -> Result<(), FileError> {
+    pub fn remove_superseded_values(
+        &mut self,
+        checkpoint_indexes: &BTreeSet<usize>,
+        lost_stripes: &BTreeSet<Hash>,
+    ) -> Result<(), FileError> {
         let superseded = self.values.iter().enumerate().filter(|(index, file)| {
-            !checkpoint_indexes.contains(index) && file.is_superseded_by(&self.values[index + 1..])
+            !checkpoint_indexes.contains(index) && file.is_superseded_by(&self.values[index + 1..], lost_stripes)
         });
         let mut names = BTreeSet::from_iter(superseded.map(|(_, file)| file.get_name()));
         names.extend(self.read_errors.keys().filter(|name| name.is_superseded_by(&self.values)));
         names.extend(&self.damaged_names);
         self.remove_files(names)?;
-        files::remove_temporary_files(&self.path)
+        files::remove_temporary_files(&self.path)?;
+        self.sync_names()
     }
 
+    /// Durably deletes the values for which `is_obsolete` holds.
     pub fn remove_values(&mut self, is_obsolete: impl Fn(&ValueFile) -> bool) -> Result<(), FileError> {
-        self.remove_files(self.values.iter().filter(|file| is_obsolete(file)).map(ValueFile::get_name).collect())
+        self.remove_files(self.values.iter().filter(|file| is_obsolete(file)).map(ValueFile::get_name).collect())?;
+        self.sync_names()
     }
 
-    /// Forgets the files of a transfer that has brought only part of their states, if an older state is whole. Returns
-    /// whether there were any.
-    pub fn ignore_partial_states(&mut self, present_stripes: &BTreeSet<Hash>) -> bool {
-        let Some(index) = self.values.iter().rposition(|file| file.has_all_stripes(present_stripes)) else {
-            return false;
-        };
+    /// Forgets the states after `last_required` of which a transfer has brought only a part, if an older state is whole.
+    /// Returns whether there were any.
+    pub fn ignore_partial_states(
+        &mut self,
+        last_required: Option<ValueName>,
+        present_stripes: &BTreeSet<Hash>,
+    ) -> bool {
+        let is_kept =
+            |file: &ValueFile| Some(file.get_name()) <= last_required || file.has_all_stripes(present_stripes);
+        let Some(index) = self.values.iter().rposition(is_kept) else { return false };
         let damaged_names = std::mem::take(&mut self.damaged_names).into_iter();
-        let (truncated, others) =
-            damaged_names.partition(|&name| ValueFile::is_truncated(&self.get_path(name, EXTENSION)));
+        let (truncated, others) = damaged_names
+            .partition(|&name| Some(name) > last_required && ValueFile::is_truncated(&self.get_path(name, EXTENSION)));
         self.damaged_names = others;
         !self.values.split_off(index + 1).is_empty() || !truncated.is_empty()
     }

@@ -7,13 +7,16 @@ use std::path::Path;
 use bytes::Bytes;
 use itertools::Itertools;
 use pallas_codec::cipher::DataKey;
+use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::{Corruption, DecodeError, Format};
 use pallas_server_core::LocalTail;
 use pallas_server_core::local_copy::{LocalValue, ValueSummary};
 use pallas_wire::ids::BranchId;
+use pallas_wire::register::RegisterValue;
 use serde::{Deserialize, Serialize};
 
+use super::batch_link::{LogRow, find_chain_end};
 use super::batch_log::StoredBatch;
 use super::checked_file::{ReadError, append_checksum, decode_checked_file};
 
@@ -45,35 +48,52 @@ impl ValueFile {
         self.encrypted_value.is_empty()
     }
 
+    pub fn is_foreign_to(&self, genesis: Hash) -> bool {
+        !self.is_quarantine() && self.summary.genesis != genesis
+    }
+
     pub fn decrypt(&self, data_key: &DataKey) -> Option<LocalValue> {
         let encoded = data_key.decrypt(ENCRYPTION_DOMAIN, &self.encrypted_value).ok()?;
         Some(LocalValue { summary: self.summary.clone(), value: FORMAT.decode(&encoded).ok()? })
     }
 
-    /// Adds `batches`. Their writes can be counted only with `data_key`.
-    pub fn attach_batches(&mut self, batches: &BTreeSet<StoredBatch>, data_key: Option<&DataKey>) {
-        self.batches.extend(batches.iter().cloned());
-        if let Some(last) = batches.last() {
-            (self.summary.last_batch, self.summary.last_write) = (self.summary.last_batch.max(last.position), None);
+    /// Adds the intact ones of `rows`, and extends the summary to the end of their hash chain. Returns whether a batch
+    /// after that end is damaged or missing.
+    pub fn attach_batches(&mut self, rows: &BTreeSet<LogRow>, data_key: Option<&DataKey>) -> bool {
+        let (intact, damaged): (Vec<_>, Vec<_>) = rows.iter().partition(|row| row.is_intact(data_key));
+        self.batches.extend(intact.into_iter().map(|row| row.batch.clone()));
+        let tail = data_key.and_then(|data_key| self.read_tail(data_key));
+        let summary = &mut self.summary;
+        let last_write = summary.last_write.unwrap_or(summary.sealed_position);
+        if let Some(LocalTail { end, .. }) = &tail {
+            (summary.last_batch, summary.last_write) = (end.batch, Some(end.write));
+        } else if let Some(end) = find_chain_end(rows, summary.last_batch) {
+            // Only the encrypted value shows which batches of an earlier epoch count.
+            let position_count = end.position_count.filter(|_| end.epoch >= summary.version.epoch);
+            summary.last_batch = end.position;
+            summary.last_write = position_count.map(|count| WritePosition(last_write.0 + count));
+        } else if self.batches.is_empty() {
+            summary.last_write = Some(last_write);
         }
-        if let Some(data_key) = data_key
-            && let Some(local) = self.decrypt(data_key)
-        {
-            let ciphertexts = self.batches.iter().map(|batch| batch.ciphertext.clone());
-            let end = LocalTail::read(data_key, &local.value, ciphertexts).end;
-            (self.summary.last_batch, self.summary.last_write) = (end.batch, Some(end.write));
-        }
+        tail.is_some_and(|tail| tail.is_truncated) || damaged.iter().any(|row| row.batch.position > summary.last_batch)
+    }
+
+    pub fn read_tail(&self, data_key: &DataKey) -> Option<LocalTail> {
+        let ciphertexts = self.batches.iter().map(|batch| batch.ciphertext.clone());
+        Some(LocalTail::read(data_key, &self.decrypt(data_key)?.value, ciphertexts))
     }
 
     pub fn get_name(&self) -> ValueName {
         let ValueSummary { genesis, version, last_batch, is_complete, .. } = self.summary;
-        let genesis_prefix = u32::from_be_bytes(*genesis.0.first_chunk().expect("a hash has 32 bytes"));
+        let genesis_prefix = get_prefix(genesis);
         let (epoch, counter, last_batch) = (version.epoch.into(), version.counter, last_batch.0);
         ValueName { epoch, counter, is_complete, last_batch, genesis_prefix }
     }
 
-    pub fn is_superseded_by(&self, later_files: &[Self]) -> bool {
-        later_files.iter().any(|later| later.summary.supersedes(&self.summary))
+    /// A value that needs one of `lost_stripes` supersedes nothing.
+    pub fn is_superseded_by(&self, later_files: &[Self], lost_stripes: &BTreeSet<Hash>) -> bool {
+        let mut summaries = later_files.iter().map(|later| &later.summary);
+        summaries.any(|later| later.supersedes(&self.summary) && later.stripes.required.is_disjoint(lost_stripes))
     }
 
     /// Returns whether a directory with `present_stripes` can restore this value.
@@ -103,8 +123,8 @@ impl ValueFile {
 }
 
 /// The name of a value's files, without extension. Names sort from oldest to newest, also as text.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct ValueName {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ValueName {
     epoch: u64,
     counter: u64,
     is_complete: bool,
@@ -125,9 +145,18 @@ impl ValueName {
         (name.to_string() == text).then_some(name)
     }
 
+    pub(super) fn is_other_branch_of(self, current: &RegisterValue) -> bool {
+        self.genesis_prefix == get_prefix(current.membership.genesis)
+            && self.get_branch() != current.version().epoch.branch()
+    }
+
+    fn get_branch(self) -> BranchId {
+        (self.epoch >> u32::BITS) as BranchId
+    }
+
     /// The part of [`ValueFile::is_superseded_by`] that needs only the name: a complete successor on the same branch.
-    pub fn is_superseded_by(self, files: &[ValueFile]) -> bool {
-        let get_branch = |name: Self| (name.genesis_prefix, (name.epoch >> u32::BITS) as BranchId);
+    pub(super) fn is_superseded_by(self, files: &[ValueFile]) -> bool {
+        let get_branch = |name: Self| (name.genesis_prefix, name.get_branch());
         // Epoch 0 is that of a quarantine.
         self.epoch > 0
             && files.iter().map(ValueFile::get_name).any(|later| {
@@ -135,6 +164,10 @@ impl ValueName {
                 has_all_writes && get_branch(later) == get_branch(self)
             })
     }
+}
+
+fn get_prefix(genesis: Hash) -> u32 {
+    u32::from_be_bytes(*genesis.0.first_chunk().expect("a hash has 32 bytes"))
 }
 
 impl fmt::Display for ValueName {

@@ -2,20 +2,23 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
 use pallas_net::files::FileError;
 use pallas_server_core::local_copy::{LocalValue, ValueSummary};
-use pallas_server_core::{EncryptedBatch, Event};
+use pallas_server_core::{EncryptedBatch, Event, LocalTail};
 use pallas_wire::ids::{BatchPosition, Epoch};
 
-use super::batch_log::{BatchLog, StoredBatch, read_without_changes};
+use super::batch_link::LogRow;
+use super::batch_log::{BatchLog, StoredBatch};
 use super::earlier_states::{EarlierState, list_earlier_states};
 use super::high_water_mark::{MarkWriter, get_newest_version};
-use super::transfer::{exclude_truncated_stripes, is_transferred_backup};
+use super::other_history::move_other_histories;
+use super::seed::read_seed_values;
 use super::value_directory::ValueDirectory;
 use super::value_file::ValueFile;
 use super::{CopyError, CopySnapshot, list_stripes};
@@ -23,9 +26,17 @@ use crate::archive::StripeFiles;
 use crate::timing::run_timed_step;
 
 pub(crate) enum CopyCommand {
-    AppendBatch { position: BatchPosition, hash: Hash, ciphertext: Bytes },
+    AppendBatch {
+        position: BatchPosition,
+        hash: Hash,
+        ciphertext: Bytes,
+    },
     StoreValue(Box<LocalValue>),
-    LoadBatches,
+    /// No batch of another history than `genesis`, or of a later epoch than `epoch`, is added to the log.
+    LoadBatches {
+        genesis: Hash,
+        epoch: Epoch,
+    },
 }
 
 enum Task {
@@ -38,7 +49,9 @@ enum Task {
 pub(crate) struct CopyWriter {
     tasks: mpsc::Sender<Task>,
     pub data_directory: PathBuf,
+    pub seed_directory: Option<PathBuf>,
     pub data_key: DataKey,
+    unsalvaged_state_count: Arc<AtomicUsize>,
 }
 
 impl CopyWriter {
@@ -50,14 +63,20 @@ impl CopyWriter {
     ) -> std::io::Result<Self> {
         let (tasks, receiver) = mpsc::channel();
         let mut copy =
-            LocalCopy::open(data_directory, seed_directory, data_key.clone()).map_err(std::io::Error::other)?;
+            LocalCopy::open(data_directory, seed_directory.clone(), data_key.clone()).map_err(std::io::Error::other)?;
         std::thread::Builder::new().name("batch-log".into()).spawn(move || {
             while let Ok(first_task) = receiver.recv() {
                 let tasks = std::iter::once(first_task).chain(receiver.try_iter()).collect();
                 run_timed_step("batch log", || copy.run_tasks(tasks, &on_event));
             }
         })?;
-        Ok(Self { tasks, data_directory: data_directory.to_owned(), data_key: data_key.clone() })
+        Ok(Self {
+            tasks,
+            data_directory: data_directory.to_owned(),
+            seed_directory,
+            data_key: data_key.clone(),
+            unsalvaged_state_count: Arc::default(),
+        })
     }
 
     pub fn submit(&self, command: CopyCommand) {
@@ -66,15 +85,30 @@ impl CopyWriter {
 
     /// Returns a snapshot with every write that was saved before the call.
     pub fn take_snapshot(&self) -> Result<CopySnapshot, CopyError> {
-        let mut snapshot = self.call(LocalCopy::take_snapshot)?;
-        snapshot.attach_batches(Some(&self.data_key));
+        let (mut snapshot, rows) = self.call(LocalCopy::take_snapshot)?;
+        snapshot.attach_batches(rows, Some(&self.data_key));
         Ok(snapshot)
     }
 
-    /// Returns the values of the data directory and then of the seed directory, the newest of each first.
+    /// Returns the values of the data directory, newest first.
     pub fn list_local_values(&self) -> Vec<LocalValue> {
-        let files = self.call(LocalCopy::list_value_files);
-        files.iter().filter_map(|file| file.decrypt(&self.data_key)).collect()
+        self.list_value_files().iter().rev().filter_map(|file| file.decrypt(&self.data_key)).collect()
+    }
+
+    pub(super) fn list_value_files(&self) -> Vec<ValueFile> {
+        self.call(|copy| {
+            copy.reread_values();
+            copy.values.values.clone()
+        })
+    }
+
+    /// Counts the states of other branches, here or in the seed directory, whose writes no server is salvaging.
+    pub fn get_unsalvaged_state_count(&self) -> usize {
+        self.unsalvaged_state_count.load(Ordering::Relaxed)
+    }
+
+    pub fn set_unsalvaged_state_count(&self, count: usize) {
+        self.unsalvaged_state_count.store(count, Ordering::Relaxed);
     }
 
     pub fn list_retained_stripes(&self) -> Result<BTreeSet<Hash>, FileError> {
@@ -164,16 +198,16 @@ impl LocalCopy {
         self.values.require_readable().is_ok()
     }
 
-    fn take_snapshot(&mut self) -> Result<CopySnapshot, CopyError> {
+    fn take_snapshot(&mut self) -> Result<(CopySnapshot, BTreeSet<LogRow>), CopyError> {
         self.reread_values();
         self.flush_value()?;
-        Ok(CopySnapshot {
+        let snapshot = CopySnapshot {
             values: self.values.values.clone(),
-            batches: self.batch_log.load_batches()?,
             damaged_values: self.values.list_faulty_paths(),
             mark: self.mark_writer.load_mark(),
             ..CopySnapshot::default()
-        })
+        };
+        Ok((snapshot, self.batch_log.load_batches()?))
     }
 
     fn run_tasks(&mut self, tasks: Vec<Task>, on_event: &impl Fn(Event)) {
@@ -184,16 +218,15 @@ impl LocalCopy {
         while let Some(task) = tasks.next() {
             match task {
                 Task::Command(CopyCommand::AppendBatch { position, hash, ciphertext }) => {
-                    batches.push(StoredBatch { position, ciphertext });
+                    batches.push(LogRow::new(StoredBatch { position, ciphertext }, &self.data_key));
                     if !matches!(tasks.peek(), Some(Task::Command(CopyCommand::AppendBatch { .. }))) {
-                        let result = self.batch_log.append_batches(&std::mem::take(&mut batches));
-                        if result.is_ok() {
-                            self.mark_writer.record_batch(self.epoch, position);
-                        }
+                        let result = self.append_batches(&std::mem::take(&mut batches), position);
                         report(result.map(|()| Event::BatchDurable(hash)));
                     }
                 }
-                Task::Command(CopyCommand::LoadBatches) => report(self.collect_batches().map(Event::BatchesLoaded)),
+                Task::Command(CopyCommand::LoadBatches { genesis, epoch }) => {
+                    report(self.collect_batches(genesis, epoch).map(Event::BatchesLoaded))
+                }
                 Task::Command(CopyCommand::StoreValue(local)) => {
                     self.epoch = self.epoch.max(local.summary.version.epoch);
                     self.unwritten_value = Some(local);
@@ -207,41 +240,70 @@ impl LocalCopy {
         }
     }
 
-    fn list_value_files(&mut self) -> Vec<ValueFile> {
+    /// A write is confirmed only once the mark covers it, so that no power loss can hide later damage to the batch log.
+    fn append_batches(&mut self, rows: &[LogRow], last_position: BatchPosition) -> Result<(), CopyError> {
+        self.batch_log.append_batches(rows)?;
+        Ok(self.mark_writer.record_batch(self.epoch, last_position)?)
+    }
+
+    /// Extends the mark to the batches that the epoch of `local` has kept, if that epoch has logged none here.
+    fn mark_recovered_batches(&mut self, local: &LocalValue) -> Result<(), CopyError> {
+        let marked_epoch = self.mark_writer.load_mark().map(|mark| mark.batch_epoch);
+        if let Some(start) = local.value.epoch_history.last().filter(|start| marked_epoch < Some(start.epoch)) {
+            let ciphertexts = self.batch_log.load_batches()?.into_iter().map(|row| row.batch.ciphertext);
+            let end = LocalTail::read(&self.data_key, &local.value, ciphertexts).end;
+            if end.write >= start.restore_point {
+                self.mark_writer.record_batch(start.epoch, end.batch)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves only the files of the history with `genesis` in the copy.
+    fn select_history(&mut self, genesis: Hash) -> Result<(), FileError> {
         self.reread_values();
-        let seed_files = self.seed_directory.iter().flat_map(|directory| read_seed_values(directory, &self.data_key));
-        seed_files.chain(self.values.values.clone()).rev().collect()
+        if self.values.values.iter().any(|file| file.is_foreign_to(genesis)) {
+            self.batch_log = BatchLog::new(&self.directory);
+            move_other_histories(&self.directory, &mut self.values, genesis)?;
+            self.mark_writer = MarkWriter::open(&self.directory);
+            let unwritten_version = self.unwritten_value.as_ref().map(|local| local.summary.version);
+            self.epoch = get_newest_version(&self.values.values).max(unwritten_version.unwrap_or_default()).epoch;
+        }
+        Ok(())
     }
 
     /// Adds the batches of all value files and of the seed directory to the batch log, and returns its contents.
-    fn collect_batches(&mut self) -> Result<Vec<Bytes>, CopyError> {
-        let logged = self.batch_log.load_batches()?;
-        let files = self.list_value_files().into_iter().filter(|file| !file.is_quarantine());
-        let mut attached = BTreeSet::from_iter(files.flat_map(|file| file.batches));
-        match self.seed_directory.as_deref().map(read_without_changes) {
-            Some(Ok((batches, _))) => attached.extend(batches),
-            Some(Err(error)) => tracing::warn!(%error, "cannot read the batches of the seed directory"),
-            None => {}
-        }
-        let mut missing = Vec::from_iter(&attached - &logged);
-        missing.retain(|batch| EncryptedBatch::decrypt(&self.data_key, batch.ciphertext.clone()).is_ok());
+    fn collect_batches(&mut self, genesis: Hash, epoch: Epoch) -> Result<Vec<Bytes>, CopyError> {
+        self.select_history(genesis)?;
+        let logged = BTreeSet::from_iter(self.batch_log.load_batches()?.into_iter().map(|row| row.batch));
+        let seed_files = self.seed_directory.iter().flat_map(|directory| read_seed_values(directory, &self.data_key));
+        let files = seed_files
+            .chain(self.values.values.iter().filter(|file| !file.is_quarantine()).cloned())
+            .filter(|file| !file.is_foreign_to(genesis));
+        let missing = &BTreeSet::from_iter(files.flat_map(|file| file.batches)) - &logged;
+        let is_usable = |stored: &StoredBatch| {
+            EncryptedBatch::decrypt(&self.data_key, stored.ciphertext.clone())
+                .is_ok_and(|local| local.batch.epoch <= epoch)
+        };
+        let missing =
+            Vec::from_iter(missing.into_iter().filter(is_usable).map(|batch| LogRow::new(batch, &self.data_key)));
         self.batch_log.append_batches(&missing)?;
-        if let Some(last) = logged.last().max(missing.last()) {
+        if let Some(last) = logged.last().max(missing.last().map(|row| &row.batch)) {
             // Any epoch may have discarded these batches, so they are recorded under the lowest.
-            self.mark_writer.record_batch(Epoch::default(), last.position);
+            self.mark_writer.record_batch(Epoch::default(), last.position)?;
         }
-        Ok(logged.into_iter().chain(missing).map(|batch| batch.ciphertext).collect())
+        Ok(logged.into_iter().chain(missing.into_iter().map(|row| row.batch)).map(|batch| batch.ciphertext).collect())
     }
 
     fn flush_value(&mut self) -> Result<(), CopyError> {
         let Some(mut local) = self.unwritten_value.clone() else { return Ok(()) };
+        self.select_history(local.summary.genesis)?;
         let salvaged_states = std::mem::take(&mut self.salvaged_states);
         if let Some(previous) = self.values.values.last().filter(|file| file.summary.has_same_branch(&local.summary)) {
             local.summary.inherit_salvaged_states(&previous.summary);
             salvaged_states.iter().for_each(|state| local.summary.add_salvaged_state(state));
         }
         let file = ValueFile::encrypt(&self.data_key, &local);
-        self.reread_values();
         self.values.create_directory()?;
         self.quarantine_unlisted_stripes(&local)?;
         if local.summary.is_complete {
@@ -250,14 +312,19 @@ impl LocalCopy {
             self.detach_other_branches(&local.summary)?;
         }
         self.values.write_value(file, true)?;
-        self.mark_writer.record_values(&self.values.values);
-        self.values.remove_superseded_values(&BTreeSet::new())?;
+        self.mark_writer.record_values(&self.values.values)?;
+        if local.summary.is_complete {
+            self.mark_recovered_batches(&local)?;
+        }
+        self.values.remove_superseded_values(&BTreeSet::new(), &BTreeSet::new())?;
         // An unreadable value of another branch may need the batches.
         if local.summary.is_complete && self.values.require_readable().is_ok() {
             self.batch_log.trim_batches(local.summary.last_batch)?;
             // Only a forced recovery can have gone on without their batches.
-            if local.summary.version.epoch.branch() == 0 {
-                self.batch_log.remove_replaced_logs()?;
+            if local.summary.version.epoch.branch() == 0
+                && let Some(mark) = self.mark_writer.load_mark()
+            {
+                self.batch_log.remove_replaced_logs(local.summary.last_batch, mark.last_batch)?;
             }
         }
         self.unwritten_value = None;
@@ -283,34 +350,11 @@ impl LocalCopy {
     /// Without a value, nothing shows that a forced recovery has kept the writes of the stripes that were here before.
     fn quarantine_unlisted_stripes(&mut self, local: &LocalValue) -> Result<(), CopyError> {
         if !self.unlisted_stripes.is_empty() && local.summary.version.epoch.branch() != 0 {
-            let file = ValueFile::create_quarantine(self.unlisted_stripes.clone(), self.batch_log.load_batches()?);
+            let batches = self.batch_log.load_batches()?.into_iter().map(|row| row.batch).collect();
+            let file = ValueFile::create_quarantine(self.unlisted_stripes.clone(), batches);
             self.values.write_value(file, true)?;
         }
         self.unlisted_stripes.clear();
         Ok(())
     }
-}
-
-/// Returns the values of a seed directory, oldest first. A checkpoint counts only if no later value is whole.
-fn read_seed_values(directory: &Path, data_key: &DataKey) -> Vec<ValueFile> {
-    let mut values = ValueDirectory::read(directory);
-    let mut present_stripes = match values.require_readable().and_then(|()| list_stripes(directory)) {
-        Ok(stripes) => stripes,
-        Err(error) => {
-            tracing::warn!(%error, "cannot read all of the seed directory");
-            return values.values;
-        }
-    };
-    if is_transferred_backup(directory) {
-        exclude_truncated_stripes(directory, &values.values, data_key, &mut present_stripes);
-        values.ignore_partial_states(&present_stripes);
-    }
-    let mut selected = Vec::<ValueFile>::new();
-    for file in values.values.into_iter().rev() {
-        let mut successors = selected.iter().filter(|later| later.summary.supersedes(&file.summary));
-        if successors.all(|later| !later.has_all_stripes(&present_stripes) && file.has_all_stripes(&present_stripes)) {
-            selected.insert(0, file);
-        }
-    }
-    selected
 }

@@ -113,7 +113,10 @@ impl EventLoop {
                 self.copy.submit(CopyCommand::AppendBatch { position, hash, ciphertext });
             }
             Effect::StoreValue(local) => self.copy.submit(CopyCommand::StoreValue(local)),
-            Effect::LoadBatches => self.copy.submit(CopyCommand::LoadBatches),
+            Effect::LoadBatches => {
+                let (genesis, epoch) = self.server.get_followed_epoch();
+                self.copy.submit(CopyCommand::LoadBatches { genesis, epoch });
+            }
             Effect::Store { epoch, effect } => self.store_worker.submit(epoch, effect),
             Effect::Archive(effect) => self.archive.execute(effect),
             Effect::Stop(reason) => return Err(reason.into()),

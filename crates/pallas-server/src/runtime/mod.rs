@@ -116,6 +116,7 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
         CopyWriter::start(directory.path(), seed_directory.clone(), data_key, move |event| copy_sender.send(event))?;
     let mut server = Server::new(Instant::default(), config);
     copy.list_local_values().into_iter().for_each(|local| server.add_local_value(local));
+    server.add_seed_values(copy.list_seed_values());
     let retaining_copy = copy.clone();
     let on_archive_event = move |event| sender.send(Event::Archive(event));
     let archive = ArchiveExecutor::new(

@@ -6,7 +6,7 @@ use pallas_wire::erasure::{ErasureIndex, ErasureMarker, ErasureTarget};
 use pallas_wire::identity::Access;
 
 use super::error::Result;
-use super::{RecordStore, View};
+use super::{RecordStore, SegmentListing, View};
 
 /// The current state of one marker.
 pub struct LoggedErasure {
@@ -15,21 +15,30 @@ pub struct LoggedErasure {
     pub marker: ErasureMarker,
 }
 
+fn read_erasures(view: &View) -> Result<Vec<LoggedErasure>> {
+    let mut erasures = Vec::new();
+    for entry in read_markers(view)? {
+        if let Some(state) = view.read_state(&entry.key)?
+            && let Ok(marker) = serde_json::from_slice(&state.value)
+        {
+            erasures.push(LoggedErasure { key: entry.key, version: state.version, marker });
+        }
+    }
+    Ok(erasures)
+}
+
 impl RecordStore {
     pub fn get_erasures(&self) -> ErasureIndex {
         self.shared.get_view().erasures.clone()
     }
 
     pub fn list_erasures(&self) -> Result<Vec<LoggedErasure>> {
-        let mut erasures = Vec::new();
-        for entry in self.read_view(read_markers)? {
-            if let Some(state) = self.read_view(|view| view.read_state(&entry.key))?
-                && let Ok(marker) = serde_json::from_slice(&state.value)
-            {
-                erasures.push(LoggedErasure { key: entry.key, version: state.version, marker });
-            }
-        }
-        Ok(erasures)
+        self.read_view(read_erasures)
+    }
+
+    /// Lists the erasures in the segments of `listings`, whose stripes must be ingested, without installing them.
+    pub fn list_sealed_erasures(&self, listings: &[SegmentListing]) -> Result<Vec<LoggedErasure>> {
+        read_erasures(&View::new(self.resolve_segments(listings, &self.shared.get_view())?, Default::default())?)
     }
 
     pub fn plan_erasure(&self, target: &ErasureTarget, access: &Access, now_ms: i64) -> Result<ErasurePlan> {

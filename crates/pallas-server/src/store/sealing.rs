@@ -149,7 +149,7 @@ impl RecordStore {
         Ok(())
     }
 
-    fn resolve_segments(&self, listings: &[SegmentListing], current: &View) -> Result<Arc<[Arc<Segment>]>> {
+    pub(super) fn resolve_segments(&self, listings: &[SegmentListing], current: &View) -> Result<Arc<[Arc<Segment>]>> {
         let known: Vec<_> = current.segments.iter().chain(&*self.built_segments.lock()).cloned().collect();
         let mut previous_end = WritePosition(0);
         let resolve_segment = |listing: &SegmentListing| {

@@ -25,7 +25,8 @@ pub struct Branch {
     pub extents: Vec<Extent>,
     /// The sealed positions of that branch whose salvage is unfinished.
     pub missing_ranges: Vec<RangeInclusive<WritePosition>>,
-    /// For the state that a recovery order adopted, the stripes that the order gave up.
+    /// For the state that a recovery order adopted, the stripes that the order gave up. Empty for an *ancestor*: an
+    /// earlier state of the same log, which has some of those positions in other stripes or in batches.
     pub lost_stripes: Option<BTreeSet<Hash>>,
     /// The result of salvaging the sealed positions, once that is finished.
     pub counts: SalvageCounts,
@@ -78,7 +79,8 @@ impl Branch {
             && (stamp < self.archive.deletion_floor || stamp.epoch < self.version.epoch)
     }
 
-    fn succeeds(&self, version: Version) -> bool {
+    /// Returns whether this is a later state of the branch of `version`.
+    pub fn succeeds(&self, version: Version) -> bool {
         self.version.epoch.branch() == version.epoch.branch() && self.version > version
     }
 }
@@ -123,6 +125,14 @@ impl RegisterValue {
             counts: SalvageCounts::default(),
         });
         self.remove_superseded_branches();
+    }
+
+    /// Records `ancestor`, unless a state with its version is recorded.
+    pub fn add_ancestor(&mut self, ancestor: Branch) {
+        if self.branches.iter().all(|recorded| recorded.version != ancestor.version) {
+            self.branches.push(ancestor);
+            self.branches.sort_by_key(|branch| branch.version);
+        }
     }
 
     /// Records that the log has every sealed write of the state with `version`.

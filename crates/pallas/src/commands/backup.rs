@@ -4,17 +4,19 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
+use pallas_net::DataDirectory;
 use pallas_server::admin::AdminClient;
 use pallas_server::copy::CopyError;
 use pallas_server::copy::backup::{
-    BackupSummary, BackupWriter, PARTIAL_TRANSFER_WARNING, Trigger, lock_for_reading, verify_backup,
+    BackupSummary, BackupWriter, EARLIER_STATES_WARNING, PARTIAL_TRANSFER_WARNING, Trigger, lock_for_reading,
+    verify_backup,
 };
 use pallas_server_core::ServerState;
 use pallas_status::finding::{format_bytes, format_count};
 
 #[derive(Args, Debug)]
 pub struct BackupCommand {
-    /// Data directory of a running or stopped server
+    /// Data directory of a running or stopped server, or another backup
     #[arg(long, value_name = "DIR", required_unless_present = "verify")]
     data_dir: Option<PathBuf>,
     /// Directory of the backup. Only what it lacks is written
@@ -51,21 +53,20 @@ impl BackupCommand {
         if summary.is_partial_transfer {
             eprintln!("{PARTIAL_TRANSFER_WARNING}");
         }
-        if summary.is_on_server_disk {
+        if summary.earlier_state_count > 0 {
+            eprintln!("{EARLIER_STATES_WARNING}");
+        }
+        if summary.is_on_server_disk && self.data_dir.as_deref().is_some_and(DataDirectory::is_bound) {
             eprintln!("warning: {} is on the server's own disk; copy it to another one", self.output.display());
         }
         if self.json {
             println!("{}", serde_json::to_string(summary)?);
             return Ok(());
         }
-        let end = match summary.last_position {
-            Some(position) => position.0.to_string(),
-            None => format!("{}, and the unsealed writes after it", summary.sealed_position.0),
-        };
         if self.data_dir.is_some() {
             println!("Wrote {} to {}.", format_bytes(summary.written_bytes), self.output.display());
         }
-        println!("The backup holds the writes up to position {end}.");
+        println!("The backup holds the writes up to position {}.", summary.format_end());
         if self.verify {
             println!("Verified {} and every value file.", format_count(summary.stripe_count as u64, "stripe"));
         }

@@ -161,7 +161,14 @@ fn print_request(request: &RecoveryRequest) {
         println!("Too few to serve:  {}", format_enrolment_advice(&needed));
     }
     println!("Devices given up:  {}", format_names(request.excluded.values()));
-    println!("At risk:           writes after position {} whose authors are gone too", request.sealed_position.0);
+    if request.is_rollback {
+        println!(
+            "Sealed data lost:  at worst, all writes after position {}; the site rolls back",
+            request.sealed_position.0
+        );
+    } else {
+        println!("At risk:           writes after position {} whose authors are gone too", request.sealed_position.0);
+    }
     let LostStripes { hashes, segment_ranges } = &request.lost_stripes;
     if !hashes.is_empty() {
         println!(
@@ -169,9 +176,6 @@ fn print_request(request: &RecoveryRequest) {
             hashes.len(),
             format_ranges(segment_ranges)
         );
-    }
-    if request.is_rollback {
-        println!("Sealed data lost:  the newest manifest; the site rolls back to an older one");
     }
 }
 

@@ -7,7 +7,7 @@ use anyhow::Result;
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_net::Credential;
 use pallas_server::admin::{AdminClient, AdminError, ExportSource};
-use pallas_server::copy::backup::{PARTIAL_TRANSFER_WARNING, lock_for_reading};
+use pallas_server::copy::backup::{EARLIER_STATES_WARNING, PARTIAL_TRANSFER_WARNING, lock_for_reading};
 use pallas_server::copy::{CopyGap, CopyReader, CopySnapshot};
 use pallas_server::store::HistoryScan;
 use pallas_wire::identity::Role;
@@ -34,6 +34,9 @@ impl Source {
         let snapshot = CopySnapshot::read_directory(directory, Some(credential.data_key()?))?;
         if snapshot.is_partial_transfer {
             eprintln!("{PARTIAL_TRANSFER_WARNING}");
+        }
+        if snapshot.count_earlier_states() > 0 {
+            eprintln!("{EARLIER_STATES_WARNING}");
         }
         let reader = CopyReader::open(&snapshot, directory, credential.data_key()?, &std::env::temp_dir())?;
         Ok(Self::Directory { reader: Box::new(reader), _lock })

@@ -22,7 +22,7 @@ pub fn wait_until_exported(site: &Site, directory: &str, text: &str) {
 }
 
 /// Returns the file of a stripe that holds part of a photo, once `directory` has one.
-fn find_photo_stripe(site: &Site, directory: &str) -> PathBuf {
+pub fn find_photo_stripe(site: &Site, directory: &str) -> PathBuf {
     crate::harness::wait_for_value("the directory has a photo", || {
         let paths = pallas_net::files::list_directory(&site.get_path(directory).join("stripes")).ok()?;
         paths.into_iter().find(|path| path.metadata().is_ok_and(|metadata| metadata.len() > 65_000))
@@ -87,7 +87,9 @@ fn a_copy_that_stopped_within_its_last_stripe_exports_and_restores_its_previous_
     flip_bit(&path);
     site.assert_command_fails(&format_offline_export("copy"), "--allow-incomplete");
     fs::File::options().write(true).open(&path).unwrap().set_len(1000).unwrap();
-    assert_eq!(site.run_command(&format_offline_export("copy")), expected);
+    site.assert_command_fails("backup --verify --output copy", "can still restore the writes up to position 1");
+    site.assert_command_fails(&format_offline_export("copy"), "--allow-incomplete");
+    assert_eq!(site.run_command(&format_offline_export("copy --allow-incomplete")), expected);
     let mut spare = site.create_server("spare", "--seed-dir copy");
     spare.start();
     let _devices = start_new_devices(&mut site, &spare);
@@ -107,6 +109,60 @@ fn checkpoints_outlast_a_restart_of_the_server() {
     primary.start();
     wait_until_exported(&site, "backup", "Omar");
     assert!(checkpoints.iter().all(|path| path.exists()));
+}
+
+#[test]
+fn the_backup_of_a_standby_keeps_its_checkpoints_until_an_erasure() {
+    let (mut site, primary, devices) = start_site_with_photo("");
+    let mut standby = site.create_server("standby", "--seal-interval 1s --backup-dir backup");
+    standby.start();
+    wait_until_exported(&site, "backup", "Amina");
+    let photo_stripe = find_photo_stripe(&site, "backup");
+    let checkpoint = pallas_net::files::list_directory(&site.get_path("backup/values")).unwrap().remove(0);
+    devices[0].save_write("PUT", "patients/2", &json!({"name": "Omar"}));
+    primary.wait_until_sealed();
+    wait_until_exported(&site, "backup", "Omar");
+    assert!(checkpoint.exists());
+
+    site.run_command("erase patients 1 --fleet-dir fleet --site north --data-dir primary");
+    wait_until("the backup has dropped the photo", || !checkpoint.exists() && !photo_stripe.exists());
+}
+
+#[test]
+fn a_damaged_batch_of_a_stopped_server_does_not_replace_the_intact_one_in_its_backup() {
+    let (site, mut primary, devices) = crate::copies::start_site("");
+    devices[0].save_attachment("patients/1/attachments/scan", generate_photo(70_000, 1));
+    let expected = site.run_command("export --data-dir primary");
+    drop(devices);
+    // The export of a restarted server opens the batch log, which moves its rows out of the checksummed write-ahead log.
+    primary.kill();
+    primary.start();
+    primary.wait_for_state("electing");
+    site.run_command("export --data-dir primary");
+    primary.kill();
+    site.run_command("backup --data-dir primary --output backup");
+    let path = site.get_path("primary/batches/log.sqlite");
+    let mut contents = fs::read(&path).unwrap();
+    contents[40_000] ^= 1;
+    fs::write(path, contents).unwrap();
+
+    site.assert_command_fails("backup --data-dir primary --output backup", "lacks saved writes");
+    site.assert_command_fails("backup --data-dir primary --output new-backup", "lacks saved writes");
+    assert_eq!(site.run_command(&format_offline_export("backup")), expected);
+}
+
+#[test]
+fn a_site_that_continues_from_the_backup_of_a_stopped_server_replaces_that_state() {
+    let (mut site, primary, devices) = crate::copies::start_site("");
+    drop((primary, devices));
+    site.run_command("backup --data-dir primary --output backup");
+    let earlier_state = pallas_net::files::list_directory(&site.get_path("backup/values")).unwrap().remove(0);
+    let mut spare = site.create_server("spare", "--seed-dir backup");
+    spare.start();
+    let _devices = start_new_devices(&mut site, &spare);
+    force_recovery(&site, &spare);
+    site.run_command("backup --data-dir spare --output backup");
+    assert!(!earlier_state.exists(), "no erasure would reach this state");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use pallas_device_core::storage::{Storage, Table};
 use serde_json::{Value, json};
 
+use crate::device_faults::{copy_directory, restart_under_shim};
 use crate::harness::{Node, Site, wait_until};
 
 const DEVICE_COUNT: usize = 7;
@@ -51,6 +52,17 @@ pub fn flip_bit(path: &Path) {
     fs::write(path, contents).unwrap();
 }
 
+/// Restarts `device` without its fragments of the stripes at `stripe_paths`.
+pub fn delete_fragments(device: &mut Node, stripe_paths: &[PathBuf]) {
+    crate::device_damage::edit_store(device, |store| {
+        for key in store.list_keys(Table::Fragments, &[], usize::MAX).unwrap() {
+            if stripe_paths.iter().any(|path| path.ends_with(hex::encode(&key[..32]))) {
+                store.delete(Table::Fragments, &key).unwrap();
+            }
+        }
+    });
+}
+
 pub fn start_new_devices(site: &mut Site, server: &Node) -> Vec<Node> {
     let devices = Vec::from_iter((0..DEVICE_COUNT).map(|_| site.start_device("")));
     wait_until("the new devices are connected", || {
@@ -88,6 +100,48 @@ fn a_disk_exports_every_saved_write_without_devices() {
     primary.kill();
     fs::remove_dir_all(site.get_path("primary/values")).unwrap();
     assert_eq!(site.run_command(&format_offline_export("primary")), expected);
+}
+
+/// Reverts the batch log of the stopped `primary` to its copy in `earlier-batches`, which lacks the record `last`.
+#[track_caller]
+fn assert_export_reports_a_shortened_log(site: &Site) {
+    let expected = site.run_command(&format_offline_export("primary"));
+    assert!(expected.contains("last"));
+    copy_directory(&site.get_path("earlier-batches"), &site.get_path("primary/batches"));
+    let output = site.create_command(&format_offline_export("primary")).output().unwrap();
+    let is_reported = String::from_utf8_lossy(&output.stderr).contains("are missing or damaged");
+    // A change of the ensemble may have sealed the write.
+    assert!(if output.status.success() { output.stdout == expected.as_bytes() } else { is_reported });
+}
+
+#[test]
+fn a_power_loss_does_not_hide_the_loss_of_the_last_batch_from_an_offline_export() {
+    let (site, mut primary, devices) = start_site("");
+    let shim = restart_under_shim(&site, &mut primary, 0);
+    primary.wait_for_state("serving");
+    copy_directory(&site.get_path("primary/batches"), &site.get_path("earlier-batches"));
+    devices[0].save_write("PUT", "stock/last", &json!({}));
+    primary.kill();
+    shim.discard_unsynced_writes(&primary.data_directory).unwrap();
+    assert_export_reports_a_shortened_log(&site);
+}
+
+#[test]
+fn an_offline_export_notices_the_loss_of_batches_that_came_from_a_seed() {
+    let (mut site, mut primary, devices) = start_site("--seed-dir backup");
+    primary.kill();
+    copy_directory(&site.get_path("primary/batches"), &site.get_path("earlier-batches"));
+    let mut spare = site.create_server("spare", "--seal-interval 1h");
+    spare.start();
+    devices[0].save_write("PUT", "stock/last", &json!({}));
+    site.run_command("backup --data-dir spare --output backup");
+    spare.kill();
+    primary.start();
+    primary.wait_for_state("serving");
+    // A backup waits until the server has stored its value.
+    site.run_command("backup --data-dir primary --output other-backup");
+    primary.kill();
+    assert_export_reports_a_shortened_log(&site);
 }
 
 #[test]
@@ -299,13 +353,7 @@ fn check_after_a_recovery_from_a_backup_counts_no_fragment_that_was_deleted_sinc
     old_devices.truncate(3);
     // The erasure has unlisted these stripes. Their deletion may not have reached the devices yet.
     for device in &mut old_devices {
-        crate::device_damage::edit_store(device, |store| {
-            for key in store.list_keys(Table::Fragments, &[], usize::MAX).unwrap() {
-                if stripe_paths.iter().any(|path| path.ends_with(hex::encode(&key[..32]))) {
-                    store.delete(Table::Fragments, &key).unwrap();
-                }
-            }
-        });
+        delete_fragments(device, &stripe_paths);
         device.kill();
     }
 

@@ -130,10 +130,14 @@ fn a_second_order_rolls_back_to_an_older_value_if_the_manifest_root_is_lost() {
     cluster.run_for(Duration::from_millis(400));
     let spare = start_blocked_spare(&mut cluster, &survivors);
 
-    for is_rollback in [false, true] {
+    for (is_rollback, sealed_position) in [(false, 2), (true, 1)] {
+        let server = &mut cluster.servers[spare].machine;
+        if is_rollback && server.fetch_older_value(server.create_recovery_request().unwrap().base) {
+            cluster.run_for_seconds(1);
+        }
         let server = &mut cluster.servers[spare].machine;
         let request = server.create_recovery_request().unwrap();
-        assert_eq!(request.is_rollback, is_rollback);
+        assert_eq!((request.is_rollback, request.sealed_position.0), (is_rollback, sealed_position));
         server.force_recovery(request.sign(&create_fleet_key())).unwrap();
         cluster.run_for_seconds(30);
     }

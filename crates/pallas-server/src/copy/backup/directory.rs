@@ -9,25 +9,25 @@ use std::time::SystemTime;
 use pallas_codec::hash::Hash;
 use pallas_net::DataDirectory;
 use pallas_net::files::{self, FileError};
-use pallas_server_core::local_copy::list_retained_stripes;
 use pallas_status::report::convert_to_unix_time;
 
 use super::checkpoints::select_checkpoints;
 use super::lock_directory;
 use crate::archive::StripeFiles;
 use crate::copy::backup_label::BackupLabel;
+use crate::copy::checked_file::{ReadError, read_checked_file};
+use crate::copy::high_water_mark::HighWaterMark;
+use crate::copy::transfer::{list_transfer_files, write_state_marks};
 use crate::copy::value_directory::ValueDirectory;
 use crate::copy::value_file::ValueFile;
-use crate::copy::{CopyError, CopySnapshot};
+use crate::copy::{CopyError, CopySnapshot, is_of_newest_branch, sync_directory};
 
 /// Covers the mark, the label and the growth of directories, in blocks of the file system.
 const METADATA_BLOCK_COUNT: u64 = 16;
-/// An upper bound on the size of a stripe's directory entry.
-const DIRECTORY_ENTRY_BYTES: u64 = 256;
 
 pub(super) struct BackupDirectory<'a> {
     path: &'a Path,
-    lock: File,
+    _lock: File,
     metadata: Metadata,
     pub values: ValueDirectory,
     pub stripes: StripeFiles,
@@ -46,10 +46,18 @@ impl<'a> BackupDirectory<'a> {
         if values.has_other_history(&snapshot.values) {
             return Err(CopyError::OtherHistory(path.into()));
         }
+        // A reader takes the newest value, which would not be that of `snapshot`.
+        if let Some((stored, newest)) = values.values.last().zip(snapshot.values.last())
+            && !stored.summary.has_same_branch(&newest.summary)
+            && stored.summary.version > newest.summary.version
+        {
+            return Err(CopyError::LaterBranch(path.into()));
+        }
         values.create_directory()?;
         files::remove_temporary_files(path)?;
         let stripes = StripeFiles::open(path).map_err(FileError::wrap("open the stripes of", path))?;
-        Ok(Self { path, lock, metadata, values, stripes })
+        sync_ancestors(path, &metadata)?;
+        Ok(Self { path, _lock: lock, metadata, values, stripes })
     }
 
     /// Fails if the disk has been unmounted or swapped since [`Self::open`].
@@ -62,67 +70,76 @@ impl<'a> BackupDirectory<'a> {
     /// Writes the values of `snapshot`, whose stripes are durable, and deletes what is then obsolete. Returns the number
     /// of bytes written.
     pub fn commit_state(&mut self, snapshot: &CopySnapshot, lost_stripes: &BTreeSet<Hash>) -> Result<u64, CopyError> {
-        let stored_digest = BackupLabel::read(self.path).ok().and_then(|label| label.erasure_digest);
-        let digest = snapshot.erasure_digest;
+        let (stored_digest, digest) = (self.read_erasure_digest(), snapshot.erasure_digest);
         let mut written_bytes = 0;
         for file in &snapshot.values {
             written_bytes += self.values.write_value(file.clone(), false)?;
         }
-        written_bytes += snapshot.mark.unwrap_or_default().with_values(&self.values.values).write_durably(self.path)?;
+        // An outdated server must not lower the mark.
+        let is_outdated = self.values.values.last() != snapshot.values.last();
+        let stored_mark = HighWaterMark::read(self.path).ok().flatten().filter(|_| is_outdated);
+        let mark = stored_mark.or(snapshot.mark).unwrap_or_default().with_values(&self.values.values);
+        written_bytes += mark.write_durably(self.path)?;
         let mut checkpoints = BTreeSet::new();
         if digest.is_some() && digest == stored_digest {
             let write_times = Vec::from_iter(self.values.list_write_times()?.into_iter().map(convert_to_unix_time));
             checkpoints = select_checkpoints(&write_times, convert_to_unix_time(SystemTime::now()));
             // The digest says nothing about the erasures of another branch.
-            let is_current_branch = |file: &ValueFile| {
-                snapshot.values.last().is_some_and(|newest| newest.summary.has_same_branch(&file.summary))
+            let is_useful = |file: &ValueFile| {
+                is_of_newest_branch(file, &snapshot.values) && file.summary.stripes.required.is_disjoint(lost_stripes)
             };
-            let is_useful =
-                |file: &ValueFile| is_current_branch(file) && file.summary.stripes.required.is_disjoint(lost_stripes);
             checkpoints.retain(|&index| is_useful(&self.values.values[index]));
         }
-        self.values.remove_superseded_values(&checkpoints)?;
+        self.values.remove_superseded_values(&checkpoints, lost_stripes)?;
+        for path in list_transfer_files(self.path)? {
+            if matches!(read_checked_file(&path), Err(ReadError::Damaged)) {
+                files::remove_file_if_present(&path).map_err(FileError::wrap("delete", &path))?;
+            }
+        }
+        written_bytes += write_state_marks(self.path, &self.values.values, mark)?;
         self.remove_unlisted_stripes(snapshot)?;
+        // The label says that the erased values are gone, so it follows the durable deletions.
         Ok(written_bytes + BackupLabel::new(&self.metadata, digest).write_durably(self.path)?)
     }
 
     /// Frees the space of the checkpoints, and of stripes from failed updates that `snapshot` does not list.
-    pub fn remove_checkpoints(&mut self, snapshot: &CopySnapshot) -> Result<(), CopyError> {
-        self.values.remove_superseded_values(&BTreeSet::new())?;
+    pub fn remove_checkpoints(
+        &mut self,
+        snapshot: &CopySnapshot,
+        lost_stripes: &BTreeSet<Hash>,
+    ) -> Result<(), CopyError> {
+        self.values.remove_superseded_values(&BTreeSet::new(), lost_stripes)?;
         self.remove_unlisted_stripes(snapshot)
     }
 
-    /// Returns whether [`Self::remove_replaced_state`] frees enough space for `snapshot`, and `source` has every stripe
-    /// that would still have to be copied.
-    pub fn fits_in_place(&self, snapshot: &CopySnapshot, source: &StripeFiles) -> bool {
-        let Ok(file_system) = rustix::fs::fstatvfs(&self.lock) else { return false };
-        let count_blocks = |size: u64| size.div_ceil(file_system.f_frsize.max(1));
-        let remaining = self.values.values.iter().filter(|file| !is_replaced(file, snapshot));
-        let retained = list_retained_stripes(remaining.chain(&snapshot.values).map(|file| &file.summary));
-        let freed = self.values.list_retained_stripes().into_iter().filter(|hash| !retained.contains(hash));
-        let freed_block_count: u64 =
-            freed.filter_map(|hash| Some(count_blocks(self.stripes.read_metadata(hash).ok()?.len()))).sum();
-
-        let mut sizes = Vec::from_iter(snapshot.values.iter().map(|file| file.encode().len() as u64));
-        for hash in snapshot.list_retained_stripes() {
-            if !self.stripes.verify_on_disk(hash).is_ok_and(|is_equal| is_equal) {
-                match source.read_verified_stripe(hash) {
-                    Some(stripe) => sizes.push(stripe.len() as u64),
-                    None if snapshot.is_required(hash) => return false,
-                    None => {}
-                }
-            }
-        }
-        sizes.push(sizes.len() as u64 * DIRECTORY_ENTRY_BYTES);
-        let needed_block_count = METADATA_BLOCK_COUNT + sizes.into_iter().map(count_blocks).sum::<u64>();
-        // If the free blocks already suffice, a quota or another limit caused the error.
-        (file_system.f_bavail + 1..=file_system.f_bavail + freed_block_count).contains(&needed_block_count)
+    /// Returns the size of the files of `snapshot` that are not yet here. `source` has its stripes.
+    pub fn sum_missing_bytes(&self, snapshot: &CopySnapshot, source: &StripeFiles) -> u64 {
+        let missing =
+            snapshot.list_retained_stripes().into_iter().filter(|&hash| self.stripes.read_metadata(hash).is_err());
+        let stripe_sizes = missing.filter_map(|hash| Some(source.read_metadata(hash).ok()?.len()));
+        let value_sizes = snapshot.values.iter().map(|file| file.encode().len() as u64);
+        let block_bytes = self.metadata.blksize().max(1);
+        let file_bytes: u64 = stripe_sizes.chain(value_sizes).map(|size| size.next_multiple_of(block_bytes)).sum();
+        file_bytes + METADATA_BLOCK_COUNT * block_bytes
     }
 
-    /// Deletes the states whose writes `snapshot` has. The backup cannot be restored until `snapshot` is committed.
-    pub fn remove_replaced_state(&mut self, snapshot: &CopySnapshot) -> Result<(), CopyError> {
-        self.values.remove_values(|file| is_replaced(file, snapshot))?;
-        self.remove_unlisted_stripes(snapshot)
+    /// Returns whether the log has an erasure that the states of the backup do not reflect.
+    pub fn has_erased_values(&self, snapshot: &CopySnapshot) -> bool {
+        self.read_erasure_digest().zip(snapshot.erasure_digest).is_some_and(|(stored, current)| stored != current)
+    }
+
+    /// Returns whether the backup has a batch of the epoch of `file` that `file` should have too, but lacks.
+    pub fn has_other_batches(&self, file: &ValueFile) -> bool {
+        let states =
+            self.values.values.iter().filter(|stored| stored.summary.version.epoch == file.summary.version.epoch);
+        let first_position = file.batches.first().map_or(file.summary.last_batch.next(), |first| first.position);
+        let positions = first_position..=file.summary.last_batch;
+        let mut batches = states.flat_map(|stored| &stored.batches);
+        batches.any(|batch| positions.contains(&batch.position) && !file.batches.contains(batch))
+    }
+
+    fn read_erasure_digest(&self) -> Option<Hash> {
+        BackupLabel::read(self.path).ok()?.erasure_digest
     }
 
     fn remove_unlisted_stripes(&mut self, snapshot: &CopySnapshot) -> Result<(), CopyError> {
@@ -133,6 +150,12 @@ impl<'a> BackupDirectory<'a> {
     }
 }
 
-fn is_replaced(file: &ValueFile, snapshot: &CopySnapshot) -> bool {
-    !snapshot.values.contains(file) && file.is_superseded_by(&snapshot.values)
+/// Makes `path` durable, which an interrupted update may have created. No update has created a directory that it cannot
+/// read, or one on another file system than that of `metadata`.
+fn sync_ancestors(path: &Path, metadata: &Metadata) -> Result<(), FileError> {
+    let path = path.canonicalize().map_err(FileError::wrap("resolve", path))?;
+    let may_be_new = |ancestor: &&Path| {
+        File::open(ancestor).and_then(|handle| handle.metadata()).is_ok_and(|actual| actual.dev() == metadata.dev())
+    };
+    path.ancestors().take_while(may_be_new).try_for_each(sync_directory)
 }

@@ -19,6 +19,7 @@ use pallas_net::DataDirectory;
 use pallas_net::files::FileError;
 use serde::Serialize;
 
+pub(super) use self::destination::BACKUP_TIME_FILE;
 pub use self::destination::Trigger;
 pub use self::verification::verify_backup;
 pub use self::writer::BackupWriter;
@@ -27,6 +28,8 @@ use super::value_file::ValueFile;
 
 pub const PARTIAL_TRANSFER_WARNING: &str =
     "warning: this copy has only part of the backup's newest state, so an older state is used; repeat the transfer";
+pub const EARLIER_STATES_WARNING: &str = "warning: this copy keeps states from before a forced recovery, which may have \
+    erased values, and writes that its newest state lacks; a server with this copy as --seed-dir salvages those writes";
 
 #[derive(Debug, Default, Serialize)]
 pub struct BackupSummary {
@@ -39,12 +42,21 @@ pub struct BackupSummary {
     pub is_partial_transfer: bool,
     /// Whether the update wrote to the file system of the data directory or of the operating system.
     pub is_on_server_disk: bool,
+    /// The number of states from before a forced recovery that the backup keeps.
+    pub earlier_state_count: usize,
 }
 
 impl BackupSummary {
     fn new(ValueFile { summary, .. }: &ValueFile) -> Self {
         let (sealed_position, stripe_count) = (summary.sealed_position, summary.stripes.required.len());
         Self { sealed_position, last_position: summary.last_write, stripe_count, ..Self::default() }
+    }
+
+    pub fn format_end(&self) -> String {
+        match self.last_position {
+            Some(position) => position.0.to_string(),
+            None => format!("{}, and the unsealed writes after it", self.sealed_position.0),
+        }
     }
 }
 

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use super::destination::read_backup_time;
 use super::source::BackupSource;
 use super::{BackupWriter, Trigger};
-use crate::copy::CopyError;
 use crate::copy::backup_label::BackupLabel;
+use crate::copy::{CopyError, CopyWriter};
 use crate::handle::{ServerHandle, ServerStopped};
 
 /// Also the interval at which the disk's presence is checked.
@@ -21,7 +21,7 @@ const MIN_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_INTERVAL: Duration = Duration::from_secs(300);
 /// The interval grows with the size of the last update to keep this average, which spares a flash drive.
 const TARGET_BYTES_PER_SECOND: u64 = 20_000;
-/// A server without an epoch cannot read its erasures. The checkpoints outlast a restart or an election of this duration.
+/// A server cannot read its erasures until it has ingested its stripes. The checkpoints outlast a wait of this duration.
 const MAX_UNKNOWN_ERASURES_DURATION: Duration = Duration::from_secs(10 * 60);
 const NOTES_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_CLOCK_STEP_SECONDS: u64 = 600;
@@ -29,7 +29,7 @@ const MAX_CLOCK_STEP_SECONDS: u64 = 600;
 /// The backup thread ends once every clone is dropped.
 #[derive(Clone)]
 pub struct BackupSchedule {
-    data_directory: PathBuf,
+    copy: CopyWriter,
     server: ServerHandle,
     started_at: Instant,
     /// The result of the last update. It has no age.
@@ -41,7 +41,7 @@ impl BackupSchedule {
     pub fn start(source: BackupSource, backup_directory: Option<PathBuf>) -> std::io::Result<Self> {
         let status = BackupStatus { is_scheduled: backup_directory.is_some(), ..BackupStatus::default() };
         let schedule = Self {
-            data_directory: source.copy.data_directory.clone(),
+            copy: source.copy.clone(),
             server: source.server.clone(),
             started_at: Instant::now(),
             status: Arc::new(status.into()),
@@ -66,6 +66,7 @@ impl BackupSchedule {
             age_seconds: get_age(own),
             unprotected_seconds: get_age(site).or(own.is_scheduled.then(|| self.started_at.elapsed().as_secs())),
             has_stopped: site.is_scheduled && !own.is_scheduled,
+            unsalvaged_state_count: self.copy.get_unsalvaged_state_count(),
             is_future_dated: site.unix_time.is_some_and(is_future),
             ..self.status.lock().clone()
         })
@@ -73,7 +74,7 @@ impl BackupSchedule {
 
     /// Returns this server's record, and the site's, which may be that of an earlier server.
     async fn update_site_notes(&self) -> Result<(BackupRecord, BackupRecord), ServerStopped> {
-        let unix_time = read_backup_time(&self.data_directory).map(convert_to_unix_time);
+        let unix_time = read_backup_time(&self.copy.data_directory).map(convert_to_unix_time);
         let own = BackupRecord { is_scheduled: self.status.lock().is_scheduled, unix_time };
         let site =
             self.server.call(move |server, _| server.update_site_notes(convert_to_unix_time(SystemTime::now()), own));

@@ -6,12 +6,15 @@ use std::sync::Arc;
 use pallas_codec::hash::Hash;
 use pallas_server_core::Event;
 use pallas_server_core::archive::ArchiveEvent;
+use pallas_server_core::local_copy::LocalManifest;
 use pallas_wire::erasure::ErasureReason;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
+use crate::archive::StripeFiles;
 use crate::copy::{CopyError, CopySnapshot, CopyWriter};
 use crate::handle::ServerHandle;
-use crate::store::RecordStore;
+use crate::store::{LoggedErasure, RecordStore};
 
 #[derive(Clone)]
 pub(crate) struct BackupSource {
@@ -19,12 +22,14 @@ pub(crate) struct BackupSource {
     store: Arc<RecordStore>,
     pub(super) server: ServerHandle,
     pub(super) runtime: Handle,
+    /// The root of the last manifest whose erasures were read, and their digest.
+    sealed_digest: Arc<Mutex<Option<(Hash, Hash)>>>,
 }
 
 impl BackupSource {
     /// Must be called within the server's runtime.
     pub fn new(copy: CopyWriter, store: Arc<RecordStore>, server: ServerHandle) -> Self {
-        Self { copy, store, server, runtime: Handle::current() }
+        Self { copy, store, server, runtime: Handle::current(), sealed_digest: Arc::default() }
     }
 
     /// Has the server pull `damaged_stripes` from the devices again, and returns a snapshot without waiting for them.
@@ -36,15 +41,33 @@ impl BackupSource {
             server.get_restored_epoch().is_some()
         }));
         // In this order, the snapshot reflects at least the erasures of the digest.
-        let erasure_digest = if matches!(is_restored, Ok(true)) { self.compute_erasure_digest() } else { None };
-        Ok(CopySnapshot { erasure_digest, ..self.copy.take_snapshot()? })
+        let erasures = if matches!(is_restored, Ok(true)) { self.store.list_erasures().ok() } else { None };
+        let snapshot = self.copy.take_snapshot()?;
+        let erasure_digest =
+            erasures.and_then(compute_erasure_digest).or_else(|| self.compute_sealed_digest(&snapshot));
+        Ok(CopySnapshot { erasure_digest, ..snapshot })
     }
 
-    /// The digest changes when an ordered erasure is logged, and again when the server's stripes have been rewritten.
-    fn compute_erasure_digest(&self) -> Option<Hash> {
-        let erasures = self.store.list_erasures().ok()?.into_iter();
-        let ordered = erasures.filter(|erasure| erasure.marker.reason != ErasureReason::AbandonedUploads);
-        let states = Vec::from_iter(ordered.map(|erasure| (erasure.key, erasure.version, erasure.marker.is_complete)));
-        Some(Hash::compute(&postcard::to_stdvec(&states).ok()?))
+    /// A standby has ingested the stripes of `snapshot`, but has installed none.
+    fn compute_sealed_digest(&self, snapshot: &CopySnapshot) -> Option<Hash> {
+        let CopyWriter { data_directory, data_key, .. } = &self.copy;
+        let local = snapshot.find_newest_complete_value(data_directory).ok()?.decrypt(data_key)?;
+        let Some(root) = &local.value.archive.manifest else { return compute_erasure_digest(Vec::new()) };
+        let mut cached = self.sealed_digest.lock();
+        if cached.is_none_or(|(cached_root, _)| cached_root != root.hash()) {
+            let stripes = StripeFiles::open_seed(data_directory);
+            let manifest =
+                LocalManifest::read_with(data_key, root.hash(), |hash| stripes.read_verified_stripe(hash), |_| true);
+            let segments = manifest.filter(|manifest| manifest.unreadable_stripes.is_empty())?.segments;
+            *cached = Some((root.hash(), compute_erasure_digest(self.store.list_sealed_erasures(&segments).ok()?)?));
+        }
+        cached.map(|(_, digest)| digest)
     }
+}
+
+/// The digest changes when an ordered erasure is logged, and again when the server's stripes have been rewritten.
+fn compute_erasure_digest(erasures: Vec<LoggedErasure>) -> Option<Hash> {
+    let ordered = erasures.into_iter().filter(|erasure| erasure.marker.reason != ErasureReason::AbandonedUploads);
+    let states = Vec::from_iter(ordered.map(|erasure| (erasure.key, erasure.version, erasure.marker.is_complete)));
+    Some(Hash::compute(&postcard::to_stdvec(&states).ok()?))
 }

@@ -8,7 +8,7 @@ use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_net::files::list_directory;
-use pallas_wire::ids::Epoch;
+use pallas_wire::ids::{BatchPosition, Epoch};
 use pallas_wire::register::Version;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -16,6 +16,8 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 use super::{BackupSummary, BackupWriter, Trigger, verify_backup};
+use crate::copy::high_water_mark::HighWaterMark;
+use crate::copy::value_directory::ValueDirectory;
 use crate::copy::value_file::ValueFile;
 use crate::copy::{CopyError, CopySnapshot, CopyWriter, list_stripes};
 
@@ -52,7 +54,9 @@ impl Fixture {
     }
 
     fn run_writer(&self, writer: &mut BackupWriter) -> Result<BackupSummary, CopyError> {
-        let (mark, erasure_digest) = (Some(Default::default()), self.erasure_digest);
+        let mut mark = HighWaterMark::default();
+        (mark.batch_epoch, mark.last_batch) = (self.value.summary.version.epoch, self.value.summary.last_batch);
+        let (mark, erasure_digest) = (Some(mark), self.erasure_digest);
         writer.copy_running_server(|_| {
             Ok(CopySnapshot { values: vec![self.value.clone()], mark, erasure_digest, ..CopySnapshot::default() })
         })
@@ -60,6 +64,19 @@ impl Fixture {
 
     fn update_backup(&self) -> Result<BackupSummary, CopyError> {
         self.run_writer(&mut BackupWriter::new(&self.server, &self.backup, Trigger::Schedule))
+    }
+
+    /// Writes the value and a mark to the server's disk.
+    fn store_value(&self) -> ValueDirectory {
+        let mut values = ValueDirectory::read(&self.server);
+        values.create_directory().unwrap();
+        values.write_value(self.value.clone(), true).unwrap();
+        HighWaterMark::default().write_durably(&self.server).unwrap();
+        values
+    }
+
+    fn back_up_stopped_server(&self) -> Result<BackupSummary, CopyError> {
+        BackupWriter::new(&self.server, &self.backup, Trigger::Command).copy_stopped_server()
     }
 
     fn seal_and_back_up(&mut self, stripe_numbers: impl IntoIterator<Item = u64>) {
@@ -78,6 +95,14 @@ fn list_files(path: &Path) -> Vec<PathBuf> {
 
 fn get_verified_position(directory: &Path) -> u64 {
     verify_backup(directory).unwrap().sealed_position.0
+}
+
+/// Returns the position that the verification reports as restorable, and whether it has passed.
+fn find_restorable_position(directory: &Path) -> (u64, bool) {
+    match verify_backup(directory) {
+        Err(CopyError::IncompleteBackup { restorable: Some(summary), .. }) => (summary.sealed_position.0, false),
+        result => (result.unwrap().sealed_position.0, true),
+    }
 }
 
 /// Copies new files in random order, lists each directory only when it reaches it, and calls `after_file` after each.
@@ -100,7 +125,7 @@ fn a_transfer_in_any_order_during_updates_always_leaves_a_restorable_copy() {
         copy_tree(&source, &target, &mut rng, &mut |_| {});
         fixture.seal_and_back_up([0, 2, 3]);
         copy_tree(&source, &target, &mut rng, &mut |rng| {
-            assert!(get_verified_position(&target) >= 1);
+            assert!(find_restorable_position(&target).0 >= 1);
             if rng.random_bool(0.4) {
                 fixture.seal_and_back_up([0, rng.random()]);
             }
@@ -110,14 +135,13 @@ fn a_transfer_in_any_order_during_updates_always_leaves_a_restorable_copy() {
 }
 
 #[test]
-fn a_missing_or_truncated_file_is_damage_in_the_original_and_a_partial_transfer_in_a_copy() {
+fn a_missing_or_truncated_file_fails_the_verification_of_the_original_and_of_a_copy() {
     let mut fixture = Fixture::new();
     [1, 2].into_iter().for_each(|number| fixture.seal_and_back_up([number]));
     let copy = fixture.root.path().join("copy");
     copy_tree(&fixture.backup, &copy, &mut ChaCha8Rng::seed_from_u64(0), &mut |_| {});
-    for (directory, expected) in [(&fixture.backup, None), (&copy, Some((1, true)))] {
-        let verify =
-            || verify_backup(directory).ok().map(|actual| (actual.sealed_position.0, actual.is_partial_transfer));
+    for directory in [&fixture.backup, &copy] {
+        let (verify, expected) = (|| find_restorable_position(directory), (1, false));
         fs::remove_file(get_stripe_path(directory, 2)).unwrap();
         assert_eq!(verify(), expected);
         let path = list_files(&directory.join("values")).pop().unwrap();
@@ -126,7 +150,75 @@ fn a_missing_or_truncated_file_is_damage_in_the_original_and_a_partial_transfer_
             fs::write(&path, &contents[..length]).unwrap();
             assert_eq!(verify(), expected, "length {length}");
         }
+        fs::remove_file(path).unwrap();
+        assert_eq!(verify(), expected);
     }
+}
+
+#[test]
+fn the_verification_notices_the_loss_of_a_value_that_only_adds_batches() {
+    let mut fixture = Fixture::new();
+    fixture.seal_and_back_up([1]);
+    fixture.value.summary.last_batch = BatchPosition(1);
+    fixture.update_backup().unwrap();
+    fs::remove_file(list_files(&fixture.backup.join("values")).pop().unwrap()).unwrap();
+    assert_eq!(find_restorable_position(&fixture.backup), (1, false));
+}
+
+#[test]
+fn a_finished_transfer_verifies_although_the_state_at_its_start_has_expired() {
+    let mut fixture = Fixture::new();
+    [1, 2].into_iter().for_each(|number| fixture.seal_and_back_up([number]));
+    let (backup, copy) = (fixture.backup.clone(), fixture.root.path().join("copy"));
+    let (top_level, nested): (Vec<_>, _) =
+        list_files(&backup).into_iter().partition(|path| path.parent() == Some(&backup));
+    let copy_files = |paths: Vec<PathBuf>| {
+        for path in paths.into_iter().filter(|path| path.exists()) {
+            let target = copy.join(path.strip_prefix(&backup).unwrap());
+            fs::create_dir_all(target.parent().unwrap()).and_then(|()| fs::copy(path, target)).unwrap();
+        }
+    };
+    copy_files(top_level);
+    fs::remove_file(list_files(&backup.join("values")).pop().unwrap()).unwrap();
+    fixture.seal_and_back_up([3]);
+    copy_files(nested);
+    assert_eq!(get_verified_position(&copy), 1);
+}
+
+#[test]
+fn a_server_that_stopped_during_its_start_is_backed_up_unless_it_lacks_sealed_writes() {
+    let mut fixture = Fixture::new();
+    fixture.seal_stripes([1]);
+    let mut values = fixture.store_value();
+    let mut incomplete = fixture.value.clone();
+    (incomplete.summary.is_complete, incomplete.summary.version.epoch.number) = (false, 2);
+    values.write_value(incomplete.clone(), true).unwrap();
+    fixture.back_up_stopped_server().unwrap();
+    assert_eq!(get_verified_position(&fixture.backup), 1);
+
+    incomplete.summary.sealed_position = WritePosition(2);
+    values.write_value(incomplete, true).unwrap();
+    assert!(matches!(fixture.back_up_stopped_server(), Err(CopyError::Incomplete)));
+}
+
+#[test]
+fn a_row_without_a_checksum_replaces_no_other_batch_of_the_backup() {
+    let mut fixture = Fixture::new();
+    fixture.seal_stripes([1]);
+    fixture.store_value();
+    fs::create_dir(fixture.server.join("batches")).unwrap();
+    let run_statements = |statements| {
+        rusqlite::Connection::open(fixture.server.join("batches/log.sqlite"))
+            .unwrap()
+            .execute_batch(statements)
+            .unwrap()
+    };
+    run_statements(
+        "CREATE TABLE batches (position INTEGER NOT NULL, ciphertext BLOB NOT NULL); INSERT INTO batches VALUES (1, x'00')",
+    );
+    fixture.back_up_stopped_server().unwrap();
+    run_statements("UPDATE batches SET ciphertext = x'01'");
+    assert!(matches!(fixture.back_up_stopped_server(), Err(CopyError::IncompleteSource { .. })));
 }
 
 #[test]

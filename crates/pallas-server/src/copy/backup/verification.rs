@@ -1,5 +1,6 @@
 //! Checks that a backup can be restored.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -7,37 +8,51 @@ use pallas_net::files::FileError;
 
 use super::{BackupSummary, lock_for_reading};
 use crate::archive::StripeFiles;
-use crate::copy::backup_label::{self, BackupLabel};
-use crate::copy::checked_file::ReadError;
-use crate::copy::{CopyError, CopySnapshot};
+use crate::copy::checked_file::{ReadError, read_checked_file};
+use crate::copy::transfer::list_transfer_files;
+use crate::copy::{CopyError, CopySnapshot, backup_label, list_stripes};
 
-/// Checks every value file of the backup in `directory` by its checksum, and every stripe of a value by its hash.
+/// Checks every small file of the backup in `directory` by its checksum, every stripe of a value by its hash, and that the
+/// newest state has every write.
 pub fn verify_backup(directory: &Path) -> Result<BackupSummary, CopyError> {
     let _lock = lock_for_reading(directory)?;
-    match BackupLabel::read(directory) {
-        Err(ReadError::Damaged) => return Err(CopyError::DamagedFile(directory.join(backup_label::FILE_NAME))),
-        Err(ReadError::Unreadable(error)) => return Err(error.into()),
-        Ok(_) | Err(ReadError::Missing) => {}
-    }
     let snapshot = CopySnapshot::read_directory(directory, None)?;
-    if let Some(path) = snapshot.damaged_values.first() {
-        return Err(CopyError::DamagedFile(path.clone()));
-    }
-    let newest = snapshot.values.iter().rfind(|file| file.summary.is_complete);
-    let newest = newest.ok_or_else(|| CopyError::NoHistory(directory.into()))?;
-    snapshot.check_mark(directory)?;
-    let stripes = StripeFiles::open_seed(directory);
-    let present = stripes.list_inventory().map_err(FileError::wrap("list the stripes of", directory))?.stripes;
-    let mut hashes = &present & &snapshot.list_retained_stripes();
-    hashes.extend(&newest.summary.stripes.required);
-    for hash in hashes {
+    let (stripes, present) = (StripeFiles::open_seed(directory), list_stripes(directory)?);
+    let (mut intact, mut damaged) = (BTreeSet::new(), None);
+    for &hash in present.intersection(&snapshot.list_retained_stripes()) {
         match stripes.verify_on_disk(hash) {
-            Ok(true) => {}
+            Ok(true) => _ = intact.insert(hash),
             Err(error) if error.kind() != ErrorKind::NotFound => {
                 return Err(FileError::wrap("read a stripe of", directory)(error).into());
             }
-            _ => return Err(CopyError::DamagedStripe { directory: directory.into(), hash }),
+            _ => damaged = Some(hash),
         }
     }
-    Ok(BackupSummary { is_partial_transfer: snapshot.is_partial_transfer, ..BackupSummary::new(newest) })
+    let newest = snapshot.find_newest_complete_value(directory);
+    if let Ok(newest) = newest {
+        let gaps = snapshot.list_gaps_of(newest, newest.summary.stripes.required.difference(&intact).count());
+        if !gaps.is_empty() {
+            let restorable = snapshot.iter_newest_branch().find(|file| file.has_all_stripes(&intact));
+            let restorable = restorable.map(|file| Box::new(BackupSummary::new(file)));
+            return Err(CopyError::IncompleteBackup { directory: directory.into(), gaps, restorable });
+        }
+    }
+    if let Some(path) = snapshot.damaged_values.first() {
+        return Err(CopyError::DamagedFile(path.clone()));
+    }
+    if let Some(hash) = damaged {
+        return Err(CopyError::DamagedStripe { directory: directory.into(), hash });
+    }
+    for path in list_transfer_files(directory)?.into_iter().chain([directory.join(backup_label::FILE_NAME)]) {
+        match read_checked_file(&path) {
+            Err(ReadError::Damaged) => return Err(CopyError::DamagedFile(path)),
+            Err(ReadError::Unreadable(error)) => return Err(error.into()),
+            Ok(_) | Err(ReadError::Missing) => {}
+        }
+    }
+    Ok(BackupSummary {
+        is_partial_transfer: snapshot.is_partial_transfer,
+        earlier_state_count: snapshot.count_earlier_states(),
+        ..BackupSummary::new(newest?)
+    })
 }

@@ -12,11 +12,11 @@ use pallas_codec::hash::Hash;
 use pallas_net::files::FileError;
 
 use super::BackupSummary;
-use super::destination::{Destination, Trigger, record_backup_time, remove_backup_time};
+use super::destination::{Destination, Trigger, record_backup_time};
 use super::directory::BackupDirectory;
 use super::stripe_checks::StripeChecks;
 use crate::archive::StripeFiles;
-use crate::copy::{CopyError, CopySnapshot};
+use crate::copy::{CopyError, CopyGap, CopySnapshot, count_earlier_states};
 
 /// How long a running server may take to pull one of its damaged stripes from the devices.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
@@ -27,7 +27,7 @@ pub struct BackupWriter<'a> {
     output_directory: &'a Path,
     trigger: Trigger,
     checks: StripeChecks,
-    /// The stripes that the last attempt found intact in neither directory.
+    /// The stripes that are not intact in the backup, and that the last attempt has not copied.
     unavailable_stripes: BTreeSet<Hash>,
     written_bytes: u64,
 }
@@ -51,6 +51,7 @@ impl<'a> BackupWriter<'a> {
     ) -> Result<BackupSummary, Error> {
         self.written_bytes = 0;
         let mut progress_at = Instant::now();
+        self.unavailable_stripes.clear();
         loop {
             let unavailable = self.unavailable_stripes.clone();
             match self.write_snapshot(SystemTime::now(), take_snapshot(unavailable.clone())?) {
@@ -67,32 +68,42 @@ impl<'a> BackupWriter<'a> {
 
     fn write_snapshot(&mut self, time: SystemTime, mut snapshot: CopySnapshot) -> Result<BackupSummary, CopyError> {
         let destination = Destination::identify_directory(self.data_directory, self.output_directory, self.trigger)?;
-        snapshot.attach_batches(None);
+        // The source may itself be a backup, whose checkpoints are not copied.
+        for index in (0..snapshot.values.len()).rev() {
+            if snapshot.values[index].is_superseded_by(&snapshot.values[index + 1..], &BTreeSet::new()) {
+                snapshot.values.remove(index);
+            }
+        }
         let newest = snapshot.get_restorable_value(self.data_directory)?;
         let mut backup = BackupDirectory::open(self.output_directory, &snapshot)?;
+        if snapshot.has_unchecked_batches && backup.has_other_batches(newest) {
+            let gaps = vec![CopyGap::TruncatedTail(newest.summary.sealed_position)];
+            return Err(CopyError::IncompleteSource { directory: self.data_directory.into(), gaps });
+        }
         destination.record_use(self.data_directory);
 
         let mut result = self.write_state(&mut backup, &snapshot);
         if is_disk_full(&result) {
-            backup.remove_checkpoints(&snapshot)?;
+            backup.remove_checkpoints(&snapshot, &self.unavailable_stripes)?;
             result = self.write_state(&mut backup, &snapshot);
         }
-        if is_disk_full(&result) && backup.fits_in_place(&snapshot, &StripeFiles::open_seed(self.data_directory)) {
-            tracing::warn!("the backup's disk cannot hold two states; replacing the previous state in place");
-            remove_backup_time(self.data_directory)?;
-            backup.remove_replaced_state(&snapshot)?;
-            result = self.write_state(&mut backup, &snapshot);
+        if is_disk_full(&result) {
+            let missing_bytes = backup.sum_missing_bytes(&snapshot, &StripeFiles::open_seed(self.data_directory));
+            let (directory, has_erased_values) = (self.output_directory.into(), backup.has_erased_values(&snapshot));
+            return Err(CopyError::BackupDiskFull { directory, missing_bytes, has_erased_values });
         }
         result?;
         backup.require_same_directory()?;
         record_backup_time(self.data_directory, time);
         let (written_bytes, is_on_server_disk) = (self.written_bytes, destination.is_on_server_disk);
-        Ok(BackupSummary { written_bytes, is_on_server_disk, ..BackupSummary::new(newest) })
+        let earlier_state_count = count_earlier_states(&backup.values.values);
+        Ok(BackupSummary { written_bytes, is_on_server_disk, earlier_state_count, ..BackupSummary::new(newest) })
     }
 
     fn write_state(&mut self, backup: &mut BackupDirectory, snapshot: &CopySnapshot) -> Result<(), CopyError> {
         self.copy_stripes(&(&snapshot.list_retained_stripes() | &backup.values.list_retained_stripes()), backup)?;
-        if let Some(&hash) = self.unavailable_stripes.iter().find(|&&hash| snapshot.is_required(hash)) {
+        let required = &snapshot.find_newest_complete_value(self.data_directory)?.summary.stripes.required;
+        if let Some(&hash) = self.unavailable_stripes.intersection(required).next() {
             return Err(CopyError::DamagedStripe { directory: self.data_directory.into(), hash });
         }
         self.written_bytes += backup.commit_state(snapshot, &self.unavailable_stripes)?;
@@ -105,21 +116,17 @@ impl<'a> BackupWriter<'a> {
         let (source, target) = (StripeFiles::open_seed(self.data_directory), &backup.stripes);
         let mut file_count = target.list_inventory().map_err(wrap_error())?.stripes.len();
         self.checks.expire_checks(listed);
-        self.unavailable_stripes.clear();
-        for &hash in listed {
-            if self.checks.is_intact(target, hash) {
-                continue;
-            }
-            let Some(stripe) = source.read_verified_stripe(hash) else {
-                self.unavailable_stripes.insert(hash);
-                continue;
-            };
+        self.unavailable_stripes =
+            listed.iter().copied().filter(|&hash| !self.checks.is_intact(target, hash)).collect();
+        for hash in self.unavailable_stripes.clone() {
+            let Some(stripe) = source.read_verified_stripe(hash) else { continue };
             target.write_backup_stripe(hash, &stripe, file_count).map_err(wrap_error())?;
             self.written_bytes += stripe.len() as u64;
             file_count += 1;
             if !self.checks.is_intact(target, hash) {
                 return Err(CopyError::FaultyDisk(self.output_directory.into()));
             }
+            self.unavailable_stripes.remove(&hash);
         }
         Ok(target.sync_directories().map_err(wrap_error())?)
     }

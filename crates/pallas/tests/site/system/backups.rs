@@ -38,6 +38,21 @@ fn a_new_disk_needs_no_command_and_an_empty_mount_point_gets_no_backup() {
 
 #[test]
 #[ignore = "needs a mount namespace"]
+fn an_empty_mount_point_on_a_third_file_system_gets_no_backup() {
+    if !enter_namespaces() {
+        return;
+    }
+    const BACKUP: &str = "backup --data-dir primary --output run/usb/north";
+    let (site, _primary, _devices) = Site::start(7);
+    run_program(&site, "mkdir run && mount -t tmpfs tmpfs run && mkdir run/usb && mount -t tmpfs tmpfs run/usb");
+    site.run_command(BACKUP);
+    run_program(&site, "umount --lazy run/usb");
+    site.assert_command_fails(BACKUP, "is not mounted");
+    run_program(&site, "umount --lazy run");
+}
+
+#[test]
+#[ignore = "needs a mount namespace"]
 fn a_full_disk_keeps_its_backup_and_recovers_once_the_history_fits() {
     if !enter_namespaces() {
         return;
@@ -62,18 +77,27 @@ fn a_full_disk_keeps_its_backup_and_recovers_once_the_history_fits() {
     site.assert_command_fails(BACKUP, "No space left");
     assert!(site.run_command(&format_offline_export("usb/north")).contains("Amina"));
 
-    // The second round leaves a history that fits only in place of the previous one.
-    for (erased, added) in [(0..9, 9..14), (9..14, 14..19)] {
-        erase_photos(erased);
-        save_photos(added);
-        site.run_command(&format!("{BACKUP} --verify"));
-    }
+    erase_photos(0..9);
+    save_photos(9..14);
+    site.run_command(&format!("{BACKUP} --verify"));
+
+    // This history fits only in place of the previous one, which must stay until there is space for both.
+    let expected = site.run_command(&format_offline_export("usb/north"));
+    erase_photos(9..14);
+    save_photos(14..19);
+    site.assert_command_fails(BACKUP, "keeps its previous state");
+    site.run_command("backup --verify --output usb/north");
+    assert!(site.run_command(&format_offline_export("usb/north")) == expected);
+    run_program(&site, "mount -o remount,size=5m -t tmpfs tmpfs usb");
+    site.run_command(&format!("{BACKUP} --verify"));
+    assert!(site.run_command(&format_offline_export("usb/north")) == site.run_command("export --data-dir primary"));
     run_program(&site, "umount --lazy usb");
 }
 
 #[test]
 #[ignore = "needs rsync"]
 fn a_slow_or_interrupted_rsync_leaves_a_restorable_copy() {
+    const UPDATE: &str = "backup --data-dir copy --output north";
     let (site, primary, devices) = Site::start_with_server_arguments(7, "--seal-interval 1s");
     let save_and_back_up = |index: u64| {
         devices[0].save_attachment(&format!("visits/{index}/attachments/scan"), generate_photo(200_000, index));
@@ -81,13 +105,13 @@ fn a_slow_or_interrupted_rsync_leaves_a_restorable_copy() {
         primary.wait_until_sealed();
         site.run_command("backup --data-dir primary --output backup");
     };
-    let count_records = || {
-        site.run_command("backup --verify --output copy");
-        site.run_command(&format_offline_export("copy --collection visits")).lines().count()
+    let count_records = |options: &str| {
+        site.run_command(&format_offline_export(&format!("{options} --collection visits"))).lines().count()
     };
     save_and_back_up(1);
     run_program(&site, "rsync -rt --delete-after backup/ copy");
-    let first_count = count_records();
+    site.run_command(UPDATE);
+    let first_count = count_records("north");
     save_and_back_up(2);
 
     let mut command = Command::new("rsync");
@@ -96,10 +120,15 @@ fn a_slow_or_interrupted_rsync_leaves_a_restorable_copy() {
     let mut next_index = 3..6;
     wait_until("rsync has exited", || {
         // This is what an interruption would leave.
-        assert!(count_records() >= first_count);
+        assert!(count_records("copy --allow-incomplete") >= first_count);
+        site.create_command(UPDATE).output().unwrap();
+        site.run_command("backup --verify --output north");
+        assert!(count_records("north") >= first_count);
         next_index.next().into_iter().for_each(save_and_back_up);
         transfer.try_wait().unwrap().is_some()
     });
     transfer.wait().unwrap();
-    assert!(count_records() > first_count);
+    site.run_command("backup --verify --output copy");
+    site.run_command(UPDATE);
+    assert!(count_records("copy") > first_count && count_records("north") > first_count);
 }

@@ -1,0 +1,108 @@
+//! What the stored values of a disk or seed directory can add to a log that a forced recovery has left incomplete (rule C4).
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use pallas_codec::entry::WritePosition;
+use pallas_wire::ids::LogPoint;
+use pallas_wire::register::RegisterValue;
+use pallas_wire::register::branch::Branch;
+
+use crate::local_copy::LocalManifest;
+
+/// Bounds the size of the register value.
+const MAX_ANCESTOR_COUNT: usize = 8;
+
+type Positions = RangeInclusive<WritePosition>;
+
+/// A complete stored value whose stripes and batches have been verified.
+#[derive(Debug)]
+pub struct LocalState {
+    pub value: Arc<RegisterValue>,
+    /// `None` if its root is unreadable.
+    pub manifest: Option<LocalManifest>,
+    /// The end of its unsealed batches.
+    pub end: LogPoint,
+}
+
+impl LocalState {
+    pub fn has_all_stripes(&self) -> bool {
+        self.manifest.as_ref().is_some_and(|manifest| manifest.unreadable_stripes.is_empty())
+    }
+
+    pub(crate) fn is_other_branch_of(&self, current: &RegisterValue) -> bool {
+        self.value.membership.genesis == current.membership.genesis
+            && self.value.version().epoch.branch() != current.version().epoch.branch()
+    }
+
+    /// Returns false if `current` shows that its log has every write of this state.
+    pub fn may_add_writes(&self, current: &RegisterValue) -> bool {
+        let version = self.value.version();
+        let successors = || {
+            let states = current.branches.iter();
+            states.filter(|state| state.version.epoch.branch() == version.epoch.branch() && state.version >= version)
+        };
+        let sealed_positions = successors().map(|state| state.archive.sealed.write);
+        let known_end = sealed_positions.fold(current.find_shared_position(version.epoch.branch()), WritePosition::max);
+        let is_awaited = |state: &Branch| {
+            (state.version == version || !state.is_base())
+                && state.missing_ranges.iter().any(|range| *range.start() <= self.end.write)
+        };
+        self.is_other_branch_of(current)
+            && (!current.covers_version(version)
+                || self.end.write > known_end
+                || successors().any(is_awaited)
+                || !select_ancestors(current, std::slice::from_ref(self)).is_empty())
+    }
+}
+
+/// Describes those of `states` that precede the base of an order, and have positions that the order gave up. A merge or a
+/// seal has since put those positions into other stripes. `states` is sorted from newest to oldest.
+pub(crate) fn select_ancestors(current: &RegisterValue, states: &[LocalState]) -> Vec<Branch> {
+    let bases = current.branches.iter().filter(|base| base.lost_stripes.as_ref().is_some_and(|lost| !lost.is_empty()));
+    let mut uncovered = Vec::from_iter(bases.clone().flat_map(|base| base.missing_ranges.clone()));
+    let (mut ancestors, mut used_stripes) = (Vec::new(), BTreeSet::new());
+    for state @ LocalState { value, end, .. } in states.iter().filter(|state| state.is_other_branch_of(current)) {
+        let version = value.version();
+        let is_continued = current.branches.iter().any(|base| base.is_base() && base.succeeds(version));
+        let Some(base) = bases.clone().rfind(|base| is_continued && base.version > version) else { continue };
+        let (mut missing_ranges, mut start) = (Vec::new(), WritePosition(1));
+        for segment in state.manifest.iter().flat_map(|manifest| &manifest.segments) {
+            let positions = start..=segment.last_position;
+            if segment.stripes.iter().filter(|&&hash| used_stripes.insert(hash)).count() > 0 {
+                missing_ranges.extend(intersect_ranges(&uncovered, &positions));
+            }
+            if !segment.has_gaps {
+                uncovered = subtract_range(&uncovered, &positions);
+            }
+            start = WritePosition(segment.last_position.0 + 1);
+        }
+        let tail = WritePosition(value.archive.sealed.write.0 + 1)..=end.write;
+        let mut extents = value.extents.clone();
+        extents.retain(|extent| extent.start <= end.batch && !intersect_ranges(&uncovered, &tail).is_empty());
+        if let Some(last) = extents.last_mut() {
+            last.end = Some(*end);
+            uncovered = subtract_range(&uncovered, &tail);
+        }
+        if !missing_ranges.is_empty() || !extents.is_empty() {
+            let ancestor = Branch::from_base(value, &Default::default());
+            let (archive, fork_position) = (value.archive.clone(), base.fork_position);
+            ancestors.push(Branch { archive, fork_position, extents, missing_ranges, ..ancestor });
+        }
+    }
+    ancestors.truncate(MAX_ANCESTOR_COUNT);
+    ancestors.retain(|ancestor| current.branches.iter().all(|recorded| recorded.version != ancestor.version));
+    ancestors
+}
+
+fn intersect_ranges(ranges: &[Positions], other: &Positions) -> Vec<Positions> {
+    let intersections = ranges.iter().map(|range| *range.start().max(other.start())..=*range.end().min(other.end()));
+    intersections.filter(|range| !range.is_empty()).collect()
+}
+
+fn subtract_range(ranges: &[Positions], other: &Positions) -> Vec<Positions> {
+    let before = WritePosition(0)..=WritePosition(other.start().0 - 1);
+    let after = WritePosition(other.end().0 + 1)..=WritePosition(u64::MAX);
+    [before, after].iter().flat_map(|rest| intersect_ranges(ranges, rest)).collect()
+}

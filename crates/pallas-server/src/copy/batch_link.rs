@@ -1,0 +1,80 @@
+//! The unencrypted link of each row of the batch log, by which a backup follows the hash chain without the key.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pallas_codec::cipher::DataKey;
+use pallas_codec::hash::Hash;
+use pallas_codec::versioned::Format;
+use pallas_server_core::EncryptedBatch;
+use pallas_wire::ids::{BatchPosition, Epoch};
+use serde::{Deserialize, Serialize};
+
+use super::batch_log::StoredBatch;
+use super::checked_file::{append_checksum, strip_checksum};
+
+const FORMAT: Format = Format::new("the link of a batch", 1);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LogRow {
+    pub batch: StoredBatch,
+    /// `None` in a row that release 0.3.0 or an earlier one wrote.
+    pub link: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct BatchLink {
+    pub epoch: Epoch,
+    pub position: BatchPosition,
+    hash: Hash,
+    previous_hash: Option<Hash>,
+    /// The number of write positions. `None` if it depends on the chunks of other batches.
+    pub position_count: Option<u64>,
+}
+
+impl LogRow {
+    pub fn new(batch: StoredBatch, data_key: &DataKey) -> Self {
+        let encode_link = |EncryptedBatch { batch, hash, .. }| {
+            let position_counts = batch.writes.iter().map(|admitted| admitted.write.position_count());
+            append_checksum(FORMAT.encode(&BatchLink {
+                epoch: batch.epoch,
+                position: batch.position,
+                hash,
+                previous_hash: Some(batch.previous_hash),
+                position_count: batch.chunk.is_none_or(|chunk| !chunk.is_last).then(|| position_counts.sum()),
+            }))
+        };
+        Self { link: EncryptedBatch::decrypt(data_key, batch.ciphertext.clone()).ok().map(encode_link), batch }
+    }
+
+    pub fn is_intact(&self, data_key: Option<&DataKey>) -> bool {
+        (self.link.is_some() || data_key.is_none()) && self.verify_link().is_some()
+            || data_key.is_some_and(|data_key| EncryptedBatch::decrypt(data_key, self.batch.ciphertext.clone()).is_ok())
+    }
+
+    /// Returns `None` if the row is damaged. Of a row without a link, only the position is known.
+    fn verify_link(&self) -> Option<BatchLink> {
+        let hash = Hash::compute(&self.batch.ciphertext);
+        let Some(encoded) = &self.link else {
+            return Some(BatchLink { position: self.batch.position, hash, ..BatchLink::default() });
+        };
+        FORMAT.decode::<BatchLink>(strip_checksum(encoded)?).ok().filter(|link| link.hash == hash)
+    }
+}
+
+/// Returns the last link of the latest epoch's chain of intact `rows` after `sealed`, with the `position_count` of the
+/// whole chain.
+pub(super) fn find_chain_end(rows: &BTreeSet<LogRow>, sealed: BatchPosition) -> Option<BatchLink> {
+    let mut links = Vec::from_iter(rows.iter().filter_map(LogRow::verify_link).filter(|link| link.position > sealed));
+    links.sort_by_key(|link| link.position);
+    let mut chain_ends = BTreeMap::<BatchPosition, Vec<BatchLink>>::new();
+    for mut link in links {
+        if link.position != sealed.next() {
+            let mut candidates = chain_ends.get(&BatchPosition(link.position.0 - 1)).into_iter().flatten();
+            let is_predecessor = |end: &&BatchLink| link.previous_hash.is_none_or(|hash| hash == end.hash);
+            let Some(previous) = candidates.find(is_predecessor) else { continue };
+            link.position_count = [previous.position_count, link.position_count].into_iter().sum();
+        }
+        chain_ends.entry(link.position).or_default().push(link);
+    }
+    chain_ends.into_values().flatten().max_by_key(|link| (link.epoch, link.position))
+}

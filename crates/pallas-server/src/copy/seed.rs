@@ -1,0 +1,42 @@
+//! Reads the seed directory: a backup, or the data directory of another server.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use pallas_codec::cipher::DataKey;
+
+use super::batch_log::read_without_changes;
+use super::list_stripes;
+use super::transfer::{exclude_truncated_stripes, is_transferred_backup};
+use super::value_directory::ValueDirectory;
+use super::value_file::ValueFile;
+
+/// Returns the values of `directory`, oldest first. Its checkpoints are included, because any stripe may be damaged.
+///
+/// The rows of its batch log are added to the values that have no batches of their own, or else to a quarantine.
+pub(super) fn read_seed_values(directory: &Path, data_key: &DataKey) -> Vec<ValueFile> {
+    let mut values = ValueDirectory::read(directory);
+    match values.require_readable().and_then(|()| list_stripes(directory)) {
+        Ok(mut present_stripes) if is_transferred_backup(directory) => {
+            exclude_truncated_stripes(directory, &values.values, data_key, &mut present_stripes);
+            values.ignore_partial_states(None, &present_stripes);
+        }
+        Ok(_) => {}
+        Err(error) => tracing::warn!(%error, "cannot read all of the seed directory"),
+    }
+    values.values.retain(|file| !file.is_quarantine());
+    match read_without_changes(directory) {
+        Ok((rows, _)) if !rows.is_empty() => {
+            if values.values.is_empty() {
+                values.values.push(ValueFile::create_quarantine(BTreeSet::new(), BTreeSet::new()));
+            }
+            let newest_first = values.values.iter_mut().rev().enumerate();
+            for (_, file) in newest_first.filter(|(index, file)| *index == 0 || file.summary.last_write.is_none()) {
+                file.batches.extend(rows.iter().map(|row| row.batch.clone()));
+            }
+        }
+        Ok(_) => {}
+        Err(error) => tracing::warn!(%error, "cannot read the batches of the seed directory"),
+    }
+    values.values
+}
