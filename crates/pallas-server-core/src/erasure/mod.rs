@@ -6,6 +6,8 @@ mod clocks;
 mod log_scans;
 mod plan;
 mod survey;
+#[cfg(test)]
+pub(crate) mod test_log;
 
 pub use self::log_scans::read_markers;
 pub use self::plan::{ErasurePlan, ErasurePlanner, ErasureSummary, SERVER_AUTHOR};

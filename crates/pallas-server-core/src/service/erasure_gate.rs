@@ -43,7 +43,7 @@ struct Author {
 impl Author {
     /// Returns whether the author knew of `erasure` when it made `change`, or `None` if it has to be asked.
     fn knows_erasure(&self, write_id: WriteId, time_ms: i64, change: &Change, erasure: &Erasure) -> Option<bool> {
-        let includes_marker = |(known, shared_position)| erasure.is_logged_before(known, shared_position);
+        let includes_marker = |(known, shared_position)| erasure.is_known(known, shared_position, time_ms);
         match self.answer {
             Some((id, Some(knowledge))) if id == write_id => Some(includes_marker(knowledge)),
             Some((id, Some(knowledge))) if id.producer == write_id.producer && id < write_id => {

@@ -56,7 +56,6 @@ impl Eraser {
         }
         let mut plan = self.store.plan_erasure(&order.target, &access, get_time_ms())?;
         if let ErasureTarget::Record(key) = &order.target
-            && self.store.get_erasures().find_erasure(key).is_none()
             && self.call_server(|server| server.has_other_branches())?
         {
             plan.include_record(key);

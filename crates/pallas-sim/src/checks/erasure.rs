@@ -16,7 +16,9 @@ pub(crate) const ERASABLE_COLLECTION: &str = "patients";
 /// Yields each marker of `log` with the key that it erases.
 pub(crate) fn iter_markers(log: &[LogEntry]) -> impl Iterator<Item = (&RecordKey, &LogEntry)> {
     let is_marker = |entry: &LogEntry| entry.key.collection == ERASURE_COLLECTION && entry.operation == Operation::Put;
-    log.windows(2).filter(move |pair| is_marker(&pair[1])).map(|pair| (&pair[0].key, &pair[1]))
+    log.windows(2)
+        .filter(move |pair| is_marker(&pair[1]) && pair[0].write_id == pair[1].write_id)
+        .map(|pair| (&pair[0].key, &pair[1]))
 }
 
 pub(crate) fn is_erased(log: &[LogEntry], entry: &LogEntry) -> bool {
@@ -56,8 +58,8 @@ pub(crate) struct ErasureMonitor {
     pub damaged_devices: BTreeSet<usize>,
     /// The keys for which any branch has a marker.
     erased_keys: BTreeSet<RecordKey>,
-    /// The writes that the operator has ordered.
-    pub marker_writes: BTreeSet<WriteId>,
+    /// The writes that the operator has ordered, with the key that each erases.
+    pub marker_writes: BTreeMap<WriteId, RecordKey>,
     /// When any server first served each of those.
     served_at: BTreeMap<WriteId, Duration>,
 }
@@ -72,18 +74,20 @@ impl ErasureMonitor {
     ) -> bool {
         let Some(entry) = log.last() else { return false };
         let is_erased_in_other_branch = is_salvaged && entry.value.is_empty() && self.erased_keys.contains(&entry.key);
-        if self.marker_writes.contains(&entry.write_id) {
+        if self.marker_writes.contains_key(&entry.write_id) {
             environment.record_situation(Situation::ErasureLogged);
             self.erased_keys.insert(entry.key.clone());
             self.served_at.entry(entry.write_id).or_insert(environment.now);
             let description = format_args!("the erasure {:?} is logged without effect", entry.write_id);
             environment.require(Check::ErasedForGood, entry.outcome.is_effective(), description);
         } else if entry.key.collection == ERASABLE_COLLECTION
-            && let Some((_, marker)) = iter_markers(log).filter(|(key, _)| **key == entry.key).last()
+            && log.iter().any(|marker| self.marker_writes.get(&marker.write_id) == Some(&entry.key))
         {
-            let is_older = self.issued_at.get(&entry.write_id).is_some_and(|(device, time)| {
-                !self.damaged_devices.contains(device) && *time < self.served_at[&marker.write_id]
-            });
+            let erased_at = self.find_erasure_time(log, &entry.key);
+            let is_older = self
+                .issued_at
+                .get(&entry.write_id)
+                .is_some_and(|(device, time)| !self.damaged_devices.contains(device) && Some(*time) < erased_at);
             let is_filtered = entry.value.is_empty() && !entry.outcome.is_effective();
             let description =
                 format_args!("{:?} is older than the erasure of {}, but follows it", entry.write_id, entry.key.id);
@@ -94,6 +98,18 @@ impl ErasureMonitor {
             return is_filtered || is_erased_in_other_branch;
         }
         entry.key.collection == ERASURE_COLLECTION || is_erased_in_other_branch
+    }
+
+    /// Returns when the last erasure of `key` in `log`, or a salvaged marker that stands for it (rule E7), was first served.
+    fn find_erasure_time(&self, log: &[LogEntry], key: &RecordKey) -> Option<Duration> {
+        let (_, last) = iter_markers(log).filter(|(erased, _)| *erased == key).last()?;
+        let write_ids = log.iter().filter(|entry| entry.position >= last.position).map(|entry| entry.write_id);
+        write_ids.filter(|id| self.marker_writes.get(id) == Some(key)).map(|id| self.served_at[&id]).min()
+    }
+
+    /// Returns whether a salvage may omit the change of `key` from a batch or from a marker (rules E4 and E7).
+    pub(super) fn may_omit_change(&self, key: &RecordKey) -> bool {
+        key.collection == ERASABLE_COLLECTION && self.erased_keys.contains(key)
     }
 
     /// Requires that the `stored` entries of a server have no value whose erasure they call complete.

@@ -189,8 +189,11 @@ impl History {
                 description,
             );
         }
-        let change = write.and_then(|write| write.changes.get(offset));
         let is_salvaged = self.salvaged_writes.contains(&(epoch.branch(), id));
+        let first_key = &log.entries[log.entries.len() - 1 - offset].key;
+        let is_omitted =
+            |change: &&Change| is_salvaged && change.key != *first_key && self.erasures.may_omit_change(&change.key);
+        let change = write.and_then(|write| write.changes.iter().skip_while(is_omitted).nth(offset));
         let may_differ = self.erasures.check_last_entry(environment, &log.entries, is_salvaged)
             || is_erased && entry.value.is_empty();
         // Only the server's updates of markers are not issued.
@@ -224,7 +227,7 @@ impl History {
         let key = (branch, entry.write_id);
         let is_replacement =
             entry.outcome.is_effective() && matches!(entry.operation, Operation::Put | Operation::Delete);
-        let is_erasure = self.erasures.marker_writes.contains(&entry.write_id);
+        let is_erasure = self.erasures.marker_writes.contains_key(&entry.write_id);
         if !is_replacement || is_erasure || !self.salvaged_writes.contains(&key) || self.offered_writes.contains(&key) {
             return;
         }

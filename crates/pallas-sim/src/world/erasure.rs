@@ -43,9 +43,10 @@ impl World {
         let Some((epoch, machine)) = restored.choose(rng) else { return };
         let id = WriteId { producer: ProducerId(rng.random()), sequence: 1 };
         self.environment.print_trace(format_args!("the operator erases {} with {id:?}", key.id));
-        let changes = ErasureMarker::create_changes(id.producer.to_string(), ErasureReason::Record, &[key]);
+        let changes =
+            ErasureMarker::create_changes(id.producer.to_string(), ErasureReason::Record, std::slice::from_ref(&key));
         self.history.submit_write(id, None, None, changes.clone());
-        self.history.erasures.marker_writes.insert(id);
+        self.history.erasures.marker_writes.insert(id, key);
         let write = Write { id, previous_producer_write: None, time_ms: 1_800_000_000_000, changes };
         machine.log_erasure(epoch, vec![AdmittedWrite::new(write, "operator".into())]);
     }

@@ -8,19 +8,28 @@ use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition
 use super::marker::{BranchPosition, ErasureMarker, hash_key};
 
 /// The write that logged a marker.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Erasure {
+    /// It is 0 if the marker erases no entry of this log, and only rejects the writes that precede its `origins`.
     pub position: WritePosition,
     pub write_id: WriteId,
     pub time_ms: i64,
     origins: Vec<BranchPosition>,
+    /// The markers with which other branches erased the same record independently.
+    equivalents: Vec<BranchPosition>,
 }
 
 impl Erasure {
-    /// Returns whether the log that ends at `end` has the marker. That log equals this one up to `shared_position`.
-    pub fn is_logged_before(&self, end: BranchPosition, shared_position: WritePosition) -> bool {
+    /// Returns whether an author knew of the erasure who wrote at `time_ms`, knowing of the markers of a log up to
+    /// `end`. That log equals this one up to `shared_position`.
+    pub fn is_known(&self, end: BranchPosition, shared_position: WritePosition, time_ms: i64) -> bool {
+        let is_included = |marker: &BranchPosition| marker.branch == end.branch && marker.position <= end.position;
+        if self.position.0 == 0 {
+            return self.origins.iter().all(|origin| origin.branch != end.branch || is_included(origin));
+        }
         self.position <= end.position.min(shared_position)
-            || self.origins.iter().any(|origin| origin.branch == end.branch && origin.position <= end.position)
+            || self.origins.iter().any(is_included)
+            || time_ms > self.time_ms && self.equivalents.iter().any(is_included)
     }
 }
 
@@ -43,9 +52,17 @@ impl ErasureIndex {
 
     /// Makes `marker` the newest of each of its keys.
     pub fn insert_marker(&mut self, marker: &ErasureMarker, position: WritePosition, write_id: WriteId, time_ms: i64) {
-        let erasure = Arc::new(Erasure { position, write_id, time_ms, origins: marker.origins.clone() });
-        let digests = marker.key_digests.iter().filter_map(|digest| u64::from_str_radix(digest, 16).ok());
-        Arc::make_mut(&mut self.erasures).extend(digests.map(|digest| (digest, erasure.clone())));
+        let origins = marker.origins.clone();
+        let erasure = Arc::new(Erasure { position, write_id, time_ms, origins, equivalents: Vec::new() });
+        let parse_digest = |digest: &String| u64::from_str_radix(digest, 16).ok();
+        let erasures = Arc::make_mut(&mut self.erasures);
+        erasures.extend(marker.key_digests.iter().filter_map(parse_digest).map(|digest| (digest, erasure.clone())));
+        for digest in marker.retained_digests.iter().filter_map(parse_digest) {
+            erasures
+                .entry(digest)
+                .and_modify(|own| Arc::make_mut(own).equivalents.extend(&marker.origins))
+                .or_insert_with(|| Arc::new(Erasure { position: WritePosition(0), ..Erasure::clone(&erasure) }));
+        }
     }
 
     /// Adds the markers among `entries`, which continue the log in commit order.

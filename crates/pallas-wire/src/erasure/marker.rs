@@ -19,6 +19,9 @@ pub struct ErasureMarker {
     /// For a salvaged marker, its positions in the branches that logged it earlier.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub origins: Vec<BranchPosition>,
+    /// For a salvaged marker, the records that it erased in those branches, and does not erase in this log (rule E7).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retained_digests: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +42,8 @@ impl ErasureMarker {
     /// Returns the changes of the write that erases `keys`.
     pub fn create_changes(marker_id: String, reason: ErasureReason, keys: &[RecordKey]) -> Vec<Change> {
         let key_digests = keys.iter().map(compute_key_digest).collect();
-        let marker = Self { reason, key_digests, is_complete: false, origins: Vec::new() };
+        let marker =
+            Self { reason, key_digests, is_complete: false, origins: Vec::new(), retained_digests: Vec::new() };
         let marker_key = RecordKey { collection: ERASURE_COLLECTION.into(), id: marker_id };
         let deletions = keys.iter().map(|key| Change::new(key.clone(), Operation::Delete, ""));
         deletions.chain([Change::new(marker_key, Operation::Put, marker.encode())]).collect()

@@ -46,10 +46,19 @@ impl WriteFilter {
     /// Removes the value of each change whose author did not know of its record's erasure, according to `is_known`, and
     /// of each part of an erased upload. Returns whether there was such a change; the whole write then has no effect.
     pub fn filter_write(&mut self, admitted: &mut AdmittedWrite, is_known: impl Fn(&Change, &Erasure) -> bool) -> bool {
+        !self.remove_erased_values(admitted, is_known).is_empty()
+    }
+
+    /// As [`Self::filter_write`], but returns those changes as they were.
+    pub fn remove_erased_values(
+        &mut self,
+        admitted: &mut AdmittedWrite,
+        is_known: impl Fn(&Change, &Erasure) -> bool,
+    ) -> Vec<Change> {
+        let mut removed = Vec::new();
         if self.index.is_empty() {
-            return false;
+            return removed;
         }
-        let mut is_filtered = false;
         // Only the progress record names the record of an upload, and it follows the chunk in the same write.
         for change in admitted.write.changes.iter_mut().rev() {
             let upload = find_progress_key(change);
@@ -57,13 +66,13 @@ impl WriteFilter {
                 || self.find_erasure(change).is_some_and(|erasure| !is_known(change, erasure))
             {
                 self.filtered_uploads.extend(upload);
-                (*change, is_filtered) = (Change::new(change.key.clone(), Operation::Delete, ""), true);
+                removed.push(std::mem::replace(change, Change::new(change.key.clone(), Operation::Delete, "")));
             }
         }
-        if is_filtered && !admitted.is_refused() {
+        if !removed.is_empty() && !admitted.is_refused() {
             admitted.authorization = Authorization::Erased;
         }
-        is_filtered
+        removed
     }
 }
 

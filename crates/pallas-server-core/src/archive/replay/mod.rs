@@ -8,6 +8,7 @@
 //! followed it in its own branch, so they are applied on top of it again.
 
 mod erasures;
+mod markers;
 mod queries;
 mod successors;
 #[cfg(test)]
@@ -122,7 +123,10 @@ impl Replay {
                     salvaged.admitted.write.changes.iter().filter(|change| {
                         needs_precondition(change) || conflicts_with_successors(&self.records, change)
                     });
-                byte_count < MAX_PLAN_BYTES && !guarded.any(|change| planned_keys.contains(&change.key))
+                // What a marker erases depends on the outcomes of the planned writes.
+                (planned.is_empty() || !is_marker_write(&salvaged.admitted.write))
+                    && byte_count < MAX_PLAN_BYTES
+                    && !guarded.any(|change| planned_keys.contains(&change.key))
             })
         {
             dequeued.push(salvaged.clone());
@@ -131,17 +135,18 @@ impl Replay {
             let is_effective = self.track_branch_versions(&salvaged);
             if let QueryResult::Receipt(Some(receipt)) = run_query(Query::Receipt(salvaged.admitted.write.id))? {
                 // A placeholder has none of the changes, and separate writes of them would not be atomic.
-                if receipt.outcome != Outcome::Lost {
+                // A marker lacks the deletions of the keys that it does not erase here.
+                if receipt.outcome != Outcome::Lost && !is_marker_write(&salvaged.admitted.write) {
                     self.queue_missing_changes(run_query, salvaged, receipt.position)?;
                 }
                 continue;
             }
             if is_marker_write(&salvaged.admitted.write) {
                 // The next plan reads this marker from the log.
-                planned.push(self.convert_marker_write(salvaged));
+                planned.push(self.convert_marker_write(run_query, salvaged)?);
                 break;
             }
-            let salvaged = self.apply_markers(salvaged);
+            let salvaged = self.apply_markers(run_query, salvaged, is_effective, &mut planned)?;
             let is_effective = is_effective && !salvaged.is_conflict;
             if let Some(admitted) = self.guard_write(run_query, salvaged, is_effective)? {
                 planned_keys.extend(admitted.write.changes.iter().map(|change| change.key.clone()));
@@ -261,7 +266,11 @@ impl Replay {
         };
         let mut missing = BTreeMap::<RecordKey, Vec<Change>>::new();
         for change in std::mem::take(&mut salvaged.admitted.write.changes) {
-            missing.entry(change.key.clone()).or_default().push(change);
+            // An earlier replay has omitted the change because of an erasure.
+            let salvage_period = self.fork_position.min(*positions.start())..logged_position;
+            if self.erasures.find_erasure(&change).is_none_or(|erasure| !salvage_period.contains(&erasure.position)) {
+                missing.entry(change.key.clone()).or_default().push(change);
+            }
         }
         // Its successors may have added one change for each of its own.
         let position_count = 2 * (positions.end().0 - positions.start().0 + 1);

@@ -79,6 +79,8 @@ fn a_salvaged_erasure_applies_to_an_older_backup() {
 
     wait_until_complete(&new_devices[0]);
     assert!(!has_secret_in_log(&new_devices[0]));
+    // Another branch may have created the record again.
+    assert!(erase_patient(&site, &spare, "1").contains("The erasure is logged"));
 }
 
 #[test]

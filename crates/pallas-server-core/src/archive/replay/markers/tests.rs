@@ -1,0 +1,153 @@
+use std::time::Duration;
+
+use pallas_codec::entry::Operation::{Delete, Patch, Put};
+use pallas_codec::entry::WritePosition;
+use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason, ErasureTarget};
+use pallas_wire::execution::QuerySource;
+use pallas_wire::write::Change;
+
+use super::super::{Replay, read_writes};
+use crate::erasure::test_log::{TestLog, create_key, create_photo};
+
+/// Salvages `branch` twice, as after a restart.
+fn salvage_branch(log: &mut TestLog, branch: &TestLog, fork_position: WritePosition) {
+    for _ in 0..2 {
+        let mut replay = Replay::new(0, fork_position);
+        let positions = WritePosition(1)..=branch.get_position();
+        replay.queue.extend(read_writes(&|query| Ok(branch.run_query(query)), &positions).unwrap());
+        while !replay.queue.is_empty() {
+            let planned = replay.plan_writes(&|query| Ok(log.run_query(query))).unwrap();
+            log.append_writes(&planned);
+        }
+        log.run_survey();
+    }
+}
+
+/// Returns two logs that share a record with a photo, and their fork position.
+fn create_fork() -> (TestLog, TestLog, WritePosition) {
+    let mut log = TestLog::default();
+    log.save_patient("old");
+    (log.clone(), log.clone(), log.get_position())
+}
+
+#[test]
+fn a_salvaged_erasure_covers_the_writes_that_knew_of_no_erasure() {
+    let (mut log, mut branch, fork_position) = create_fork();
+    branch.erase_patient();
+    log.save_patient("uninformed");
+
+    salvage_branch(&mut log, &branch, fork_position);
+
+    assert!(!log.has_text("old") && !log.has_text("uninformed"));
+}
+
+#[test]
+fn a_salvaged_erasure_keeps_a_record_that_follows_the_same_erasure_of_this_log() {
+    let (mut log, mut branch, fork_position) = create_fork();
+    branch.erase_patient();
+    log.erase_patient();
+    log.save_patient("new");
+
+    salvage_branch(&mut log, &branch, fork_position);
+
+    assert!(log.has_patient("new") && !log.has_text("old"));
+}
+
+#[test]
+fn a_creation_that_knew_of_the_salvaged_erasure_is_erased_only_by_a_later_one() {
+    for (erasure_day, is_kept) in [(1, true), (3, false)] {
+        let (mut log, mut branch, fork_position) = create_fork();
+        branch.erase_patient();
+        (branch.day, log.day) = (2, erasure_day);
+        branch.save_patient("new");
+        log.erase_patient();
+
+        salvage_branch(&mut log, &branch, fork_position);
+
+        assert_eq!(log.has_text("new"), is_kept);
+    }
+}
+
+#[test]
+fn the_marker_of_a_lost_stripe_keeps_its_successors_and_rejects_older_pending_writes() {
+    let (_, mut branch, _) = create_fork();
+    let start_index = branch.entries.len();
+    branch.erase_patient();
+    let (lost_indexes, marker_position) = (start_index..branch.entries.len(), branch.get_position());
+    branch.save_patient("new");
+    let mut log = branch.clone();
+    log.entries.drain(lost_indexes);
+
+    salvage_branch(&mut log, &branch, branch.get_position());
+
+    assert!(log.has_patient("new"));
+    let erasures = log.entries.get_erasures();
+    let is_known = |(branch, position)| {
+        let erasure = erasures.find_erasure(&create_key("1")).unwrap();
+        erasure.is_known(BranchPosition { branch, position }, WritePosition(u64::MAX), 0)
+    };
+    assert_eq!([(0, WritePosition(0)), (0, marker_position), (1, WritePosition(0))].map(is_known), [false, true, true]);
+}
+
+#[test]
+fn a_salvaged_erasure_of_deleted_attachments_keeps_a_listed_photo() {
+    for (is_imported, is_edited) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut log = TestLog::default();
+        log.save_change("1", Put, "{}");
+        if is_imported {
+            log.import_photo("old")
+        } else {
+            log.save_photo("old")
+        }
+        let (mut branch, fork_position) = (log.clone(), log.get_position());
+        branch.save_change("1", Delete, "");
+        branch.erase_target(&ErasureTarget::DeletedAttachments { min_age: Duration::ZERO });
+        if is_edited {
+            log.save_change("1", Patch, r#"{"ward":2}"#);
+        }
+
+        salvage_branch(&mut log, &branch, fork_position);
+
+        assert_eq!((log.has_photo("old"), log.has_text("bytes of old")), (is_edited, is_edited));
+    }
+}
+
+#[test]
+fn a_salvaged_sweep_keeps_an_upload_that_this_log_has_finished() {
+    let (mut log, mut branch, fork_position) = create_fork();
+    let photo = create_photo("old");
+    // A survey gives the chunks the reason of the newest marker.
+    for (reason, key) in [
+        (ErasureReason::AbandonedUploads, photo.create_progress_key()),
+        (ErasureReason::Record, photo.create_chunk_key(0)),
+    ] {
+        branch.save_changes(ErasureMarker::create_changes(format!("{reason:?}"), reason, &[key]));
+    }
+
+    salvage_branch(&mut log, &branch, fork_position);
+
+    assert!(log.has_photo("old"));
+}
+
+#[test]
+fn an_erasure_removes_only_its_record_from_a_salvaged_batch() {
+    let (mut log, mut branch, fork_position) = create_fork();
+    let create_change = |id| Change::new(create_key(id), Put, format!(r#"{{"note":"batch {id}"}}"#));
+    branch.save_changes(["1", "2"].map(create_change).into());
+    log.erase_patient();
+
+    salvage_branch(&mut log, &branch, fork_position);
+
+    assert!(!log.has_text("batch 1") && log.read_value(create_key("2")).is_some());
+}
+
+#[test]
+fn an_erasure_covers_a_salvaged_photo_that_was_imported() {
+    let (mut log, mut branch, fork_position) = create_fork();
+    branch.import_photo("imported");
+    log.erase_patient();
+
+    salvage_branch(&mut log, &branch, fork_position);
+
+    assert!(!log.has_text("imported"));
+}
