@@ -15,6 +15,27 @@ crate::define_byte_id!(
     12
 );
 
+impl ProducerId {
+    /// The first bytes of an id that names its store. Before 0.4.0, all bytes were random.
+    const STORE_MARKER: [u8; 2] = [0x5a, 0xd4];
+
+    /// Returns an id that names the store `store_tag`, and keeps the last 7 bytes of this one.
+    pub fn with_store_tag(mut self, store_tag: [u8; 3]) -> Self {
+        self.0[..2].copy_from_slice(&Self::STORE_MARKER);
+        self.0[2..5].copy_from_slice(&store_tag);
+        self
+    }
+
+    pub fn has_store_tag(self) -> bool {
+        self.0.starts_with(&Self::STORE_MARKER)
+    }
+
+    /// Returns the bytes that distinguish stores with one device name. A store adopts those of its last untagged id.
+    pub fn get_store_tag(self) -> [u8; 3] {
+        [self.0[2], self.0[3], self.0[4]]
+    }
+}
+
 /// Identifies a write. A producer's sequences start at 1 and have no gaps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WriteId {

@@ -49,8 +49,8 @@ pub use self::error::ClientError;
 pub use self::idempotency::REMEMBERED_IDEMPOTENCY_KEY_COUNT;
 pub use self::ready::{Output, Ready};
 pub use self::request::{
-    Consistency, PartialPages, Read, ReadId, ReadOutput, ReadValue, RecordView, Source, WriteFilter, WriteRequest,
-    WriteState, WriteSummary,
+    Consistency, PartialPages, Read, ReadId, ReadOutput, ReadValue, RecordView, ShownVersions, Source, WriteFilter,
+    WriteRequest, WriteState, WriteSummary,
 };
 pub use self::status::{DeviceStatus, SubscriptionStatus};
 use crate::acceptor::{Acceptor, AcceptorConfig, Delivery};
@@ -166,6 +166,11 @@ impl Device {
     /// Starts a read, which ends with exactly one [`Event::ReadFinished`].
     pub fn start_read(&mut self, now: Instant, storage: &mut dyn Storage, read: Read) -> Result<ReadId, StorageError> {
         self.client.start_read(now, storage, read)
+    }
+
+    /// Remembers that an app has received an answer, which decides whether its later writes are conflicts.
+    pub fn record_read(&mut self, storage: &mut dyn Storage, shown: &ShownVersions) -> Result<(), StorageError> {
+        self.client.record_read(storage, shown)
     }
 
     /// Creates or replaces the subscription `name`, or removes it if `selection` is `None`.

@@ -12,7 +12,7 @@ pub struct MemoryStorage {
     pub entries: BTreeMap<(Table, Vec<u8>), Bytes>,
     /// The entries that fail their checksum until they are written again.
     pub corrupt_keys: BTreeSet<(Table, Vec<u8>)>,
-    /// The limit on the total size of values. [`Table::Register`] and [`Table::TailIndex`] are exempt.
+    /// The limit on the total size of values. The tables that a real store never refuses are exempt.
     pub capacity_bytes: Option<u64>,
     /// A limit of its own for [`Table::Cache`].
     pub cache_capacity_bytes: Option<u64>,
@@ -60,7 +60,8 @@ impl Storage for MemoryStorage {
         if let Some(capacity_bytes) = self.cache_capacity_bytes.filter(|_| table == Table::Cache) {
             return capacity_bytes.saturating_sub(self.sum_value_bytes(table));
         }
-        let Some(capacity_bytes) = self.capacity_bytes.filter(|_| !matches!(table, Table::Register | Table::TailIndex))
+        let Some(capacity_bytes) =
+            self.capacity_bytes.filter(|_| !matches!(table, Table::Register | Table::TailIndex | Table::ClientState))
         else {
             return u64::MAX;
         };

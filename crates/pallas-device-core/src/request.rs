@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_wire::ids::BranchId;
 use pallas_wire::query::{Conflict, Page, Query, Record};
 use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
+
+use crate::cache::ShownVersion;
 
 #[derive(Clone, Debug, Default)]
 pub struct WriteRequest {
@@ -104,6 +107,21 @@ pub struct ReadOutput {
     pub position: WritePosition,
     /// False for a page that may lack records, because the device has no copy of them.
     pub is_complete: bool,
+    /// Counts as seen only once the driver passes it to [`crate::Device::record_read`].
+    pub shown_versions: ShownVersions,
+}
+
+/// The versions in an answer that the app had not seen before.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ShownVersions {
+    pub(crate) branch: BranchId,
+    pub(crate) versions: Vec<ShownVersion>,
+}
+
+impl ShownVersions {
+    pub fn is_empty(&self) -> bool {
+        self.versions.is_empty()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -9,6 +9,7 @@ use pallas_codec::entry::{Operation, Outcome, RecordKey, WriteId, WritePosition}
 use serde::{Deserialize, Serialize};
 
 use crate::bounded::deserialize_bounded;
+use crate::compatibility::FormatLevel;
 
 /// A write up to this size may be offered alone, whatever the credit. A larger one needs a grant and travels alone.
 pub const MAX_UNREQUESTED_WRITE_BYTES: usize = 64 << 10;
@@ -146,7 +147,15 @@ impl AdmittedWrite {
     }
 
     pub(crate) fn has_legacy_rules(&self) -> bool {
-        self.authorization == Authorization::PermittedByLegacyRules
+        self.get_rules() == Rules::V0_1
+    }
+
+    pub(crate) fn get_rules(&self) -> Rules {
+        match self.authorization {
+            Authorization::PermittedByLegacyRules => Rules::V0_1,
+            Authorization::PermittedForStore { .. } => Rules::V0_4,
+            _ => Rules::V0_2,
+        }
     }
 }
 
@@ -165,6 +174,31 @@ pub enum Authorization {
     Erased,
     /// A part of an upload, which is a conflict unless the log has all earlier parts. Needs format level 3.
     PermittedIfContiguous,
+    /// Evaluated by the rules of 0.4.0, in which an author is a store. Needs format level 4. It includes the check of
+    /// [`Self::PermittedIfContiguous`], and that of [`Self::PermittedWithin`] if `resolvable_collections` is set.
+    PermittedForStore {
+        resolvable_collections: Option<BTreeSet<String>>,
+    },
+}
+
+impl Authorization {
+    /// Selects the newest rules that every server of a site of `format_level` can evaluate (rule W6).
+    pub fn upgrade_rules(self, format_level: FormatLevel) -> Self {
+        match self {
+            _ if format_level < FormatLevel::V0_4 => self,
+            Self::Permitted => Self::PermittedForStore { resolvable_collections: None },
+            Self::PermittedWithin(names) => Self::PermittedForStore { resolvable_collections: Some(names) },
+            _ => self,
+        }
+    }
+}
+
+/// The release whose rules decide the outcome of a write (rule W6).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rules {
+    V0_1,
+    V0_2,
+    V0_4,
 }
 
 /// The result of a saved write. For an atomic batch, `position` is that of its last entry.

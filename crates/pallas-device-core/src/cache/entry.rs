@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::RecordView;
 
+/// A precondition on a version that has left [`ReadMarks::overlaid_versions`] disregards no saved write.
+const MAX_OVERLAID_VERSIONS: usize = 16;
+
 /// The prefix of the log from which the server computed an answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -54,20 +57,45 @@ impl CachedState {
 }
 
 /// What the app has seen of a record. A subscription's update is not a read.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadMarks {
-    /// The version that the app last read or put, or 0.
+    /// The version that the app last read or put, or 0. Its width is fixed, so that a read does not grow the row.
+    #[serde(with = "FixedWidthPosition")]
     pub version: WritePosition,
-    /// The last version that the app read with the device's own later writes on top; 0 for none but those.
-    pub overlaid_version: Option<WritePosition>,
+    /// The versions that the app has read with the device's own later writes on top, oldest first. It has 0 only if the
+    /// latest read showed the record without a version.
+    pub overlaid_versions: Vec<WritePosition>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "WritePosition")]
+struct FixedWidthPosition(#[serde(with = "postcard::fixint::le")] u64);
+
+impl ReadMarks {
+    pub fn record_read(&mut self, &ShownVersion { version, is_overlaid, .. }: &ShownVersion) {
+        self.version = version;
+        self.overlaid_versions.retain(|version| version.0 > 0);
+        if is_overlaid && !self.overlaid_versions.contains(&version) {
+            self.overlaid_versions.push(version);
+        }
+        self.overlaid_versions.drain(..self.overlaid_versions.len().saturating_sub(MAX_OVERLAID_VERSIONS));
+    }
+}
+
+/// What one answer shows of a record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ShownVersion {
+    pub key: RecordKey,
+    version: WritePosition,
+    is_overlaid: bool,
 }
 
 /// What the overlay has done to an entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct OverlayEffects {
     pub has_pending_writes: bool,
-    /// The value has writes that its version does not name.
-    pub is_past_version: bool,
+    /// The version that a rejected write required in vain. No later write that requires it can take effect.
+    pub outdated_version: Option<WritePosition>,
     /// A pending `put` or `delete` has made the saved state irrelevant.
     pub is_replaced: bool,
 }
@@ -81,6 +109,8 @@ pub struct CacheEntry {
     pub marks: ReadMarks,
     /// One bit for the slot of each subscription that holds the record.
     pub subscription_mask: u64,
+    /// The value has own writes that its version does not name.
+    pub is_past_version: bool,
     #[serde(skip)]
     pub overlay: OverlayEffects,
 }
@@ -100,6 +130,10 @@ impl RecordWrite {
             .iter()
             .map(|(change, _)| change)
             .filter(|_| self.receipt.is_none_or(|receipt| receipt.outcome.is_effective()))
+    }
+
+    pub fn has_taken_effect(&self) -> bool {
+        self.receipt.is_some_and(|receipt| receipt.outcome.is_effective())
     }
 
     /// Returns whether the overlay of this write has the same result on every state.
@@ -138,14 +172,25 @@ impl CacheEntry {
 
     /// Returns whether the entry says nothing about its record.
     pub fn is_empty(&self) -> bool {
-        (&self.state, self.snapshot.position.0, self.marks) == (&CachedState::Unknown, 0, ReadMarks::default())
+        (&self.state, self.snapshot.position.0, &self.marks) == (&CachedState::Unknown, 0, &ReadMarks::default())
+    }
+
+    /// Returns whether a row with `stored` gives the same answers as one with this entry, if at an older position.
+    pub fn has_state_of(&self, stored: &Self) -> bool {
+        (&self.state, self.subscription_mask) == (&stored.state, stored.subscription_mask)
+            && (self.snapshot == stored.snapshot || self.state.version().is_some())
     }
 
     /// Takes the state of `other` unless it is older.
     pub fn adopt_newer_state(&mut self, other: &Self) {
         if other.snapshot.position >= self.snapshot.position {
-            (self.state, self.snapshot) = (other.state.clone(), other.snapshot);
+            self.adopt_state(other);
         }
+    }
+
+    pub fn adopt_state(&mut self, other: &Self) {
+        (self.state, self.snapshot, self.is_past_version) =
+            (other.state.clone(), other.snapshot, other.is_past_version);
     }
 
     /// Drops the value, and keeps only how new it was.
@@ -153,12 +198,16 @@ impl CacheEntry {
         self.snapshot.position = std::mem::take(&mut self.state).version().unwrap_or(self.snapshot.position);
     }
 
-    pub fn get_marks_after_read(&self) -> ReadMarks {
-        let version = self.state.version().unwrap_or_default();
-        ReadMarks {
-            version,
-            overlaid_version: self.overlay.is_past_version.then_some(version).or(self.marks.overlaid_version),
-        }
+    /// Returns what an answer with this entry shows, unless `marks` already say so.
+    pub fn find_shown_version(&self, marks: &ReadMarks) -> Option<ShownVersion> {
+        let shown = ShownVersion {
+            key: self.key.clone(),
+            version: self.state.version().unwrap_or_default(),
+            is_overlaid: self.is_past_version && self.state.value().is_some(),
+        };
+        let mut updated_marks = marks.clone();
+        updated_marks.record_read(&shown);
+        (updated_marks != *marks).then_some(shown)
     }
 
     /// Returns the outbox index from which [`Self::overlay_writes`] needs the record's writes.
@@ -183,7 +232,12 @@ impl CacheEntry {
         let Some(last) = writes.last() else { return };
         match self.clone().apply_writes(writes) {
             Ok(entry) => *self = entry,
-            Err(_) if writes.len() == 1 => {}
+            Err(_) if writes.len() == 1 => {
+                // An edit that took effect proves that another device has created the record.
+                if self.state == CachedState::Missing && last.has_taken_effect() {
+                    self.state = CachedState::Unknown;
+                }
+            }
             Err(_) => writes.chunks(writes.len().div_ceil(2)).for_each(|half| self.apply_valid_writes(half)),
         }
         self.snapshot.outbox_end_index = last.outbox_index + 1;
@@ -196,12 +250,17 @@ impl CacheEntry {
                 Some(receipt) => receipt.outcome.is_effective(),
                 None => write.list_changes().all(|change| self.may_meet_precondition(change)),
             };
+            if !is_effective {
+                let failed = write.changes.iter().find(|(change, _)| !self.may_meet_precondition(change));
+                let failed_version = failed.and_then(|(change, _)| change.if_version).filter(|version| version.0 > 0);
+                self.overlay.outdated_version = failed_version.or(self.overlay.outdated_version);
+            }
             let replacement_position = write.find_replacement_position();
             for (change, position) in
                 write.changes.iter().filter(|(_, position)| is_effective && *position >= replacement_position)
             {
                 // An edit keeps the version, because other devices may have written in between.
-                (self.overlay.has_pending_writes, self.overlay.is_past_version) = (position.is_none(), true);
+                (self.overlay.has_pending_writes, self.is_past_version) = (position.is_none(), true);
                 match (change.operation, &self.state) {
                     (Operation::Put | Operation::Delete, _) => {
                         edits.clear();
@@ -222,22 +281,36 @@ impl CacheEntry {
     fn replace_state(&mut self, change: &Change, position: Option<WritePosition>) {
         self.state = match change.operation {
             Operation::Delete => CachedState::Missing,
-            _ => CachedState::Present { value: change.value.clone(), version: position.or(self.state.version()) },
+            _ => CachedState::Present {
+                value: change.value.clone(),
+                version: position.or(self.find_base_version(change)),
+            },
         };
         self.snapshot.position = position.unwrap_or(self.snapshot.position);
-        (self.overlay.is_replaced, self.overlay.is_past_version) = (position.is_none(), position.is_none());
+        (self.overlay.is_replaced, self.is_past_version) = (position.is_none(), position.is_none());
+    }
+
+    /// Returns the version to show under the pending `put`. Its value lacks the writes that its author had not seen.
+    fn find_base_version(&self, put: &Change) -> Option<WritePosition> {
+        let Some(seen_version) = put.if_version.or(put.read_version) else { return self.state.version() };
+        let version = match self.state {
+            CachedState::Unknown => Some(seen_version),
+            _ => self.state.version().min(Some(seen_version)),
+        };
+        version.filter(|version| version.0 > 0)
     }
 
     /// The app may know a newer version than the cache, from a receipt or the change feed. Only the server knows
     /// whether the versions after one that [`Change::follows_own_writes`] are all the device's own.
     fn may_meet_precondition(&self, change: &Change) -> bool {
-        let Some(expected) = change.if_version.filter(|_| !change.follows_own_writes()) else { return true };
+        let Some(expected) = change.if_version else { return true };
         match self.state {
+            _ if change.follows_own_writes() => self.overlay.outdated_version != Some(expected),
             CachedState::Unknown => true,
             CachedState::Missing if expected.0 == 0 => true,
             // The earlier writes were saved before `change` was submitted, and have lost their receipts. Another device
             // may have deleted the record in between.
-            _ if self.overlay.has_pending_writes && expected.0 == 0 => true,
+            CachedState::Present { version: None, .. } if expected.0 == 0 => true,
             _ => self.state.version() == Some(expected) || expected > self.snapshot.position,
         }
     }

@@ -11,7 +11,7 @@ use super::subscription::{Phase, Progress};
 use crate::rows::load_row_with;
 use crate::storage::{Storage, StorageError, Table};
 
-pub(super) const FORMAT: Format = Format::new("a row of the device's cache", 3);
+pub(super) const FORMAT: Format = Format::new("a row of the device's cache", 4);
 
 pub(super) fn load_entry_row(
     storage: &dyn Storage,
@@ -19,13 +19,16 @@ pub(super) fn load_entry_row(
     key: &[u8],
 ) -> Result<Option<CacheEntry>, StorageError> {
     load_row_with(storage, table, key, |encoded| {
-        FORMAT.decode_migrating(encoded, &[migrate::<CacheEntryV1, _>, migrate::<CacheEntry, _>])
+        FORMAT.decode_migrating(
+            encoded,
+            &[migrate::<CacheEntryV1, _>, migrate::<CacheEntryV2, _>, migrate::<CacheEntryV2, _>],
+        )
     })
 }
 
 pub(super) fn load_progress_row(storage: &dyn Storage, key: &[u8]) -> Result<Option<Progress>, StorageError> {
     load_row_with(storage, Table::Subscribed, key, |encoded| {
-        FORMAT.decode_migrating(encoded, &[migrate::<ProgressV1, _>, migrate::<ProgressV2, _>])
+        FORMAT.decode_migrating(encoded, &[migrate::<ProgressV1, _>, migrate::<ProgressV2, _>, migrate::<Progress, _>])
     })
 }
 
@@ -40,7 +43,28 @@ struct CacheEntryV1 {
 
 impl From<CacheEntryV1> for CacheEntry {
     fn from(CacheEntryV1 { key, state, snapshot, read_version, subscription_mask }: CacheEntryV1) -> Self {
-        let marks = ReadMarks { version: read_version.unwrap_or_default(), overlaid_version: None };
+        let marks = ReadMarks { version: read_version.unwrap_or_default(), overlaid_versions: Vec::new() };
+        Self { marks, subscription_mask, ..Self::new(key, state, snapshot) }
+    }
+}
+
+/// Versions 2 and 3.
+#[derive(Deserialize)]
+struct CacheEntryV2 {
+    key: RecordKey,
+    state: CachedState,
+    snapshot: Snapshot,
+    read_version: WritePosition,
+    overlaid_version: Option<WritePosition>,
+    subscription_mask: u64,
+}
+
+impl From<CacheEntryV2> for CacheEntry {
+    fn from(
+        CacheEntryV2 { key, state, snapshot, read_version, overlaid_version, subscription_mask }: CacheEntryV2,
+    ) -> Self {
+        let overlaid_version = overlaid_version.filter(|version| version.0 > 0 || read_version.0 == 0);
+        let marks = ReadMarks { version: read_version, overlaid_versions: Vec::from_iter(overlaid_version) };
         Self { marks, subscription_mask, ..Self::new(key, state, snapshot) }
     }
 }

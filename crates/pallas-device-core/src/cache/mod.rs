@@ -19,7 +19,7 @@ use pallas_wire::identity::Access;
 use pallas_wire::index::IndexCursor;
 use rand::Rng;
 
-pub(super) use self::entry::{CacheEntry, CachedState, RecordWrite, Snapshot, split_write};
+pub(super) use self::entry::{CacheEntry, CachedState, RecordWrite, ShownVersion, Snapshot, split_write};
 use self::evictions::Evictions;
 use self::row_index::RowIndex;
 pub(super) use self::selector::{PageRange, Selector, create_id_row};
@@ -39,6 +39,8 @@ pub(super) struct Cache {
     pub evictions: Evictions,
     /// `None` until the first list.
     row_index: Option<RowIndex>,
+    /// The marks for which the store had no space. They replace those of the stored rows.
+    unstored_marks: BTreeMap<tables::RowKey, entry::ReadMarks>,
 }
 
 impl Cache {
@@ -63,6 +65,7 @@ impl Cache {
 
     pub fn clear_entries(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
         self.row_index = None;
+        self.unstored_marks.clear();
         self.evictions.clear(storage)?;
         self.set_erased_position(storage, WritePosition::default())?;
         clear_table(storage, Table::Cache)?;
@@ -114,13 +117,11 @@ impl Cache {
         Ok(entry)
     }
 
-    /// Remembers that the app has seen `entry`, which may include the device's own writes.
-    pub fn record_read(&mut self, storage: &mut dyn Storage, entry: &CacheEntry) -> Result<(), StorageError> {
-        let marks = entry.get_marks_after_read();
-        if marks != entry.marks {
-            self.update_entry(storage, &entry.key, |entry| entry.marks = marks)?;
-        }
-        Ok(())
+    pub fn record_read(&mut self, storage: &mut dyn Storage, shown: &ShownVersion) -> Result<(), StorageError> {
+        let previous = self.load_own_entry(storage, &shown.key)?;
+        let mut entry = previous.clone();
+        entry.marks.record_read(shown);
+        self.store_entry(storage, &previous, entry)
     }
 
     /// Returns the first row of `range` past `previous`. Every cached record has its row, but a row may be outdated.
@@ -140,13 +141,22 @@ impl Cache {
 
     /// Returns what remains known of `key` without any subscription.
     fn load_own_entry(&mut self, storage: &mut dyn Storage, key: &RecordKey) -> Result<CacheEntry, StorageError> {
-        Ok(self.load_stored_entry(storage, key)?.unwrap_or_else(|| {
+        let mut entry = self.load_stored_entry(storage, key)?.unwrap_or_else(|| {
             CacheEntry::new(key.clone(), CachedState::Unknown, self.evictions.find_snapshot(key).unwrap_or_default())
-        }))
+        });
+        if !self.unstored_marks.is_empty()
+            && let Some(marks) = self.unstored_marks.get(&self.compute_row_key(key))
+        {
+            entry.marks = marks.clone();
+        }
+        Ok(entry)
     }
 
     fn infer_state(&self, mut entry: CacheEntry) -> CacheEntry {
         self.subscriptions.iter().for_each(|(&slot, subscription)| subscription.infer_state(slot, &mut entry));
+        if (&entry.state, entry.snapshot) == (&CachedState::Unknown, Snapshot::default()) {
+            entry.snapshot = self.evictions.get_floor();
+        }
         entry
     }
 

@@ -19,8 +19,8 @@ const PAGE_ITEM_COUNT: u32 = 256;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
-/// How often a subscription whose records do not fit checks the free space. Each failed load doubles it.
-const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// The delay before a subscription whose records did not fit loads them again. Each failed load doubles it.
+const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_INTERVAL_DOUBLINGS: u32 = 10;
 
 /// The number of a subscription within its store.
@@ -43,7 +43,7 @@ impl Slot {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub selector: Selector,
-    /// The version of the index definition in `selector`.
+    /// The version of the index definition in `selector`. `None` if an earlier release loaded the records.
     pub index_version: Option<WritePosition>,
     pub phase: Phase,
 }
@@ -77,8 +77,8 @@ pub struct Subscription {
     pub read_id: Option<ReadId>,
     pub next_poll_time: Instant,
     poll_interval: Duration,
-    /// While the records do not fit: the free space that proved too small.
-    pub(super) insufficient_bytes: Option<u64>,
+    /// Whether the records did not fit, and the delay before the next attempt has yet to pass.
+    pub(super) needs_backoff: bool,
     /// The number of consecutive loads that did not fit.
     pub(super) failed_load_count: u32,
     /// The copies that the current page has omitted: the version of each, and the snapshot of that answer.
@@ -95,7 +95,7 @@ impl Subscription {
             read_id: None,
             next_poll_time: Instant::default(),
             poll_interval: Duration::ZERO,
-            insufficient_bytes: None,
+            needs_backoff: false,
             failed_load_count: 0,
             omitted_copies: BTreeMap::new(),
         }
@@ -171,16 +171,14 @@ impl Subscription {
             && self.get_complete_state().is_none_or(|(_, snapshot)| snapshot.position < saved_position)
     }
 
-    /// Postpones the next read, and returns true, unless `available_bytes` has grown since the records did not fit.
-    pub fn postpone_while_full(&mut self, now: Instant, available_bytes: u64) -> bool {
-        // Evictions move the free space right after a failure, so no retry follows at once.
-        let has_waited = self.next_poll_time != Instant::default();
-        self.insufficient_bytes.take_if(|bytes| has_waited && available_bytes > bytes.saturating_add(*bytes / 8));
-        if self.insufficient_bytes.is_some() {
-            self.next_poll_time =
-                now + SPACE_CHECK_INTERVAL * (1 << self.failed_load_count.min(MAX_INTERVAL_DOUBLINGS));
+    /// Postpones the next read, and returns true, if the last one has found that the records do not fit.
+    pub fn postpone_while_full(&mut self, now: Instant) -> bool {
+        // A new session resets `next_poll_time`.
+        self.needs_backoff &= self.next_poll_time == Instant::default();
+        if self.needs_backoff {
+            self.next_poll_time = now + RELOAD_INTERVAL * (1 << self.failed_load_count.min(MAX_INTERVAL_DOUBLINGS));
         }
-        self.insufficient_bytes.is_some()
+        self.needs_backoff
     }
 
     pub fn create_query(&self) -> Query {

@@ -1,6 +1,8 @@
 //! Adding, removing, storing and updating the subscriptions of a cache.
 
-use pallas_codec::entry::{LogEntry, Operation, WritePosition};
+use std::collections::BTreeMap;
+
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_wire::collection::{INDEX_COLLECTION, is_reserved_collection};
 use pallas_wire::query::{QueryResult, Selection};
 use pallas_wire::record::validate_collection;
@@ -8,7 +10,9 @@ use pallas_wire::time::Instant;
 
 use super::format::load_progress_row;
 use super::subscription::{Phase, Progress};
-use super::{Cache, CacheEntry, PageRange, Selector, Slot, Snapshot, Subscription, create_id_row};
+use super::{
+    Cache, CacheEntry, CachedState, PageRange, RecordWrite, Selector, Slot, Snapshot, Subscription, create_id_row,
+};
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
 use crate::{ClientError, SubscriptionStatus};
@@ -59,6 +63,24 @@ impl Cache {
     pub fn is_awaiting_position(&self, position: WritePosition) -> bool {
         let mut states = self.subscriptions.values().filter_map(Subscription::get_state);
         states.any(|(selector, snapshot)| selector.index().is_some() && snapshot.position < position)
+    }
+
+    /// Returns whether a prefix subscription has yet to deliver the record under `key`, whose state `write` leaves
+    /// unknown. Until then, only the outbox shows that the record exists.
+    pub fn is_awaiting_record(
+        &mut self,
+        storage: &mut dyn Storage,
+        key: &RecordKey,
+        write: &RecordWrite,
+    ) -> Result<bool, StorageError> {
+        let is_behind = |snapshot: Snapshot| write.receipt.is_some_and(|receipt| snapshot.position < receipt.position);
+        let mut states = self.subscriptions.values().filter_map(Subscription::get_state);
+        if !states.any(|(selector, snapshot)| selector.covers_key(key) && is_behind(snapshot)) {
+            return Ok(false);
+        }
+        let mut entry = self.load_entry(storage, key)?;
+        entry.overlay_writes(std::slice::from_ref(write));
+        Ok(entry.state == CachedState::Unknown)
     }
 
     /// A permanent `error` resets the subscription, which then neither answers queries nor holds back the outbox.
@@ -112,23 +134,24 @@ impl Cache {
         self.subscriptions.iter().find(|(_, subscription)| subscription.name == name).map(|(&slot, _)| slot)
     }
 
-    /// Starts the subscription anew unless it already has this `selector` and `index_version`.
+    /// Starts the subscription anew unless it already has this `selector`. Returns false if it cannot start yet.
     pub fn set_selector(
         &mut self,
         storage: &mut dyn Storage,
         slot: Slot,
         selector: Selector,
         index_version: Option<WritePosition>,
-    ) -> Result<(), StorageError> {
-        if self.subscriptions[&slot].progress.as_ref().is_some_and(|progress| progress.index_version != index_version) {
+    ) -> Result<bool, StorageError> {
+        if let Some(progress) = &self.subscriptions[&slot].progress {
+            if progress.selector == selector && progress.index_version.is_some() == index_version.is_some() {
+                return Ok(true);
+            }
             self.release_entries(storage, slot)?;
         }
-        self.get_subscription_mut(slot).progress.get_or_insert(Progress {
-            selector,
-            index_version,
-            phase: Phase::Starting,
-        });
-        Ok(())
+        let can_start = self.clear_slot_bits(storage, slot)?;
+        self.get_subscription_mut(slot).progress =
+            can_start.then_some(Progress { selector, index_version, phase: Phase::Starting });
+        Ok(can_start)
     }
 
     /// Moves the subscription past the answer to its [`Subscription::create_query`]. The caller then stores the
@@ -151,17 +174,13 @@ impl Cache {
         slot: Slot,
         has_updates: bool,
     ) -> Result<(), StorageError> {
-        // The rest of a page that did not fit may have evicted entries, which is no new space.
-        if let Some(bytes) = &mut self.get_subscription_mut(slot).insufficient_bytes {
-            *bytes = storage.available_bytes(Table::Subscribed).max(*bytes);
-        }
         let Some(progress) = self.subscriptions[&slot].progress.clone() else { return Ok(()) };
-        let stored = load_progress_row(storage, &[slot.0])?;
-        let is_current = !has_updates && stored.is_some_and(|stored| matches!(stored.phase, Phase::Following { .. }));
+        let is_current = !has_updates && has_stored_all_pages(storage, slot)?;
         if is_current || self.store_with_eviction(storage, Table::Subscribed, &[slot.0], &progress)? {
             return Ok(());
         }
-        self.abandon_subscriptions(storage, slot.mask())
+        self.abandon_subscription(storage, slot.mask())?;
+        self.store_progress(storage, slot, has_updates)
     }
 
     /// Returns whether the rows of [`Table::Subscribed`] match the subscriptions.
@@ -184,17 +203,29 @@ impl Cache {
         Ok(is_intact)
     }
 
-    /// Stops the subscriptions in `mask`, whose records do not fit, until there is more space.
-    pub(super) fn abandon_subscriptions(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<(), StorageError> {
-        for slot in Vec::from_iter(self.subscriptions.keys().copied().filter(|slot| slot.is_in_mask(mask))) {
-            let failed_load_count = self.subscriptions[&slot].failed_load_count + 1;
-            self.release_entries(storage, slot)?;
-            let subscription = self.get_subscription_mut(slot);
-            subscription.failed_load_count = failed_load_count;
-            subscription.error = Some(ClientError::StorageFull);
-            subscription.insufficient_bytes = Some(storage.available_bytes(Table::Subscribed));
+    /// Stops one subscription because a row of those in `mask` does not fit, and returns its slot. It selects one that
+    /// is still loading before one in `mask`, and a larger one before a smaller one.
+    pub(super) fn abandon_subscription(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<Slot, StorageError> {
+        let mut candidates = BTreeMap::new();
+        for (&slot, subscription) in &self.subscriptions {
+            let is_loading = subscription.get_state().is_some() && !has_stored_all_pages(storage, slot)?;
+            candidates.extend((is_loading || slot.is_in_mask(mask)).then_some((slot, (is_loading, 0))));
         }
-        Ok(())
+        self.visit_entries(storage, Table::Subscribed, |_, _, entry| {
+            for (_, (_, byte_count)) in
+                candidates.iter_mut().filter(|(slot, _)| slot.is_in_mask(entry.subscription_mask))
+            {
+                *byte_count += entry.state.value().map_or(0, |value| value.len());
+            }
+            Ok(())
+        })?;
+        let (slot, _) = candidates.into_iter().max_by_key(|&(_, rank)| rank).expect("`mask` names a subscription");
+        let failed_load_count = self.subscriptions[&slot].failed_load_count + 1;
+        self.release_entries(storage, slot)?;
+        let subscription = self.get_subscription_mut(slot);
+        (subscription.failed_load_count, subscription.needs_backoff) = (failed_load_count, true);
+        subscription.error = Some(ClientError::StorageFull);
+        Ok(slot)
     }
 
     fn replace_subscription(
@@ -206,7 +237,7 @@ impl Cache {
         if let Some(slot) = self.find_slot(name) {
             let subscription = self.get_subscription_mut(slot);
             if Some(&subscription.selection) == selection.as_ref() {
-                (subscription.error, subscription.next_poll_time, subscription.insufficient_bytes) = Default::default();
+                (subscription.error, subscription.next_poll_time, subscription.needs_backoff) = Default::default();
                 return Ok(());
             }
             self.store_inferred_states(storage)?;
@@ -247,15 +278,23 @@ impl Cache {
         Ok(())
     }
 
-    /// Resets a subscription, and makes the entries that no other one holds evictable.
-    fn release_entries(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
-        self.get_subscription_mut(slot).reset_progress();
-        storage.delete(Table::Subscribed, &[slot.0])?;
+    /// Resets a subscription, and makes the entries that no other one holds evictable. Shared rows stay as they are,
+    /// because one transaction may lack the space to rewrite them.
+    pub fn release_entries(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
         self.visit_entries(storage, Table::Subscribed, |cache, storage, entry| {
-            let released = CacheEntry { subscription_mask: entry.subscription_mask & !slot.mask(), ..entry.clone() };
-            if slot.is_in_mask(entry.subscription_mask) { cache.store_entry(storage, &entry, released) } else { Ok(()) }
-        })
+            match entry.subscription_mask == slot.mask() {
+                true => cache.store_entry(storage, &entry, CacheEntry { subscription_mask: 0, ..entry.clone() }),
+                false => Ok(()),
+            }
+        })?;
+        self.get_subscription_mut(slot).reset_progress();
+        storage.delete(Table::Subscribed, &[slot.0])
     }
+}
+
+/// Unlike the phase in memory, the stored one does not count the page that is being stored.
+fn has_stored_all_pages(storage: &dyn Storage, slot: Slot) -> Result<bool, StorageError> {
+    Ok(load_progress_row(storage, &[slot.0])?.is_some_and(|stored| matches!(stored.phase, Phase::Following { .. })))
 }
 
 /// Moves `phase` past the page in `result`, and returns the number of its items.

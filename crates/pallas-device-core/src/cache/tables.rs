@@ -5,13 +5,18 @@ use pallas_codec::hash::Hash;
 use pallas_wire::collection::INDEX_COLLECTION;
 
 use super::format::{FORMAT, load_entry_row};
-use super::{Cache, CacheEntry};
+use super::{Cache, CacheEntry, Slot};
 use crate::storage::{Storage, StorageError, Table};
 
 const ROW_KEY_BYTES: usize = 16;
 
+pub(super) type RowKey = [u8; ROW_KEY_BYTES];
+
 /// A larger record is kept only for a subscription, because it would evict hundreds of others.
 const MAX_EVICTABLE_VALUE_BYTES: usize = 1 << 20;
+
+/// Beyond this count, the marks of another record are dropped. A write to that record may then be a false `overwrote`.
+const MAX_UNSTORED_MARKS: usize = 1 << 16;
 
 /// An eviction reads this many entries, and removes the older half.
 const EVICTION_SAMPLE_COUNT: usize = 16;
@@ -52,22 +57,67 @@ impl Cache {
         mut entry: CacheEntry,
     ) -> Result<(), StorageError> {
         let row_key = self.compute_row_key(&entry.key);
-        let is_held =
-            entry.subscription_mask != 0 && self.store_with_eviction(storage, Table::Subscribed, &row_key, &entry)?;
-        if is_held {
-            storage.delete(Table::Cache, &row_key)?;
-        } else {
-            if previous.subscription_mask != 0 {
-                storage.delete(Table::Subscribed, &row_key)?;
+        let requested_mask = entry.subscription_mask;
+        self.unstored_marks.remove(&row_key);
+        loop {
+            // New marks or a newer position are not worth the deletion of any record.
+            if entry.has_state_of(previous) && !entry.is_empty() {
+                let table = if entry.subscription_mask == 0 { Table::Cache } else { Table::Subscribed };
+                match storage.put(table, &row_key, &FORMAT.encode(&entry)) {
+                    Err(StorageError::Full) => self.retain_marks(row_key, &entry),
+                    result => result?,
+                }
+                return Ok(());
             }
-            self.abandon_subscriptions(storage, std::mem::take(&mut entry.subscription_mask))?;
-            self.store_evictable_entry(storage, &row_key, &mut entry)?;
+            if entry.subscription_mask == 0 {
+                if previous.subscription_mask != 0 {
+                    storage.delete(Table::Subscribed, &row_key)?;
+                }
+                break self.store_evictable_entry(storage, &row_key, &mut entry)?;
+            }
+            if self.store_with_eviction(storage, Table::Subscribed, &row_key, &entry)? {
+                break storage.delete(Table::Cache, &row_key)?;
+            }
+            entry.subscription_mask &= !self.abandon_subscription(storage, entry.subscription_mask)?.mask();
         }
-        if let Some(row_index) = self.row_index.as_mut().filter(|_| entry.state != previous.state) {
+        let is_changed = entry.state != previous.state || entry.subscription_mask != requested_mask;
+        if let Some(row_index) = self.row_index.as_mut().filter(|_| is_changed) {
             row_index.remove_entry(previous);
             row_index.insert_entry(&entry);
         }
         Ok(())
+    }
+
+    /// Removes the bit that an earlier subscription in `slot` has left in shared rows. Returns false if some of them
+    /// have to wait for another transaction.
+    pub(super) fn clear_slot_bits(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<bool, StorageError> {
+        for row_key in storage.list_keys(Table::Subscribed, &[], usize::MAX)? {
+            if row_key.len() == ROW_KEY_BYTES
+                && let Some(mut entry) = load_entry_row(storage, Table::Subscribed, &row_key)?
+                && slot.is_in_mask(entry.subscription_mask)
+            {
+                entry.subscription_mask &= self.get_active_mask();
+                if entry.subscription_mask == 0 {
+                    storage.delete(Table::Subscribed, &row_key)?;
+                } else if !self.store_with_eviction(storage, Table::Subscribed, &row_key, &entry)? {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns the slots of the subscriptions that hold records. Any other bit of a stored mask is obsolete.
+    fn get_active_mask(&self) -> u64 {
+        let active = self.subscriptions.iter().filter(|(_, subscription)| subscription.progress.is_some());
+        active.map(|(slot, _)| slot.mask()).sum()
+    }
+
+    fn retain_marks(&mut self, row_key: RowKey, entry: &CacheEntry) {
+        if self.unstored_marks.len() >= MAX_UNSTORED_MARKS {
+            self.unstored_marks.pop_first();
+        }
+        self.unstored_marks.insert(row_key, entry.marks.clone());
     }
 
     /// Returns whether `row` fits into `table` after evicting as many other entries as needed.
@@ -88,7 +138,7 @@ impl Cache {
         }
     }
 
-    pub(super) fn compute_row_key(&self, key: &RecordKey) -> [u8; ROW_KEY_BYTES] {
+    pub(super) fn compute_row_key(&self, key: &RecordKey) -> RowKey {
         let salted_key = postcard::to_stdvec(&(self.salt, key)).expect("postcard supports strings");
         *Hash::compute(&salted_key).0.first_chunk().expect("a hash is longer than a row key")
     }
@@ -103,7 +153,10 @@ impl Cache {
         if table == Table::Subscribed && self.subscriptions.is_empty() {
             return Ok(None);
         }
-        let entry = load_entry_row(storage, table, row_key)?;
+        let mut entry = load_entry_row(storage, table, row_key)?;
+        if let Some(entry) = entry.as_mut().filter(|entry| entry.subscription_mask & self.get_active_mask() != 0) {
+            entry.subscription_mask &= self.get_active_mask();
+        }
         if table == Table::Subscribed && entry.is_none() && storage.get(table, row_key) != Ok(None) {
             self.restart_subscriptions(storage)?;
         }
@@ -114,7 +167,7 @@ impl Cache {
     fn store_evictable_entry(
         &mut self,
         storage: &mut dyn Storage,
-        row_key: &[u8],
+        row_key: &RowKey,
         entry: &mut CacheEntry,
     ) -> Result<(), StorageError> {
         if entry.state.value().is_some_and(|value| value.len() > MAX_EVICTABLE_VALUE_BYTES) {
@@ -125,6 +178,9 @@ impl Cache {
             return storage.delete(Table::Cache, row_key);
         }
         if !self.store_with_eviction(storage, Table::Cache, row_key, &*entry)? {
+            if entry.marks != Default::default() {
+                self.retain_marks(*row_key, entry);
+            }
             entry.forget_state();
             self.evictions.record_eviction(entry);
             storage.delete(Table::Cache, row_key)?;

@@ -18,7 +18,11 @@ impl Client {
             RareState::ReadOvertakenByRelease.record();
             return false;
         }
-        match AnswerScope::from_result(query, result).filter(|_| self.outbox.may_have_gaps()) {
+        let scope = AnswerScope::from_result(query, result);
+        if scope.is_some() && self.cache.evictions.has_dropped_newer(snapshot.position) {
+            return false;
+        }
+        match scope.filter(|_| self.outbox.may_have_gaps()) {
             Some(AnswerScope::Record(key)) => !self.may_lack_write_to(key, snapshot),
             Some(AnswerScope::Collection(name)) => {
                 !self.outbox.keys.find_by_collection(name).into_iter().any(|index| self.may_lack_write(index, snapshot))

@@ -5,6 +5,8 @@ use pallas_wire::query::{Page, Query, QueryResult, Record};
 use super::Client;
 use super::observation::{Evidence, Observation};
 use super::view::{PageBasis, PageQuery};
+use crate::cache::ShownVersion;
+use crate::request::ShownVersions;
 use crate::storage::{Storage, StorageError};
 use crate::{Consistency, Read, ReadOutput, ReadValue, RecordView};
 
@@ -22,16 +24,26 @@ impl Client {
         {
             return Ok(output);
         }
+        let mut versions = Vec::new();
         for shown in entries.into_values().filter(|entry| match &evidence {
             Some(Evidence::Page { ids, .. }) => ids.contains(&entry.key.id),
             Some(Evidence::Entries(_)) => false,
             None => true,
         }) {
-            self.cache.update_entry(storage, &shown.key, |entry| {
-                entry.marks.version = shown.get_marks_after_read().version
-            })?;
+            versions.extend(shown.find_shown_version(&self.cache.load_entry(storage, &shown.key)?.marks));
         }
-        Ok(ReadOutput { value: convert_result(result), source, position: snapshot.position, is_complete: true })
+        let (value, shown_versions) = (convert_result(result), self.collect_shown_versions(versions));
+        Ok(ReadOutput { value, source, position: snapshot.position, is_complete: true, shown_versions })
+    }
+
+    pub(super) fn collect_shown_versions(&self, versions: impl IntoIterator<Item = ShownVersion>) -> ShownVersions {
+        ShownVersions { branch: self.outbox.get_branch(), versions: Vec::from_iter(versions) }
+    }
+
+    pub fn record_read(&mut self, storage: &mut dyn Storage, shown: &ShownVersions) -> Result<(), StorageError> {
+        // Another branch has other writes at the same positions.
+        let mut versions = shown.versions.iter().filter(|_| shown.branch == self.outbox.get_branch());
+        versions.try_for_each(|version| self.cache.record_read(storage, version))
     }
 }
 

@@ -35,7 +35,8 @@ impl Overlay {
         let first_pending_index = outbox.pending_indexes().start;
         let memo = self.0.iter().position(|memo| memo.base.key == base.key).and_then(|index| self.0.remove(index));
         if let Some(memo) = memo.filter(|memo| memo.base == base && memo.first_pending_index == first_pending_index) {
-            *entry = CacheEntry { marks: entry.marks, subscription_mask: entry.subscription_mask, ..memo.result };
+            *entry =
+                CacheEntry { marks: entry.marks.clone(), subscription_mask: entry.subscription_mask, ..memo.result };
         }
         let mut writes = Vec::new();
         for index in outbox.keys.find_by_key(&base.key, entry.get_first_needed_index()).rev() {

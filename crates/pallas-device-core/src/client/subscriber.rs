@@ -8,7 +8,7 @@ use super::Client;
 use super::observation::{Evidence, Observation};
 use super::reads::Purpose;
 use crate::cache::Slot;
-use crate::storage::{Storage, StorageError, Table};
+use crate::storage::{Storage, StorageError};
 use crate::{ClientError, ReadId};
 
 impl Client {
@@ -41,13 +41,15 @@ impl Client {
     }
 
     fn poll_subscription(&mut self, now: Instant, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
-        if self.cache.get_subscription_mut(slot).postpone_while_full(now, storage.available_bytes(Table::Subscribed)) {
+        if self.cache.get_subscription_mut(slot).postpone_while_full(now) {
             return Ok(());
         }
         let selection = self.cache.subscriptions[&slot].selection.clone();
         match ClientError::split_storage_error(self.resolve_selection(storage, selection, false))? {
             Ok((selector, index_version)) => {
-                self.cache.set_selector(storage, slot, selector, index_version)?;
+                if !self.cache.set_selector(storage, slot, selector, index_version)? {
+                    return self.cache.record_failure(now, storage, slot, ClientError::StorageFull);
+                }
                 let read_id = self.send_read(self.cache.subscriptions[&slot].create_query(), Purpose::Subscription);
                 self.cache.get_subscription_mut(slot).read_id = Some(read_id);
             }
@@ -116,11 +118,21 @@ impl Client {
             self.cache.get_subscription_mut(slot).read_id = last_fetch_id;
             return Ok(());
         }
+        // Reconciling one record may have evicted the newer state of another.
+        if !self.find_overtaken_keys(storage, observation)?.is_empty() {
+            self.cache.get_subscription_mut(slot).schedule_poll(now, false);
+            return Ok(());
+        }
         self.cache.advance_subscription(now, slot, &observation.result, observation.snapshot);
         if let Some(Evidence::Page { range, position, .. }) = &observation.evidence
             && range.after.is_none()
         {
             self.cache.hold_newer_entries(storage, &range.selector, *position)?;
+            if self.cache.subscriptions[&slot].progress.is_some()
+                && !self.find_overtaken_keys(storage, observation)?.is_empty()
+            {
+                return self.cache.release_entries(storage, slot);
+            }
         }
         self.store_states(storage, observation)?;
         self.cache.store_progress(storage, slot, !observation.entries.is_empty())

@@ -16,7 +16,7 @@ use pallas_wire::simulation::Mutation;
 use super::Client;
 use super::overlay::read_collection_writes;
 use super::writes::is_page_full;
-use crate::cache::{CacheEntry, CachedState, PageRange, Selector, Snapshot, create_id_row};
+use crate::cache::{CacheEntry, CachedState, PageRange, RecordWrite, Selector, Snapshot, create_id_row};
 use crate::storage::{Storage, StorageError};
 use crate::{ClientError, ReadOutput, ReadValue, Source};
 
@@ -97,6 +97,7 @@ impl Client {
                 source: Source::Local,
                 position: WritePosition::default(),
                 is_complete: false,
+                shown_versions: Default::default(),
             })),
             Err(_) => Ok(None),
         }
@@ -155,9 +156,15 @@ impl Client {
         if entry.state == CachedState::Unknown {
             return Ok(None);
         }
-        self.cache.record_read(storage, &entry)?;
+        let shown_versions = self.collect_shown_versions(entry.find_shown_version(&entry.marks));
         let position = fetched.get(key).unwrap_or(&entry).snapshot.position;
-        Ok(Some(ReadOutput { value: ReadValue::Record(entry.into_view()), source, position, is_complete: true }))
+        Ok(Some(ReadOutput {
+            value: ReadValue::Record(entry.into_view()),
+            source,
+            position,
+            is_complete: true,
+            shown_versions,
+        }))
     }
 
     pub(super) fn view_page(
@@ -197,10 +204,17 @@ impl Client {
             items.push(entry);
             last_row = Some(row);
         };
-        items.iter().try_for_each(|entry| self.cache.record_read(storage, entry))?;
+        let shown_versions =
+            self.collect_shown_versions(items.iter().filter_map(|entry| entry.find_shown_version(&entry.marks)));
         let items = items.into_iter().filter_map(CacheEntry::into_view).collect();
         let value = ReadValue::Records(Page { items, next: next.map(|row| range.selector.format_cursor(row)) });
-        Ok(ReadOutput { value, source, position, is_complete: snapshot.is_some() && unknown_keys.is_empty() })
+        Ok(ReadOutput {
+            value,
+            source,
+            position,
+            is_complete: snapshot.is_some() && unknown_keys.is_empty(),
+            shown_versions,
+        })
     }
 
     fn view_local_page(
@@ -237,9 +251,7 @@ impl Client {
     ) -> Result<CacheEntry, StorageError> {
         let mut entry = self.cache.load_entry(storage, key)?;
         match fetched.get(key) {
-            Some(fetched) if entry.state == CachedState::Unknown => {
-                (entry.state, entry.snapshot) = (fetched.state.clone(), fetched.snapshot);
-            }
+            Some(fetched) if entry.state == CachedState::Unknown => entry.adopt_state(fetched),
             Some(fetched) => entry.adopt_newer_state(fetched),
             None => {}
         }
@@ -269,7 +281,10 @@ impl Client {
             if entry.state == CachedState::Unknown {
                 let may_enter_page = selector.may_select_by_writes(later_writes)
                     && (basis.range.selector.index().is_some() || basis.range.covers_key(key));
-                records.unknown_keys.extend(may_enter_page.then(|| key.clone()));
+                let is_in_page = basis.range.covers_key(key)
+                    && selector.covers_key(key)
+                    && later_writes.iter().any(RecordWrite::has_taken_effect);
+                records.unknown_keys.extend((may_enter_page || is_in_page).then(|| key.clone()));
             } else if !entry.overlay.is_replaced && selector.may_select_by_edits(later_writes) {
                 records.position = records.position.min(entry.snapshot.position);
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pallas_codec::entry::{Operation, WriteId, WritePosition};
+use pallas_codec::entry::{Operation, RecordKey, WriteId, WritePosition};
 use pallas_wire::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use pallas_wire::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page};
 use pallas_wire::record::validate_change;
@@ -56,13 +56,7 @@ impl Client {
             let can_overwrite = change.operation != Operation::Increment
                 && !matches!(&*change.key.collection, CHUNK_COLLECTION | RESOLVED_CONFLICT_COLLECTION);
             if let Some(expected) = change.if_version {
-                // The app cannot name the version of a write that is pending, or was overlaid when it read the record.
-                let is_creation = expected.0 == 0 && change.operation == Operation::Put;
-                let follows_own_writes =
-                    self.outbox.keys.find_by_key(&change.key, first_pending_index).next().is_some()
-                        || (!is_creation
-                            && self.cache.load_entry(storage, &change.key)?.marks.overlaid_version >= Some(expected));
-                change.read_version = follows_own_writes.then_some(expected);
+                change.read_version = self.follows_own_writes(storage, &change.key, expected)?.then_some(expected);
             } else if change.read_version.is_none() && can_overwrite {
                 change.read_version = Some(self.cache.load_entry(storage, &change.key)?.marks.version);
                 unread_changes.extend((change.read_version == Some(WritePosition(0))).then_some(change));
@@ -79,6 +73,27 @@ impl Client {
             change.read_version = put_position.or(change.read_version);
         }
         Ok(())
+    }
+
+    /// Returns whether `if_version=expected` disregards the device's own later writes. The app cannot name the version
+    /// of a write that is pending, or that was overlaid when it read the record.
+    fn follows_own_writes(
+        &mut self,
+        storage: &mut dyn Storage,
+        key: &RecordKey,
+        expected: WritePosition,
+    ) -> Result<bool, StorageError> {
+        let mut entry = self.cache.load_entry(storage, key)?;
+        if entry.marks.overlaid_versions.contains(&expected) {
+            return Ok(true);
+        }
+        let has_pending_write = self.outbox.keys.find_by_key(key, self.outbox.pending_indexes().start).next().is_some();
+        if !has_pending_write || expected.0 > 0 {
+            return Ok(has_pending_write);
+        }
+        // Version 0 stands only for a creation that is itself pending.
+        self.overlay.apply_outbox(storage, &self.outbox, &mut entry)?;
+        Ok(entry.state.value().is_some() && entry.state.version().is_none())
     }
 
     pub fn find_write(&self, storage: &dyn Storage, write_id: WriteId) -> Result<Option<WriteState>, StorageError> {
@@ -137,7 +152,13 @@ impl Client {
                 return Ok(true);
             }
             let write = self.outbox.read_write(storage, index)?;
-            for (key, record_write) in split_write(index, &write, Some(receipt)) {
+            let record_writes = split_write(index, &write, Some(receipt));
+            for (key, record_write) in &record_writes {
+                if self.cache.is_awaiting_record(storage, key, record_write)? {
+                    return Ok(false);
+                }
+            }
+            for (key, record_write) in record_writes {
                 if self.access.check(|access| access.can_read_key(&key)).is_err() {
                     continue;
                 }
@@ -151,6 +172,7 @@ impl Client {
             // A memo could otherwise outlive both the write and its evicted record.
             self.overlay = Default::default();
             self.outbox.release_write(storage, &write)?;
+            self.cache.evictions.expire_floor(storage, index + 1)?;
             change_count += write.position_count();
         }
         Ok(false)

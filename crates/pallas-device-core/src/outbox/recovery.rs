@@ -13,7 +13,7 @@ use crate::storage::{Storage, StorageError, Table};
 const MAX_ENTRY_COUNT: u64 = 1 << 24;
 
 impl Outbox {
-    /// Loads the outbox under a new, random producer id (rule W1).
+    /// Loads the outbox under a new, random producer id with the store tag of its last write (rule W1).
     pub fn load(storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
         let stored_head = load_row(storage, Table::ClientState, HEAD_KEY)?.filter(is_possible_head);
         let mut head = stored_head.map_or_else(|| recover_head(storage), Ok)?;
@@ -33,6 +33,8 @@ impl Outbox {
         if let Some(last_index) = outbox.indexes().last() {
             outbox.head.last_write_id = Some(outbox.get_write_id(last_index));
         }
+        let previous_producer = outbox.head.last_write_id.map_or(outbox.producer, |id| id.producer);
+        outbox.producer = outbox.producer.with_store_tag(previous_producer.get_store_tag());
         if stored_head != Some(outbox.head) {
             outbox.store_head(storage)?;
         }

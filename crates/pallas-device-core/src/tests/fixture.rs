@@ -4,6 +4,7 @@ use std::time::Duration;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 use pallas_codec::signing::SigningKey;
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRequest, SiteNotice, SiteState};
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::execution::answer_from_log;
 use pallas_wire::identity::{Peer, Role};
 use pallas_wire::ids::Epoch;
@@ -100,7 +101,9 @@ impl Server {
         if let Some(&receipt) = self.receipts.get(&write.id) {
             return receipt;
         }
-        let receipt = append_writes(&mut self.log, &[AdmittedWrite::new(write, device.into())])[0];
+        let mut admitted = AdmittedWrite::new(write, device.into());
+        admitted.authorization = admitted.authorization.upgrade_rules(FormatLevel::CURRENT);
+        let receipt = append_writes(&mut self.log, &[admitted])[0];
         *self.receipts.entry(receipt.write_id).or_insert(receipt)
     }
 }
@@ -154,6 +157,10 @@ impl Fixture {
     pub fn connect(&mut self) {
         self.client.replace_session(&mut self.storage, Some(Epoch::default())).unwrap();
         self.send_notice();
+    }
+
+    pub fn disconnect(&mut self) {
+        self.client.replace_session(&mut self.storage, None).unwrap();
     }
 
     pub fn send_notice(&mut self) {
@@ -232,10 +239,17 @@ impl Fixture {
         })
     }
 
-    pub fn run_query(&mut self, query: Query) -> Result<Value, ClientError> {
+    /// Runs a read whose answer the app receives.
+    pub fn read_output(&mut self, query: Query) -> Result<ReadOutput, ClientError> {
         let read_id = self.start_read(query, Consistency::Available);
         self.exchange_messages();
-        self.find_result(read_id).unwrap().map(convert_to_json)
+        let output = self.find_result(read_id).unwrap()?;
+        self.client.record_read(&mut self.storage, &output.shown_versions)?;
+        Ok(output)
+    }
+
+    pub fn run_query(&mut self, query: Query) -> Result<Value, ClientError> {
+        self.read_output(query).map(convert_to_json)
     }
 
     pub fn read_record(&mut self, id: &str) -> Result<Value, ClientError> {

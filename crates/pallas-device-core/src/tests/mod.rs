@@ -5,6 +5,8 @@ mod branches;
 mod damage;
 mod erasure;
 mod fixture;
+mod full_store;
 mod reads;
 mod subscriptions;
+mod versions;
 mod writes;

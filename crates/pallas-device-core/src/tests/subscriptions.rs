@@ -11,6 +11,7 @@ use rand::Rng;
 use serde_json::{Value, json};
 
 use super::fixture::{COLLECTION, Fixture, convert_to_json, create_change};
+use crate::cache::CacheEntry;
 use crate::storage::{Storage, Table};
 use crate::{ClientError, PartialPages, Read};
 
@@ -272,8 +273,14 @@ fn a_partial_index_query_needs_no_subscription() {
 fn an_index_subscription_of_format_2_answers_offline_and_is_loaded_again_online() {
     let mut fixture = create_ward_subscriber(1);
     fixture.exchange_messages();
-    for (_, row) in fixture.storage.entries.iter_mut().filter(|((table, _), _)| *table == Table::Subscribed) {
-        *row = [&[2], &row[1..]].concat().into();
+    for ((_, key), row) in fixture.storage.entries.iter_mut().filter(|((table, _), _)| *table == Table::Subscribed) {
+        let mut body = row[1..].to_vec();
+        if key.len() > 1 {
+            let CacheEntry { key, state, snapshot, marks, subscription_mask, .. } =
+                postcard::from_bytes(&body).unwrap();
+            body = postcard::to_stdvec(&(key, state, snapshot, marks.version, None::<u64>, subscription_mask)).unwrap();
+        }
+        *row = [&[2], &body[..]].concat().into();
     }
     // The record stands for one that only the new text matching selects, so no update reports it.
     fixture.server.log[1].value = r#"{"ward":"x"}"#.into();
@@ -305,4 +312,35 @@ fn a_subscription_loads_from_a_busy_server_that_matches_text_differently() {
         }
     }
     assert!(fixture.client.list_subscriptions()[0].position.is_some());
+}
+
+#[test]
+fn an_equal_index_definition_leaves_its_subscription_complete() {
+    let mut fixture = create_ward_subscriber(300);
+    fixture.exchange_messages();
+    let definition = fixture.server.log[0].clone();
+    for _ in 0..3 {
+        fixture.server.save_change(Change::new(definition.key.clone(), Put, definition.value.clone()));
+        fixture.send_notice();
+        fixture.now = fixture.now + Duration::from_secs(10);
+        fixture.run_round_trip();
+        assert!(fixture.client.list_subscriptions()[0].position.is_some());
+    }
+}
+
+#[test]
+fn a_record_that_an_own_saved_patch_applied_to_is_not_missing() {
+    for (is_subscribed, is_sealed) in itertools::iproduct!([false, true], [false, true]) {
+        let mut fixture = create_subscriber(&["b"], if is_subscribed { "" } else { "b" });
+        assert_eq!(fixture.read_record("a"), Ok(Value::Null));
+        fixture.server.save_change(create_change("a", Put, json!({})));
+        fixture.submit_write("a", Patch, json!({"weight": 50}));
+        fixture.run_round_trip();
+        if is_sealed {
+            fixture.announce_seal();
+            fixture.take_requests();
+        }
+        fixture.restart();
+        assert_eq!(fixture.read_record("a"), Err(ClientError::Offline), "{is_subscribed} {is_sealed}");
+    }
 }

@@ -70,7 +70,9 @@ impl Engine {
                     waiters.into_iter().for_each(|waiter| _ = waiter.send(receipt));
                 }
                 Event::ReadFinished { read_id, result } => {
-                    let _ = self.readers.remove(&read_id).map(|reader| reader.send(result));
+                    if let Some(reader) = self.readers.remove(&read_id) {
+                        _ = reader.send(result);
+                    }
                 }
             }
         }

@@ -129,8 +129,10 @@ impl Service {
             writes.as_deref().unwrap_or_default(),
             has_backlog,
         );
-        let push_offer =
-            |writes| self.admission.push_offer(connection, &session.peer, writes, is_outbox_start, is_granted).ok();
+        let format_level = context.archive.get_format_level();
+        let push_offer = |writes| {
+            self.admission.push_offer(connection, &session.peer, writes, is_outbox_start, is_granted, format_level).ok()
+        };
         if writes.and_then(push_offer).is_none() {
             tracing::warn!(device = %session.peer.name, "closing a connection whose offers exceed its credit or the limits of a write");
             context.emit_effect(Effect::Close(connection));

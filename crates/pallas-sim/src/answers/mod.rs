@@ -9,10 +9,10 @@ mod workload;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 use pallas_codec::signing::SigningKey;
 use pallas_device_core::memory_storage::MemoryStorage;
-use pallas_device_core::{Client, ClientError, Event, Read, ReadId, ReadOutput, ReadValue, WriteRequest};
+use pallas_device_core::{Client, ClientError, Event, Read, ReadId, ReadOutput, ReadValue, Source, WriteRequest};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRefusal, SiteNotice, SiteState};
 use pallas_wire::execution::{QuerySource, answer_from_log};
 use pallas_wire::identity::{Access, Peer, Role};
@@ -169,12 +169,16 @@ impl Simulation {
         self.print_trace(format_args!("the app gets {result:?} for {read:?}"));
         let Ok(output) = result else {
             let is_covered = workload::is_covered(&read, &self.client.list_subscriptions());
-            return if is_covered {
+            return if is_covered && !self.has_edited_uncached_record(&read) {
                 Err(format!("{read:?} fails within a complete subscription").into())
             } else {
                 Ok(())
             };
         };
+        if (output.source, &output.value) == (Source::Local, &ReadValue::Record(None)) && self.ends_with_own_edit(&read)
+        {
+            return Err(format!("{read:?} finds no record, although the device has the receipt of its edit").into());
+        }
         if matches!(output.value, ReadValue::Records(_)) {
             // This ends the transaction, without which the store may lack its latest evictions.
             self.requests.extend(self.client.collect_requests(self.now, &mut self.storage)?);
@@ -188,6 +192,40 @@ impl Simulation {
             ReadValue::Records(Page { next: Some(next), .. }) => self.start_read(workload::continue_read(read, next)?),
             _ => Ok(()),
         }
+    }
+
+    /// Lists the effective entries of the record that `read` gets.
+    fn list_record_entries(&self, read: &Read) -> Vec<&LogEntry> {
+        let Query::Get { key } = &read.query else { return Vec::new() };
+        self.oracle.log.iter().filter(|entry| entry.key == *key && entry.outcome.is_effective()).collect()
+    }
+
+    fn is_acknowledged_edit(&self, entry: &LogEntry) -> bool {
+        matches!(entry.operation, Operation::Patch | Operation::Increment)
+            && self.oracle.known_receipts.contains(&entry.write_id)
+    }
+
+    /// Returns whether the device has edited a record that another created after the position of a subscription. It
+    /// then knows that the record exists, but not its value, so an error is the only right answer.
+    fn has_edited_uncached_record(&self, read: &Read) -> bool {
+        let position = self.client.list_subscriptions().iter().filter_map(|status| status.position).min();
+        let (mut exists, mut is_uncached) = (false, false);
+        self.list_record_entries(read).into_iter().any(|entry| {
+            is_uncached |= !exists
+                && entry.operation == Operation::Put
+                && &*entry.device != "own"
+                && Some(entry.position) > position;
+            exists = entry.operation != Operation::Delete;
+            is_uncached && self.is_acknowledged_edit(entry)
+        })
+    }
+
+    /// Returns whether an acknowledged edit is both the last entry of the record and the device's last write to it.
+    fn ends_with_own_edit(&self, read: &Read) -> bool {
+        let Some(entry) = self.list_record_entries(read).pop() else { return false };
+        let last_write =
+            self.oracle.own_writes.iter().rfind(|(_, changes)| changes.iter().any(|change| change.key == entry.key));
+        self.is_acknowledged_edit(entry) && last_write.is_some_and(|(write_id, _)| *write_id == entry.write_id)
     }
 
     /// Returns the keys for which a copy of the device's store answers a `Get` offline.

@@ -77,7 +77,10 @@ pub(super) enum MemberDiff {
         previous: Option<Document>,
         is_removed: bool,
     },
-    Incremented,
+    Incremented {
+        /// The text of the number, unless the increment created the member.
+        previous: Option<Bytes>,
+    },
 }
 
 /// How much of an object is parsed. Parsing one level at a time would scan the deepest text once for each level.
@@ -235,8 +238,8 @@ impl Object {
         let add_delta = |(name, delta): (String, Document)| {
             let current = self.get_mut(&name).map_or(Some(Decimal::default()), |current| parse_number(current))?;
             let sum = current.checked_add(parse_number(&delta)?)?;
-            self.set_member(&*name, Document::Text(sum.to_string().into()));
-            Some((name, MemberDiff::Incremented))
+            let previous = self.set_member(&*name, Document::Text(sum.to_string().into()));
+            Some((name, MemberDiff::Incremented { previous: previous.map(Document::into_bytes) }))
         };
         deltas.into_members().map(add_delta).collect::<Option<_>>().ok_or(OperationConflict::NotANumber)
     }

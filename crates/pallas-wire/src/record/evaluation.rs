@@ -91,7 +91,9 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         }
         for marker in changes.iter().filter(|change| is_resolution(admitted, change)) {
             let Some(conflict) = self.find_resolved_conflict(marker)? else { return Ok(Some(Outcome::Conflict)) };
-            if let Authorization::PermittedWithin(collections) = &admitted.authorization
+            if let Authorization::PermittedWithin(collections)
+            | Authorization::PermittedForStore { resolvable_collections: Some(collections) } =
+                &admitted.authorization
                 && conflict.outcome != Outcome::Lost
                 && !collections.contains(get_owning_collection(&conflict.key))
             {
@@ -135,7 +137,7 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         }
         for key in keys {
             if is_effective {
-                self.records.get_mut(key).into_iter().for_each(OpenRecord::commit_write);
+                self.records.get_mut(key).into_iter().for_each(|record| record.commit_write(first_position));
             } else if let Some(record) = self.records.remove(key).and_then(|record| record.roll_back(first_position)) {
                 self.records.insert(key.clone(), record);
             }
@@ -180,8 +182,7 @@ fn meets_preconditions<L: LogReader + ?Sized>(
     changes: &RecordChanges<'_>,
 ) -> Result<bool, L::Error> {
     for &(change, _) in changes {
-        let mut check_change =
-            |change: &Change| record.meets_precondition(log, change, &admitted.device, admitted.has_legacy_rules());
+        let mut check_change = |change: &Change| record.meets_precondition(log, change, admitted);
         let is_met = match is_resolution(admitted, change) {
             // A conflict is resolved once.
             true => check_change(&Change { if_version: Some(WritePosition(0)), read_version: None, ..change.clone() })?,
@@ -206,7 +207,7 @@ fn apply_record_changes<L: LogReader + ?Sized>(
     changes: &mut RecordChanges<'_>,
 ) -> Result<bool, L::Error> {
     for (change, entry) in changes {
-        entry.outcome = record.apply_change(log, change, entry, admitted.has_legacy_rules())?;
+        entry.outcome = record.apply_change(log, change, entry, admitted)?;
         if !entry.outcome.is_effective() {
             return Ok(false);
         }
@@ -244,7 +245,11 @@ impl ResultSizes {
 
 /// If `change` records the progress of an upload, returns the number of bytes that earlier writes must have added.
 fn find_upload_offset(admitted: &AdmittedWrite, change: &Change) -> Option<usize> {
-    if admitted.authorization != Authorization::PermittedIfContiguous || !is_progress_key(&change.key) {
+    let is_checked = matches!(
+        admitted.authorization,
+        Authorization::PermittedIfContiguous | Authorization::PermittedForStore { .. }
+    );
+    if !is_checked || !is_progress_key(&change.key) {
         return None;
     }
     let is_chunk = |other: &&Change| other.key.collection == CHUNK_COLLECTION && other.key != change.key;

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WritePosition};
 
 use super::document::{Depth, Diff, Document, Object, edit_document};
 use super::log_reader::LogReader;
-use super::provenance::{Reader, has_changed_since};
+use super::provenance::{Authorship, Reader, has_changed_since};
 use super::replay::{KeyState, RecordReplay};
 use crate::panic_guard::catch_panic;
-use crate::write::Change;
+use crate::write::{AdmittedWrite, Change, Rules};
 
 /// A `put` writes every member, even those that it leaves as they were. A patch looks behind this many unseen puts to
 /// find out whether they changed its members, and otherwise assumes that they did.
@@ -30,12 +30,29 @@ pub(super) struct OpenRecord {
     first_change: Option<WritePosition>,
     /// The record as it was before each recent `put` or `delete`, by the position of that entry.
     replaced: BTreeMap<WritePosition, RecordReplay>,
+    /// The authors of the writes that took effect since the record was opened.
+    committed_writes: Authorship,
+    /// The device, producer and version for which [`Self::has_only_own_writes`] has last found the log to pass.
+    checked_reader: Option<(String, ProducerId, WritePosition)>,
+    /// The position of the last `delete` among `committed_writes`.
+    deletion_position: Option<WritePosition>,
 }
 
 impl OpenRecord {
     pub fn new(base: KeyState) -> Self {
         let (replay, size_bound) = (RecordReplay::new(base.clone()), base.get_value_size());
-        Self { replay, size_bound, base, entries: Vec::new(), first_change: None, replaced: BTreeMap::new() }
+        let (entries, first_change, replaced, committed_writes, checked_reader, deletion_position) = Default::default();
+        Self {
+            replay,
+            size_bound,
+            base,
+            entries,
+            first_change,
+            replaced,
+            committed_writes,
+            checked_reader,
+            deletion_position,
+        }
     }
 
     /// Returns `None` if no entry changed the record.
@@ -51,23 +68,56 @@ impl OpenRecord {
         &mut self,
         log: &L,
         change: &Change,
-        device: &str,
-        has_legacy_rules: bool,
+        admitted: &AdmittedWrite,
     ) -> Result<bool, L::Error> {
         let Some(expected) = change.if_version else { return Ok(true) };
-        let (writes, reader) = (&self.replay.provenance.writes, Reader { device, read_version: expected });
+        let (writes, reader) = (&self.replay.provenance.writes, Reader::new(admitted, expected));
         if expected == self.replay.document.as_ref().map_or(WritePosition(0), |_| writes.last_position) {
             return Ok(true);
         }
-        Ok(change.follows_own_writes()
-            && !has_legacy_rules
-            && expected <= writes.last_position
-            && !writes.has_unseen_write(reader)
-            && !self.has_replaced_unseen_write(log, &change.key, reader)?)
+        if !change.follows_own_writes() || expected > writes.last_position || writes.has_unseen_write(reader) {
+            return Ok(false);
+        }
+        match reader.rules {
+            Rules::V0_1 => Ok(false),
+            Rules::V0_2 => Ok(!self.has_replaced_unseen_write(log, &change.key, reader)?),
+            Rules::V0_4 => self.has_only_own_writes(log, &change.key, reader),
+        }
     }
 
-    /// Returns whether a recent `put` or `delete` hides a write that `reader` has not seen. Version 0 also stands for
-    /// a pending `put`, so it says nothing about the writes before that.
+    /// Returns whether `reader` is the author of every write after its version. Version 0 stands for the last state in
+    /// which the record was missing.
+    fn has_only_own_writes<L: LogReader + ?Sized>(
+        &mut self,
+        log: &L,
+        key: &RecordKey,
+        mut reader: Reader<'_>,
+    ) -> Result<bool, L::Error> {
+        if reader.read_version == WritePosition(0) {
+            reader.read_version = self.deletion_position.unwrap_or_default();
+        }
+        if self.committed_writes.has_unseen_write(reader) {
+            return Ok(false);
+        }
+        // A backlog of conditional puts would otherwise repeat the search for each of them.
+        let checked_reader = Some((reader.device.to_owned(), reader.producer, reader.read_version));
+        let mut as_of = log.get_last_position();
+        while as_of > reader.read_version && self.checked_reader != checked_reader {
+            let RecordReplay { document, provenance } = RecordReplay::new(log.read_key_state(key, as_of)?);
+            if document.is_none() && reader.read_version == WritePosition(0) {
+                break;
+            }
+            if provenance.writes.has_unseen_write(reader) {
+                return Ok(false);
+            }
+            as_of = WritePosition(provenance.origin.last_position.0.saturating_sub(1));
+        }
+        self.checked_reader = checked_reader;
+        Ok(true)
+    }
+
+    /// The approximation of [`Self::has_only_own_writes`] in [`Rules::V0_2`]. Returns whether a recent `put` or
+    /// `delete` hides a write that `reader` has not seen.
     fn has_replaced_unseen_write<L: LogReader + ?Sized>(
         &mut self,
         log: &L,
@@ -110,11 +160,12 @@ impl OpenRecord {
         log: &L,
         change: &Change,
         entry: &LogEntry,
-        has_legacy_rules: bool,
+        admitted: &AdmittedWrite,
     ) -> Result<Outcome, L::Error> {
+        let has_legacy_rules = admitted.has_legacy_rules();
         let is_checked = change.if_version.is_none() && (!has_legacy_rules || change.operation == Operation::Put);
         let read_version = change.read_version.filter(|_| is_checked);
-        let reader = read_version.map(|read_version| Reader { device: &entry.device, read_version });
+        let reader = read_version.map(|read_version| Reader::new(admitted, read_version));
         let Some(Some((mut has_overwritten, diff))) = catch_panic(|| self.apply_entry(entry, reader, has_legacy_rules))
         else {
             return Ok(Outcome::Conflict);
@@ -132,7 +183,14 @@ impl OpenRecord {
         self.replay = RecordReplay::new(state);
     }
 
-    pub fn commit_write(&mut self) {
+    /// Makes the entries from position `start` on final.
+    pub fn commit_write(&mut self, start: WritePosition) {
+        for entry in self.entries.iter().rev().take_while(|entry| entry.position >= start) {
+            self.committed_writes.add_writes(&Authorship::new(entry));
+            if entry.operation == Operation::Delete {
+                self.deletion_position = self.deletion_position.max(Some(entry.position));
+            }
+        }
         while self.replaced.len() > MAX_TRACED_PUTS {
             self.replaced.pop_first();
         }
@@ -145,7 +203,8 @@ impl OpenRecord {
         let replay = entries.try_fold(RecordReplay::new(self.base), RecordReplay::apply_entry);
         self.replaced.retain(|&position, _| position < start);
         let state = replay.expect("these entries were applied to this state before").into_state();
-        Some(Self { first_change, replaced: self.replaced, ..Self::new(state) })
+        let Self { replay, size_bound, base, entries, .. } = Self::new(state);
+        Some(Self { replay, size_bound, base, entries, first_change, ..self })
     }
 
     /// Returns whether `entry` replaced a record or an edit that `reader` had not seen, and the members that it
@@ -174,10 +233,10 @@ impl OpenRecord {
         has_overwritten |= reader.is_some_and(|reader| self.replay.provenance.has_unseen_edit(&diff, reader));
         let mut inherited = Diff::new();
         if entry.operation == Operation::Patch
-            && reader.is_some_and(|reader| self.replay.provenance.origin.has_unseen_write(reader))
+            && let Some(reader) = reader.filter(|&reader| self.replay.provenance.origin.has_unseen_write(reader))
         {
             inherited = diff.clone();
-            self.replay.provenance.retain_inherited_members(&mut inherited);
+            self.replay.provenance.retain_inherited_members(&mut inherited, reader.rules);
         }
         self.replay.record_authorship(entry, &diff);
         self.entries.push(entry.clone());
@@ -222,7 +281,7 @@ impl OpenRecord {
         )
     }
 
-    /// Returns whether a `put` that `reader` has not seen changed a member in `diff`, or kept an unseen edit of one.
+    /// Returns whether an unseen `put` or `delete` changed a member in `diff`, or kept an unseen edit of one.
     fn overwrites_unseen_put<L: LogReader + ?Sized>(
         &mut self,
         log: &L,
@@ -241,8 +300,9 @@ impl OpenRecord {
                     || earlier.provenance.has_unseen_edit(&diff, reader)
             };
             let has_overwritten = catch_panic(has_unseen_value).unwrap_or(true);
-            earlier.provenance.retain_inherited_members(&mut diff);
-            if has_overwritten || diff.is_empty() || earlier.document.is_none() {
+            earlier.provenance.retain_inherited_members(&mut diff, reader.rules);
+            let traces_deletions = reader.rules >= Rules::V0_4 && reader.may_have_missed_removal();
+            if has_overwritten || diff.is_empty() || (earlier.document.is_none() && !traces_deletions) {
                 return Ok(has_overwritten);
             }
             put = earlier.provenance.origin.clone();

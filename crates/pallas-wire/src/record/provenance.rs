@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use indexmap::IndexMap;
-use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_codec::entry::{LogEntry, ProducerId, WritePosition};
 use serde::{Deserialize, Serialize};
 
 use super::document::{Depth, Diff, Document, MemberDiff};
+use crate::write::{AdmittedWrite, Rules};
 
 /// An object remembers at least this many removed members by name. It merges further removals into one, so that its
 /// provenance does not grow with its history.
@@ -16,43 +18,82 @@ const MIN_RETAINED_REMOVALS: usize = 256;
 #[derive(Clone, Copy)]
 pub(super) struct Reader<'a> {
     pub device: &'a str,
+    pub producer: ProducerId,
+    pub rules: Rules,
     pub read_version: WritePosition,
 }
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
+    pub fn new(admitted: &'a AdmittedWrite, read_version: WritePosition) -> Self {
+        Self {
+            device: &admitted.device,
+            producer: admitted.write.id.producer,
+            rules: admitted.get_rules(),
+            read_version,
+        }
+    }
+
     /// "Not found" has no version, so an author who read nothing else has missed no removal.
     pub fn may_have_missed_removal(self) -> bool {
         self.read_version > WritePosition(0)
     }
 }
 
-/// The writes that made up a value, reduced to what identifies the newest one that a given device did not write.
+/// Some writes, reduced to what identifies the newest one that a given author did not write.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Authorship {
-    last_author: Arc<str>,
+    last_device: Arc<str>,
+    last_store_tag: [u8; 3],
     pub last_position: WritePosition,
-    /// The newest write of a device other than `last_author`, or 0.
-    other_author_position: WritePosition,
+    /// The newest write under a name other than `last_device`, or 0.
+    other_device_position: WritePosition,
+    /// The newest write that differs from the last in its name or its store tag, or 0.
+    other_store_position: WritePosition,
+    /// The newest write whose id has a store tag, or 0.
+    tagged_position: WritePosition,
 }
 
 impl Authorship {
     pub fn new(entry: &LogEntry) -> Self {
-        Self { last_author: entry.device.clone(), last_position: entry.position, ..Self::default() }
+        let producer = entry.write_id.producer;
+        Self {
+            last_device: entry.device.clone(),
+            last_store_tag: producer.get_store_tag(),
+            last_position: entry.position,
+            tagged_position: if producer.has_store_tag() { entry.position } else { WritePosition(0) },
+            ..Self::default()
+        }
     }
 
-    pub fn has_unseen_write(&self, reader: Reader<'_>) -> bool {
-        reader.read_version < self.get_foreign_position(reader.device)
+    pub fn has_unseen_write(&self, Reader { device, producer, rules, read_version }: Reader<'_>) -> bool {
+        let foreign_position = match rules {
+            Rules::V0_1 | Rules::V0_2 => self.get_other_device_position(device),
+            Rules::V0_4 if producer.has_store_tag() => self.get_other_store_position(device, producer.get_store_tag()),
+            // A store's untagged writes precede its tagged ones, so a tagged write belongs to another store.
+            Rules::V0_4 => self.get_other_device_position(device).max(self.tagged_position),
+        };
+        read_version < foreign_position
     }
 
-    /// Returns the position of the newest write of a device other than `device`.
-    fn get_foreign_position(&self, device: &str) -> WritePosition {
-        if *self.last_author == *device { self.other_author_position } else { self.last_position }
+    fn get_other_device_position(&self, device: &str) -> WritePosition {
+        if *self.last_device == *device { self.other_device_position } else { self.last_position }
     }
 
-    fn add_writes(&mut self, other: &Self) {
+    fn get_other_store_position(&self, device: &str, store_tag: [u8; 3]) -> WritePosition {
+        let is_last_author = (&*self.last_device, self.last_store_tag) == (device, store_tag);
+        if is_last_author { self.other_store_position } else { self.last_position }
+    }
+
+    pub fn add_writes(&mut self, other: &Self) {
         let last = if other.last_position > self.last_position { other } else { &*self };
-        let positions = [&*self, other].map(|writes| writes.get_foreign_position(&last.last_author));
-        *self = Self { other_author_position: positions[0].max(positions[1]), ..last.clone() };
+        let (device, store_tag) = (&last.last_device, last.last_store_tag);
+        let find_newest = |get_position: &dyn Fn(&Self) -> WritePosition| get_position(self).max(get_position(other));
+        *self = Self {
+            other_device_position: find_newest(&|writes| writes.get_other_device_position(device)),
+            other_store_position: find_newest(&|writes| writes.get_other_store_position(device, store_tag)),
+            tagged_position: self.tagged_position.max(other.tagged_position),
+            ..last.clone()
+        };
     }
 }
 
@@ -64,6 +105,8 @@ pub(super) struct Provenance {
     /// `origin` and every edit since.
     pub writes: Authorship,
     is_removed: bool,
+    /// For a member that is incremented since `origin`: the number before that, or `None` if it was missing.
+    original_number: Option<Option<Box<[u8]>>>,
     edits: Option<Arc<MemberEdits>>,
 }
 
@@ -78,7 +121,7 @@ struct MemberEdits {
 
 impl Provenance {
     pub fn new(origin: &Authorship) -> Self {
-        Self { origin: origin.clone(), writes: origin.clone(), is_removed: false, edits: None }
+        Self { origin: origin.clone(), writes: origin.clone(), ..Self::default() }
     }
 
     pub fn record_edit(&mut self, diff: &Diff, write: &Authorship) {
@@ -92,7 +135,10 @@ impl Provenance {
             edits.removed_count -= usize::from(std::mem::take(&mut member.is_removed));
             match member_diff {
                 MemberDiff::Nested(diff) => member.record_edit(diff, write),
-                MemberDiff::Incremented => member.writes.add_writes(write),
+                MemberDiff::Incremented { previous } => {
+                    member.writes.add_writes(write);
+                    member.original_number.get_or_insert_with(|| previous.as_deref().map(Box::from));
+                }
                 &MemberDiff::Replaced { is_removed, .. } => *member = Self { is_removed, ..Self::new(write) },
             }
             edits.removed_count += usize::from(member.is_removed);
@@ -111,14 +157,21 @@ impl Provenance {
         self.has_unseen_member(diff, edit_reader, reader.may_have_missed_removal())
     }
 
-    /// Removes from `diff` the members whose values do not come from the origin.
-    pub fn retain_inherited_members(&self, diff: &mut Diff) {
+    /// Removes from `diff` the members whose values do not come from the origin. From 0.4.0, it also undoes their
+    /// increments, so that `diff` has the values that the origin wrote.
+    pub fn retain_inherited_members(&self, diff: &mut Diff, rules: Rules) {
         let Some(edits) = &self.edits else { return };
         diff.retain_mut(|(name, member_diff)| match (edits.members.get(name), member_diff) {
             (Some(member), _) if member.origin != self.origin => false,
             (Some(member), MemberDiff::Nested(diff)) => {
-                member.retain_inherited_members(diff);
+                member.retain_inherited_members(diff, rules);
                 !diff.is_empty()
+            }
+            (Some(Self { original_number: Some(number), .. }), MemberDiff::Replaced { previous, .. })
+                if rules >= Rules::V0_4 =>
+            {
+                *previous = number.clone().map(|number| Document::Text(Bytes::from(number)));
+                true
             }
             _ => true,
         });
@@ -132,7 +185,7 @@ impl Provenance {
         diff.iter().any(|(name, member_diff)| {
             let member = edits.and_then(|edits| edits.members.get(name));
             match member_diff {
-                MemberDiff::Incremented => false,
+                MemberDiff::Incremented { .. } => false,
                 MemberDiff::Nested(diff) => {
                     member.unwrap_or(&unedited).has_unseen_member(diff, reader, counts_removals)
                 }
@@ -153,7 +206,7 @@ pub(super) fn has_changed_since(diff: &mut Diff, earlier: Option<&mut Document>,
     let mut earlier = earlier.and_then(|earlier| earlier.expand_object(Depth::All).ok());
     diff.iter_mut().any(|(name, member_diff)| {
         match (member_diff, earlier.as_mut().and_then(|object| object.get_mut(name))) {
-            (MemberDiff::Incremented, _) => false,
+            (MemberDiff::Incremented { .. }, _) => false,
             (MemberDiff::Nested(diff), earlier) => has_changed_since(diff, earlier, reader),
             (MemberDiff::Replaced { previous: Some(previous), .. }, earlier) => {
                 earlier.is_none_or(|earlier| !previous.equals(earlier))

@@ -104,7 +104,9 @@ impl Loader {
 
 fn stage_rows(client: &mut AdminClient, rows: Vec<Row>) -> Result<()> {
     let default_origin = (Arc::from(IMPORT_DEVICE_NAME), jiff::Timestamp::now().as_millisecond());
-    let (producer, mut writes, mut byte_count) = (ProducerId(rand::random()), Vec::new(), 0);
+    // With a store tag, no imported write counts as that of a local device with the same name.
+    let producer = ProducerId(rand::random()).with_store_tag(rand::random());
+    let (mut writes, mut byte_count) = (Vec::new(), 0);
     for (row, sequence) in rows.into_iter().zip(1..) {
         byte_count += row.measure_bytes();
         let (id, (device, time_ms)) =

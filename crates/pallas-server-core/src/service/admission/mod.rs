@@ -5,6 +5,7 @@ mod chunks;
 use std::collections::{BTreeMap, HashMap};
 
 use pallas_codec::entry::WriteId;
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::erasure::{ErasureIndex, is_marker_write};
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
@@ -136,6 +137,7 @@ impl Admission {
         writes: Vec<Write>,
         is_outbox_start: bool,
         is_granted: bool,
+        format_level: FormatLevel,
     ) -> Result<(), LimitExceeded> {
         let source = Source::Device(connection);
         let (byte_count, granted_bytes) =
@@ -151,7 +153,7 @@ impl Admission {
             return Err(LimitExceeded);
         }
         let offered = writes.into_iter().enumerate().map(|(index, write)| {
-            let authorization = authorize_write(&peer.access, &write);
+            let authorization = authorize_write(&peer.access, &write).upgrade_rules(format_level);
             let admitted = AdmittedWrite { write, device: peer.name.clone(), authorization };
             let mut offered = OfferedWrite::new(admitted, is_outbox_start && index == 0);
             offered.is_granted = is_granted;

@@ -1,0 +1,145 @@
+//! A store that is short of space degrades: it deletes nothing for a read, and never returns an older state.
+
+use pallas_codec::entry::Operation::{Patch, Put};
+use pallas_codec::entry::{Outcome, RecordKey};
+use pallas_wire::query::{Query, Selection};
+use serde_json::{Value, json};
+
+use super::fixture::{COLLECTION, Fixture, create_change, create_key};
+use super::subscriptions::{list_records, subscribe_to_prefix};
+use crate::ClientError;
+use crate::storage::Table;
+
+fn save_records(fixture: &mut Fixture, prefix: &str, record_count: usize) {
+    for index in 0..record_count {
+        fixture.server.save_change(create_change(&format!("{prefix}{index}"), Put, json!({"text": "x".repeat(100)})));
+    }
+    fixture.send_notice();
+}
+
+fn set_subscription(fixture: &mut Fixture, name: &str, prefix: Option<&str>) {
+    let selection = prefix.map(|prefix| Selection::Prefix { collection: COLLECTION.into(), prefix: prefix.into() });
+    fixture.client.set_subscription(&mut fixture.storage, name, selection).unwrap();
+    fixture.exchange_messages();
+}
+
+fn set_free_bytes(fixture: &mut Fixture, free_bytes: u64) {
+    let used_bytes: u64 = Table::ALL.map(|table| fixture.storage.sum_value_bytes(table)).iter().sum();
+    fixture.storage.capacity_bytes = Some(used_bytes + free_bytes);
+}
+
+fn count_records(fixture: &mut Fixture, prefix: &str) -> Result<usize, ClientError> {
+    list_records(fixture, prefix).map(|records| records.as_array().unwrap().len())
+}
+
+/// Returns a device whose subscriptions "all" and "part" share `record_count` records.
+fn create_double_subscriber(record_count: usize) -> Fixture {
+    let mut fixture = Fixture::create_online();
+    save_records(&mut fixture, "a", record_count);
+    set_subscription(&mut fixture, "all", Some(""));
+    set_subscription(&mut fixture, "part", Some("a"));
+    fixture
+}
+
+#[test]
+fn a_read_deletes_nothing_and_counts_as_seen_at_any_free_space() {
+    for (free_bytes, is_online) in itertools::iproduct!([0, 1, 50, 200, 100_000], [false, true]) {
+        let mut fixture = Fixture::create_online();
+        ["a", "b"].into_iter().for_each(|prefix| save_records(&mut fixture, prefix, 20));
+        subscribe_to_prefix(&mut fixture, "a");
+        let cached = fixture.read_record("b0");
+        save_records(&mut fixture, "c", 1);
+        set_free_bytes(&mut fixture, free_bytes);
+        if !is_online {
+            fixture.disconnect();
+        }
+        for _ in 0..2 {
+            assert_eq!(count_records(&mut fixture, "a"), Ok(20), "{free_bytes} bytes, online: {is_online}");
+            assert_eq!(fixture.read_record("b0"), cached, "{free_bytes} bytes, online: {is_online}");
+            fixture.disconnect();
+        }
+        fixture.storage.capacity_bytes = None;
+        fixture.submit_write("a1", Put, json!({}));
+        fixture.connect();
+        fixture.exchange_messages();
+        assert_eq!(fixture.server.log.last().unwrap().outcome, Outcome::Applied);
+    }
+}
+
+#[test]
+fn of_two_overlapping_subscriptions_only_the_larger_one_fails() {
+    let mut fixture = create_double_subscriber(20);
+    save_records(&mut fixture, "b", 20);
+    fixture.exchange_messages();
+    set_free_bytes(&mut fixture, 0);
+    save_records(&mut fixture, "aa", 1);
+    fixture.now = fixture.now + std::time::Duration::from_secs(5);
+    fixture.run_round_trip();
+    fixture.restart();
+    assert_eq!(count_records(&mut fixture, "a"), Ok(21));
+    assert_eq!(count_records(&mut fixture, ""), Err(ClientError::Offline));
+}
+
+#[test]
+fn overlapping_subscriptions_fail_without_recursion_if_no_row_can_be_written() {
+    let run_scenario = || {
+        let mut fixture = create_double_subscriber(500);
+        fixture.storage.capacity_bytes = Some(0);
+        save_records(&mut fixture, "aa", 1);
+        fixture.exchange_messages();
+        Vec::from_iter(fixture.client.list_subscriptions().into_iter().map(|status| status.error))
+    };
+    let errors = std::thread::Builder::new().stack_size(256 << 10).spawn(run_scenario).unwrap().join().unwrap();
+    assert_eq!(errors, vec![Some(ClientError::StorageFull); 2]);
+}
+
+#[test]
+fn removing_a_subscription_without_free_space_leaves_the_other_complete() {
+    let mut fixture = create_double_subscriber(20);
+    fixture.disconnect();
+    fixture.storage.capacity_bytes = Some(0);
+    set_subscription(&mut fixture, "part", None);
+    fixture.restart();
+    assert_eq!(count_records(&mut fixture, ""), Ok(20));
+
+    // The next subscription reuses the slot, and must not inherit its records.
+    fixture.storage.capacity_bytes = None;
+    fixture.connect();
+    set_subscription(&mut fixture, "next", Some("b"));
+    set_subscription(&mut fixture, "all", None);
+    assert!(fixture.client.list_subscriptions()[0].position.is_some());
+    assert!(fixture.storage.sum_value_bytes(Table::Subscribed) < 100);
+}
+
+#[test]
+fn no_number_of_evictions_restores_an_own_older_put() {
+    let mut fixture = Fixture::create_online();
+    let ids = Vec::from_iter((0..600).map(|index| format!("a{index}")));
+    fixture.submit_changes(ids.iter().map(|id| create_change(id, Put, json!({"n": 1}))).collect()).unwrap();
+    fixture.exchange_messages();
+    ids.iter().for_each(|id| fixture.server.save_change(create_change(id, Patch, json!({"n": 2}))));
+    assert_eq!(count_records(&mut fixture, "a"), Ok(600));
+    fixture.storage.cache_capacity_bytes = Some(100);
+    fixture.read_record("b").unwrap();
+    fixture.restart();
+    for id in ids {
+        assert_ne!(fixture.read_record(&id), Ok(json!({"n": 1})), "{id}");
+    }
+}
+
+#[test]
+fn a_delayed_page_of_a_subscription_hides_no_evicted_record() {
+    let mut fixture = Fixture::create_online();
+    subscribe_to_prefix(&mut fixture, "a");
+    let delayed_replies = fixture.take_replies();
+    save_records(&mut fixture, "a", 1);
+    fixture.storage.cache_capacity_bytes = Some(200);
+    let other_keys = (0..300).map(|index| RecordKey { collection: "stock".into(), id: index.to_string() });
+    for key in [create_key("a0")].into_iter().chain(other_keys) {
+        fixture.start_read(Query::Get { key }, Default::default());
+        fixture.run_round_trip();
+    }
+    delayed_replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    fixture.restart();
+    assert_ne!(fixture.read_record("a0"), Ok(Value::Null));
+}

@@ -1,0 +1,134 @@
+//! The versions that a device shows, and the own writes that `if_version` disregards.
+
+use pallas_codec::entry::Operation::{Patch, Put};
+use pallas_codec::entry::Outcome::{Applied, Conflict, Overwrote};
+use pallas_codec::entry::{Outcome, WritePosition};
+use pallas_wire::client_message::ClientRequest;
+use pallas_wire::query::Query;
+use pallas_wire::write::Change;
+use serde_json::{Value, json};
+
+use super::fixture::{Fixture, create_change, create_key};
+use crate::{Consistency, ReadOutput, ReadValue};
+
+/// Returns a device that has read version 1 of a record of another device.
+fn create_reader() -> Fixture {
+    let mut fixture = Fixture::create_online();
+    fixture.server.save_change(create_change("a", Put, json!({})));
+    assert_eq!(read_version(&mut fixture), Some(1));
+    fixture
+}
+
+fn parse_record(output: ReadOutput) -> (Value, Option<u64>) {
+    let ReadValue::Record(Some(record)) = output.value else { panic!("unexpected {output:?}") };
+    (serde_json::from_slice(&record.value).unwrap(), record.version.map(|version| version.0))
+}
+
+fn read_version(fixture: &mut Fixture) -> Option<u64> {
+    parse_record(fixture.read_output(Query::Get { key: create_key("a") }).unwrap()).1
+}
+
+/// Connects, and reads the record while the server has yet to receive the outbox.
+fn read_before_upload(fixture: &mut Fixture) -> (Value, Option<u64>) {
+    fixture.connect();
+    let read_id = fixture.start_read(Query::Get { key: create_key("a") }, Consistency::Available);
+    let request = fixture.take_requests().into_iter().find(|request| matches!(request, ClientRequest::Read(_)));
+    let reply = fixture.server.create_reply(request.unwrap()).unwrap();
+    fixture.deliver_reply(reply);
+    parse_record(fixture.find_result(read_id).unwrap().unwrap())
+}
+
+fn submit_conditional_put(fixture: &mut Fixture, expected: u64) {
+    let change = Change { if_version: Some(WritePosition(expected)), ..create_change("a", Put, json!({"own": 1})) };
+    fixture.submit_changes(vec![change]).unwrap();
+}
+
+/// Returns the outcome of the last write.
+fn save_outbox(fixture: &mut Fixture) -> Outcome {
+    fixture.connect();
+    fixture.exchange_messages();
+    fixture.server.log.last().unwrap().outcome
+}
+
+#[test]
+fn a_pending_put_is_not_shown_under_a_version_that_its_author_has_not_seen() {
+    let mut fixture = create_reader();
+    fixture.submit_write("a", Put, json!({"own": 1}));
+    fixture.server.save_change(create_change("a", Patch, json!({"allergy": 1})));
+    assert_eq!(read_before_upload(&mut fixture), (json!({"own": 1}), Some(1)));
+}
+
+#[test]
+fn every_pending_put_of_an_outdated_version_is_predicted_to_conflict() {
+    let mut fixture = create_reader();
+    (0..3).for_each(|_| submit_conditional_put(&mut fixture, 1));
+    fixture.server.save_change(create_change("a", Patch, json!({"allergy": 1})));
+    assert_eq!(read_before_upload(&mut fixture), (json!({"allergy": 1}), Some(2)));
+}
+
+#[test]
+fn a_repeated_creation_does_not_replace_a_saved_record() {
+    let mut fixture = Fixture::create_online();
+    fixture.submit_write("a", Put, json!({}));
+    save_outbox(&mut fixture);
+    (0..2).for_each(|_| submit_conditional_put(&mut fixture, 0));
+    assert_eq!(save_outbox(&mut fixture), Conflict);
+}
+
+#[test]
+fn version_0_disregards_a_saved_creation_only_if_the_latest_read_showed_no_version() {
+    for (is_read_again, expected) in [(false, Applied), (true, Conflict)] {
+        let mut fixture = Fixture::create_offline();
+        fixture.submit_write("a", Put, json!({}));
+        assert_eq!(read_version(&mut fixture), None);
+        save_outbox(&mut fixture);
+        if is_read_again {
+            assert_eq!(read_version(&mut fixture), Some(1));
+        }
+        fixture.restart();
+        submit_conditional_put(&mut fixture, 0);
+        assert_eq!(save_outbox(&mut fixture), expected);
+    }
+}
+
+#[test]
+fn a_precondition_disregards_saved_writes_only_if_a_read_of_its_version_included_one() {
+    for (version, expected) in [(1, Conflict), (2, Applied), (3, Applied)] {
+        let mut fixture = create_reader();
+        for saved_version in 1..=3 {
+            fixture.disconnect();
+            fixture.submit_write("a", Patch, json!({"step": saved_version}));
+            if saved_version > 1 {
+                assert_eq!(read_version(&mut fixture), Some(saved_version));
+            }
+            save_outbox(&mut fixture);
+            assert_eq!(read_version(&mut fixture), Some(saved_version + 1));
+        }
+        submit_conditional_put(&mut fixture, version);
+        assert_eq!(save_outbox(&mut fixture), expected, "version {version}");
+    }
+}
+
+#[test]
+fn a_precondition_disregards_a_sealed_edit_that_the_read_included() {
+    let mut fixture = create_reader();
+    fixture.submit_write("a", Patch, json!({"weight": 50}));
+    save_outbox(&mut fixture);
+    fixture.seal_log();
+    fixture.restart();
+    assert_eq!(read_version(&mut fixture), Some(1));
+    submit_conditional_put(&mut fixture, 1);
+    assert_eq!(save_outbox(&mut fixture), Applied);
+}
+
+#[test]
+fn an_answer_that_the_app_never_received_does_not_count_as_seen() {
+    for consistency in [Consistency::Confirmed, Consistency::Available] {
+        let mut fixture = create_reader();
+        fixture.server.save_change(create_change("a", Patch, json!({"allergy": 1})));
+        fixture.start_read(Query::Get { key: create_key("a") }, consistency);
+        fixture.exchange_messages();
+        fixture.submit_write("a", Put, json!({}));
+        assert_eq!(save_outbox(&mut fixture), Overwrote);
+    }
+}

@@ -1,0 +1,125 @@
+//! Which writes an author has seen, by the rules of 0.4.0. The earlier rules keep their outcomes (rule W6).
+
+use super::*;
+use crate::compatibility::FormatLevel;
+
+/// Every author in these tests has the same device name, except for the producers that end with this byte.
+const OTHER_NAME_BYTE: u8 = 0xff;
+
+fn create_producer(store: u8, opening: u8) -> ProducerId {
+    ProducerId([opening; 12]).with_store_tag([store; 3])
+}
+
+fn create_own_write(operation: Operation, value: &'static str) -> (ProducerId, Change) {
+    (create_producer(1, 1), Change { read_version: Some(WritePosition(1)), ..create_change("a", operation, value) })
+}
+
+fn create_foreign_write(operation: Operation, value: &'static str) -> (ProducerId, Change) {
+    (create_producer(2, OTHER_NAME_BYTE), create_change("a", operation, value))
+}
+
+fn create_conditional_put(expected: u64) -> (ProducerId, Change) {
+    let version = Some(WritePosition(expected));
+    (create_producer(1, 1), Change { if_version: version, read_version: version, ..create_change("a", Put, "{}") })
+}
+
+/// Returns the outcome of the last of `writes` at format levels 3 and 4, which must not depend on their grouping.
+fn evaluate_last_write(writes: &[(ProducerId, Change)]) -> [Outcome; 2] {
+    [FormatLevel::V0_3, FormatLevel::V0_4].map(|level| {
+        let admitted = Vec::from_iter(writes.iter().map(|(producer, change)| {
+            let device = if producer.0[11] == OTHER_NAME_BYTE { "other" } else { "tablet" };
+            let mut admitted = admit_write(device, vec![change.clone()]);
+            admitted.write.id.producer = *producer;
+            AdmittedWrite { authorization: Authorization::Permitted.upgrade_rules(level), ..admitted }
+        }));
+        let logs = [1, 3, usize::MAX].map(|group_size| {
+            let mut entries = Vec::new();
+            admitted.chunks(group_size).for_each(|group| _ = append_writes(&mut entries, group));
+            entries
+        });
+        assert!(logs.iter().all(|log| *log == logs[0]));
+        logs[0].last().unwrap().outcome
+    })
+}
+
+#[test]
+fn an_author_is_a_store_and_not_a_name() {
+    for (producer, expected_patch, expected_put) in [
+        (create_producer(1, 2), Applied, Applied),
+        (ProducerId([1; 12]), Applied, Applied),
+        (create_producer(2, 2), Overwrote, Conflict),
+        (ProducerId([2; 12]), Overwrote, Conflict),
+    ] {
+        let earlier = [create_foreign_write(Put, "{}"), (producer, create_change("a", Patch, r#"{"a":1}"#))];
+        for (last, expected) in
+            [(create_own_write(Patch, r#"{"a":2}"#), expected_patch), (create_conditional_put(1), expected_put)]
+        {
+            assert_eq!(evaluate_last_write(&[&earlier[..], &[last]].concat()), [Applied, expected], "{producer}");
+        }
+    }
+}
+
+#[test]
+fn a_device_without_store_tags_owns_only_the_untagged_writes_of_its_name() {
+    for (producer, expected) in [(ProducerId([2; 12]), Applied), (create_producer(2, 2), Overwrote)] {
+        let writes = [
+            create_foreign_write(Put, "{}"),
+            (producer, create_change("a", Patch, r#"{"a":1}"#)),
+            (ProducerId([1; 12]), create_own_write(Put, "{}").1),
+        ];
+        assert_eq!(evaluate_last_write(&writes), [Applied, expected]);
+    }
+}
+
+#[test]
+fn a_precondition_finds_a_foreign_write_behind_any_number_of_own_puts() {
+    for (edit, expected) in [(create_own_write(Patch, "{}"), Applied), (create_foreign_write(Patch, "{}"), Conflict)] {
+        let mut writes = vec![create_foreign_write(Put, "{}"), edit];
+        writes.extend(vec![create_own_write(Put, "{}"); 40]);
+        writes.push(create_conditional_put(1));
+        assert_eq!(evaluate_last_write(&writes), [Applied, expected]);
+    }
+}
+
+#[test]
+fn version_0_disregards_only_an_own_creation() {
+    let foreign_put = create_foreign_write(Put, "{}");
+    for (mut writes, expected) in [
+        (vec![], Applied),
+        (vec![foreign_put.clone(), create_foreign_write(Delete, "")], Applied),
+        (vec![foreign_put.clone(), create_own_write(Delete, "")], Applied),
+        (vec![foreign_put], Conflict),
+    ] {
+        writes.extend([create_own_write(Put, "{}"), create_own_write(Put, "{}"), create_conditional_put(0)]);
+        assert_eq!(evaluate_last_write(&writes), [Applied, expected]);
+    }
+}
+
+#[test]
+fn a_patch_overwrites_a_member_that_an_unseen_deletion_removed() {
+    let writes = [
+        create_foreign_write(Put, r#"{"patient":"Ana","dose":10}"#),
+        create_foreign_write(Delete, ""),
+        create_foreign_write(Put, r#"{"patient":"Ben"}"#),
+        create_own_write(Patch, r#"{"dose":12}"#),
+    ];
+    assert_eq!(evaluate_last_write(&writes), [Applied, Overwrote]);
+}
+
+#[test]
+fn an_own_increment_is_no_part_of_an_unseen_put() {
+    for (seen, unseen, expected) in [
+        ("{}", r#"{"a":1}"#, [Overwrote, Applied]),
+        (r#"{"n":1}"#, r#"{"n":1,"a":1}"#, [Overwrote, Applied]),
+        (r#"{"n":2}"#, r#"{"n":1}"#, [Applied, Overwrote]),
+        (r#"{"n":1}"#, "{}", [Applied, Overwrote]),
+    ] {
+        let writes = [
+            create_foreign_write(Put, seen),
+            create_foreign_write(Put, unseen),
+            create_own_write(Increment, r#"{"n":1}"#),
+            create_own_write(Patch, r#"{"n":5}"#),
+        ];
+        assert_eq!(evaluate_last_write(&writes), expected, "{seen} {unseen}");
+    }
+}

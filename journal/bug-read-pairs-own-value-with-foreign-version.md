@@ -1,0 +1,17 @@
+# A read showed an own value under another device's version
+
+Case `read_pairs_own_value_with_foreign_version`, found by a model tester (report "Device API and bindings"). An app
+that always wrote with the `if_version` of its last read removed another device's saved edit.
+
+**Cause.** The overlay predicted success for every conditional write that followed a pending one, and kept the version
+of the saved state under a pending `put`.
+
+**Fix.** A pending `put` shows the version that its author had seen. Once a precondition is known to fail, later writes
+with the same one are predicted to fail too. The cost: after a blind `put` over another device's record, a conditional
+write conflicts until the record is read without that `put` pending.
+
+**Test.** `a_pending_put_is_not_shown_under_a_version_that_its_author_has_not_seen`,
+`every_pending_put_of_an_outdated_version_is_predicted_to_conflict`.
+
+**Rejected.** Predicting a conflict for every newer version. That version may be the device's own, and the app would
+then build on a value without its pending write.
