@@ -187,6 +187,8 @@ async fn standbys_do_not_delay_the_keep_alive_of_the_certified_connection() {
         standbys.push(start_north_server(&pair.fleet, &[pair.device.address()]).await);
         pair.device.expect_connected().await;
     }
+    // An unacknowledged packet of the handshake would reveal the loss without any keep-alive.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     IS_LINK_UP.store(false, Ordering::Relaxed);
     pair.device.expect_disconnected().await;
 }
