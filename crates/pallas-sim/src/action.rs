@@ -40,6 +40,7 @@ pub(crate) enum NetworkAction {
     Connect {
         server: usize,
         device: usize,
+        address_index: u64,
     },
     /// A transmission on the link ends.
     Depart,

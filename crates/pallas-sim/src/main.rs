@@ -40,6 +40,9 @@ struct Arguments {
     /// Erase records in every seed.
     #[arg(long, global = true)]
     erasures: bool,
+    /// Give every server two addresses.
+    #[arg(long, global = true)]
+    second_addresses: bool,
     /// The number of threads. The default is one for each core.
     #[arg(long, global = true, default_value_t = 0, hide_default_value = true)]
     jobs: usize,
@@ -67,7 +70,8 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, seeds, trace, mutation, promises_only, floods, erasures, jobs } = Arguments::parse();
+    let Arguments { command, seeds, trace, mutation, promises_only, floods, erasures, second_addresses, jobs } =
+        Arguments::parse();
     if !SUPPORTS_MUTATIONS && (mutation.is_some() || matches!(command, Some(Command::Mutations))) {
         eprintln!("error: a release build has no mutations; use `cargo run --profile simulation -p pallas-sim`");
         return ExitCode::FAILURE;
@@ -91,6 +95,7 @@ fn main() -> ExitCode {
         is_promises_only: promises_only,
         is_flood_forced: floods,
         is_erasure_forced: erasures,
+        has_second_addresses: second_addresses,
     };
     let is_success = match command {
         None => run_campaign(seeds, |seed| run_seed(seed, options)),

@@ -28,6 +28,8 @@ pub struct Options {
     pub is_flood_forced: bool,
     /// Gives every seed erasures, which otherwise one in three has.
     pub is_erasure_forced: bool,
+    /// Gives every server two addresses, to each of which the devices connect (rule S10).
+    pub has_second_addresses: bool,
 }
 
 /// A deliberate bug that the checks must catch.

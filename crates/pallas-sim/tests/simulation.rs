@@ -9,6 +9,12 @@ fn the_quick_set_has_no_violation() {
 }
 
 #[test]
+fn servers_with_two_addresses_cause_no_violation() {
+    let options = Options { has_second_addresses: true, ..Options::default() };
+    assert_eq!(run_seeds(0..100, |seed| run_seed(seed, options)).violations, [].into());
+}
+
+#[test]
 fn seeds_that_stalled_for_lack_of_space_make_progress() {
     let seeds = [70101949, 70242886, 70987311, 91000465, 91014690, 91017728, 91018656, 91018948, 91021357];
     let report = run_seeds(0..seeds.len() as u64, |index| run_seed(seeds[index as usize], Options::default()));

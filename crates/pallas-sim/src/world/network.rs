@@ -25,6 +25,8 @@ use crate::trace::Summary;
 const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(1_500);
 /// An idle end learns from its keep-alive that the other end has closed.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(25);
+/// The id of a connection at its device has the address index from this bit on, so the two ends order them differently.
+const ADDRESS_SHIFT: u32 = 32;
 const CELL_COUNT: usize = 2;
 /// One device in this many is slow. Which ones changes with each period.
 const SLOW_DEVICE_DIVISOR: u64 = 4;
@@ -45,11 +47,17 @@ pub(crate) struct Cut {
 struct Connection {
     server: usize,
     device: usize,
+    address_index: u64,
     member: Member,
     /// Indexed by [`Side`].
     is_open: [bool; 2],
     /// The cancellable messages that were sent earlier are never delivered.
     cancelled_at: Duration,
+}
+
+/// Converts the id of a connection at its device into the one that the server and the network use.
+pub(super) fn convert_device_id(device_id: ConnectionId) -> ConnectionId {
+    ConnectionId(device_id.0 % (1 << ADDRESS_SHIFT))
 }
 
 pub(crate) struct Network {
@@ -89,6 +97,10 @@ impl Network {
         self.connections[id.0 as usize]
     }
 
+    fn get_device_id(&self, id: ConnectionId) -> ConnectionId {
+        ConnectionId(id.0 | self.get_connection(id).address_index << ADDRESS_SHIFT)
+    }
+
     /// Lists the connections that are open at the node with `index` on `side`.
     pub fn list_connections(&self, side: Side, index: usize) -> Vec<ConnectionId> {
         let is_selected = |&id: &ConnectionId| {
@@ -98,10 +110,11 @@ impl Network {
         self.open_connections.iter().copied().filter(is_selected).collect()
     }
 
-    fn find_device_end(&self, server: usize, device: usize) -> Option<ConnectionId> {
+    fn find_device_end(&self, server: usize, device: usize, address_index: u64) -> Option<ConnectionId> {
         self.open_connections.iter().copied().find(|&id| {
             let connection = self.get_connection(id);
-            (connection.server, connection.device) == (server, device) && connection.is_open[Side::Device as usize]
+            (connection.server, connection.device, connection.address_index) == (server, device, address_index)
+                && connection.is_open[Side::Device as usize]
         })
     }
 }
@@ -109,7 +122,9 @@ impl Network {
 impl World {
     pub(super) fn run_network_action(&mut self, action: NetworkAction) {
         match action {
-            NetworkAction::Connect { server, device } => self.open_connection(server, device),
+            NetworkAction::Connect { server, device, address_index } => {
+                self.open_connection(server, device, address_index)
+            }
             NetworkAction::Depart => self.finish_transmissions(),
             NetworkAction::Deliver(packet) => self.receive_packet(packet),
             NetworkAction::Close(id, side) => self.close_connection(id, side),
@@ -127,9 +142,12 @@ impl World {
                 Some(DiscoveryMode::Voter) => 0.04,
                 Some(DiscoveryMode::Settled) => continue,
             };
-            for server in (0..self.servers.len()).filter(|&server| self.servers[server].process.is_some()) {
-                let action = match self.network.find_device_end(server, device) {
-                    None => NetworkAction::Connect { server, device },
+            let servers = (0..self.servers.len()).filter(|&server| self.servers[server].process.is_some());
+            let last_index = u64::from(self.environment.options.has_second_addresses);
+            for (server, address_index) in servers.flat_map(|server| (0..=last_index).map(move |index| (server, index)))
+            {
+                let action = match self.network.find_device_end(server, device, address_index) {
+                    None => NetworkAction::Connect { server, device, address_index },
                     Some(id) if self.network.get_connection(id).is_open[Side::Server as usize] => continue,
                     Some(id) => NetworkAction::Close(id, Side::Device),
                 };
@@ -158,14 +176,16 @@ impl World {
         }
     }
 
-    fn open_connection(&mut self, server: usize, device: usize) {
-        if !self.can_handshake(server, device) || self.network.find_device_end(server, device).is_some() {
+    fn open_connection(&mut self, server: usize, device: usize, address_index: u64) {
+        if !self.can_handshake(server, device) || self.network.find_device_end(server, device, address_index).is_some()
+        {
             return;
         }
         let connection = ConnectionId(self.network.connections.len() as u64);
         self.network.connections.push(Connection {
             server,
             device,
+            address_index,
             member: self.devices[device].member,
             is_open: [true; 2],
             cancelled_at: Duration::ZERO,
@@ -175,7 +195,10 @@ impl World {
         let release = self.release_plan.negotiate_release(self.environment.now, server, device);
         let [server_peer, peer] = [&self.servers[server].credential, &self.devices[device].credential]
             .map(|credential| Peer { release, ..credential.peer.clone() });
-        self.pass_device_input(device, Input::Connected { connection, server: server_peer });
+        self.pass_device_input(
+            device,
+            Input::Connected { connection: self.network.get_device_id(connection), server: server_peer },
+        );
         self.pass_server_event(server, Event::Connected { connection, peer });
     }
 
@@ -259,7 +282,10 @@ impl World {
                 if message.cancels_reads() {
                     self.network.connections[connection.0 as usize].cancelled_at = self.environment.now;
                 }
-                self.pass_device_input(device, Input::Message { connection, message });
+                self.pass_device_input(
+                    device,
+                    Input::Message { connection: self.network.get_device_id(connection), message },
+                );
             }),
         };
         if result.is_err() {
@@ -307,7 +333,8 @@ impl World {
         environment.print_trace(format_args!("the connection of s{server} and d{device} closes at the {side:?}"));
         match side {
             Side::Server => self.pass_server_event(server, Event::Disconnected { connection }),
-            Side::Device => self.pass_device_input(device, Input::Disconnected { connection }),
+            Side::Device => self
+                .pass_device_input(device, Input::Disconnected { connection: self.network.get_device_id(connection) }),
         }
     }
 

@@ -16,6 +16,7 @@ use pallas_wire::time::Instant;
 use rand::Rng;
 
 use super::app::App;
+use super::network::convert_device_id;
 use super::process::ProcessClock;
 use super::{Credential, World};
 use crate::action::{Action, DeviceTask, NetworkAction, Side};
@@ -269,14 +270,14 @@ impl World {
             {
                 data.take_if(|_| self.network.withholds_fragments);
             }
-            self.send_device_message(index, connection, &message);
+            self.send_device_message(index, convert_device_id(connection), &message);
         }
         for event in output.events {
             self.environment.print_trace(format_args!("d{index} tells its app {}", Abbreviated(&event)));
             self.handle_app_event(index, epoch, event);
         }
         for connection in output.closed_connections {
-            let action = Action::Network(NetworkAction::Close(connection, Side::Device));
+            let action = Action::Network(NetworkAction::Close(convert_device_id(connection), Side::Device));
             self.environment.schedule_action(Duration::ZERO, action);
         }
     }
