@@ -14,6 +14,8 @@ use pallas_device_store::{BAD_SECTOR, Disk, FileName, SECTOR_BYTES};
 use pallas_net::files::remove_file_if_present;
 use rustix::io::Errno;
 
+use super::overwrite_reserve::write_with_reserve;
+
 const MAX_OPEN_FILES: usize = 8;
 
 /// A sector is bad once its reads have failed with EIO for this long.
@@ -140,7 +142,8 @@ impl Disk for DirectoryDisk {
         let was_dirty = open_file.dirty_page.replace(end_page.checked_sub(1)) == Some(first_page);
         let page_count = (end_page - first_page).saturating_sub(was_dirty.into());
         self.counters.flash_bytes.update(|bytes| bytes + page_count * page_bytes);
-        open_file.file.write_all_at(data, offset)
+        let is_overwrite = || open_file.file.metadata().is_ok_and(|file| offset + data.len() as u64 <= file.len());
+        write_with_reserve(&self.directory, is_overwrite, || open_file.file.write_all_at(data, offset))
     }
 
     /// The fsyncs run concurrently, so that a second copy adds no latency.

@@ -4,6 +4,7 @@ mod disk;
 mod files;
 mod key;
 mod migration;
+mod overwrite_reserve;
 mod quota;
 mod row_codec;
 #[cfg(test)]
@@ -67,6 +68,9 @@ impl Store {
     /// Prepares the files for the next commits. The caller first sends the results of the last one.
     pub fn run_maintenance(&mut self) -> Result<(), StorageError> {
         let quota = self.get_quota();
+        if !quota.is_disk_full() {
+            overwrite_reserve::provide_reserve(&self.files.directory, quota.segment_bytes());
+        }
         self.files.record_result(self.log.run_maintenance(quota.get_max_garbage_bytes(), quota.is_disk_full()))
     }
 

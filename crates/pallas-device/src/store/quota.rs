@@ -10,8 +10,8 @@ pub const MIN_FREE_DISK_BYTES: u64 = 4 << 20;
 /// Covers the small files of the data directory, and the rows that a transaction writes without asking for space.
 const SLACK_BYTES: u64 = 64 << 10;
 
-/// Two active segments, three spares, and the output of a compaction.
-const OVERHEAD_SEGMENT_COUNT: u64 = 6;
+/// Two active segments, three spares, the output of a compaction, and the reserve for overwrites.
+const OVERHEAD_SEGMENT_COUNT: u64 = 7;
 
 #[derive(Debug, Default)]
 pub struct Quota {
@@ -29,7 +29,7 @@ impl Quota {
         Self { cap_bytes, ..Self::default() }
     }
 
-    fn segment_bytes(&self) -> u64 {
+    pub fn segment_bytes(&self) -> u64 {
         (self.cap_bytes / 512).clamp(16 << 10, 1 << 20).next_multiple_of(SECTOR_BYTES as u64)
     }
 
@@ -40,7 +40,7 @@ impl Quota {
 
     pub fn create_log_config(&self) -> LogConfig {
         let segment_bytes = self.segment_bytes();
-        LogConfig { segment_bytes, max_file_bytes: self.cap_bytes - SLACK_BYTES - segment_bytes }
+        LogConfig { segment_bytes, max_file_bytes: self.cap_bytes - SLACK_BYTES - 2 * segment_bytes }
     }
 
     pub fn max_transaction_bytes(&self) -> u64 {

@@ -177,3 +177,19 @@ fn damage_to_any_one_sector_or_file_of_the_directory_loses_no_outbox_row() {
         }
     }
 }
+
+#[test]
+fn a_full_copy_on_write_disk_has_space_for_an_overwrite_but_not_for_growth() {
+    let directory = create_filled_directory();
+    let capacity_bytes = measure_directory(directory.path());
+    let write_block = || match capacity_bytes - measure_directory(directory.path()) {
+        ..4096 => Err(std::io::ErrorKind::StorageFull.into()),
+        _ => Ok(()),
+    };
+    for is_overwrite in [false, true] {
+        let result = overwrite_reserve::write_with_reserve(directory.path(), || is_overwrite, write_block);
+        assert_eq!(result.is_ok(), is_overwrite);
+    }
+    open_store(directory.path());
+    assert!(directory.path().join(overwrite_reserve::FILE_NAME).exists());
+}
