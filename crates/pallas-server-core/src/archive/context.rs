@@ -13,6 +13,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::config::ArchiveConfig;
+use super::confirmation::Confirmations;
 use super::effect::{AdminError, AdminReply, ArchiveEffect, JobId, RequestId, Work, Workspace};
 use super::manifest::Manifest;
 use super::quarantine::Quarantine;
@@ -52,6 +53,7 @@ pub(super) struct SharedState {
     /// What a survey of the erasures has asked to log.
     pub erasure_writes: Vec<AdmittedWrite>,
     pub quarantine: Quarantine,
+    pub confirmations: Confirmations,
     next_job: JobId,
     next_request_id: u64,
 }
@@ -104,6 +106,7 @@ impl SharedState {
             is_readiness_outdated: false,
             erasure_writes: Vec::new(),
             quarantine: Quarantine::default(),
+            confirmations: Confirmations::default(),
             next_job: first_job,
             next_request_id: 0,
         }

@@ -58,7 +58,10 @@ impl Archive {
 
     /// After a recovery order, counts the absent devices as lost if the server's disk has the only copy of a stripe in
     /// reach. Repair then places the history on the remaining devices at once, and outside its budget (rule C3).
-    pub fn mark_absent_holders_lost(&self, presence: &mut Presence) {
+    pub fn mark_absent_holders_lost(&mut self, presence: &mut Presence) {
+        if let Phase::Restoring(restore) = &mut self.phase {
+            restore.skip_blocked_statistics(presence);
+        }
         if self.list_stripe_margins(presence).into_iter().any(|margin| margin < 0) {
             presence.mark_offline_devices_lost();
         }

@@ -6,6 +6,7 @@
 mod airtime;
 mod coding;
 mod config;
+mod confirmation;
 mod context;
 mod coverage;
 mod effect;
@@ -34,6 +35,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pallas_codec::hash::Hash;
+use pallas_codec::signing::PublicKey;
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::holder_message::{HolderRequest, HolderResponse};
 use pallas_wire::ids::{Epoch, LogPoint, Member};
@@ -132,7 +134,7 @@ impl Archive {
         }
         self.permitted_losses.clear();
         (self.restore_failure_count, self.salvager) = Default::default();
-        (self.state.space, self.state.ledger) = Default::default();
+        (self.state.space, self.state.ledger, self.state.confirmations) = Default::default();
         self.state.messages.clear();
         (self.state.erasure_writes, self.state.quarantine.has_erasures) = Default::default();
         self.state.deadline = None;
@@ -202,7 +204,17 @@ impl Archive {
         let previous = previous.map(|device| (device.member, device.name.clone()));
         previous.iter().for_each(|(previous, _)| self.on_offline(now, presence, *previous));
         presence.transfer_holder_id(original, member);
+        self.require_confirmation(now, presence, member);
         previous.into_iter().for_each(|(previous, name)| self.on_online(now, presence, previous, name));
+    }
+
+    /// Counts no fragment of `member`, whose store has lost data, until an audit has shown which it still has.
+    pub fn require_confirmation(&mut self, now: Instant, presence: &mut Presence, member: Member) {
+        let holder = presence.get_holder_id(member);
+        self.handle_input(now, presence, |context, phase| match phase {
+            Phase::Serving(maintenance) => maintenance.require_confirmation(context, holder),
+            _ => _ = context.state.confirmations.unaudited_holders.insert(holder),
+        });
     }
 
     /// Must be called whenever messages to or from `member` may have been lost, because none is sent twice.
@@ -235,14 +247,24 @@ impl Archive {
         });
     }
 
+    /// Like [`Self::on_member_revoked`], for every absent device with one of `keys`.
+    pub fn on_keys_revoked(&mut self, now: Instant, presence: &mut Presence, keys: BTreeSet<PublicKey>) {
+        self.state.is_readiness_outdated = true;
+        self.handle_input(now, presence, |context, _| context.presence.set_revoked_keys(keys));
+    }
+
     pub fn on_message(&mut self, now: Instant, presence: &mut Presence, member: Member, response: HolderResponse) {
         let holder = presence.get_holder_id(member);
         if let HolderResponse::Data { request_id, data } = &response {
             self.salvager
                 .iter_pullers()
                 .for_each(|puller| puller.on_data(now, &mut presence.airtime, holder, *request_id, data.as_ref()));
-        } else if matches!(response, HolderResponse::Inventory { .. }) && self.state.quarantine.has_erasures {
-            self.state.quarantine.salvage_stripes = self.salvager.list_source_stripes(&self.state.quarantine.branches);
+        } else if let HolderResponse::Inventory { start, fragments, next, .. } = &response {
+            self.salvager.iter_pullers().for_each(|puller| puller.on_inventory(now, holder, *start, fragments, *next));
+            if self.state.quarantine.has_erasures {
+                self.state.quarantine.salvage_stripes =
+                    self.salvager.list_source_stripes(&self.state.quarantine.branches);
+            }
         }
         self.handle_input(now, presence, |context, phase| {
             response
@@ -256,6 +278,9 @@ impl Archive {
                 }
                 (Phase::Restoring(restore), HolderResponse::Data { request_id, data }) => {
                     restore.puller.on_data(now, &mut context.presence.airtime, holder, request_id, data.as_ref());
+                }
+                (Phase::Restoring(restore), HolderResponse::Inventory { start, fragments, next, .. }) => {
+                    restore.puller.on_inventory(now, holder, start, &fragments, next);
                 }
                 (Phase::Serving(maintenance), response) => maintenance.on_response(context, holder, response),
                 _ => {}

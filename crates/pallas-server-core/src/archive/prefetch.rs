@@ -149,7 +149,9 @@ impl Prefetcher {
         let is_outdated = |root: &ArchiveRoot| get_manifest_hash(root) != get_manifest_hash(newest_root);
         // The devices delete the stripes that only an outdated root lists.
         self.pass.take_if(|pass| pass.restore.is_blocked() && is_outdated(&pass.root));
-        let mut finished_pass = self.pass.take_if(|pass| pass.restore.is_complete());
+        let mut finished_pass = self.pass.take_if(|Pass { restore, .. }| {
+            restore.is_complete() && (restore.has_statistics() || restore.puller.is_blocked())
+        });
         if let Some(pass) = finished_pass.take_if(|pass| !pass.restore.deferred_stripes.is_empty()) {
             self.deferred_root = Some(pass.root);
         } else if let Some(Pass { restore, root }) = finished_pass {

@@ -54,14 +54,17 @@ pub(crate) fn list_quorum_needs(value: &RegisterValue) -> Vec<QuorumNeed> {
 }
 
 /// Evaluates the site with those devices of `online` that are not just passing through a wake-up. Only the
-/// fragments of holders that `is_confirmed` accepts count.
+/// fragments of confirmed holders count, and none of a revoked or replaced store.
 pub(super) fn evaluate_readiness(
     context: &Context,
     manifest: &Manifest,
     online: &FxHashSet<HolderId>,
-    is_confirmed: &dyn Fn(HolderId) -> bool,
 ) -> ReadinessReport {
     let presence = &*context.presence;
+    let is_confirmed = &|holder| {
+        context.state.confirmations.is_confirmed(holder)
+            && !presence.get_device(holder).is_some_and(DeviceRecord::is_excluded)
+    };
     let is_awake = |holder: &HolderId| presence.get_device(*holder).is_some_and(DeviceRecord::is_awake);
     let present = &online.iter().copied().filter(is_awake).collect();
     let (now, shortfalls) = evaluate_coverage(presence, manifest, &context.state.quorum_needs, present, is_confirmed);
@@ -191,8 +194,9 @@ fn evaluate_coverage(
     });
     let mut margin = usable.count() as i32 - get_voter_quorum(GENESIS_VOTER_COUNT) as i32;
     let mut shortfalls = Vec::new();
+    let confirmed: FxHashSet<HolderId> = present.iter().copied().filter(|&holder| is_confirmed(holder)).collect();
     for stripe in manifest.iter_required_stripes() {
-        let stripe_margin = stripe.compute_margin(|holder| is_present(holder) && is_confirmed(holder));
+        let stripe_margin = stripe.compute_margin(|holder| confirmed.contains(&holder));
         margin = margin.min(stripe_margin);
         if stripe_margin < 0 {
             let holders = stripe.locations.iter().map(|location| location.holder);

@@ -35,7 +35,7 @@ const SMALL_SEGMENT_STRIPE_COUNT: usize = 20;
 enum StripeKind {
     Root,
     Page,
-    /// Not waited for: the statistics can be collected again.
+    /// Not waited for: a serving server goes on pulling it.
     Presence,
     Data,
 }
@@ -95,9 +95,11 @@ impl Restore {
         let job = context.allocate_job();
         let urgency = if purpose == RestorePurpose::Rebuild { Urgency::Foreground } else { Urgency::Background };
         context.start_work(job, workspace, Work::ListStripes);
+        let mut puller = Puller::new(context.now, job, workspace, urgency);
+        puller.may_search = !matches!(purpose, RestorePurpose::Prefetch { .. });
         Self {
             job,
-            puller: Puller::new(context.now, job, workspace, urgency),
+            puller,
             manifest: Manifest::default(),
             defers_attachments: context.config.defers_attachments && purpose == RestorePurpose::Rebuild,
             deferred_stripes: Vec::new(),
@@ -146,6 +148,12 @@ impl Restore {
     /// Returns whether the presence statistics of earlier servers have been loaded, if there are any.
     pub fn has_statistics(&self) -> bool {
         self.is_root_read() && self.manifest.presence_page.is_none_or(|hash| !self.unverified.contains_key(&hash))
+    }
+
+    /// Stops waiting for the presence statistics, unless the online devices can supply them.
+    pub fn skip_blocked_statistics(&mut self, presence: &Presence) {
+        let blocked = self.puller.list_shortfalls(presence);
+        self.unverified.retain(|hash, (_, kind)| *kind != StripeKind::Presence || !blocked.contains_key(hash));
     }
 
     /// Handles the result of work of [`Self::job`]. After an error, the restore cannot continue.
@@ -333,8 +341,11 @@ impl Restore {
                     self.acquire_stripe(context, stripe, StripeKind::Data);
                 }
             }
-            Some((_, StripeKind::Presence)) => context.presence.restore_page(payload)?,
-            Some((_, StripeKind::Data)) | None => {}
+            // The page of a drill is no newer than what this server knows.
+            Some((_, StripeKind::Presence)) if self.purpose != RestorePurpose::Drill => {
+                context.presence.restore_page(payload)?
+            }
+            Some((_, StripeKind::Presence | StripeKind::Data)) | None => {}
         }
         Ok(())
     }

@@ -133,6 +133,7 @@ impl Leadership {
             ensemble_available_at: context.now,
             next_survey: (context.now, liveness::ROUNDS_PER_SURVEY),
         };
+        leadership.mark_revoked_devices(context);
         for connection in context.list_connections() {
             leadership.send_certificate(context, connection);
         }

@@ -331,7 +331,20 @@ impl Leadership {
         }
     }
 
+    /// A stolen device never connects, so the absent ones are marked by their keys and those of their invitations.
+    pub(super) fn mark_revoked_devices(&self, context: &mut Context) {
+        let revocations = &self.reconfiguration.revocations;
+        let known_keys = context.presence.iter().map(|(_, device)| device.member.device_key);
+        let invited_keys = known_keys.filter(|&key| match &self.phase {
+            Phase::Serving(service) => revocations.keys().any(|revoked| service.is_invitation_owner(revoked, key)),
+            _ => false,
+        });
+        let keys = revocations.keys().chain(invited_keys).collect();
+        context.archive.on_keys_revoked(context.now, &mut context.presence, keys);
+    }
+
     pub(super) fn authorize_devices(&mut self, context: &mut Context) {
+        self.mark_revoked_devices(context);
         for (connection, member) in self.roster.iter_connections().collect::<Vec<_>>() {
             self.authorize_device(context, connection, member);
         }

@@ -299,20 +299,25 @@ impl SetSelector<'_> {
 
     /// Prefers the devices that are online most. If the last members of the evening stayed in the set, the night's members
     /// would find no quorum in the morning, and the site would save nothing all day.
+    ///
+    /// A device whose absence is unusual may be stolen or destroyed, so it takes only the place of an excluded member.
     fn pad_with_absent_members(&self, selected: &mut Vec<Member>, current: &[Member], rules: &SetRules) {
         let min_size = rules.min_size;
         // A forced recovery starts without a set, and must not bring back the devices that it excludes.
         if selected.len() >= min_size || current.is_empty() {
             return;
         }
-        let get_availability = |member: &Member| {
-            let device =
-                self.presence.get_device(self.presence.get_holder_id(*member)).filter(|device| !device.is_excluded());
-            let bonus = if current.contains(member) { MEMBER_AVAILABILITY_BONUS } else { 0.0 };
+        let get_rank = |member: &Member| {
+            let device = self.presence.get_device(self.presence.get_holder_id(*member));
+            let is_member = current.contains(member);
             let is_preferred = rules.needs_morning_quorum && self.is_expected_in_morning(member);
-            f64::from(u8::from(is_preferred))
-                + bonus
-                + device.map_or(0.0, |device| self.presence.get_availability(device))
+            (
+                !device.is_some_and(DeviceRecord::is_excluded),
+                is_member || device.is_some_and(|device| device.is_online() || self.presence.is_absence_usual(device)),
+                f64::from(u8::from(is_preferred))
+                    + if is_member { MEMBER_AVAILABILITY_BONUS } else { 0.0 }
+                    + device.map_or(0.0, |device| self.presence.get_availability(device)),
+            )
         };
         let known =
             self.presence.devices.values().filter(|device| self.has_statistics && !self.presence.is_lost(device));
@@ -322,9 +327,9 @@ impl SetSelector<'_> {
         absent.dedup_by_key(|member| member.device_key);
         absent.extend(current);
         absent.retain(|member| selected.iter().all(|other| other.device_key != member.device_key));
-        absent.sort_by(|left, right| get_availability(right).total_cmp(&get_availability(left)));
-        absent.truncate(min_size.saturating_sub(selected.len()));
-        selected.append(&mut absent);
+        let mut ranked = Vec::from_iter(absent.into_iter().map(|member| (get_rank(&member), member)));
+        ranked.sort_by(|(left, _), (right, _)| right.partial_cmp(left).expect("an availability is a number"));
+        selected.extend(ranked.into_iter().take(min_size - selected.len()).map(|(_, member)| member));
     }
 }
 

@@ -33,6 +33,11 @@ impl Enrolments {
         }
     }
 
+    /// Returns whether `key` has enrolled with `invitation`.
+    pub fn is_owner(&self, producers: &ProducerTable, invitation: PublicKey, key: PublicKey) -> bool {
+        self.claims.get(&invitation) == Some(&key) || producers.has_reached(derive_write_id(&[invitation, key]))
+    }
+
     /// Gives the invitation of `peer` to its key if it is unused, and returns the writes that record this.
     pub fn claim_invitation(&mut self, producers: &ProducerTable, peer: &Peer) -> Option<[AdmittedWrite; 2]> {
         let invitation = peer.invitation.filter(|invitation| {

@@ -27,6 +27,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_codec::signing::PublicKey;
 use pallas_wire::airtime::ByteCost;
 use pallas_wire::client_message::{ClientReply, ClientRequest, SiteSpace};
 use pallas_wire::erasure::ErasureIndex;
@@ -215,6 +216,10 @@ impl Service {
 
     pub fn is_enrolment_refused(&self, revocations: &RevocationList, peer: &Peer) -> bool {
         self.enrolments.is_refused(&self.admission.producers, revocations, peer)
+    }
+
+    pub fn is_invitation_owner(&self, invitation: PublicKey, key: PublicKey) -> bool {
+        self.enrolments.is_owner(&self.admission.producers, invitation, key)
     }
 
     /// Logs that `peer` has used its invitation, unless the log says so already.

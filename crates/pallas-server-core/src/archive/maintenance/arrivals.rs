@@ -13,6 +13,7 @@ use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
 use crate::archive::placement::Planner;
 use crate::archive::space::Redundancy;
+use crate::archive::status::SpaceStatus;
 
 /// In this time a device reports its space, and others of its shift connect.
 const SETTLING_DELAY: Duration = Duration::from_millis(500);
@@ -29,7 +30,7 @@ impl Arrivals {
         Self {
             before_scan: context.presence.iter().map(|(holder, _)| holder).collect(),
             after_scan: BTreeSet::new(),
-            next_check_at: None,
+            next_check_at: Some(context.now + SETTLING_DELAY),
         }
     }
 
@@ -38,8 +39,8 @@ impl Arrivals {
         self.next_check_at.get_or_insert(now + SETTLING_DELAY);
     }
 
-    /// Returns true once if devices have connected while the root of `manifest` has too few holders. As witnesses they
-    /// get the newest value at once, and without its root they can restore nothing.
+    /// Returns true once if devices have connected while the root of `manifest` has too few holders. Without the root they
+    /// can restore nothing.
     pub fn is_scan_urgent(&mut self, context: &mut Context, manifest: &Manifest) -> bool {
         self.next_check_at.take_if(|time| context.is_due(*time)).is_some()
             && manifest.root.and_then(|hash| manifest.get_stripe(hash)).is_some_and(|root| {
@@ -51,8 +52,11 @@ impl Arrivals {
         self.after_scan.append(&mut self.before_scan);
     }
 
-    /// Returns whether some device has waited for this.
-    pub fn on_repairs_finished(&mut self) -> bool {
+    /// Returns whether some device has waited for this. It waits on if `has_urgent_repairs`.
+    pub fn on_repairs_finished(&mut self, has_urgent_repairs: impl FnOnce() -> bool) -> bool {
+        if !self.after_scan.is_empty() && has_urgent_repairs() {
+            self.before_scan.append(&mut self.after_scan);
+        }
         !std::mem::take(&mut self.after_scan).is_empty()
     }
 
@@ -62,8 +66,8 @@ impl Arrivals {
     }
 
     /// Returns whether `holder` must keep its unlisted fragments. A site that is short of space cannot wait.
-    pub fn is_awaiting_repair(&self, context: &Context, holder: HolderId) -> bool {
+    pub fn is_awaiting_repair(&self, space: Option<SpaceStatus>, holder: HolderId) -> bool {
         (self.before_scan.contains(&holder) || self.after_scan.contains(&holder))
-            && context.state.space.is_none_or(|space| space.shortage.is_none())
+            && space.is_none_or(|space| space.shortage.is_none())
     }
 }

@@ -1,11 +1,13 @@
 //! Audits: each device in turn verifies and lists its fragments, and the server compares the list with the manifest.
 //!
 //! A listed fragment that is missing or corrupt is unlisted, so that repair replaces it. A fragment that is not listed
-//! is deleted: it is left over from an abandoned placement or from an earlier server.
+//! is deleted: it is left over from an abandoned placement or from an earlier server. It stays while its stripe,
+//! or the device, may depend on it (rule D3).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use pallas_codec::hash::Hash;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::Epoch;
 use pallas_wire::register::Version;
@@ -15,16 +17,26 @@ use pallas_wire::time::Instant;
 
 use super::arrivals::Arrivals;
 use super::edit::Edit;
-use super::garbage::Garbage;
+use super::garbage::{DeletionGuard, Garbage};
 use crate::archive::context::Context;
+use crate::archive::effect::JobId;
 use crate::archive::manifest::Manifest;
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Repair waits at most this long for the first audits after a forced recovery.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// The first pass of an epoch is this much faster, so that a server that is off at night completes one every day.
+const FIRST_PASS_SPEEDUP: u32 = 4;
+
+/// Returns the time between two verifications of a pass over `item_count` items, after `verified_count` in this epoch.
+pub(super) fn get_verification_spacing(context: &Context, item_count: usize, verified_count: usize) -> Duration {
+    let speedup = if verified_count < item_count { FIRST_PASS_SPEEDUP } else { 1 };
+    context.config.audit_interval / item_count.max(1) as u32 / speedup
+}
 
 /// One page of a device's fragments.
 pub(super) struct Inventory {
+    pub holder: HolderId,
     pub start: FragmentId,
     pub fragments: Vec<(FragmentId, Stamp)>,
     pub next: Option<FragmentId>,
@@ -34,6 +46,8 @@ struct Audit {
     holder: HolderId,
     /// The fragments that were listed before the audit began and that no page has shown yet.
     unseen: BTreeSet<FragmentId>,
+    /// False while the holder awaits the repair that replaces its unlisted fragments.
+    may_delete: bool,
     page_start: FragmentId,
     expires_at: Instant,
 }
@@ -45,37 +59,46 @@ pub(super) struct Auditor {
     /// Audited as soon as they are online.
     suspects: BTreeSet<HolderId>,
     last_started_at: Instant,
+    /// The number of audits that the schedule has started in this epoch.
+    scheduled_count: usize,
     has_suspected_all: bool,
-    /// The holders that no audit of this epoch has finished with, on a site that has had a forced recovery. That may
-    /// have adopted an old manifest, whose fragments the devices had deleted since.
-    unaudited_holders: BTreeSet<HolderId>,
-    /// What the last audit of each holder did not find. It stays listed until the next commit.
-    missing_fragments: BTreeMap<HolderId, BTreeSet<FragmentId>>,
+    /// The holders to audit again once all jobs below this id have ended, because those may list lost fragments.
+    repeated_audits: BTreeMap<HolderId, JobId>,
     suspects_new_devices: bool,
     /// The states whose fragments the audits so far could delete.
     released_states: Vec<Version>,
 }
 
 impl Auditor {
-    pub fn new(now: Instant, epoch: Epoch, manifest: &Manifest) -> Self {
+    pub fn new(context: &mut Context, epoch: Epoch, manifest: &Manifest) -> Self {
+        // A forced recovery may have adopted an old manifest, whose fragments the devices had deleted since.
         let stripes = manifest.iter_stripes().filter(|_| epoch.branch() != 0);
+        let holders = stripes.flat_map(|stripe| &stripe.locations).map(|location| location.holder);
+        context.state.confirmations.unaudited_holders.extend(holders);
         Self {
             epoch,
             current: None,
             audited_at: BTreeMap::new(),
             suspects: BTreeSet::new(),
-            last_started_at: now,
+            last_started_at: context.now,
+            scheduled_count: 0,
             has_suspected_all: false,
-            unaudited_holders: stripes.flat_map(|stripe| &stripe.locations).map(|location| location.holder).collect(),
-            missing_fragments: BTreeMap::new(),
+            repeated_audits: BTreeMap::new(),
             suspects_new_devices: false,
             released_states: Vec::new(),
         }
     }
 
-    /// Returns whether the listed fragments of `holder` may count as redundancy.
-    pub fn is_confirmed(&self, holder: HolderId) -> bool {
-        !self.unaudited_holders.contains(&holder) && !self.missing_fragments.contains_key(&holder)
+    /// Stops counting the fragments of `holder` until an audit that starts after this call has shown them.
+    pub fn require_confirmation(&mut self, context: &mut Context, holder: HolderId) {
+        context.state.confirmations.unaudited_holders.insert(holder);
+        context.state.is_readiness_outdated = true;
+        self.current.take_if(|audit| audit.holder == holder);
+    }
+
+    /// Has `holder` confirm its fragments again once the unfinished jobs have listed theirs.
+    pub fn repeat_after_jobs(&mut self, context: &Context, holder: HolderId) {
+        self.repeated_audits.insert(holder, context.next_job());
     }
 
     /// Returns whether online holders are about to be confirmed, so that a count of their fragments should wait.
@@ -84,8 +107,9 @@ impl Auditor {
             && !context.is_due(context.state.drained_at + CONFIRMATION_TIMEOUT)
     }
 
-    fn find_unaudited_holder(&self, context: &Context) -> Option<HolderId> {
-        let online = self.unaudited_holders.iter().copied().filter(|&holder| context.presence.is_online(holder));
+    pub fn find_unaudited_holder(&self, context: &Context) -> Option<HolderId> {
+        let holders = context.state.confirmations.unaudited_holders.iter().copied();
+        let online = holders.filter(|&holder| context.presence.is_online(holder));
         online.min_by_key(|holder| self.audited_at.get(holder))
     }
 
@@ -101,8 +125,12 @@ impl Auditor {
     }
 
     /// Forgets the missing fragments that `manifest` has unlisted, because repair may place them on the same holder.
-    pub fn on_committed(&mut self, manifest: &Manifest) {
-        self.missing_fragments.retain(|&holder, ids| ids.iter().any(|&id| manifest.is_listed(holder, id)));
+    pub fn on_committed(&mut self, context: &mut Context, manifest: &Manifest, floor: Stamp) {
+        let missing_fragments = &mut context.state.confirmations.missing_fragments;
+        missing_fragments.retain(|&holder, ids| ids.iter().any(|&id| manifest.is_listed(holder, id)));
+        for (holder, _) in Vec::from_iter(self.repeated_audits.extract_if(.., |_, job| job.0 <= floor.placement)) {
+            self.require_confirmation(context, holder);
+        }
     }
 
     pub fn suspect_all(&mut self, context: &Context) {
@@ -128,7 +156,10 @@ impl Auditor {
             && let Some(holder) = self.select_holder(context, arrivals)
         {
             self.audited_at.insert(holder, context.now);
-            self.request_page(context, holder, manifest.iter_fragments_of(holder).collect(), FragmentId::default());
+            let may_delete = !arrivals.is_awaiting_repair(context.state.space, holder);
+            self.suspects.extend((!may_delete).then_some(holder));
+            let (unseen, page_start) = (manifest.iter_fragments_of(holder).collect(), FragmentId::default());
+            self.request_page(context, Audit { holder, unseen, may_delete, page_start, expires_at: context.now });
         }
     }
 
@@ -137,32 +168,28 @@ impl Auditor {
             return Some(holder);
         }
         context.is_due(context.state.drained_at).then_some(())?;
-        let is_ready =
-            |&holder: &HolderId| context.presence.is_online(holder) && !arrivals.is_awaiting_repair(context, holder);
+        let is_ready = |&holder: &HolderId| {
+            context.presence.is_online(holder) && !arrivals.is_awaiting_repair(context.state.space, holder)
+        };
         if let Some(suspect) = self.suspects.extract_if(.., is_ready).next() {
             return Some(suspect);
         }
-        let spacing = context.config.audit_interval / context.presence.device_count().max(1) as u32;
+        let spacing = get_verification_spacing(context, context.presence.device_count(), self.scheduled_count);
         if !context.is_due(self.last_started_at + spacing) {
             return None;
         }
-        self.last_started_at = context.now;
+        (self.last_started_at, self.scheduled_count) = (context.now, self.scheduled_count + 1);
         self.audited_at.retain(|&holder, _| context.presence.get_device(holder).is_some());
         let online = context.presence.iter().filter(|(_, device)| device.is_online()).map(|(holder, _)| holder);
-        let online = Vec::from_iter(online.filter(|&holder| !arrivals.is_awaiting_repair(context, holder))).into_iter();
+        let online = Vec::from_iter(online.filter(|&holder| !arrivals.is_awaiting_repair(context.state.space, holder)))
+            .into_iter();
         // The random tie-break keeps a server that restarts daily from auditing the same devices each time.
         online.min_by_key(|holder| (self.audited_at.get(holder), rand::Rng::random::<u32>(&mut context.state.rng)))
     }
 
-    fn request_page(
-        &mut self,
-        context: &mut Context,
-        holder: HolderId,
-        unseen: BTreeSet<FragmentId>,
-        start: FragmentId,
-    ) {
-        context.send_request(holder, HolderRequest::List { start });
-        self.current = Some(Audit { holder, unseen, page_start: start, expires_at: context.now + PAGE_TIMEOUT });
+    fn request_page(&mut self, context: &mut Context, audit: Audit) {
+        context.send_request(audit.holder, HolderRequest::List { start: audit.page_start });
+        self.current = Some(Audit { expires_at: context.now + PAGE_TIMEOUT, ..audit });
         context.schedule_timer(context.now + PAGE_TIMEOUT);
     }
 
@@ -173,34 +200,40 @@ impl Auditor {
         manifest: &Manifest,
         garbage: &mut Garbage,
         floor: Stamp,
-        holder: HolderId,
+        is_local: impl Fn(Hash) -> bool,
         page: Inventory,
     ) -> Vec<Edit> {
+        let holder = page.holder;
         let Some(mut audit) = self.current.take_if(|audit| audit.holder == holder && audit.page_start == page.start)
         else {
             return Vec::new();
         };
-        let mut unlisted = Vec::new();
+        let (mut unlisted, mut guard) = (Vec::new(), DeletionGuard::new(manifest, is_local));
         for (id, stamp) in page.fragments {
             audit.unseen.remove(&id);
             // Fragments from before a forced recovery may be all that is left of some writes.
             let is_quarantined = stamp.epoch.generation < self.epoch.generation
                 && context.state.quarantine.keeps_fragment(id.stripe, stamp)
                 && !Mutation::NoStripeQuarantine.is_enabled();
-            if stamp < floor && !is_quarantined && !manifest.is_listed(holder, id) {
+            if audit.may_delete
+                && stamp < floor
+                && !is_quarantined
+                && !manifest.is_listed(holder, id)
+                && !guard.is_needed(context, id)
+            {
                 unlisted.push(id);
             }
         }
         garbage.request_deletion(context, holder, floor, unlisted);
         if let Some(next) = page.next.filter(|&next| next > page.start) {
-            self.request_page(context, holder, audit.unseen, next);
+            self.request_page(context, Audit { page_start: next, ..audit });
             return Vec::new();
         }
         audit.unseen.retain(|&id| manifest.is_listed(holder, id));
-        context.state.is_readiness_outdated |= self.unaudited_holders.remove(&holder);
-        self.missing_fragments.remove(&holder);
+        context.state.is_readiness_outdated |= context.state.confirmations.unaudited_holders.remove(&holder);
+        context.state.confirmations.missing_fragments.remove(&holder);
         if !audit.unseen.is_empty() {
-            self.missing_fragments.insert(holder, audit.unseen.clone());
+            context.state.confirmations.missing_fragments.insert(holder, audit.unseen.clone());
             RareState::AuditFoundLoss.record();
             let (device, missing_count) = (context.presence.get_name(holder), audit.unseen.len());
             tracing::warn!(device, missing_count, "an audit found missing or damaged fragments");

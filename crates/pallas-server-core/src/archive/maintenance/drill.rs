@@ -57,7 +57,7 @@ impl DrillRunner {
         let Some(report) = self.current.as_mut().and_then(|drill| drill.poll_report(context)) else { return };
         let Some(drill) = self.current.take() else { return };
         tracing::info!(outcome = ?report.outcome, duration_ms = report.duration_ms, "the drill has ended");
-        auditor.add_suspects(drill.restore.puller.faulty_holders());
+        drill.restore.puller.faulty_holders().iter().for_each(|&holder| auditor.require_confirmation(context, holder));
         for request in drill.stop(context) {
             context.send_reply(request, Ok(AdminReply::Drill(report.clone())));
         }

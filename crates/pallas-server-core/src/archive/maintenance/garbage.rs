@@ -14,6 +14,7 @@ use super::arrivals::Arrivals;
 use crate::archive::context::Context;
 use crate::archive::effect::JobId;
 use crate::archive::manifest::Manifest;
+use crate::archive::placement::{Planner, Redundancy};
 
 /// A device is asked at once to delete this many fragments, or a sixteenth of its free space.
 const PROMPT_FRAGMENT_COUNT: usize = 64;
@@ -32,6 +33,31 @@ struct UnlistedFragment {
     is_from_absence: bool,
     /// Whether it may hold erased values.
     is_expedited: bool,
+}
+
+/// Keeps the unlisted fragments of a listed stripe that may depend on them (rule D3).
+pub(super) struct DeletionGuard<'a, IsLocal> {
+    manifest: &'a Manifest,
+    is_local: IsLocal,
+    planner: Option<Planner>,
+}
+
+impl<'a, IsLocal: Fn(Hash) -> bool> DeletionGuard<'a, IsLocal> {
+    /// `is_local` tells whether the server's disk has a stripe.
+    pub fn new(manifest: &'a Manifest, is_local: IsLocal) -> Self {
+        Self { manifest, is_local, planner: None }
+    }
+
+    pub fn is_needed(&mut self, context: &Context, id: FragmentId) -> bool {
+        let manifest = self.manifest;
+        let create_planner = || Planner::new(context, manifest, Redundancy::measure(context.presence, manifest));
+        // On a full site, the repair of the stripe needs the space of the fragment.
+        let is_short = context.state.space.is_some_and(|space| space.shortage.is_some());
+        manifest.get_stripe(id.stripe).filter(|stripe| stripe.data_count == id.data_count).is_some_and(|stripe| {
+            !(self.is_local)(id.stripe)
+                || !is_short && !self.planner.get_or_insert_with(create_planner).has_safe_margin(stripe)
+        })
+    }
 }
 
 /// The fragments of an absent device wait here for its return, so the size is bounded by what the devices hold.
@@ -158,14 +184,23 @@ impl Garbage {
     }
 
     /// `manifest` and `floor` must be those of the last committed value.
-    pub fn send_deletions(&mut self, context: &mut Context, manifest: &Manifest, arrivals: &Arrivals, floor: Stamp) {
+    pub fn send_deletions(
+        &mut self,
+        context: &mut Context,
+        manifest: &Manifest,
+        arrivals: &Arrivals,
+        floor: Stamp,
+        is_local: impl Fn(Hash) -> bool,
+    ) {
         if floor.epoch != self.epoch || !self.next_burst_at.is_some_and(|time| context.is_due(time)) {
             return;
         }
-        let mut remaining_count = BURST_FRAGMENT_COUNT;
+        let (mut remaining_count, mut guard) = (BURST_FRAGMENT_COUNT, DeletionGuard::new(manifest, is_local));
         for (&holder, fragments) in &mut self.by_holder {
             if remaining_count > 0 && is_deletion_due(context, arrivals, holder, fragments) {
-                let deletable = fragments.extract_if(.., |fragment| fragment.min_floor.0 <= floor.placement);
+                let deletable = fragments.extract_if(.., |fragment| {
+                    fragment.min_floor.0 <= floor.placement && !guard.is_needed(context, fragment.id)
+                });
                 let mut deletable: Vec<_> = deletable.take(remaining_count).collect();
                 remaining_count -= deletable.len();
                 // A later placement may have listed a fragment again.
@@ -213,7 +248,7 @@ fn is_deletion_due(context: &Context, arrivals: &Arrivals, holder: HolderId, fra
     let byte_count: u64 = fragments.iter().map(|fragment| fragment.size).sum();
     // A device that has no space for both copies has to delete the old one first.
     if byte_count < device.free_bytes
-        && arrivals.is_awaiting_repair(context, holder)
+        && arrivals.is_awaiting_repair(context.state.space, holder)
         && fragments.iter().any(|fragment| fragment.is_from_absence)
     {
         return false;

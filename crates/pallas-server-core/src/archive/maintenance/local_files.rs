@@ -6,6 +6,7 @@ use pallas_codec::hash::Hash;
 use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 
+use super::audit::get_verification_spacing;
 use crate::airtime::Urgency;
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
@@ -28,6 +29,7 @@ pub(super) struct LocalFiles {
     is_puller_stale: bool,
     last_scrubbed: Hash,
     last_scrubbed_at: Instant,
+    scrubbed_count: usize,
 }
 
 impl LocalFiles {
@@ -43,7 +45,9 @@ impl LocalFiles {
             puller: create_puller(context, scrub_job),
             damaged: BTreeSet::new(),
             is_puller_stale: false,
-            last_scrubbed: Hash::default(),
+            // A server whose epochs are short would otherwise verify the same stripes in each.
+            last_scrubbed: Hash(rand::Rng::random(&mut context.state.rng)),
+            scrubbed_count: 0,
             last_scrubbed_at: context.now,
         }
     }
@@ -51,6 +55,11 @@ impl LocalFiles {
     /// Returns whether the record store has the committed segments, and no file is being deleted.
     pub fn is_current(&self) -> bool {
         !self.is_updating && !self.needs_install
+    }
+
+    /// Returns whether the file of the stripe `hash` is known to be damaged, and not yet replaced.
+    pub fn is_damaged(&self, hash: Hash) -> bool {
+        self.damaged.contains(&hash)
     }
 
     pub fn owns_job(&self, job: JobId) -> bool {
@@ -120,14 +129,14 @@ impl LocalFiles {
     }
 
     fn scrub_next_stripe(&mut self, context: &mut Context, manifest: &Manifest) {
-        let spacing = context.config.audit_interval / manifest.iter_stripes().len().max(1) as u32;
+        let spacing = get_verification_spacing(context, manifest.iter_stripes().len(), self.scrubbed_count);
         if !context.is_due(self.last_scrubbed_at + spacing) {
             return;
         }
         let hashes = || manifest.iter_stripes().map(|stripe| stripe.hash());
         if let Some(hash) = hashes().find(|&hash| hash > self.last_scrubbed).or_else(|| hashes().next()) {
             context.start_work(self.scrub_job, Workspace::Live, Work::VerifyStripe(hash));
-            self.last_scrubbed = hash;
+            (self.last_scrubbed, self.scrubbed_count) = (hash, self.scrubbed_count + 1);
         }
         self.last_scrubbed_at = context.now;
     }

@@ -20,7 +20,7 @@ use super::spreading::is_link_idle;
 use crate::archive::airtime::estimate_placement_airtime;
 use crate::archive::context::Context;
 use crate::archive::manifest::{Manifest, Segment};
-use crate::archive::placement::{Planner, Redundancy};
+use crate::archive::placement::{Durability, Planner, Redundancy};
 use crate::archive::space::SpaceUse;
 use crate::archive::status::JobKind;
 
@@ -207,12 +207,42 @@ fn choose_merge_data_count(
     let min_online_count = min_online_count.max(usize::from(data_count) + 2 * FAULT_BOUND);
     let stored_bytes = sum_rewritten_bytes(manifest, inputs);
     let balances = context.compute_balances(manifest);
-    let has_space = stored_bytes <= balances.compute_max_bytes(SpaceUse::Surplus);
+    // A result that full devices keep from becoming as durable as its inputs would only stay staged.
+    let compute_margin =
+        |input| manifest.iter_segment_stripes(input).map(|stripe| compute_required_margin(planner, stripe)).min();
+    let required_count = inputs.iter().filter_map(compute_margin).max()? + i32::from(data_count);
+    let candidates = balances.devices.iter().filter(|device| device.get_available_bytes(SpaceUse::Bulk) > 0);
+    let has_space =
+        stored_bytes <= balances.compute_max_bytes(SpaceUse::Surplus) && candidates.count() as i32 >= required_count;
     (has_space && balances.count_writable_devices(SpaceUse::Bulk) >= min_online_count).then_some(data_count)
 }
 
-/// Margin above the target of a stripe does not count: narrowing may remove it at any time. When storage is scarce,
-/// only half of it counts, because the fullest devices take no more fragments and no result could reach all of it.
+/// Returns the margin that the replacement of `stripe` needs. Margin above the target does not count: narrowing may
+/// remove it at any time.
+fn compute_required_margin(planner: &Planner, stripe: &Stripe) -> i32 {
+    let site_margin = planner.device_count() as i32 - i32::from(planner.layout.data_count);
+    let target_margin = planner.get_target_holder_count(stripe) as i32 - i32::from(stripe.data_count);
+    planner.compute_durable_margin(stripe).min(target_margin.max(2 * FAULT_BOUND as i32)).min(site_margin)
+}
+
+/// Returns what each new stripe of `result` must survive, or `None` if it replaces no stripe.
+pub(super) fn find_required_durability(manifest: &Manifest, planner: &Planner, result: &Segment) -> Option<Durability> {
+    let kept_hashes = BTreeSet::from_iter(&result.stripes);
+    let inputs = || manifest.segments.iter().filter(|input| result.contains(input));
+    let iter_replaced = || {
+        let stripes = inputs().flat_map(|input| manifest.iter_segment_stripes(input));
+        stripes.filter(|stripe| !kept_hashes.contains(&stripe.hash())).map(Arc::as_ref)
+    };
+    // An erasure does not wait for the few lost devices that the fault bound allows for, but it waits for a shift.
+    let ignores_lost_holders = inputs().any(|input| input.positions == result.positions)
+        && planner.count_long_absent_holders(iter_replaced()) <= FAULT_BOUND;
+    let measure_durability = |stripe| match ignores_lost_holders {
+        true => planner.measure_durability(&planner.exclude_lost_holders(stripe)),
+        false => planner.measure_durability(stripe),
+    };
+    iter_replaced().map(measure_durability).reduce(Durability::combine_with)
+}
+
 fn is_as_durable_as_inputs<'a>(
     context: &Context,
     manifest: &Manifest,
@@ -220,12 +250,7 @@ fn is_as_durable_as_inputs<'a>(
     merged: &Segment,
     merged_stripes: impl Iterator<Item = &'a Arc<Stripe>>,
 ) -> bool {
-    let site_margin = planner.device_count() as i32 - i32::from(planner.layout.data_count);
-    let compute_margin = |stripe: &Arc<Stripe>| {
-        let target_margin = planner.get_target_holder_count(stripe) as i32 - i32::from(stripe.data_count);
-        let target_margin = if planner.redundancy.is_scarce() { target_margin / 2 } else { target_margin };
-        planner.compute_durable_margin(stripe).min(target_margin.max(2 * FAULT_BOUND as i32)).min(site_margin)
-    };
+    let compute_margin = |stripe: &Arc<Stripe>| compute_required_margin(planner, stripe);
     let inputs = || manifest.segments.iter().filter(|input| merged.contains(input));
     let merged_hashes = BTreeSet::from_iter(&merged.stripes);
     let iter_replaced =
@@ -239,11 +264,11 @@ fn is_as_durable_as_inputs<'a>(
     {
         return false;
     }
-    let needs_mobile_holders = input_stripes().any(|stripe| planner.survives_loss_of_stable_devices(stripe));
+    let required_durability = find_required_durability(manifest, planner, merged);
     let mut new_stripes = merged_stripes.filter(|stripe| inputs().all(|input| !input.stripes.contains(&stripe.hash())));
     new_stripes.all(|stripe| {
         planner.compute_durable_margin(stripe) >= required_margin
-            && (!needs_mobile_holders || planner.survives_loss_of_stable_devices(stripe))
+            && required_durability.is_none_or(|required| planner.measure_durability(stripe).may_replace(required))
     }) || Mutation::NoMergeMargin.is_enabled()
 }
 

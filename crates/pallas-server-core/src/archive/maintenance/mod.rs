@@ -13,6 +13,7 @@ mod import;
 mod jobs;
 mod local_files;
 mod merging;
+mod presence_loader;
 mod publisher;
 mod readiness_monitor;
 mod repair;
@@ -41,6 +42,7 @@ use self::import::Importer;
 use self::jobs::{BuildOutcome, Job, Jobs, Purpose};
 use self::local_files::LocalFiles;
 use self::merging::Merger;
+use self::presence_loader::PresenceLoader;
 use self::publisher::{Commit, Publisher};
 use self::readiness_monitor::ReadinessMonitor;
 use self::repair::Repairer;
@@ -59,6 +61,11 @@ use crate::membership::presence::Presence;
 
 const NO_SPACE_CAUSE: &str = "too few devices with free space are online";
 
+/// Returns a function that tells whether the server's disk has a listed stripe.
+fn create_local_filter(files: &LocalFiles, deferred: &Option<DeferredRestore>) -> impl Fn(Hash) -> bool + Copy {
+    |hash| !files.is_damaged(hash) && deferred.as_ref().is_none_or(|deferred| !deferred.is_pending(hash))
+}
+
 /// Holds the committed state, routes events to one component for each job, and decides the order in which they run.
 pub(super) struct Maintenance {
     epoch: Epoch,
@@ -73,6 +80,7 @@ pub(super) struct Maintenance {
     local_files: LocalFiles,
     pub disk_failures: DiskFailures,
     deferred: Option<DeferredRestore>,
+    presence_loader: Option<PresenceLoader>,
     sealer: Sealer,
     repairer: Repairer,
     merger: Merger,
@@ -81,14 +89,17 @@ pub(super) struct Maintenance {
     readiness: ReadinessMonitor,
     drills: DrillRunner,
     next_scan_at: Instant,
+    /// Whether devices that lack the manifest have connected while the outboxes drain.
+    is_manifest_repair_due: bool,
     /// Whether the online devices may lack fragments that spreading would give them.
     is_spreading: bool,
 }
 
 impl Maintenance {
     pub fn start(context: &mut Context, epoch: Epoch, root: ArchiveRoot, restore: Restore) -> Self {
-        let mut auditor = Auditor::new(context.now, epoch, &restore.manifest);
-        auditor.add_suspects(restore.puller.faulty_holders());
+        let mut auditor = Auditor::new(context, epoch, &restore.manifest);
+        restore.puller.faulty_holders().iter().for_each(|&holder| auditor.require_confirmation(context, holder));
+        let unread_page = restore.manifest.presence_page.filter(|_| !restore.has_statistics());
         let mut publisher = Publisher::default();
         if restore.manifest.has_unpublished_losses() {
             publisher.request_publication();
@@ -107,6 +118,7 @@ impl Maintenance {
             local_files: LocalFiles::new(context),
             deferred: DeferredRestore::start(context, restore.deferred_stripes, restore.local),
             disk_failures: DiskFailures::default(),
+            presence_loader: unread_page.map(|hash| PresenceLoader::start(context, hash)),
             sealer: Sealer::default(),
             repairer: Repairer::new(context),
             merger: Merger::new(),
@@ -115,6 +127,7 @@ impl Maintenance {
             readiness: ReadinessMonitor::default(),
             drills: DrillRunner::new(context.now),
             next_scan_at: context.now,
+            is_manifest_repair_due: false,
             is_spreading: false,
         }
     }
@@ -215,6 +228,14 @@ impl Maintenance {
         self.auditor.add_suspects(&[holder].into());
     }
 
+    /// Counts no fragment of `holder`, whose store may have lost some, until it has been audited.
+    pub fn require_confirmation(&mut self, context: &mut Context, holder: HolderId) {
+        self.auditor.require_confirmation(context, holder);
+        if !self.jobs.is_idle() {
+            self.auditor.repeat_after_jobs(context, holder);
+        }
+    }
+
     pub fn on_response(&mut self, context: &mut Context, holder: HolderId, response: HolderResponse) {
         match response {
             HolderResponse::Stored { id, stamp, is_stored, .. } => {
@@ -230,15 +251,20 @@ impl Maintenance {
                 });
             }
             HolderResponse::Inventory { start, fragments, next, .. } => {
-                let page = Inventory { start, fragments, next };
+                self.iter_pullers()
+                    .for_each(|puller| puller.on_inventory(context.now, holder, start, &fragments, next));
+                let page = Inventory { holder, start, fragments, next };
                 let edits = self.auditor.on_inventory(
                     context,
                     &self.manifest,
                     &mut self.garbage,
                     self.root.deletion_floor,
-                    holder,
+                    create_local_filter(&self.local_files, &self.deferred),
                     page,
                 );
+                if !edits.is_empty() {
+                    self.next_scan_at = context.now;
+                }
                 self.publisher.queue_edits(None, edits);
             }
             HolderResponse::Deleted { .. } => self.garbage.on_deleted(holder),
@@ -255,6 +281,9 @@ impl Maintenance {
         }
         if let Err(WorkError::Damaged(hash)) = result {
             self.on_stripe_needed(context, hash);
+        }
+        if let Some(loader) = self.presence_loader.as_mut().filter(|loader| loader.job == job) {
+            return loader.on_finished(context, result);
         }
         match self.jobs.get_kind(job) {
             Some(JobKind::Seal) => self.disk_failures.record_result(EssentialWork::Seal, &result),
@@ -283,7 +312,8 @@ impl Maintenance {
         match outcome {
             BuildOutcome::Placing => {}
             BuildOutcome::Deferred(redundancy) => {
-                self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy))
+                let is_local = create_local_filter(&self.local_files, &self.deferred);
+                self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy, is_local))
             }
             BuildOutcome::TooLarge(prefix) => {
                 sealing::shorten_seal(context, &mut self.jobs, &self.manifest, job, self.root.sealed, prefix)
@@ -403,7 +433,7 @@ impl Maintenance {
         self.root = root;
         let previous = std::mem::replace(&mut self.manifest, manifest);
         self.garbage.add_unlisted(context, &previous, &self.manifest, jobs.last().copied());
-        self.auditor.on_committed(&self.manifest);
+        self.auditor.on_committed(context, &self.manifest, self.root.deletion_floor);
         if self.rewriter.has_unsettled_markers() {
             let stripes = previous.iter_all_segments().flat_map(|segment| &segment.stripes);
             self.garbage.expedite_deletions(&stripes.copied().collect());
@@ -429,9 +459,14 @@ impl Maintenance {
             // The next commit marks the local copy as complete.
             self.publisher.request_publication();
         }
+        self.presence_loader.take_if(|_| !context.presence.is_page_pending);
+        if let Some(loader) = &mut self.presence_loader {
+            loader.run_due_work(context, self.local_files.is_damaged(loader.hash));
+        }
         // A drill reads the fragments of an older manifest.
         if !self.drills.is_running() {
-            self.garbage.send_deletions(context, &self.manifest, &self.arrivals, self.root.deletion_floor);
+            let is_local = create_local_filter(&self.local_files, &self.deferred);
+            self.garbage.send_deletions(context, &self.manifest, &self.arrivals, self.root.deletion_floor, is_local);
         }
         loop {
             self.local_files.reconcile_files(context, &self.manifest, !self.jobs.is_idle());
@@ -471,7 +506,10 @@ impl Maintenance {
                 self.scan_manifest_if_due(context);
             }
             let is_repaired = context.now < self.next_scan_at && !self.jobs.has_unfinished(JobKind::Repair);
-            if is_repaired && self.arrivals.on_repairs_finished() {
+            let is_local = create_local_filter(&self.local_files, &self.deferred);
+            if is_repaired
+                && self.arrivals.on_repairs_finished(|| repair::has_urgent_repairs(context, &self.manifest, is_local))
+            {
                 self.garbage.schedule_next_burst(context);
             }
             if !self.importer.expects_chunks(context) && !self.rewriter.is_busy(context.now) {
@@ -482,6 +520,8 @@ impl Maintenance {
                     &self.rewriter.waiting_positions,
                 );
             }
+        } else {
+            self.repair_manifest_if_due(context);
         }
         if !self.drills.is_running() {
             self.auditor.start_due_audits(context, &self.manifest, &self.arrivals);
@@ -517,13 +557,31 @@ impl Maintenance {
         self.garbage.sum_fragment_bytes(holder)
     }
 
-    /// Compares the manifest with the current devices. It waits until earlier decisions have been committed.
-    fn scan_manifest_if_due(&mut self, context: &mut Context) {
-        let is_settled = !self.auditor.is_confirming_holders(context)
+    /// Returns whether earlier decisions have been committed, so that a repair may be planned.
+    fn is_settled(&self, context: &mut Context) -> bool {
+        !self.auditor.is_confirming_holders(context)
             && self.publisher.is_idle()
             && !self.importer.has_session()
-            && self.jobs.may_start(context, JobKind::Repair);
-        if !is_settled || !context.is_due(self.next_scan_at) {
+            && self.jobs.may_start(context, JobKind::Repair)
+    }
+
+    /// Repairs only the root and the pages. They are small, and without them the holders of the history restore nothing.
+    fn repair_manifest_if_due(&mut self, context: &mut Context) {
+        self.is_manifest_repair_due |= self.arrivals.is_scan_urgent(context, &self.manifest);
+        if self.is_manifest_repair_due && self.is_settled(context) {
+            self.is_manifest_repair_due = false;
+            let manifest = &self.manifest;
+            let pages =
+                Vec::from_iter(manifest.segments.iter().filter_map(|segment| segment.page).chain(manifest.root));
+            let is_selected = |hash| pages.contains(&hash) && !self.local_files.is_damaged(hash);
+            let mut planner = Planner::new(context, manifest, Redundancy::measure(context.presence, manifest));
+            self.repairer.start_repair(context, &mut self.jobs, manifest, &mut planner, is_selected);
+        }
+    }
+
+    /// Compares the manifest with the current devices.
+    fn scan_manifest_if_due(&mut self, context: &mut Context) {
+        if !self.is_settled(context) || !context.is_due(self.next_scan_at) {
             return;
         }
         self.next_scan_at = context.now + context.config.scan_interval;
@@ -535,11 +593,11 @@ impl Maintenance {
         let mut planner = Planner::new(context, &self.manifest, redundancy);
         let edits = self.merger.resolve_staged_segments(context, &self.manifest, &planner);
         self.publisher.queue_edits(None, edits);
+        let is_local = create_local_filter(&self.local_files, &self.deferred);
         // The fragments of a running merge are not listed yet, so the capacity looks smaller than it is.
         if !self.jobs.has_unfinished(JobKind::Merge) && !self.garbage.is_backlogged() {
-            self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy));
+            self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy, is_local));
         }
-        let is_local = |hash| self.deferred.as_ref().is_none_or(|deferred| !deferred.is_pending(hash));
         if self.publisher.is_idle() {
             let mut has_more_work =
                 self.repairer.start_repair(context, &mut self.jobs, &self.manifest, &mut planner, is_local);

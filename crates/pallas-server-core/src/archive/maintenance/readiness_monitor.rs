@@ -46,11 +46,9 @@ impl ReadinessMonitor {
     }
 
     pub fn answer_finished_check(&mut self, context: &mut Context, manifest: &Manifest, auditor: &mut Auditor) {
-        let Some(probe) = self.probe.take_if(|probe| probe.is_over(context)) else { return };
-        auditor.add_suspects(&probe.faulty_holders);
-        let report = evaluate_readiness(context, manifest, &probe.live_holders.into_iter().collect(), &|holder| {
-            auditor.is_confirmed(holder)
-        });
+        let Some(probe) = self.probe.take_if(|probe| probe.is_over(context, auditor)) else { return };
+        probe.faulty_holders.iter().for_each(|&holder| auditor.require_confirmation(context, holder));
+        let report = evaluate_readiness(context, manifest, &probe.live_holders.into_iter().collect());
         for request in probe.waiting_requests {
             context.send_reply(request, Ok(AdminReply::Readiness(Box::new(report.clone()))));
         }
@@ -64,8 +62,7 @@ impl ReadinessMonitor {
         }
         if context.is_due(self.next_evaluation_at) && !auditor.is_confirming_holders(context) {
             let online = context.presence.iter().filter(|(_, device)| device.is_online()).map(|(holder, _)| holder);
-            self.last_report =
-                Some(evaluate_readiness(context, manifest, &online.collect(), &|holder| auditor.is_confirmed(holder)));
+            self.last_report = Some(evaluate_readiness(context, manifest, &online.collect()));
             self.next_evaluation_at = context.now + context.config.scan_interval.max(context.config.readiness_delay);
             context.schedule_timer(self.next_evaluation_at);
         }
@@ -125,7 +122,8 @@ impl LivenessProbe {
         }
     }
 
-    fn is_over(&self, context: &mut Context) -> bool {
-        self.unanswered.is_empty() || context.is_due(self.expires_at)
+    fn is_over(&self, context: &mut Context, auditor: &Auditor) -> bool {
+        self.unanswered.is_empty() && auditor.find_unaudited_holder(context).is_none()
+            || context.is_due(self.expires_at)
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_codec::hash::Hash;
-use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::stripe::Stripe;
 use pallas_wire::time::Instant;
 
@@ -55,25 +54,19 @@ impl Repairer {
     ) -> bool {
         self.refill_budget(context);
         let staged = manifest.list_staged_stripes();
-        let is_below_min_margin =
-            |planner: &Planner, stripe: &Stripe| planner.compute_durable_margin(stripe) < 2 * FAULT_BOUND as i32;
         let mut candidates: Vec<&Arc<Stripe>> = manifest
             .iter_stripes()
             .filter(|stripe| is_local(stripe.hash()))
             .filter(|stripe| staged.contains(&stripe.hash()) || planner.needs_repair(stripe))
             .collect();
         candidates.sort_by_cached_key(|stripe| {
-            (
-                staged.contains(&stripe.hash()),
-                !is_below_min_margin(planner, stripe),
-                planner.compute_present_margin(stripe),
-            )
+            (staged.contains(&stripe.hash()), !planner.is_at_risk(stripe), planner.compute_present_margin(stripe))
         });
 
         let mut selected = Vec::new();
         let mut job_bytes = 0;
         for stripe in candidates {
-            let is_within_budget = self.available_seconds > 0.0 || is_below_min_margin(planner, stripe);
+            let is_within_budget = self.available_seconds > 0.0 || planner.is_at_risk(stripe);
             if job_bytes >= MAX_JOB_BYTES || !is_within_budget {
                 break;
             }
@@ -101,13 +94,27 @@ pub(super) fn start_repair_job(context: &mut Context, jobs: &mut Jobs, planner: 
     }
 }
 
-pub(super) fn plan_narrowing(context: &Context, manifest: &Manifest, redundancy: Redundancy) -> Vec<Edit> {
+/// Returns whether the online devices could take fragments of a required stripe that is at risk.
+pub(super) fn has_urgent_repairs(context: &Context, manifest: &Manifest, is_local: impl Fn(Hash) -> bool) -> bool {
+    let mut planner = Planner::new(context, manifest, Redundancy::measure(context.presence, manifest));
+    manifest.iter_required_stripes().filter(|stripe| is_local(stripe.hash())).any(|stripe| {
+        planner.is_at_risk(stripe) && !planner.plan_additions(stripe, SpaceUse::Record, &BTreeSet::new()).is_empty()
+    })
+}
+
+/// Narrows only the stripes that `is_local` accepts, because no other could be repaired.
+pub(super) fn plan_narrowing(
+    context: &Context,
+    manifest: &Manifest,
+    redundancy: Redundancy,
+    is_local: impl Fn(Hash) -> bool,
+) -> Vec<Edit> {
     let mut planner = Planner::new(context, manifest, redundancy);
     let plan_edit = |stripe: &Arc<Stripe>| {
         let removed = planner.plan_removals(stripe);
         (!removed.is_empty()).then(|| Edit::remove_locations(stripe.hash(), stripe.data_count, removed))
     };
-    manifest.iter_stripes().filter_map(plan_edit).collect()
+    manifest.iter_stripes().filter(|stripe| is_local(stripe.hash())).filter_map(plan_edit).collect()
 }
 
 /// Lists only the fragments that the job itself stamped (rule D1).

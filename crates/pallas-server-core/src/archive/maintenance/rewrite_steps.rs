@@ -11,6 +11,7 @@ use pallas_wire::stripe::Stripe;
 
 use super::edit::Edit;
 use super::jobs::{Jobs, Purpose};
+use super::merging::find_required_durability;
 use crate::archive::context::Context;
 use crate::archive::effect::Work;
 use crate::archive::manifest::{Manifest, Segment};
@@ -56,9 +57,13 @@ pub(super) fn is_rewrite_final<'a>(
     };
     let [old_hashes, new_hashes] = [input, result].map(|segment| BTreeSet::from_iter(&segment.stripes));
     let replaced = old_hashes.difference(&new_hashes).filter_map(|&&hash| manifest.get_stripe(hash));
+    let has_absent_shift = planner.count_long_absent_holders(replaced.clone().map(Arc::as_ref)) > FAULT_BOUND;
+    let required_durability = find_required_durability(manifest, &planner, result).filter(|_| has_absent_shift);
     !replaced.flat_map(|stripe| &stripe.locations).any(|location| is_absent(location.holder))
         && stripes.filter(|stripe| !old_hashes.contains(&stripe.hash())).all(|stripe| {
-            stripe.is_placed() && planner.plan_additions(stripe, SpaceUse::Surplus, &BTreeSet::new()).is_empty()
+            stripe.is_placed()
+                && required_durability.is_none_or(|required| planner.measure_durability(stripe).may_replace(required))
+                && planner.plan_additions(stripe, SpaceUse::Surplus, &BTreeSet::new()).is_empty()
         })
 }
 

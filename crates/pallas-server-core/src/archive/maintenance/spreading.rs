@@ -33,7 +33,7 @@ pub(super) fn start_spreading(
     planner: &mut Planner,
     is_local: impl Fn(Hash) -> bool,
 ) -> bool {
-    if !planner.layout.is_spread() || !is_link_idle(context) {
+    if !planner.layout.spreads_any_stripe() || !is_link_idle(context) {
         return false;
     }
     planner.is_spreading = true;

@@ -18,6 +18,8 @@ const SMALL_SITE_DATA_COUNT: u8 = 12;
 const SPREAD_FILL_TARGET: f64 = 0.44;
 /// While a segment takes less of each device, a higher k saves too little space.
 const MAX_CHEAP_SHARE_BYTES: u64 = 32 << 10;
+/// If the space is idle, any stripe may take as much as one of this size, so that a small one reaches every device.
+const MIN_BUDGETED_STRIPE_BYTES: f64 = (64 << 10) as f64;
 
 /// How long a stripe stays on its holders.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,7 +41,8 @@ pub struct Layout {
     awake_share: f64,
     /// The ratio of fragment bytes to stored bytes that the idle storage pays for.
     max_expansion: f64,
-    mean_stripe_bytes: u64,
+    /// The fragment bytes that each stripe may take, however small it is.
+    stripe_budget_bytes: f64,
     redundancy: Redundancy,
 }
 
@@ -49,12 +52,14 @@ impl Layout {
         let (capacity_bytes, stored_bytes) = (balances.redundancy.capacity_bytes, redundancy.stored_bytes);
         let device_count = balances.devices.len();
         let affordable_expansion = SPREAD_FILL_TARGET * capacity_bytes as f64 / stored_bytes.max(1) as f64;
+        let mean_stripe_bytes = (balances.stored_bytes() / manifest.iter_stripes().len().max(1) as u64).max(1) as f64;
         let layout = Self {
             data_count: redundancy.choose_data_count(context.config, u64::MAX, device_count),
             device_count,
             awake_share: (context.presence.estimate_awake_count().max(1.0) / device_count.max(1) as f64).min(1.0),
             max_expansion: affordable_expansion.min(context.config.max_expansion),
-            mean_stripe_bytes: balances.stored_bytes() / manifest.iter_stripes().len().max(1) as u64,
+            stripe_budget_bytes: (affordable_expansion * mean_stripe_bytes)
+                .min(context.config.max_expansion * mean_stripe_bytes.max(MIN_BUDGETED_STRIPE_BYTES)),
             redundancy,
         };
         let is_reachable = |&data_count: &u8| {
@@ -94,6 +99,14 @@ impl Layout {
         self.count_spread_holders() > self.redundancy.get_target_count(self.data_count)
     }
 
+    /// Returns whether any stripe does. [`Redundancy`] gives a small stripe fewer holders than a large one.
+    pub fn spreads_any_stripe(&self) -> bool {
+        self.is_spread()
+            || self.is_small_site()
+                && self.max_expansion > self.redundancy.expansion()
+                && self.device_count > self.redundancy.get_target_count(1)
+    }
+
     fn count_spread_holders(&self) -> usize {
         self.count_useful_holders(self.data_count).min((self.max_expansion * f64::from(self.data_count)) as usize)
     }
@@ -131,7 +144,7 @@ impl Layout {
 
     /// Returns the number of fragments of `stripe` that the site can afford. A small stripe may take as much as any.
     fn count_affordable_fragments(&self, stripe: &Stripe) -> usize {
-        let max_bytes = self.max_expansion * self.mean_stripe_bytes.max(stripe.content.size.into()) as f64;
+        let max_bytes = self.stripe_budget_bytes.max(self.max_expansion * f64::from(stripe.content.size));
         ((max_bytes * f64::from(stripe.data_count) / f64::from(stripe.content.size.max(1))) as usize)
             .min(MAX_SPREAD_COUNT)
     }
@@ -149,7 +162,7 @@ impl Layout {
 
     /// Returns how many more devices should get a fragment of `stripe`, which has `fragment_count` on `holder_count`.
     pub fn count_lacking_holders(&self, stripe: &Stripe, fragment_count: usize, holder_count: usize) -> usize {
-        let useful_count = if self.is_spread() { self.count_useful_holders(stripe.data_count) } else { 0 };
+        let useful_count = if self.spreads_any_stripe() { self.count_useful_holders(stripe.data_count) } else { 0 };
         useful_count
             .saturating_sub(holder_count)
             .min(self.count_affordable_fragments(stripe).min(self.get_max_count(stripe)).saturating_sub(fragment_count))

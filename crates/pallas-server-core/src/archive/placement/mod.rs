@@ -1,9 +1,12 @@
 //! Which devices get the fragments of a stripe, and the sending of them.
 
+mod durability;
 mod layout;
+mod narrowing;
 mod placer;
 mod planner;
 
+pub(super) use self::durability::Durability;
 pub(super) use self::layout::{Layout, Lifetime};
 pub(super) use self::placer::{Placement, PlacementOutcome, Placer};
 pub(super) use self::planner::Planner;

@@ -1,9 +1,9 @@
-//! Chooses the devices that gain or lose fragments of a stripe.
+//! Chooses the devices that gain fragments of a stripe.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use pallas_wire::quorum::{FAULT_BOUND, GENESIS_VOTER_COUNT};
-use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::{FragmentLocation, HolderId, Stripe};
 use rustc_hash::FxHashMap;
 
@@ -21,28 +21,39 @@ const MAX_COLOCATED_COUNT: usize = 36;
 /// Below this fill level, in percent, a device is chosen by its holder group. Above it, the emptiest goes first.
 const BALANCING_FILL_PERCENT: u64 = 50;
 const FILL_STEP_PERCENT: u64 = 5;
-/// Above this many listed fragments, those of lost holders are dropped to free their indexes.
-const MAX_LISTED_COUNT: usize = 208;
 
 /// Returns the index of the group that holds `stripe`. Groups with adjacent indexes share most of their devices.
 pub fn get_holder_group(stripe: &Stripe) -> u8 {
     stripe.hash().0[0] % HOLDER_GROUP_COUNT
 }
 
-struct Device {
+pub(super) struct Device {
     holder: HolderId,
     is_online: bool,
     /// Online, and not about to leave.
     is_present: bool,
-    is_stable: bool,
+    pub is_stable: bool,
+    pub is_confirmed: bool,
     is_slow: bool,
     /// Unmeasured, on a site that has slow devices.
     may_be_slow: bool,
-    balance: DeviceBalance,
+    pub balance: DeviceBalance,
+}
+
+/// The greater of two is less likely to return with its fragments.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LostHolder {
+    /// Whether the store was wiped, revoked, or given up by a recovery order.
+    pub is_abandoned: bool,
+    absence: Duration,
+}
+
+impl LostHolder {
+    pub const UNKNOWN: Self = Self { is_abandoned: false, absence: Duration::MAX };
 }
 
 impl Device {
-    fn get_fill_percent(&self) -> u64 {
+    pub fn get_fill_percent(&self) -> u64 {
         100 - (100.0 * self.balance.free_bytes as f64 / self.balance.capacity_bytes.max(1) as f64).min(100.0) as u64
     }
 }
@@ -54,8 +65,12 @@ pub struct Planner {
     /// Whether plans include the fragments that spread a stripe.
     pub is_spreading: bool,
     /// In the order of their random holder ids, which form a ring.
-    devices: Vec<Device>,
-    device_indexes: FxHashMap<HolderId, usize>,
+    pub(super) devices: Vec<Device>,
+    pub(super) device_indexes: FxHashMap<HolderId, usize>,
+    pub(super) lost_holders: FxHashMap<HolderId, LostHolder>,
+    pub(super) may_have_unobserved_holders: bool,
+    /// The online devices that are not stable.
+    pub(super) online_mobile_count: usize,
     present_count: usize,
     online_count: usize,
     stable_count: usize,
@@ -134,6 +149,7 @@ impl Planner {
                 is_online: balance.is_online,
                 is_present: record.is_staying(context.now),
                 is_stable: presence.is_stable(record),
+                is_confirmed: context.state.confirmations.is_confirmed(holder),
                 is_slow: presence.link_costs.is_slow(holder),
                 may_be_slow: has_slow_devices && presence.link_costs.needs_long_sample(holder),
                 balance,
@@ -144,7 +160,13 @@ impl Planner {
         let present_count = devices.iter().filter(|device| device.is_present).count();
         let online_count = devices.iter().filter(|device| device.is_online).count();
         let stable_count = devices.iter().filter(|device| device.is_stable).count();
+        let lost_holders = presence.iter().filter(|(_, record)| presence.is_lost(record)).map(|(holder, record)| {
+            (holder, LostHolder { is_abandoned: record.is_abandoned(), absence: presence.get_absence(record) })
+        });
         Self {
+            lost_holders: lost_holders.collect(),
+            may_have_unobserved_holders: presence.may_lack_records(),
+            online_mobile_count: devices.iter().filter(|device| device.is_online && !device.is_stable).count(),
             redundancy,
             layout,
             is_spreading: false,
@@ -165,10 +187,9 @@ impl Planner {
         stripe.compute_margin(|holder| self.device_indexes.contains_key(&holder))
     }
 
-    /// Returns whether `stripe` outlasts a fire in the room where the stable devices may all stand.
-    pub fn survives_loss_of_stable_devices(&self, stripe: &Stripe) -> bool {
-        self.stable_count > MAX_COLOCATED_COUNT
-            || stripe.compute_margin(|holder| self.get_device(holder).is_some_and(|device| !device.is_stable)) >= 0
+    /// Returns whether one fire could destroy all stable devices.
+    pub(super) fn may_be_colocated(&self) -> bool {
+        self.stable_count <= MAX_COLOCATED_COUNT
     }
 
     /// Returns how many more devices could leave before a rebuild would have to wait for `stripe`.
@@ -183,7 +204,11 @@ impl Planner {
         let is_narrow = holders().count() < target_count - target_count / 8;
         let stable_target = get_stable_target(target_count);
         let lacks_stable = holders().filter(|device| device.is_stable).count() < stable_target - stable_target / 16;
-        is_narrow || lacks_stable || self.plan_present_coverage(stripe).is_some() || !self.has_enough_holders(stripe)
+        is_narrow
+            || lacks_stable
+            || self.lacks_mobile_holders(stripe)
+            || self.plan_present_coverage(stripe).is_some()
+            || !self.has_enough_holders(stripe)
     }
 
     pub fn count_holders(&self, stripe: &Stripe) -> usize {
@@ -251,15 +276,28 @@ impl Planner {
         space_use: SpaceUse,
         excluded: &BTreeSet<HolderId>,
     ) -> Vec<FragmentLocation> {
+        let free_indexes =
+            (0..=u8::MAX).filter(|&index| stripe.locations.iter().all(|location| location.index != index));
+        let holders = self.plan_added_holders(stripe, space_use, excluded);
+        holders.into_iter().zip(free_indexes).map(|(holder, index)| FragmentLocation { holder, index }).collect()
+    }
+
+    /// Returns the holder of each fragment that `stripe` lacks, whether or not an index is free for it.
+    pub(super) fn plan_added_holders(
+        &mut self,
+        stripe: &Stripe,
+        space_use: SpaceUse,
+        excluded: &BTreeSet<HolderId>,
+    ) -> Vec<HolderId> {
         let (redundancy, data_count) = (self.redundancy, usize::from(stripe.data_count));
         let target_count = redundancy.get_target_count(stripe.data_count);
-        let (stable_count, target_holder_count) = (self.stable_count, self.get_target_holder_count(stripe));
+        let (may_be_colocated, target_holder_count) = (self.may_be_colocated(), self.get_target_holder_count(stripe));
         let present_coverage = self.plan_present_coverage(stripe);
         let (layout, max_count) = (self.is_spreading.then_some(self.layout), self.layout.get_max_count(stripe));
 
         let mut allocation = self.start_allocation(stripe, excluded);
         allocation.fill_class(|device| device.is_stable, get_stable_target(target_count), data_count);
-        if stable_count <= MAX_COLOCATED_COUNT {
+        if may_be_colocated {
             let mobile_target = get_stable_target(target_count).max(data_count);
             allocation.fill_class(|device| !device.is_stable, mobile_target, data_count);
         }
@@ -291,15 +329,7 @@ impl Planner {
             allocation.space_use = SpaceUse::Spread;
             allocation.fill(is_fast, allocation.count_fragments(is_fast) + lacking_count, 1);
         }
-
-        let free_indexes =
-            (0..=u8::MAX).filter(|&index| stripe.locations.iter().all(|location| location.index != index));
-        allocation
-            .added_holders
-            .into_iter()
-            .zip(free_indexes)
-            .map(|(holder, index)| FragmentLocation { holder, index })
-            .collect()
+        allocation.added_holders
     }
 
     fn start_allocation(&mut self, stripe: &Stripe, excluded: &BTreeSet<HolderId>) -> Allocation<'_> {
@@ -333,54 +363,11 @@ impl Planner {
         }
     }
 
-    /// Returns the fragments of `stripe` that the site can no longer afford, taken from the fullest devices.
-    pub fn plan_removals(&mut self, stripe: &Stripe) -> Vec<FragmentLocation> {
-        let (mut counted, lost): (Vec<_>, Vec<_>) =
-            stripe.locations.iter().copied().partition(|location| self.get_device(location.holder).is_some());
-        let mut removed = if stripe.locations.len() > MAX_LISTED_COUNT { lost } else { Vec::new() };
-        let max_count = self.layout.get_max_count(stripe);
-        if counted.len() <= max_count + max_count / 16 {
-            return removed;
-        }
-        let mut narrowed = Stripe { locations: counted.clone(), ..stripe.clone() };
-        let min_present_margin = self.compute_present_margin(stripe).min(2 * FAULT_BOUND as i32);
-        let count_holders = |stripe: &Stripe| stripe.count_fragments_by_holder(|_| true).len();
-        let min_holder_count =
-            self.get_target_holder_count(stripe).min(count_holders(&narrowed)).max(stripe.min_holder_count());
-        counted.sort_by_cached_key(|location| self.get_device(location.holder).map(Device::get_fill_percent));
-        while narrowed.locations.len() > max_count
-            && let Some(location) = counted.pop()
-        {
-            narrowed.locations.retain(|&other| other != location);
-            let breaks_presence =
-                min_present_margin >= 0 && self.compute_present_margin(&narrowed) < min_present_margin;
-            if breaks_presence
-                || count_holders(&narrowed) < min_holder_count
-                || self.is_class_depleted(&narrowed, location.holder)
-            {
-                narrowed.locations.push(location);
-            } else {
-                self.devices[self.device_indexes[&location.holder]].balance.free_bytes += stripe.fragment_size();
-                RareState::StripeNarrowed.record();
-                removed.push(location);
-            }
-        }
-        removed
-    }
-
-    /// Returns whether the class of `holder`, stable or not, has fewer fragments than a repair would give it.
-    fn is_class_depleted(&self, stripe: &Stripe, holder: HolderId) -> bool {
-        let is_stable = |holder| self.get_device(holder).is_some_and(|device| device.is_stable);
-        let count = stripe.locations.iter().filter(|location| is_stable(location.holder) == is_stable(holder)).count();
-        let stable_target = get_stable_target(self.redundancy.get_target_count(stripe.data_count));
-        count < if is_stable(holder) { stable_target } else { stable_target.max(stripe.data_count.into()) }
-    }
-
-    fn get_device(&self, holder: HolderId) -> Option<&Device> {
+    pub(super) fn get_device(&self, holder: HolderId) -> Option<&Device> {
         self.device_indexes.get(&holder).map(|&index| &self.devices[index])
     }
 }
 
-fn get_stable_target(target_count: usize) -> usize {
+pub(super) fn get_stable_target(target_count: usize) -> usize {
     target_count * STABLE_EIGHTHS / 8
 }

@@ -2,9 +2,11 @@
 //! many stripes.
 //!
 //! A stripe is *queued*, then *open* while its fragments arrive in memory, then *submitted* to the driver. If too few
-//! holders are online, the driver keeps the fragments that there are, and the stripe is *blocked* until more connect.
+//! holders are online, the driver keeps the fragments that there are, and the stripe is *blocked* until more connect,
+//! or until a search finds unlisted fragments of it.
 
 mod requests;
+mod search;
 mod transfer;
 mod turns;
 
@@ -15,10 +17,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
 use pallas_wire::simulation::RareState;
-use pallas_wire::stripe::{HolderId, Stripe};
+use pallas_wire::stripe::{FragmentId, HolderId, Stamp, Stripe};
 use pallas_wire::time::Instant;
 
 use self::requests::{Request, RequestTable};
+use self::search::FragmentSearch;
 use self::transfer::Transfer;
 use super::context::Context;
 use super::coverage::Shortfall;
@@ -56,6 +59,9 @@ pub(super) struct Puller {
     open: Vec<OpenTransfer>,
     submitted: BTreeMap<Hash, Transfer>,
     blocked: Vec<Transfer>,
+    search: FragmentSearch,
+    /// False for a server without an epoch, to which no device lists its fragments.
+    pub may_search: bool,
     /// Whether a stripe or a holder has been added since the last sort.
     needs_sort: bool,
     next_sort_at: Instant,
@@ -81,6 +87,8 @@ impl Puller {
             open: Vec::new(),
             submitted: BTreeMap::new(),
             blocked: Vec::new(),
+            search: FragmentSearch::default(),
+            may_search: true,
             needs_sort: false,
             next_sort_at: now,
             next_retry_at: now + BAD_FRAGMENT_RETRY_INTERVAL,
@@ -118,6 +126,7 @@ impl Puller {
     }
 
     pub fn on_offline(&mut self, holder: HolderId) {
+        self.search.on_offline(holder);
         self.requests.remove_requests(holder).into_iter().for_each(|request| self.return_range(request));
     }
 
@@ -141,7 +150,20 @@ impl Puller {
         }
     }
 
+    /// Ignores a page that this puller has not asked for.
+    pub fn on_inventory(
+        &mut self,
+        now: Instant,
+        holder: HolderId,
+        start: FragmentId,
+        fragments: &[(FragmentId, Stamp)],
+        next: Option<FragmentId>,
+    ) {
+        self.needs_sort |= self.search.on_inventory(now, holder, start, fragments.iter().map(|&(id, _)| id), next);
+    }
+
     pub fn on_decoded(&mut self, hash: Hash) {
+        self.search.on_decoded(hash);
         self.submitted.remove(&hash);
     }
 
@@ -165,6 +187,9 @@ impl Puller {
         self.submit_finished_stripes(context);
         while self.open_next_stripe(context) {}
         while self.start_next_turn(context) {}
+        if self.may_search && (self.is_blocked() || self.blocked.is_empty()) {
+            self.search.send_requests(context, &self.blocked);
+        }
         if !self.blocked.is_empty() {
             context.schedule_timer(self.next_retry_at.max(context.now + SORT_INTERVAL));
         }
@@ -232,6 +257,7 @@ impl Puller {
         }
         if self.needs_sort && context.is_due(self.next_sort_at) {
             self.queued.extend(self.blocked.drain(..));
+            self.queued.iter_mut().for_each(|transfer| self.search.add_sources(context.presence, transfer));
             // The kept fragments may suffice, if the stripe file that was decoded from them is damaged.
             while let Some(index) = self.queued.iter().position(|transfer| transfer.required_count() == 0) {
                 let opened_at_request_id = context.allocate_request_id();
@@ -261,6 +287,7 @@ impl Puller {
         for OpenTransfer { mut transfer, .. } in self.open.extract_if(.., is_finished).collect::<Vec<_>>() {
             let fragments = transfer.take_fragments();
             if fragments.is_empty() && transfer.required_count() > 0 {
+                self.search.on_blocked(context.now);
                 self.blocked.push(transfer);
                 continue;
             }
@@ -281,6 +308,7 @@ impl Puller {
         }
         let Some(transfer) = self.queued.pop_front() else { return false };
         if transfer.is_exhausted(context.presence) {
+            self.search.on_blocked(context.now);
             self.blocked.push(transfer);
         } else {
             let opened_at_request_id = context.allocate_request_id();

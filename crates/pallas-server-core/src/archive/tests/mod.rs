@@ -1,5 +1,6 @@
 //! Tests of the archive against real holders, over a simulated link and in virtual time.
 
+mod absences;
 mod airtime;
 mod deletion;
 mod readiness;
@@ -9,3 +10,4 @@ mod sealing;
 mod site;
 mod space;
 mod spreading;
+mod weeks;

@@ -2,7 +2,7 @@ use super::site::*;
 use crate::archive::status::{Advice, DrillOutcome, DrillReport, ReadinessReport, Verdict};
 use crate::archive::{AdminReply, AdminRequest, ArchiveConfig};
 
-fn check_readiness(site: &mut Site) -> ReadinessReport {
+pub(super) fn check_readiness(site: &mut Site) -> ReadinessReport {
     let Ok(AdminReply::Readiness(report)) = site.send_admin_request(AdminRequest::CheckReadiness) else { panic!() };
     *report
 }

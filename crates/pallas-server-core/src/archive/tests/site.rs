@@ -12,6 +12,7 @@ use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_device_core::storage::{Storage, Table};
 use pallas_wire::airtime::CostSample;
 use pallas_wire::holder_message::{HolderRequest, HolderResponse};
+use pallas_wire::stripe::Stripe;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -41,12 +42,14 @@ pub enum Behavior {
 
 pub struct Device {
     pub member: Member,
+    /// What the store was before it was repaired.
+    pub original_member: Option<Member>,
     pub storage: MemoryStorage,
     pub behavior: Behavior,
     /// How many times longer its messages occupy the link.
     pub airtime_factor: f64,
     pub uploaded_bytes: u64,
-    is_online: bool,
+    pub is_online: bool,
 }
 
 enum Delivery {
@@ -139,6 +142,7 @@ impl Site {
             let (member, behavior) = (create_member(index), Behavior::Normal);
             self.devices.push(Device {
                 member,
+                original_member: None,
                 storage,
                 behavior,
                 airtime_factor: 1.0,
@@ -184,6 +188,9 @@ impl Site {
     pub fn connect(&mut self, indexes: Range<usize>) {
         for index in indexes {
             self.devices[index].is_online = true;
+            if let Some(original) = self.devices[index].original_member {
+                self.archive.transfer_fragments(self.now, &mut self.presence, original, self.devices[index].member);
+            }
             self.presence.airtime.record_round_trip(self.devices[index].member.into(), 2 * ONE_WAY_DELAY);
             self.archive.on_online(
                 self.now,
@@ -264,6 +271,32 @@ impl Site {
         self.devices.iter().all(|device| {
             device.storage.sum_value_bytes(Table::Fragments) == self.manifest().get_listed_bytes(device.member.into())
         })
+    }
+
+    /// Returns the lowest margin of a required stripe, by the listed fragments that the stores at `indexes` can read.
+    pub fn compute_stored_margin(&mut self, indexes: impl IntoIterator<Item = usize>) -> i32 {
+        let stripes = Vec::from_iter(self.manifest().iter_required_stripes().map(|stripe| Stripe::clone(stripe)));
+        self.compute_stored_margin_of(stripes, indexes)
+    }
+
+    pub fn compute_stored_margin_of(&mut self, stripes: Vec<Stripe>, indexes: impl IntoIterator<Item = usize>) -> i32 {
+        let get_entry = |index: usize| {
+            (HolderId::from(self.devices[index].original_member.unwrap_or(self.devices[index].member)), index)
+        };
+        let indexes = BTreeMap::from_iter(indexes.into_iter().map(get_entry));
+        let compute_margin = |stripe: Stripe| {
+            let mut stored = stripe.clone();
+            stored.locations.retain(|location| {
+                let id = stripe.get_fragment_id(location.index);
+                let request = HolderRequest::Read { request_id: 0, id, offset: 0, length: 1 };
+                indexes.get(&location.holder).is_some_and(|&index| {
+                    let responses = holder::handle_request(&mut self.devices[index].storage, request).unwrap();
+                    matches!(responses[..], [HolderResponse::Data { data: Some(_), .. }])
+                })
+            });
+            stored.compute_margin(|_| true)
+        };
+        stripes.into_iter().map(compute_margin).min().unwrap_or(i32::MAX)
     }
 
     pub fn corrupt_fragments(&mut self, indexes: Range<usize>) {

@@ -95,6 +95,15 @@ impl AttendanceHistory {
         2 * online_slots.clone().filter(is_followed_by_absence).count() > online_slots.count()
     }
 
+    /// Returns the length of the longest run of `slots` in which the device was absent.
+    pub fn find_longest_absence(&self, slots: std::ops::Range<u64>, slot_seconds: u16) -> u64 {
+        let lengths = slots.scan(0, |length, slot| {
+            *length = if self.was_present(slot, slot_seconds) { 0 } else { *length + 1 };
+            Some(*length)
+        });
+        lengths.max().unwrap_or(0)
+    }
+
     /// Returns the slots before `current_slot` in which the device was absent after being present.
     pub fn find_departures(&self, current_slot: u64, slot_seconds: u16) -> SlotSet {
         (current_slot.saturating_sub(SLOT_COUNT as u64 - 1) + 1..current_slot)

@@ -11,10 +11,11 @@ mod sleep;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use pallas_codec::signing::PublicKey;
 use pallas_wire::airtime::{CostSample, SampleKind};
 use pallas_wire::ids::Member;
 use pallas_wire::quorum::GENESIS_VOTER_COUNT;
@@ -37,6 +38,8 @@ const MIN_OBSERVATION_SLOTS: u64 = 24;
 const PRIOR_ONLINE_SECONDS: u64 = 60;
 /// An absent holder counts as lost after this many slots.
 const LOSS_SLOTS: u64 = 72;
+/// An absence is usual up to this multiple of the longest that the device has returned from: a weekend, after nights.
+const USUAL_ABSENCE_FACTOR: u64 = 4;
 /// The record of an absent device is dropped after this many slots.
 const RETENTION_SLOTS: u64 = 60 * 24;
 /// A device whose sessions are shorter is a sleeping phone that wakes briefly.
@@ -107,8 +110,14 @@ impl DeviceRecord {
         self.is_eligible() && !self.is_transient(now) && !self.session.is_departure_expected
     }
 
-    pub(super) fn is_excluded(&self) -> bool {
+    /// Returns whether the store was replaced or its device revoked.
+    pub fn is_excluded(&self) -> bool {
         self.is_replaced || self.session.is_revoked
+    }
+
+    /// Returns whether nothing waits for the store: it is excluded, or a recovery order has given it up.
+    pub fn is_abandoned(&self) -> bool {
+        self.is_excluded() || self.session.is_marked_lost
     }
 
     pub(super) fn has_failed(&self, now: Instant) -> bool {
@@ -144,6 +153,10 @@ pub struct Presence {
     charging_count: usize,
     /// The slot of the last snapshot, or `None` if a device has been added since.
     snapshot_slot: Option<u64>,
+    /// Whether the stored statistics are still to be read. No snapshot may replace them meanwhile.
+    pub(crate) is_page_pending: bool,
+    /// Applied to each record that is restored. A connected device is judged by its credential instead.
+    revoked_keys: BTreeSet<PublicKey>,
     notes: SiteNotes,
     /// The record of the server that wrote the restored page.
     inherited_backup: BackupRecord,
@@ -166,6 +179,8 @@ impl Presence {
             daytime_awake_count: None,
             charging_count: 0,
             snapshot_slot: None,
+            is_page_pending: false,
+            revoked_keys: BTreeSet::new(),
             notes: SiteNotes::default(),
             inherited_backup: BackupRecord::default(),
         }
@@ -178,6 +193,7 @@ impl Presence {
             *session = SessionState { changed_at: now, departures: session.departures, ..SessionState::default() };
         }
         (self.online_count, self.charging_count, self.snapshot_slot) = (0, 0, None);
+        self.is_page_pending = false;
     }
 
     /// Credits the time since the last call to the devices that are online.
@@ -235,7 +251,7 @@ impl Presence {
         });
         self.online_count += usize::from(!device.is_online());
         device.name = name;
-        device.session.is_marked_lost = false;
+        (device.session.is_marked_lost, device.session.is_revoked) = (false, false);
         let has_connected = std::mem::replace(&mut device.session.sleep.has_connected, true);
         device.session.sleep.last_absence = has_connected.then(|| now - device.session.changed_at);
         device.last_seen_second = self.site_second;
@@ -307,6 +323,18 @@ impl Presence {
         self.devices.entry(holder).and_modify(|device| device.session.is_revoked = true);
     }
 
+    /// Marks the offline devices with one of `keys` as revoked, also those whose records are restored later.
+    pub fn set_revoked_keys(&mut self, keys: BTreeSet<PublicKey>) {
+        self.revoked_keys = keys;
+        self.mark_revoked_devices();
+    }
+
+    fn mark_revoked_devices(&mut self) {
+        for device in self.devices.values_mut().filter(|device| !device.is_online()) {
+            device.session.is_revoked |= self.revoked_keys.contains(&device.member.device_key);
+        }
+    }
+
     pub fn mark_offline_devices_lost(&mut self) {
         self.devices.values_mut().for_each(|device| device.session.is_marked_lost = !device.is_online());
     }
@@ -346,14 +374,27 @@ impl Presence {
     }
 
     pub fn is_lost(&self, device: &DeviceRecord) -> bool {
-        device.is_excluded()
-            || device.session.is_marked_lost
-            || self.get_absence(device).as_secs() >= LOSS_SLOTS * u64::from(self.slot_seconds)
+        device.is_abandoned() || self.get_absence(device).as_secs() >= LOSS_SLOTS * u64::from(self.slot_seconds)
     }
 
     /// Returns whether `holder` is unknown, but the statistics are too young to call it lost. A rebuild can lose them.
     pub fn is_unobserved(&self, holder: HolderId) -> bool {
-        self.get_device(holder).is_none() && self.current_slot() < LOSS_SLOTS
+        self.get_device(holder).is_none() && (self.is_page_pending || self.current_slot() < LOSS_SLOTS)
+    }
+
+    /// Returns false if a holder without a record has been absent for longer than records are kept.
+    pub fn may_lack_records(&self) -> bool {
+        self.is_page_pending || self.current_slot() < RETENTION_SLOTS
+    }
+
+    /// Returns whether `device` has returned from absences like its current one in the past week.
+    pub(super) fn is_absence_usual(&self, device: &DeviceRecord) -> bool {
+        let slot_seconds = u64::from(self.slot_seconds);
+        let oldest_slot = self.current_slot().saturating_sub(SLOT_COUNT as u64 - 1);
+        let slots =
+            device.first_seen_second.div_ceil(slot_seconds).max(oldest_slot)..device.last_seen_second / slot_seconds;
+        let longest_seconds = device.history.find_longest_absence(slots, self.slot_seconds) * slot_seconds;
+        self.get_absence(device).as_secs() < USUAL_ABSENCE_FACTOR * longest_seconds
     }
 
     pub fn get_absence(&self, device: &DeviceRecord) -> Duration {
@@ -392,7 +433,7 @@ impl Presence {
 
     /// Returns whether the last snapshot lacks a device or is from an earlier slot.
     pub fn has_changed_snapshot(&self) -> bool {
-        self.snapshot_slot != Some(self.current_slot())
+        !self.is_page_pending && self.snapshot_slot != Some(self.current_slot())
     }
 
     /// Records that the last snapshot was not stored.
@@ -401,14 +442,14 @@ impl Presence {
     }
 
     pub fn take_changed_snapshot(&mut self) -> Option<PresenceSnapshot> {
-        let slot = self.current_slot();
-        (self.snapshot_slot.replace(slot) != Some(slot)).then(|| PresenceSnapshot {
-            site_second: self.site_second,
-            devices: self.devices.values().cloned().collect(),
+        self.has_changed_snapshot().then(|| {
+            self.snapshot_slot = Some(self.current_slot());
+            PresenceSnapshot { site_second: self.site_second, devices: self.devices.values().cloned().collect() }
         })
     }
 
-    /// Adopts the statistics of an earlier server, unless this one has observed the site for longer.
+    /// Adopts the statistics of an earlier server, unless this one has observed the site for longer. A store that
+    /// either server has seen replaced stays so until it connects.
     pub fn restore_snapshot(&mut self, snapshot: PresenceSnapshot) {
         let is_newer = snapshot.site_second > self.site_second;
         if is_newer {
@@ -425,10 +466,16 @@ impl Presence {
                 .any(|device| device.member.device_key == stored.member.device_key && device.is_online());
             let holder = self.get_holder_id(stored.member);
             match self.devices.get_mut(&holder) {
-                Some(device) if is_newer => {
-                    (device.first_seen_second, device.history) = (stored.first_seen_second, stored.history);
+                Some(device) => {
+                    let has_connected = device.session.sleep.has_connected;
+                    device.is_replaced |= stored.is_replaced && !has_connected;
+                    if is_newer {
+                        (device.first_seen_second, device.history) = (stored.first_seen_second, stored.history);
+                    }
+                    if !has_connected && (is_newer || stored.last_seen_second > device.last_seen_second) {
+                        (device.last_seen_second, device.free_bytes) = (stored.last_seen_second, stored.free_bytes);
+                    }
                 }
-                Some(_) => {}
                 None => {
                     stored.is_replaced |= has_online_sibling;
                     stored.session.changed_at = self.observing_since;
@@ -436,6 +483,7 @@ impl Presence {
                 }
             }
         }
+        self.mark_revoked_devices();
         self.update_predictions();
     }
 

@@ -79,7 +79,7 @@ impl Presence {
     pub fn restore_page(&mut self, payload: &[u8]) -> Result<(), DecodeError> {
         let PresencePage(snapshot, stored) =
             PAGE_FORMAT.decode_migrating(payload, &[migrate::<PresenceSnapshot, _>])?;
-        // A drill or a salvage reads a page that is no newer than one that this server has read or written.
+        // A process that regains the epoch may read a page that it has written itself.
         if self.inherited_backup == BackupRecord::default() || snapshot.site_second > self.site_second {
             self.inherited_backup = stored.backup;
             if self.notes.backup == BackupRecord::default() {

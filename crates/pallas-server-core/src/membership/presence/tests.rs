@@ -164,3 +164,42 @@ fn before_an_empty_night_the_quorum_stays_with_the_devices_of_the_morning() {
     observer.disconnect(late);
     assert_eq!(select_voters(&mut observer, &voters), None);
 }
+
+#[test]
+fn tablets_that_have_vanished_do_not_fill_up_the_voters_at_night() {
+    let (vanished, phones) = (0..2, 7..9);
+    let mut observer = Observer::start(0..phones.end);
+    for _ in 0..3 {
+        observer.advance_seconds(8 * HOUR_SECONDS);
+        observer.record_absence(phones.clone(), 16);
+    }
+    observer.disconnect(vanished.clone());
+    observer.advance_seconds(8 * HOUR_SECONDS);
+    observer.disconnect(phones.clone());
+    assert_eq!(observer.select_voters(&create_members(vanished.end..phones.end), 51), None);
+}
+
+#[test]
+fn a_revoked_voter_gives_way_to_an_absent_phone() {
+    let mut observer = Observer::start(0..8);
+    observer.record_absence(7..8, 20);
+    observer.disconnect(7..8);
+    observer.presence.record_revocation(create_member(0).into());
+    assert_eq!(observer.select_voters(&create_members(0..7), 51), Some(create_members(1..8)));
+}
+
+#[test]
+fn a_process_that_regains_the_epoch_adopts_what_the_other_server_has_observed() {
+    let (mut first, mut second) = (Observer::start(0..2), Observer::start(0..2));
+    second.disconnect(0..2);
+    second.advance_seconds(80 * HOUR_SECONDS);
+    second.connect(0..1);
+    second.disconnect(0..1);
+    second.presence.set_online(second.now, Member { store_id: StoreId([1; 8]), ..create_member(0) }, "device".into());
+
+    first.presence.start_observing(second.now);
+    first.presence.restore_snapshot(second.presence.take_changed_snapshot().unwrap());
+
+    let is_lost = |index| first.presence.is_lost(first.presence.get_device(create_member(index).into()).unwrap());
+    assert_eq!([0, 1].map(is_lost), [true, true]);
+}

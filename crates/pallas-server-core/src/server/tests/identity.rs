@@ -253,3 +253,24 @@ fn the_late_inventory_of_a_clone_does_not_block_the_tail_recovery() {
 
     cluster.wait_for_state(spare, Serving);
 }
+
+#[test]
+fn an_absent_device_is_lost_once_its_key_or_invitation_is_revoked_and_after_a_rebuild() {
+    let mut cluster = Cluster::start_site(12);
+    let invitation = PublicKey([7; 32]);
+    cluster.devices[1].peer.invitation = Some(invitation);
+    cluster.connect_devices(0, &[1]);
+    cluster.run_for_seconds(40);
+    cluster.disconnect_devices(&[0, 1]);
+    let count_lost_devices = |cluster: &Cluster, server: usize| {
+        cluster.servers[server].machine.list_holders().iter().filter(|holder| holder.is_lost).count()
+    };
+
+    [cluster.devices[0].peer.key, invitation].into_iter().for_each(|key| revoke_key(&mut cluster, key));
+
+    assert_eq!(count_lost_devices(&cluster, 0), 2);
+    cluster.isolate_server(0);
+    let spare = cluster.start_spare(&cluster.list_devices_except(&[0, 1]));
+    cluster.wait_for_state(spare, Serving);
+    assert_eq!(count_lost_devices(&cluster, spare), 2);
+}
