@@ -5,6 +5,8 @@ use std::sync::Arc;
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 
+use crate::cipher::DataKey;
+
 crate::define_byte_id!(
     /// An Ed25519 public key.
     PublicKey,
@@ -17,11 +19,15 @@ pub struct Signature(pub [[u8; 32]; 2]);
 
 /// An Ed25519 private key.
 #[derive(Clone, Debug)]
-pub struct SigningKey(Arc<Ed25519KeyPair>);
+pub struct SigningKey(Arc<Ed25519KeyPair>, DataKey);
 
 impl SigningKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        Self(Arc::new(Ed25519KeyPair::from_seed_unchecked(seed).expect("every 32-byte seed is valid")))
+        Self(Arc::new(Ed25519KeyPair::from_seed_unchecked(seed).expect("every 32-byte seed is valid")), DataKey(*seed))
+    }
+
+    pub fn get_seed(&self) -> &[u8; 32] {
+        &self.1.0
     }
 
     pub fn public_key(&self) -> PublicKey {

@@ -18,6 +18,7 @@
 //! ```
 
 mod client;
+mod credential_files;
 mod options;
 mod runtime;
 mod status;

@@ -3,17 +3,18 @@
 use std::path::PathBuf;
 
 use pallas_codec::cipher::DataKey;
+use pallas_codec::signing::SigningKey;
 use pallas_device_core::storage::StorageError;
 use pallas_net::files::FileError;
 use pallas_net::{Credential, CredentialError, DataDirectory, DataDirectoryError, DeviceNetworkOptions, NetworkError};
 use pallas_wire::identity::Role;
 
+use crate::credential_files::{find_current_credential, load_or_save_credential};
+
 pub const DEFAULT_STORAGE_CAP_BYTES: u64 = 128_000_000;
 pub const MIN_STORAGE_CAP_BYTES: u64 = 1_000_000;
 
 const DIRECTORY_FORMAT_VERSION: u32 = 2;
-/// Two copies, because an invitation cannot be used again, so the outbox would be stranded without this key.
-const CREDENTIAL_FILES: [&str; 2] = ["credential", "credential-copy"];
 
 #[derive(Clone, Debug)]
 pub struct DeviceOptions {
@@ -61,8 +62,9 @@ impl DeviceOptions {
         }
     }
 
-    /// Locks the data directory, and replaces an invitation with the device's own credential.
-    pub(crate) fn open_directory(&mut self) -> Result<DataDirectory, OpenError> {
+    /// Locks the data directory, and replaces an invitation with the device's own credential. Also returns the
+    /// key that the directory's last invitation gave.
+    pub(crate) fn open_directory(&mut self) -> Result<(DataDirectory, Option<SigningKey>), OpenError> {
         if self.storage_cap_bytes < MIN_STORAGE_CAP_BYTES {
             return Err(OpenError::StorageCapTooSmall(self.storage_cap_bytes));
         }
@@ -75,30 +77,10 @@ impl DeviceOptions {
         }
         self.credential.require_role(Role::Device)?;
         let directory = DataDirectory::open(&self.data_directory, &self.credential, DIRECTORY_FORMAT_VERSION)?;
+        let previous_key = find_current_credential(&directory).map(|credential| credential.signing_key().clone());
         if is_invitation {
             self.credential = load_or_save_credential(&directory, self.credential.clone())?;
         }
-        Ok(directory)
+        Ok((directory, previous_key))
     }
-}
-
-/// Returns the stored credential if it stems from the same invitation as `new_credential`, and restores both copies.
-fn load_or_save_credential(directory: &DataDirectory, new_credential: Credential) -> Result<Credential, OpenError> {
-    let paths = CREDENTIAL_FILES.map(|name| directory.join(name));
-    let load_copy = |path: &PathBuf| path.try_exists().unwrap_or(true).then(|| Credential::load(path, Role::Device));
-    let copies = match paths.each_ref().map(load_copy) {
-        [Some(Err(error)), None | Some(Err(_))] | [None, Some(Err(error))] => return Err(error.into()),
-        copies => copies.map(|copy| copy?.ok()),
-    };
-    let stored = copies.iter().flatten().find(|copy| copy.peer().invitation == new_credential.peer().invitation);
-    let credential = stored.cloned().unwrap_or(new_credential);
-    for (path, copy) in paths.iter().zip(&copies) {
-        if copy.as_ref().is_none_or(|copy| copy.peer().key != credential.peer().key) {
-            match credential.save(path) {
-                Err(error) if stored.is_some() => tracing::warn!(%error, "the credential has only one copy"),
-                result => result?,
-            }
-        }
-    }
-    Ok(credential)
 }

@@ -186,10 +186,6 @@ impl Credential {
         self.file.signing_seed.derive_subkey(domain)
     }
 
-    pub(crate) fn signing_seed(&self) -> &[u8; 32] {
-        &self.file.signing_seed.0
-    }
-
     pub fn require_role(&self, expected: Role) -> Result<(), CredentialError> {
         (self.role() == expected).then_some(()).ok_or_else(|| self.report_wrong_role(expected))
     }

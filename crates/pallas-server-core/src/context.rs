@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use pallas_codec::signing::PublicKey;
 use pallas_wire::acceptor_message::{AcceptorRequest, DeviceReport};
 use pallas_wire::airtime::ByteCost;
 use pallas_wire::compatibility::Feature;
@@ -33,6 +34,8 @@ const EXCHANGE_ACCESS_AIRTIME: Duration = Duration::from_micros(600);
 #[derive(Debug)]
 pub(crate) struct Session {
     pub peer: Peer,
+    /// The key of `peer`, unless its store has proved that it keeps the key of an earlier credential (rule I2).
+    pub member_key: PublicKey,
     /// The device's last report, without its membership and value.
     pub report: Option<DeviceReport>,
     /// The last pre-vote round in which the device was probed.
@@ -50,6 +53,7 @@ pub(crate) struct Session {
 impl Session {
     pub fn new(peer: Peer) -> Self {
         Self {
+            member_key: peer.key,
             peer,
             report: None,
             probed_round: 0,
@@ -61,7 +65,7 @@ impl Session {
     }
 
     pub fn member(&self) -> Option<Member> {
-        self.report.as_ref().map(|report| Member { device_key: self.peer.key, store_id: report.store_id })
+        self.report.as_ref().map(|report| Member { device_key: self.member_key, store_id: report.store_id })
     }
 }
 

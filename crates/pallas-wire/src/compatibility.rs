@@ -51,6 +51,8 @@ pub enum Feature {
     ErasedWrites,
     /// `AcceptorRequest::DeleteExtents`.
     ExtentDeletion,
+    /// `DeviceMessage::MemberReport`.
+    MemberKeys,
 }
 
 impl Feature {
@@ -62,6 +64,7 @@ impl Feature {
             | Self::BacklogTurns
             | Self::ErasedWrites
             | Self::ExtentDeletion => Release::V0_3,
+            Self::MemberKeys => Release::V0_4,
         }
     }
 }

@@ -4,6 +4,7 @@
 //! server of the highest epoch. The driver commits the storage transaction before it sends any message, which is rule
 //! R1. After an error it must discard the acceptor, close all connections and load it again.
 
+mod member_key;
 mod records;
 mod succession;
 mod tail_store;
@@ -33,6 +34,8 @@ use crate::storage::{Storage, StorageError};
 #[derive(Clone, Debug)]
 pub struct AcceptorConfig {
     pub signing_key: SigningKey,
+    /// The key of the last start, if it is known. Releases before 0.4 stored no member key, so it then becomes that.
+    pub previous_signing_key: Option<SigningKey>,
     pub site: Site,
 }
 
@@ -67,6 +70,7 @@ struct Session {
 #[derive(Debug)]
 pub struct Acceptor {
     config: AcceptorConfig,
+    member_key: SigningKey,
     record: PromiseRecord,
     original_store_id: Option<StoreId>,
     pub(crate) is_in_background: bool,
@@ -102,8 +106,9 @@ impl Acceptor {
         Self::load_records(config, storage)
     }
 
-    fn load_records(config: AcceptorConfig, storage: &dyn Storage) -> Result<Self, StorageError> {
+    fn load_records(config: AcceptorConfig, storage: &mut dyn Storage) -> Result<Self, StorageError> {
         Ok(Self {
+            member_key: member_key::load_member_key(&config, storage)?,
             config,
             record: Record::load(storage)?,
             original_store_id: OriginalStoreId::load_if_intact(storage)?.map(|original| original.0),
@@ -122,7 +127,7 @@ impl Acceptor {
     }
 
     pub fn member(&self) -> Member {
-        Member { device_key: self.config.signing_key.public_key(), store_id: self.record.store_id }
+        Member { device_key: self.member_key.public_key(), store_id: self.record.store_id }
     }
 
     /// The identity under which manifests list a store whose id damage has replaced (rule I2).
@@ -135,7 +140,11 @@ impl Acceptor {
     }
 
     pub fn is_voter(&self) -> bool {
-        self.membership.as_ref().is_some_and(|membership| membership.is_voter(&self.member()))
+        self.has_voter(self.member()) || self.has_voter(self.get_credential_member())
+    }
+
+    fn has_voter(&self, member: Member) -> bool {
+        self.membership.as_ref().is_some_and(|membership| membership.is_voter(&member))
     }
 
     pub fn certified_server(&self) -> Option<CertifiedServer> {
@@ -223,7 +232,7 @@ impl Acceptor {
                 session.probed_at = Some(now);
                 let server_key = session.peer.key;
                 let report = self.create_report(now, server_key, &probe);
-                self.messages.push_back((connection, DeviceMessage::Report(report)));
+                self.messages.push_back((connection, self.create_report_message(connection, report)));
                 Ok(None)
             }
             ServerMessage::Prefetch(request) => Ok(Some(Delivery::Prefetch(connection, request))),
@@ -248,6 +257,9 @@ impl Acceptor {
             RareState::StaleEpochRefused.record();
             self.refuse(connection, Refusal::StaleEpoch(self.known_epochs()));
             return Ok(None);
+        }
+        if claim == self.record.certified {
+            self.update_member_key(storage, connection, &body)?;
         }
         let response = match body {
             ServerBody::Acceptor(AcceptorRequest::Claim { genesis }) => {

@@ -112,7 +112,8 @@ impl Acceptor {
         if claim != self.record.promised {
             self.store_promise(storage, claim)?;
         }
-        let promise = Promise::sign(&self.config.signing_key, self.record.store_id, claim, self.get_value_version());
+        let promise =
+            Promise::sign(self.get_signing_key(connection), self.record.store_id, claim, self.get_value_version());
         Ok(Some(AcceptorResponse::Promised(promise)))
     }
 

@@ -142,10 +142,14 @@ impl<'a> Driver<'a> {
         commands: mpsc::Receiver<Command>,
         status_sender: &'a watch::Sender<Status>,
     ) -> Result<Self, OpenError> {
-        let directory = options.open_directory()?;
+        let (directory, previous_signing_key) = options.open_directory()?;
         let files = StoreFiles::new(directory.path(), options.storage_cap_bytes, options.encryption_key.as_ref())?;
         let credential = &options.credential;
-        let config = AcceptorConfig { signing_key: credential.signing_key().clone(), site: credential.site().clone() };
+        let config = AcceptorConfig {
+            signing_key: credential.signing_key().clone(),
+            previous_signing_key,
+            site: credential.site().clone(),
+        };
         let engine = match Engine::load(&files, &config, credential.peer()) {
             // A full disk or a read error may be transient, so the device stays up and retries, as it does at run time.
             Err(error @ (StorageError::Full | StorageError::Unreadable(_))) => Err(error),

@@ -70,7 +70,7 @@ fn build_provider() -> Arc<CryptoProvider> {
 }
 
 fn build_resolver(credential: &Credential) -> Arc<SingleCertAndKey> {
-    let key = sign::any_eddsa_type(&[PKCS8_ED25519_PREFIX, credential.signing_seed()].concat().into())
+    let key = sign::any_eddsa_type(&[PKCS8_ED25519_PREFIX, credential.signing_key().get_seed()].concat().into())
         .expect("every 32-byte seed is a valid Ed25519 key");
     Arc::new(CertifiedKey::new(vec![CHAIN_FORMAT.encode(credential.chain()).into()], key).into())
 }

@@ -202,6 +202,14 @@ impl Server {
     fn handle_message(&mut self, connection: ConnectionId, message: DeviceMessage) {
         match message {
             DeviceMessage::Report(report) => self.handle_report(connection, report),
+            DeviceMessage::MemberReport(report, proof) => {
+                if let Some(session) = self.context.sessions.get_mut(&connection)
+                    && let Some(member_key) = proof.verify(session.peer.key)
+                {
+                    session.member_key = member_key;
+                    self.handle_report(connection, report);
+                }
+            }
             DeviceMessage::Prefetched(response) => self.standby.on_response(&self.context, connection, response),
             DeviceMessage::Refusal(refusal) => self.handle_refusal(connection, refusal),
             DeviceMessage::Fenced { epoch, body: DeviceBody::Acceptor(AcceptorResponse::Promised(promise)) } => {

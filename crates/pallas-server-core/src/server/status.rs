@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_wire::compatibility::Release;
+use pallas_wire::identity::Peer;
 use pallas_wire::ids::Member;
 use pallas_wire::register::branch::Branch;
 use pallas_wire::register::{LossReport, VoterSet};
@@ -38,11 +39,14 @@ impl Server {
     /// Returns one row for each known device; without an epoch, for each connected one.
     /// The list is too large for [`ServerStatus`].
     pub fn list_holders(&self) -> Vec<HolderStatus> {
-        let mut releases = self.list_device_releases();
+        let peers = self.list_device_peers();
         let has_epoch = self.leadership.is_some();
         let presence = if has_epoch { &self.context.presence } else { self.standby.prefetcher.presence() };
         let holders = self.context.archive.list_holders(presence).into_iter();
-        let holders = holders.map(|holder| HolderStatus { release: releases.remove(&holder.key), ..holder });
+        let holders = holders.map(|holder| match peers.get(&holder.key) {
+            Some(peer) => HolderStatus { key: peer.key.to_string(), release: Some(peer.release.to_string()), ..holder },
+            None => holder,
+        });
         if has_epoch {
             return holders.collect();
         }
@@ -51,10 +55,9 @@ impl Server {
         connected.map(|holder| HolderStatus { is_online: true, absent_seconds: 0, ..holder }).collect()
     }
 
-    /// Maps the key of each connected device to its release.
-    fn list_device_releases(&self) -> BTreeMap<String, String> {
-        let peers = self.context.sessions.values().map(|session| &session.peer);
-        peers.map(|peer| (peer.key.to_string(), peer.release.to_string())).collect()
+    /// Maps the member key of each connected device to its credential and release.
+    fn list_device_peers(&self) -> BTreeMap<String, &Peer> {
+        self.context.sessions.values().map(|session| (session.member_key.to_string(), &session.peer)).collect()
     }
 
     fn get_release_status(&self) -> ReleaseStatus {

@@ -45,7 +45,7 @@ fn create_genesis(context: &Context) -> Option<Genesis> {
     let voters_by_key: BTreeMap<_, _> = context
         .sessions
         .values()
-        .filter_map(|session| Some((session.peer.key, (session.member()?, session.peer.name.clone()))))
+        .filter_map(|session| Some((session.member_key, (session.member()?, session.peer.name.clone()))))
         .collect();
     (voters_by_key.len() >= GENESIS_VOTER_COUNT)
         .then(|| Genesis::create(&context.config.signing_key, context.candidate, voters_by_key.into_values().collect()))

@@ -2,6 +2,7 @@
 
 mod access;
 mod certificate;
+mod member_key;
 mod revocation;
 #[cfg(test)]
 mod tests;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 pub use access::{Access, Collections};
 pub use certificate::{Certificate, CertificateError, Subject};
+pub use member_key::MemberKeyProof;
 use pallas_codec::define_byte_id;
 use pallas_codec::signing::PublicKey;
 pub use revocation::{Revocation, RevocationList};

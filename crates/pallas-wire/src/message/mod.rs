@@ -14,6 +14,7 @@ use self::exchange_role::ExchangeRole;
 use crate::acceptor_message::{AcceptorRequest, AcceptorResponse, DeviceReport, Probe, Refusal};
 use crate::client_message::{ClientReply, ClientRequest};
 use crate::holder_message::{HolderRequest, HolderResponse};
+use crate::identity::MemberKeyProof;
 use crate::ids::Epoch;
 use crate::register::RegisterValue;
 use crate::stripe::ArchiveRoot;
@@ -57,6 +58,8 @@ pub enum DeviceMessage {
     },
     /// The answer to [`ServerMessage::Prefetch`]. `None` declines it.
     Prefetched(Option<HolderResponse>),
+    /// The [`Self::Report`] of a store whose member key is not that of its credential.
+    MemberReport(DeviceReport, Box<MemberKeyProof>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,7 +116,7 @@ impl ServerMessage {
 impl DeviceMessage {
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Report(_) | Self::Refusal(_) => Priority::Control,
+            Self::Report(_) | Self::MemberReport(..) | Self::Refusal(_) => Priority::Control,
             Self::Prefetched(response) => response.as_ref().map_or(Priority::Bulk, HolderResponse::priority),
             Self::Fenced { body: DeviceBody::Acceptor(response), .. } => response.priority(),
             Self::Fenced { body: DeviceBody::Holder(response), .. } => response.priority(),
@@ -138,7 +141,9 @@ impl DeviceMessage {
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
         let message = decode_frame(encoded)?;
-        if let Self::Report(DeviceReport { value: Some(value), .. }) = &message {
+        if let Self::Report(report) | Self::MemberReport(report, _) = &message
+            && let Some(value) = &report.value
+        {
             check_value(value)?;
         }
         Ok(message)

@@ -69,6 +69,27 @@ fn invitation_admits_one_key_with_its_role_even_after_a_rebuild() {
 }
 
 #[test]
+fn device_works_with_its_own_invitation_after_a_start_with_another() {
+    let (mut site, _primary, _devices) = Site::start(7);
+    site.issue_credential("administrator", "admin");
+    invite_devices(&site, "--credential admin.credential", "name\nphone\nneighbour\n");
+    let [mut phone, neighbour] = ["phone", "neighbour"].map(|name| start_invited_device(&mut site, name));
+    phone.save_write("PUT", "stock/ors", &json!({"count": 1}));
+    neighbour.save_write("PUT", "stock/gauze", &json!({"count": 1}));
+    let own_invitation = fs::read(site.get_path("phone.credential")).unwrap();
+
+    phone.kill();
+    fs::copy(site.get_path("neighbour.credential"), site.get_path("phone.credential")).unwrap();
+    phone.start();
+    assert_blocked(&phone);
+    phone.kill();
+    fs::write(site.get_path("phone.credential"), own_invitation).unwrap();
+    phone.start();
+
+    assert_eq!(phone.save_write("PUT", "stock/ors", &json!({"count": 2}))["outcome"], "applied");
+}
+
+#[test]
 fn revoked_device_and_spare_stay_blocked_after_a_rebuild_and_the_outbox_survives_re_enrolment() {
     let (mut site, mut primary, mut devices) = Site::start(9);
     let mut stolen = site.create_server("stolen", "");

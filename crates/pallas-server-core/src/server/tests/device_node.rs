@@ -31,7 +31,11 @@ pub struct DeviceNode {
 
 impl DeviceNode {
     pub fn new(index: u8) -> Self {
-        let config = AcceptorConfig { signing_key: SigningKey::from_seed(&[index; 32]), site: create_site() };
+        let config = AcceptorConfig {
+            signing_key: SigningKey::from_seed(&[index; 32]),
+            previous_signing_key: None,
+            site: create_site(),
+        };
         let mut storage = MemoryStorage::default();
         Self {
             peer: Peer::new(config.signing_key.public_key(), format!("device-{index}"), Role::Device),
@@ -48,6 +52,12 @@ impl DeviceNode {
     pub fn restart_with(&mut self, storage: MemoryStorage) {
         self.storage = storage;
         self.acceptor = Acceptor::load(self.config.clone(), &mut self.storage, StoreId([2; 8])).unwrap();
+    }
+
+    pub fn replace_credential(&mut self) {
+        self.config.signing_key = SigningKey::from_seed(&self.peer.key.0);
+        self.peer.key = self.config.signing_key.public_key();
+        self.restart_with(self.storage.clone());
     }
 
     /// Returns the device's next write, a `put` in the collection `patients`.

@@ -3,6 +3,7 @@
 mod backlogs;
 mod cluster;
 mod connections;
+mod credentials;
 mod device_node;
 mod forced_recovery;
 mod identity;

@@ -135,7 +135,11 @@ impl World {
         }
         self.fuzz_store(index);
         let (node, environment) = (&mut self.devices[index], &mut self.environment);
-        let config = AcceptorConfig { signing_key: node.credential.signing_key.clone(), site: self.site.clone() };
+        let config = AcceptorConfig {
+            signing_key: node.credential.signing_key.clone(),
+            previous_signing_key: None,
+            site: self.site.clone(),
+        };
         let rng = &mut environment.rng;
         let result =
             if environment.now < node.read_failure_end { node.storage.reopen_with_read_errors(rng) } else { Ok(()) };
