@@ -8,11 +8,10 @@ seal and held all writes.
 It exceeded the 128 MiB of a block's metadata.
 
 **Fix.** A snapshot is omitted if it exceeds 32 MiB, or if its compressed size exceeds what admission has reserved. A
-block ends once its snapshots have 32 MiB. An import fails once seals have failed for 10 s. The cost is that a read of
-such a record replays more entries.
+block ends once its snapshots have 32 MiB. The cost is that a read of such a record replays more entries.
 
-**Test.** `a_record_whose_provenance_far_exceeds_its_value_is_sealed_and_rebuilt` and
-`an_import_fails_if_the_tail_cannot_be_sealed`.
+**Test.** `a_record_whose_provenance_far_exceeds_its_value_is_sealed_and_rebuilt`.
 
-**Not changed.** The caches of states still weigh only the value. Excluding such a state would replay the whole batch
-for each later edit, on the thread that all writes wait for.
+**Not changed.** An import still waits for a seal that fails for another reason. The caches of states still weigh only
+the value. Excluding such a state would replay the whole batch for each later edit, on the thread that all writes wait
+for.

@@ -1,21 +1,29 @@
 //! The live change feed.
 
 use std::collections::VecDeque;
+use std::pin::Pin;
 use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, WritePosition};
-use pallas_device_core::ClientError;
-use pallas_wire::query::ChangeFilter;
+use pallas_device_core::{ClientError, Consistency, Read, ReadValue};
+use pallas_wire::query::{ChangeFilter, Query};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::Device;
+use super::reads::report_unexpected_answer;
+use super::{Answer, Device};
 use crate::runtime::HostEvent;
 
-const PAGE_ITEM_COUNT: u32 = 256;
+/// A page has half as many items after each failure, because a saturated link carries only small answers.
+const MAX_PAGE_ITEM_COUNT: u32 = 256;
+/// The largest page takes less at 50 kbit/s. The loss of the connection ends a read at once.
+const PAGE_TIMEOUT: Duration = Duration::from_hours(1);
 /// A feed that has caught up asks at most this often, so that a busy site's writes reach it in groups.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval after a poll that failed, or that found only writes outside the filter.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+type PageRead = Pin<Box<dyn Future<Output = Result<Answer<ReadValue>, ClientError>> + Send>>;
 
 /// Yields each saved write that passes a filter exactly once, in commit order, through outages and rebuilds.
 pub struct ChangeFeed {
@@ -25,6 +33,9 @@ pub struct ChangeFeed {
     position: WritePosition,
     entries: VecDeque<LogEntry>,
     next_poll_time: Instant,
+    page_item_count: u32,
+    /// Outlasts a cancelled call, so that the next one does not download the page again. The mutex keeps the feed `Sync`.
+    page_read: Mutex<Option<PageRead>>,
 }
 
 impl Device {
@@ -35,6 +46,8 @@ impl Device {
             position: after,
             entries: VecDeque::new(),
             next_poll_time: Instant::now(),
+            page_item_count: MAX_PAGE_ITEM_COUNT,
+            page_read: Mutex::default(),
         }
     }
 }
@@ -60,13 +73,51 @@ impl ChangeFeed {
         let next_position = WritePosition(self.position.0.saturating_add(1));
         self.device.send_host_event(HostEvent::WatchSaved(next_position)).await?;
         self.device.wait_for_status(|status| status.has_quorum && status.saved_position >= next_position.0).await?;
-        let answer = self.device.list_changes(self.filter.clone(), self.position, PAGE_ITEM_COUNT).await?;
-        self.position = answer.value.next.unwrap_or(answer.position).max(self.position);
-        self.entries = answer.value.items.into();
-        Ok(match answer.value.next {
+        let answer = self.read_page().await?;
+        let ReadValue::Entries(page) = answer.value else { return Err(report_unexpected_answer()) };
+        self.position = page.next.unwrap_or(answer.position).max(self.position);
+        self.entries = page.items.into();
+        Ok(match page.next {
             Some(_) => Duration::ZERO,
             None if self.entries.is_empty() => RETRY_INTERVAL,
             None => POLL_INTERVAL,
         })
+    }
+
+    async fn read_page(&mut self) -> Result<Answer<ReadValue>, ClientError> {
+        let query = Query::Changes { filter: self.filter.clone(), after: self.position, limit: self.page_item_count };
+        let read = Read { timeout: PAGE_TIMEOUT, ..Read::new(query, Consistency::Confirmed) };
+        let device = self.device.clone();
+        let result =
+            self.page_read.get_mut().get_or_insert_with(|| Box::pin(async move { device.run_read(read).await })).await;
+        let item_count = if result.is_ok() { self.page_item_count * 2 } else { self.page_item_count / 2 };
+        (*self.page_read.get_mut(), self.page_item_count) = (None, item_count.clamp(1, MAX_PAGE_ITEM_COUNT));
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pallas_wire::client_message::ReadRefusal;
+    use tokio::sync::{mpsc, watch};
+
+    use super::*;
+    use crate::runtime::Command;
+
+    #[tokio::test]
+    async fn a_page_outlasts_the_usual_timeout_and_a_cancelled_call_and_shrinks_after_a_refusal() {
+        let (commands, mut receiver) = mpsc::channel(1);
+        let device = Device { commands, status: watch::channel(Default::default()).1, network: Default::default() };
+        let mut feed = device.follow_changes(ChangeFilter::default(), WritePosition(0));
+        for expected_limit in [256, 128] {
+            let (read, responder) = tokio::select! {
+                _ = feed.read_page() => panic!("the read ended without an answer"),
+                Some(Command::Read(read, responder)) = receiver.recv() => (read, responder),
+            };
+            assert!(matches!(read.query, Query::Changes { limit, .. } if limit == expected_limit));
+            assert!(read.timeout > 10 * Read::DEFAULT_TIMEOUT);
+            assert!(responder.send(Err(ReadRefusal::Overloaded.into())).is_ok());
+            assert!(matches!(feed.read_page().await, Err(ClientError::Refused(ReadRefusal::Overloaded))));
+        }
     }
 }

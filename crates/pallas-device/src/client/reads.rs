@@ -171,7 +171,7 @@ impl Device {
         self.run_read(Read::new(query, consistency)).await
     }
 
-    async fn run_read(&self, read: Read) -> Result<Answer<ReadValue>, ClientError> {
+    pub(super) async fn run_read(&self, read: Read) -> Result<Answer<ReadValue>, ClientError> {
         let ReadOutput { value, source, position, is_complete, shown_versions } =
             self.send_command(read.timeout + STORAGE_TIMEOUT, |responder| Command::Read(read, responder)).await?;
         if !shown_versions.is_empty() {

@@ -1,5 +1,7 @@
 //! The space that a write needs, and the space that the next batch may reserve (rules B2 and B3).
 
+use pallas_wire::ids::BatchPosition;
+
 use crate::archive::{Balances, SpaceUse};
 
 #[derive(Clone, Copy, Debug)]
@@ -22,20 +24,25 @@ impl Demand {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Allowance {
     /// The size of the batches that the ensemble can still take.
     pub tail_bytes: u64,
     erasure_segment_bytes: u64,
     pub record_segment_bytes: u64,
     bulk_segment_bytes: u64,
+    /// A source with this much unsealed bulk data may add no more.
+    pub bulk_share_bytes: u64,
+    /// The batches between these two are unsealed.
+    pub sealed_batch: BatchPosition,
+    pub next_batch: BatchPosition,
 }
 
 impl Allowance {
     pub fn new(tail_bytes: u64, balances: &Balances) -> Self {
         let [erasure_segment_bytes, record_segment_bytes, bulk_segment_bytes] =
             [SpaceUse::Erasure, SpaceUse::Record, SpaceUse::Bulk].map(|usage| balances.compute_admissible_bytes(usage));
-        Self { tail_bytes, erasure_segment_bytes, record_segment_bytes, bulk_segment_bytes }
+        Self { tail_bytes, erasure_segment_bytes, record_segment_bytes, bulk_segment_bytes, ..Self::default() }
     }
 
     pub fn covers_demand(&self, demand: Demand) -> bool {

@@ -11,6 +11,7 @@ use pallas_wire::message::ServerBody;
 use pallas_wire::time::Instant;
 use pallas_wire::write::MAX_WRITE_BYTES;
 
+use super::admission::compute_bulk_share;
 use super::allowance::{Allowance, Demand};
 use super::growth::GrowthMeter;
 use super::tail_space::{get_required_member_bytes, measure_tail_free_bytes};
@@ -19,9 +20,6 @@ use crate::archive::{Balances, SpaceUse};
 use crate::context::Context;
 use crate::membership::roster::Roster;
 use crate::tail::{LoggedBatch, Replicator};
-
-/// Bulk data waits for a seal beyond this, which bounds the tail that a spare has to recover.
-const MAX_UNSEALED_BULK_BYTES: u64 = 32 << 20;
 
 /// If there is no space for these, the status reports a shortage even if no write waits.
 const TYPICAL_RECORD: Demand = Demand { batch_bytes: 1 << 10, segment_bytes: 1 << 10, space_use: SpaceUse::Record };
@@ -46,6 +44,7 @@ pub struct SpaceBudget {
     /// The size of each batch above the sealed position, saved or not.
     unsealed: VecDeque<(BatchPosition, u64)>,
     unsealed_bytes: u64,
+    sealed_batch: BatchPosition,
     /// The size of the sealed history and of those batches at the last refresh.
     history_bytes: u64,
     /// `None` while too few devices are online to tell.
@@ -64,6 +63,7 @@ impl SpaceBudget {
     }
 
     pub fn on_sealed(&mut self, sealed: BatchPosition) {
+        self.sealed_batch = sealed;
         while let Some((_, byte_count)) = self.unsealed.pop_front_if(|(position, _)| *position <= sealed) {
             self.unsealed_bytes -= byte_count;
         }
@@ -89,8 +89,11 @@ impl SpaceBudget {
         let tail_bytes = measure_tail_free_bytes(&context.presence, replicator)
             .saturating_sub(replicator.sum_unsaved_bytes() as u64);
         let mut allowance = Allowance::new(tail_bytes, &context.archive.compute_balances(&context.presence));
+        allowance.bulk_share_bytes = compute_bulk_share(self.unsealed_bytes);
+        allowance.sealed_batch = self.sealed_batch;
+        allowance.next_batch = self.unsealed.back().map_or(self.sealed_batch, |&(position, _)| position).next();
         // Many small bulk writes must leave the records a part of the ensemble's space too.
-        if self.unsealed_bytes >= MAX_UNSEALED_BULK_BYTES || tail_bytes < self.unsealed_bytes / 4 {
+        if allowance.bulk_share_bytes == 0 || tail_bytes < self.unsealed_bytes / 4 {
             allowance.exclude_bulk();
         }
         allowance

@@ -57,8 +57,8 @@ impl EventLoop {
                 }
                 () = tokio::time::sleep_until(self.start_time + self.server.next_deadline().0) => Some(Event::Timer),
             };
-            if matches!(event, Some(Event::Store { event: StoreEvent::Answered { .. }, .. })) {
-                self.server.set_link_saturated(self.endpoint.is_saturated());
+            if let Some(Event::Store { event: StoreEvent::Answered { connection, .. }, .. }) = event {
+                self.server.set_link_saturated(self.endpoint.is_saturated() || self.endpoint.is_backlogged(connection));
             }
             if let Some(event) = event {
                 self.server.record_queue_delay(self.get_time(), self.endpoint.get_queue_delay());

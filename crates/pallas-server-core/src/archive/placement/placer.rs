@@ -27,6 +27,8 @@ const MAX_ROUNDS_UNPLACED: u32 = 15;
 /// A holder is passed over if it takes this long, plus a multiple of its fragment's airtime.
 const STORE_TIMEOUT: Duration = Duration::from_secs(3);
 const TIMEOUT_AIRTIME_MULTIPLE: u32 = 12;
+/// A stripe that is not placed after [`MAX_ROUNDS`] needs the slow holders, so each further round doubles the timeout.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 
 /// The stripes of one job. A stripe may already have locations, to which the placer adds.
 pub struct Placement {
@@ -186,7 +188,9 @@ impl Placer {
 
     fn send_fragments(&mut self, context: &mut Context) {
         for (&(kind, job), state) in &mut self.jobs {
-            for ActiveStripe { stripe, round, .. } in &mut state.active {
+            for ActiveStripe { stripe, round, round_count, .. } in &mut state.active {
+                let store_timeout =
+                    STORE_TIMEOUT * (1 << round_count.saturating_sub(MAX_ROUNDS).min(MAX_TIMEOUT_DOUBLINGS));
                 while let Some((location, data)) = round.unsent.pop_front() {
                     if !context.presence.is_online(location.holder) || self.unresponsive.contains(&location.holder) {
                         round.has_failure = true;
@@ -202,7 +206,7 @@ impl Placer {
                         return round.unsent.push_front((location, data));
                     }
                     *self.sent_bytes.entry(kind).or_default() += byte_count;
-                    let timeout = STORE_TIMEOUT + request.cost.get_airtime(byte_count) * TIMEOUT_AIRTIME_MULTIPLE;
+                    let timeout = store_timeout + request.cost.get_airtime(byte_count) * TIMEOUT_AIRTIME_MULTIPLE;
                     let turn = context.presence.airtime.start_turn(context.now, request, byte_count);
                     round.sent.push(SentFragment { location, expires_at: context.now + timeout, turn });
                     let (id, stamp) =

@@ -9,6 +9,7 @@ use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::airtime::CostSample;
 use pallas_wire::client_message::{ClientRequest, ReadAnswer, ReadRefusal, ReadRequest};
+use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::{Site, SiteId};
 use pallas_wire::ids::{ConnectionId, Member};
 use pallas_wire::message::{DeviceMessage, ServerBody, ServerMessage};
@@ -48,6 +49,9 @@ pub struct Cluster {
     pub devices: Vec<DeviceNode>,
     /// The number of messages that each device has sent.
     pub sent_counts: BTreeMap<usize, usize>,
+    /// How long each device takes to store a fragment of a stripe.
+    pub store_delay: Option<Duration>,
+    delayed_stores: VecDeque<(Instant, (ConnectionId, ServerMessage))>,
     links: BTreeMap<ConnectionId, Link>,
     /// Pairs of connections, in both directions, whose ids the device has in the opposite order.
     crossed_ids: BTreeMap<ConnectionId, ConnectionId>,
@@ -173,12 +177,22 @@ impl Cluster {
     }
 
     pub fn pass_event(&mut self, server: usize, event: Event) {
-        self.in_flight.extend(self.servers[server].handle_event(self.now, event));
+        for sent in self.servers[server].handle_event(self.now, event) {
+            match (&sent.1, self.store_delay) {
+                (ServerMessage::Fenced { body: ServerBody::Holder(HolderRequest::Store { .. }), .. }, Some(delay)) => {
+                    self.delayed_stores.push_back((self.now + delay, sent));
+                }
+                _ => self.in_flight.push_back(sent),
+            }
+        }
     }
 
     /// Advances by one round trip. Every message passes through its wire format.
     pub fn run_step(&mut self) {
         self.now = self.now + ROUND_TRIP;
+        while let Some((_, sent)) = self.delayed_stores.pop_front_if(|(time, _)| *time <= self.now) {
+            self.in_flight.push_back(sent);
+        }
         for (connection, message) in std::mem::take(&mut self.in_flight) {
             let Some(&link) = self.links.get(&connection) else { continue };
             if self.is_delayed(link, &message) {

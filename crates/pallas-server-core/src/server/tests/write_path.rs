@@ -209,3 +209,28 @@ fn a_placeholder_for_a_large_write_in_progress_is_a_duplicate() {
     assert_eq!(cluster.get_log(0), [other.id, large.id]);
     assert!(is_entry_of_write(&cluster.servers[0].workspace.log[1], &large));
 }
+
+#[test]
+fn a_large_write_is_saved_while_those_of_a_busier_device_wait_for_a_seal() {
+    let mut cluster = Cluster::start_site(8);
+    cluster.delay_requests(|_, request| matches!(request, AcceptorRequest::Accept(_)));
+    let mut offer_random_write = |device, byte_count| {
+        let write = create_random_write(&mut cluster, device, byte_count);
+        offer_large_write(&mut cluster, device, &write);
+        cluster.run_for_seconds(20);
+        cluster.is_saved(device, &write)
+    };
+    assert!((0..12).any(|_| !offer_random_write(0, 4 << 20)));
+    assert!(offer_random_write(1, 70_000));
+}
+
+#[test]
+fn a_write_is_sealed_although_each_device_takes_seconds_to_store_a_fragment() {
+    for seconds in [4, 9] {
+        let mut cluster = Cluster::start_site(7);
+        cluster.store_delay = Some(Duration::from_secs(seconds));
+        cluster.save_write(0);
+        cluster.run_for_seconds(600);
+        assert_eq!(cluster.get_status(0).sealed_position.0, 1, "{seconds} s");
+    }
+}

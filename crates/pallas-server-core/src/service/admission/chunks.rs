@@ -147,7 +147,7 @@ impl Admission {
             let mut omitted_indexes = Vec::new();
             for (index, (source, offered)) in writes.into_iter().enumerate() {
                 if self.producers.is_next(&offered.admitted.write)
-                    && allowance.covers_demand(offered.get_demand(source))
+                    && self.bulk_shares.has_space(source, offered.get_demand(source), *allowance)
                     && !self.erasures.may_alter_write(&offered.admitted.write)
                 {
                     RareState::BundledWriteAdmitted.record();

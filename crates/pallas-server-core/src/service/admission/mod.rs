@@ -1,5 +1,6 @@
 //! Deciding which offered writes enter the log, and in which order (rule W2).
 
+mod bulk_shares;
 mod chunks;
 
 use std::collections::{BTreeMap, HashMap};
@@ -13,6 +14,8 @@ use pallas_wire::record::validate_key;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::write::{AdmittedWrite, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
 
+use self::bulk_shares::BulkShares;
+pub use self::bulk_shares::compute_bulk_share;
 use self::chunks::{Chunks, LargeWrite};
 use super::allowance::{Allowance, Demand};
 use super::authorization::authorize_write;
@@ -53,6 +56,7 @@ pub struct Admission {
     pub producers: ProducerTable,
     pub queues: OfferQueues,
     pub grants: Grants,
+    bulk_shares: BulkShares,
     pub bundler: Bundler,
     pub erasures: ErasureGate,
     large_write: Option<LargeWrite>,
@@ -78,6 +82,7 @@ impl Admission {
             producers: ProducerTable::new(last_writes),
             queues: OfferQueues::default(),
             grants: Grants::default(),
+            bulk_shares: BulkShares::default(),
             bundler: Bundler::default(),
             bundle: None,
             erasures: ErasureGate::new(erasures),
@@ -198,7 +203,10 @@ impl Admission {
 
     /// Gives a turn to each waiting source whose write now fits.
     pub fn resume_waiting(&mut self, allowance: Allowance) {
-        for (source, _) in self.waiting.extract_if(.., |_, demand| allowance.covers_demand(*demand)) {
+        self.bulk_shares.remove_sealed_writes(allowance.sealed_batch);
+        for (source, _) in
+            self.waiting.extract_if(.., |&source, demand| self.bulk_shares.has_space(source, *demand, allowance))
+        {
             self.queues.schedule_turn(source);
         }
     }
@@ -259,7 +267,8 @@ impl Admission {
             {
                 return false;
             }
-            let has_space = allowance.covers_demand(offered.get_demand(source)) || self.producers.contains(write.id);
+            let has_space = self.bulk_shares.has_space(source, offered.get_demand(source), allowance)
+                || self.producers.contains(write.id);
             if !has_space {
                 RareState::WriteAwaitedSpace.record();
                 self.waiting.insert(source, offered.get_demand(source));
@@ -299,7 +308,8 @@ impl Admission {
             offered.chunk_data = offered.chunk_data.map(|_| encode_large_write(&offered.admitted));
         }
         self.apply_erasures(source, &mut offered);
-        let Demand { batch_bytes, segment_bytes, .. } = offered.get_demand(source);
+        let demand @ Demand { batch_bytes, segment_bytes, .. } = offered.get_demand(source);
+        self.bulk_shares.record_write(source, demand, allowance.next_batch);
         allowance.deduct_bytes(batch_bytes, segment_bytes);
         if let Some(remaining) = offered.chunk_data.clone() {
             let (admitted, chunks) = (offered.admitted.clone(), Chunks::new(remaining));
