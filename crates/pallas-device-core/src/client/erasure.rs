@@ -16,7 +16,7 @@ use super::reads::Purpose;
 use crate::storage::{Storage, StorageError};
 
 /// A page stays small enough for a saturated link.
-const PAGE_ITEM_COUNT: u32 = 8;
+const PAGE_ITEM_COUNT: u32 = 32;
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
@@ -29,6 +29,8 @@ pub(super) struct ErasurePoll {
     is_provisional: bool,
     /// How far the provisional pass has come.
     provisional_position: WritePosition,
+    /// The records of which the last page has outdated a copy.
+    outdated_keys: BTreeSet<RecordKey>,
 }
 
 impl Client {
@@ -44,6 +46,13 @@ impl Client {
         }
         let marker = BranchPosition { branch: self.outbox.get_branch(), position: notice.erased_position };
         self.known_erasures.record_announcement(storage, self.outbox.indexes(), marker)
+    }
+
+    /// Returns whether an answer from `position` may have values that the cache has already dropped as erased.
+    pub(super) fn precedes_applied_erasure(&self, position: WritePosition) -> bool {
+        let notice = self.session.as_ref().and_then(|session| session.notice);
+        notice.is_some_and(|notice| position < notice.erased_position)
+            && position < self.cache.erased_position.max(self.erasure_poll.provisional_position)
     }
 
     /// Asks for the markers that the cache has not applied, and returns the time of the next attempt.
@@ -68,6 +77,7 @@ impl Client {
                 announced_position: notice.erased_position,
                 is_provisional,
                 provisional_position,
+                outdated_keys: std::mem::take(&mut self.erasure_poll.outdated_keys),
             };
             let filter = ChangeFilter { collection: Some(ERASURE_COLLECTION.into()), ..ChangeFilter::default() };
             self.send_read(Query::Changes { filter, after, limit: PAGE_ITEM_COUNT }, Purpose::Erasures);
@@ -104,8 +114,15 @@ impl Client {
             keys.retain(|key| !hidden_keys.contains(key));
         }
         keys.extend(self.cache.find_keys(storage, |entry| {
-            entry.state.value().is_some() && Some(entry.snapshot.position) < find_marker(&entry.key)
+            // An index subscription on a server of 0.3 advances the snapshot of an erased copy.
+            let position = entry.snapshot.position.min(entry.state.version().unwrap_or(entry.snapshot.position));
+            entry.state.value().is_some() && Some(position) < find_marker(&entry.key)
         })?);
+        // Only a page that has made no progress waits for `RETRY_INTERVAL`.
+        if keys != self.erasure_poll.outdated_keys || keys.is_empty() && (page.next.is_some() || !page.items.is_empty())
+        {
+            (self.erasure_poll.next_time, self.erasure_poll.outdated_keys) = (Instant::default(), keys.clone());
+        }
         if keys.is_empty() {
             let position = page.next.unwrap_or(observation.snapshot.position).min(self.erasure_poll.announced_position);
             if self.erasure_poll.is_provisional {

@@ -158,6 +158,9 @@ impl Client {
             RareState::ReadAwaitedSalvage.record();
             return Err(ReadRefusal::Restoring.into());
         }
+        if self.precedes_applied_erasure(answer.position) {
+            return Ok(None);
+        }
         let included_indexes = answer.included_writes.iter().filter_map(|&id| self.outbox.producers.find_end_index(id));
         let included_indexes = included_indexes.filter(|_| !Mutation::OverlayIncludedWrites.is_enabled());
         let outbox_end_index = included_indexes.fold(sent.released_end_index, u64::max);

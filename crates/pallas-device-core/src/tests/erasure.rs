@@ -1,8 +1,10 @@
 use pallas_codec::entry::Operation::{Delete, Put};
 use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
 use pallas_wire::client_message::{ClientReply, ClientRequest, NEXT_WRITE_PRODUCER};
-use pallas_wire::collection::ERASURE_COLLECTION;
-use pallas_wire::erasure::compute_key_digest;
+use pallas_wire::collection::{ERASURE_COLLECTION, INDEX_COLLECTION};
+use pallas_wire::erasure::{ErasureMarker, ErasureReason, compute_key_digest};
+use pallas_wire::index::IndexCondition;
+use pallas_wire::query::{Query, Selection};
 use pallas_wire::write::Change;
 use serde_json::{Value, json};
 
@@ -49,4 +51,69 @@ fn a_device_confirms_a_marker_only_after_its_notice() {
     fixture.notice.erased_position = WritePosition(7);
     fixture.send_notice();
     assert_eq!(ask_position(&mut fixture), Some(7));
+}
+
+fn erase_record(fixture: &mut Fixture, id: &str) {
+    let changes = ErasureMarker::create_changes(id.into(), ErasureReason::Record, &[create_key(id)]);
+    changes.into_iter().for_each(|change| fixture.server.save_change(change));
+}
+
+fn announce_erasures(fixture: &mut Fixture) {
+    fixture.notice.erased_position = fixture.server.get_position();
+    fixture.send_notice();
+}
+
+fn has_offline_value(fixture: &mut Fixture, id: &str) -> bool {
+    fixture.restart();
+    fixture.read_record(id).is_ok_and(|value| !value.is_null())
+}
+
+#[test]
+fn an_answer_that_an_erasure_has_overtaken_is_not_cached() {
+    let mut fixture = Fixture::create_online();
+    fixture.server.save_change(create_change("1", Put, json!({"note": "secret"})));
+    fixture.start_read(Query::Get { key: create_key("1") }, Default::default());
+    let delayed_replies = fixture.take_replies();
+    erase_record(&mut fixture, "1");
+    announce_erasures(&mut fixture);
+    fixture.run_round_trip();
+
+    delayed_replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    fixture.exchange_messages();
+
+    assert!(!has_offline_value(&mut fixture, "1"));
+}
+
+#[test]
+fn a_device_applies_many_erasures_without_a_pause() {
+    let (mut fixture, ids) = (Fixture::create_online(), Vec::from_iter((0..80).map(|index| index.to_string())));
+    for id in &ids {
+        fixture.server.save_change(create_change(id, Put, json!({"note": "secret"})));
+        fixture.read_record(id).unwrap();
+    }
+    ids.iter().for_each(|id| erase_record(&mut fixture, id));
+
+    announce_erasures(&mut fixture);
+    (0..20).for_each(|_| fixture.run_round_trip());
+
+    assert!(!ids.iter().any(|id| has_offline_value(&mut fixture, id)));
+}
+
+#[test]
+fn an_index_subscription_drops_an_erased_record_before_the_marker_is_read() {
+    let mut fixture = Fixture::create_online();
+    let definition = json!({"collection": create_key("1").collection, "field": "ward"});
+    let index_key = RecordKey { collection: INDEX_COLLECTION.into(), id: "ward".into() };
+    fixture.server.save_change(Change::new(index_key, Put, definition.to_string()));
+    fixture.server.save_change(create_change("1", Put, json!({"ward": "x"})));
+    let selection = Selection::Index { name: "ward".into(), condition: IndexCondition::Prefix("x".into()) };
+    fixture.client.set_subscription(&mut fixture.storage, "ward", Some(selection)).unwrap();
+    fixture.exchange_messages();
+    assert!(has_offline_value(&mut fixture, "1"));
+
+    erase_record(&mut fixture, "1");
+    fixture.connect();
+    fixture.exchange_messages();
+
+    assert!(!has_offline_value(&mut fixture, "1"));
 }

@@ -1,10 +1,11 @@
 //! The age of a log entry. Any one clock may be wrong by years, and an erasure cannot be undone (rule E6).
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_codec::entry::{LogEntry, WriteId, WritePosition};
 use pallas_wire::collection::{ENROLMENT_COLLECTION, ERASURE_COLLECTION};
 use pallas_wire::execution::QuerySource;
 use pallas_wire::query::ChangeFilter;
@@ -12,67 +13,106 @@ use pallas_wire::write::IMPORT_DEVICE_NAME;
 
 use super::log_scans::read_headers;
 
-/// The numbers of entries whose clocks are compared. The second applies if the first has too few devices.
-const SAMPLE_SIZES: [u64; 2] = [200, 10_000];
-/// The median of this many clocks is not a wrong one.
-const MIN_CLOCK_COUNT: usize = 3;
+/// The latest writes of the devices are taken from this many positions.
+const RECENT_POSITION_COUNT: u64 = 10_000;
+/// The writes after an entry are read in aligned windows of this many positions.
+const WINDOW_POSITION_COUNT: u64 = 200;
+/// The clock of an author, or of the server, counts only beside those of this many other devices.
+const MIN_OTHER_CLOCK_COUNT: usize = 2;
+
+/// The time of one write of each device.
+type DeviceTimes = BTreeMap<Arc<str>, i64>;
+
+/// What an erasure by age depends on besides the log's entries.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct AgeContext {
+    /// The server's clock.
+    pub now_ms: i64,
+    /// Whether an import or a salvage may yet add the write that publishes or restores an attachment.
+    pub is_log_incomplete: bool,
+    /// The highest position at which a forced recovery continued the log. An unknown branch may continue it otherwise.
+    pub recovery_position: WritePosition,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Age {
     Reached,
     NotReached,
-    /// Only the server's clock says that it is reached.
+    /// The server's clock says that it is reached, but too little confirms that.
     Disputed,
 }
 
 pub(super) struct Clocks<'a, S: ?Sized> {
     log: &'a S,
-    server_time_ms: i64,
+    context: AgeContext,
     /// The last entry of each device that has written recently.
     last_entries: BTreeMap<Arc<str>, LogEntry>,
+    /// The first times in the windows that have been read, by the position that each follows.
+    windows: BTreeMap<u64, DeviceTimes>,
 }
 
 impl<'a, S: QuerySource + ?Sized> Clocks<'a, S> {
-    pub fn read(log: &'a S, server_time_ms: i64) -> Result<Self, S::Error> {
-        let after = WritePosition(log.get_last_position().0.saturating_sub(SAMPLE_SIZES[1]));
-        let entries = read_device_entries(log, after, SAMPLE_SIZES[1])?;
-        Ok(Self { log, server_time_ms, last_entries: index_by_device(entries) })
+    pub fn read(log: &'a S, context: AgeContext) -> Result<Self, S::Error> {
+        let after = WritePosition(log.get_last_position().0.saturating_sub(RECENT_POSITION_COUNT));
+        let entries = read_device_entries(log, after, RECENT_POSITION_COUNT)?;
+        let last_entries = entries.into_iter().map(|entry| (entry.device.clone(), entry)).collect();
+        Ok(Self { log, context, last_entries, windows: BTreeMap::new() })
     }
 
     /// Compares the age of `entry` with `min_age`, by the server's clock and by the median of the devices' clocks.
-    pub fn check_age(&self, entry: &LogEntry, min_age: Duration) -> Result<Age, S::Error> {
+    pub fn check_age(&mut self, entry: &LogEntry, min_age: Duration) -> Result<Age, S::Error> {
         if min_age.is_zero() {
             return Ok(Age::Reached);
         }
-        let (logged_ms, times) = (self.estimate_time_ms(entry)?, sort_times(&self.last_entries));
-        let is_reached_at = |&time_ms: &i64| has_elapsed(logged_ms, time_ms, min_age);
-        Ok(match is_reached_at(&self.server_time_ms) {
-            true if times.get(times.len().saturating_sub(1) / 2).is_some_and(is_reached_at) => Age::Reached,
+        if !has_elapsed(entry.time_ms, self.context.now_ms, min_age) {
+            return Ok(Age::NotReached);
+        }
+        let Some(logged_ms) = self.find_latest_time_ms(entry)? else { return Ok(Age::Disputed) };
+        let times = sort_times(self.last_entries.values().map(|entry| entry.time_ms));
+        let is_confirmed = times.len() >= MIN_OTHER_CLOCK_COUNT
+            && has_elapsed(logged_ms, times[(times.len() - 1) / 2], min_age)
+            && !self.context.is_log_incomplete;
+        Ok(match has_elapsed(logged_ms, self.context.now_ms, min_age) {
+            true if is_confirmed => Age::Reached,
             true => Age::Disputed,
             false => Age::NotReached,
         })
     }
 
-    /// Returns whether the author of `entry` has written again, at least `delay` later by its own clock.
-    pub fn has_later_write(&self, entry: &LogEntry, delay: Duration) -> bool {
-        let later = self.last_entries.get(&entry.device).filter(|later| later.position > entry.position);
-        later.is_some_and(|later| has_elapsed(entry.time_ms, later.time_ms, delay))
+    /// Returns the last write under the device name of `entry`, if its time is at least `delay` later.
+    pub fn find_later_write(&self, entry: &LogEntry, delay: Duration) -> Option<WriteId> {
+        let later = self.last_entries.get(&entry.device).filter(|later| later.position > entry.position)?;
+        has_elapsed(entry.time_ms, later.time_ms, delay).then_some(later.write_id)
     }
 
-    /// Returns when `entry` was logged. Its author may have been offline for long, or have a clock that is behind.
-    fn estimate_time_ms(&self, entry: &LogEntry) -> Result<i64, S::Error> {
-        let mut times = Vec::new();
-        for count in SAMPLE_SIZES {
-            let after = WritePosition(entry.position.0.saturating_sub(count / 2));
-            let mut neighbors = read_device_entries(self.log, after, count)?;
-            neighbors.sort_by_key(|neighbor| std::cmp::Reverse(neighbor.position.0.abs_diff(entry.position.0)));
-            times = sort_times(&index_by_device(neighbors));
-            if times.len() >= MIN_CLOCK_COUNT {
-                break;
+    /// Returns the latest time at which `entry` was made, unless too few other devices have written since. Its author's
+    /// clock may be behind, and an earlier write of another device does not show how much time has passed after it.
+    fn find_latest_time_ms(&mut self, entry: &LogEntry) -> Result<Option<i64>, S::Error> {
+        let mut after = entry.position.0.next_multiple_of(WINDOW_POSITION_COUNT);
+        let mut times = read_first_times(self.log, entry.position.0, after - entry.position.0)?;
+        loop {
+            times.remove(&entry.device);
+            if times.len() >= MIN_OTHER_CLOCK_COUNT {
+                let times = sort_times(times.into_values());
+                return Ok(Some(times[times.len() / 2].max(entry.time_ms)));
             }
+            if after >= self.log.get_last_position().0 {
+                return Ok(None);
+            }
+            let window = match self.windows.entry(after) {
+                Entry::Occupied(window) => window.into_mut(),
+                Entry::Vacant(window) => window.insert(read_first_times(self.log, after, WINDOW_POSITION_COUNT)?),
+            };
+            times = window.clone().into_iter().chain(times).collect();
+            after += WINDOW_POSITION_COUNT;
         }
-        Ok(times.get(times.len() / 2).map_or(entry.time_ms, |&median_ms| median_ms.max(entry.time_ms)))
     }
+}
+
+/// Returns the time of each device's first write at the `count` positions after `after`.
+fn read_first_times<S: QuerySource + ?Sized>(log: &S, after: u64, count: u64) -> Result<DeviceTimes, S::Error> {
+    let entries = read_device_entries(log, WritePosition(after), count)?;
+    Ok(entries.into_iter().rev().map(|entry| (entry.device, entry.time_ms)).collect())
 }
 
 /// Omits the writes that carry the server's clock.
@@ -90,13 +130,8 @@ fn read_device_entries<S: QuerySource + ?Sized>(
     Ok(writes.filter(|entries| !entries.iter().any(is_from_server)).map(|entries| entries[0].clone()).collect())
 }
 
-/// Keeps the last of each device's `entries`.
-fn index_by_device(entries: Vec<LogEntry>) -> BTreeMap<Arc<str>, LogEntry> {
-    entries.into_iter().map(|entry| (entry.device.clone(), entry)).collect()
-}
-
-fn sort_times(entries: &BTreeMap<Arc<str>, LogEntry>) -> Vec<i64> {
-    let mut times = Vec::from_iter(entries.values().map(|entry| entry.time_ms));
+fn sort_times(times: impl Iterator<Item = i64>) -> Vec<i64> {
+    let mut times = Vec::from_iter(times);
     times.sort_unstable();
     times
 }

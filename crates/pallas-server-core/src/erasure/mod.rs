@@ -8,7 +8,10 @@ mod plan;
 mod survey;
 #[cfg(test)]
 pub(crate) mod test_log;
+#[cfg(test)]
+mod tests;
 
+pub use self::clocks::AgeContext;
 pub use self::log_scans::read_markers;
 pub use self::plan::{ErasurePlan, ErasurePlanner, ErasureSummary, SERVER_AUTHOR};
 pub use self::survey::{ErasedValues, ErasureSurvey, survey_erasures};

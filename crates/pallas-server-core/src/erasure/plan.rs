@@ -13,7 +13,7 @@ use pallas_wire::write::{AdmittedWrite, Change, Write};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use super::clocks::{Age, Clocks};
+use super::clocks::{Age, AgeContext, Clocks};
 use super::log_scans::list_keys;
 
 /// The author of the writes that no administrator has ordered.
@@ -34,7 +34,7 @@ pub struct ErasureSummary {
     pub attachment_count: usize,
     /// Before compression.
     pub value_bytes: u64,
-    /// The attachments that are kept because only the server's clock says that they are old enough.
+    /// The attachments that are kept because their age is not confirmed (rule E6).
     pub disputed_count: usize,
     /// Whether the log has no data of the record, and the marker is for what a salvage may add.
     pub is_preemptive: bool,
@@ -93,8 +93,13 @@ impl<'a, S: QuerySource + ?Sized> ErasurePlanner<'a, S> {
         Self { log, erasures: log.get_erasures() }
     }
 
-    /// `access` limits the collections whose deleted attachments are erased. `now_ms` is the server's clock.
-    pub fn plan_order(&self, target: &ErasureTarget, access: &Access, now_ms: i64) -> Result<ErasurePlan, S::Error> {
+    /// `access` limits the collections whose deleted attachments are erased.
+    pub fn plan_order(
+        &self,
+        target: &ErasureTarget,
+        access: &Access,
+        context: AgeContext,
+    ) -> Result<ErasurePlan, S::Error> {
         match target {
             ErasureTarget::Record(key) => {
                 let mut plan =
@@ -106,7 +111,7 @@ impl<'a, S: QuerySource + ?Sized> ErasurePlanner<'a, S> {
                 Ok(plan)
             }
             ErasureTarget::DeletedAttachments { min_age } => {
-                let (clocks, mut ages) = (Clocks::read(self.log, now_ms)?, BTreeMap::new());
+                let (mut clocks, mut ages) = (Clocks::read(self.log, context)?, BTreeMap::new());
                 for (upload, removal) in self.read_publications()? {
                     let is_eligible = access.can_write(get_owning_collection(&upload)) && !self.has_marker(&upload);
                     if let Some(removal) = removal.filter(|_| is_eligible) {
@@ -154,10 +159,10 @@ impl<'a, S: QuerySource + ?Sized> ErasurePlanner<'a, S> {
         Ok(plan)
     }
 
-    /// An upload is abandoned if its author has aborted it, or has written something else after its lifetime.
+    /// An upload is abandoned if its store has aborted it, or has written something else after its lifetime.
     ///
     /// Time alone proves nothing: the rest of a finished upload may be in the outbox of an absent device (promise 5).
-    pub fn plan_abandoned_uploads(&self, now_ms: i64) -> Result<ErasurePlan, S::Error> {
+    pub fn plan_abandoned_uploads(&self, context: AgeContext) -> Result<ErasurePlan, S::Error> {
         let (publications, mut clocks, mut preconditions) = (self.read_publications()?, None, BTreeMap::new());
         let mut plan = self.plan_uploads(ErasureReason::AbandonedUploads, |upload| {
             if publications.contains_key(upload) || self.has_marker(upload) {
@@ -166,17 +171,31 @@ impl<'a, S: QuerySource + ?Sized> ErasurePlanner<'a, S> {
             let Some(last) = self.read_history(upload)?.pop() else { return Ok(false) };
             let state = self.log.read_key_state(upload, self.log.get_last_position())?.to_record();
             preconditions.insert(upload.clone(), state.map(|state| state.version).unwrap_or_default());
+            if last.operation == Operation::Delete && last.outcome.is_effective() {
+                return Ok(true);
+            }
             let clocks = match &mut clocks {
                 Some(clocks) => clocks,
-                unread => unread.insert(Clocks::read(self.log, now_ms)?),
+                unread => unread.insert(Clocks::read(self.log, context)?),
             };
-            Ok(last.operation == Operation::Delete && last.outcome.is_effective()
-                || clocks.has_later_write(&last, UPLOAD_LIFETIME)
-                    && clocks.check_age(&last, UPLOAD_LIFETIME)? == Age::Reached)
+            let Some(later) = clocks.find_later_write(&last, UPLOAD_LIFETIME) else { return Ok(false) };
+            // An import has one producer for all authors, and logs each change as a write of its own.
+            let is_same_store = later.producer.get_store_tag() == last.write_id.producer.get_store_tag()
+                && (later.producer != last.write_id.producer || self.is_written_with_chunk(&last)?);
+            Ok(is_same_store
+                && last.position > context.recovery_position
+                && clocks.check_age(&last, UPLOAD_LIFETIME)? == Age::Reached)
         })?;
         // An upload may be resumed before its marker is logged. A survey adds the chunks of those that were not.
         plan.keys.retain(is_progress_key);
         Ok(ErasurePlan { preconditions, ..plan })
+    }
+
+    /// Returns whether the write of the `progress` record also has the last chunk that it counts.
+    fn is_written_with_chunk(&self, progress: &LogEntry) -> Result<bool, S::Error> {
+        let Some(upload) = Attachment::parse(&progress.key, &progress.value) else { return Ok(false) };
+        let history = self.read_history(&upload.create_chunk_key(upload.size.saturating_sub(1)))?;
+        Ok(history.iter().any(|chunk| chunk.write_id == progress.write_id))
     }
 
     /// Plans the uploads whose progress keys `is_selected` accepts.

@@ -13,9 +13,9 @@ use pallas_wire::write::{AdmittedWrite, Change, Write};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{ErasurePlanner, SERVER_AUTHOR, survey_erasures};
+use super::{AgeContext, ErasurePlanner, SERVER_AUTHOR, survey_erasures};
 
-pub const DAY_MS: i64 = 86_400_000;
+const DAY_MS: i64 = 86_400_000;
 
 #[derive(Clone, Debug, Default)]
 pub struct TestLog {
@@ -52,6 +52,10 @@ fn generate_seed() -> [u8; 32] {
 impl TestLog {
     pub fn get_position(&self) -> WritePosition {
         self.entries.get_last_position()
+    }
+
+    pub fn get_age_context(&self) -> AgeContext {
+        AgeContext { now_ms: self.day * DAY_MS, ..AgeContext::default() }
     }
 
     pub fn append_writes(&mut self, writes: &[AdmittedWrite]) {
@@ -94,7 +98,8 @@ impl TestLog {
     }
 
     pub fn erase_target(&mut self, target: &ErasureTarget) {
-        let Ok(plan) = ErasurePlanner::new(&self.entries[..]).plan_order(target, &Access::default(), self.day * DAY_MS);
+        let Ok(plan) =
+            ErasurePlanner::new(&self.entries[..]).plan_order(target, &Access::default(), self.get_age_context());
         let mut rng = ChaCha8Rng::from_seed(generate_seed());
         self.append_writes(&plan.create_writes(&mut rng, SERVER_AUTHOR, self.day * DAY_MS));
     }

@@ -10,6 +10,7 @@ use pallas_wire::time::Instant;
 use pallas_wire::write::AdmittedWrite;
 
 use super::Server;
+use crate::erasure::AgeContext;
 
 impl Server {
     /// Returns whether the fleet key or an unrevoked administrator of this site has signed `order`.
@@ -22,6 +23,20 @@ impl Server {
     /// Returns whether the site has had a forced recovery, so that a salvage may add any record.
     pub fn has_other_branches(&self) -> bool {
         self.get_newest_value().is_some_and(|value| !value.branches.is_empty() || !value.loss_reports.is_empty())
+    }
+
+    /// `now_ms` is the wall clock.
+    pub fn get_age_context(&self, now_ms: i64) -> AgeContext {
+        let value = self.get_newest_value();
+        let branches = || value.iter().flat_map(|value| &value.branches);
+        let restore_points = value.iter().flat_map(|value| &value.loss_reports).map(|report| report.restore_point);
+        let fork_positions = branches().map(|branch| branch.fork_position);
+        AgeContext {
+            now_ms,
+            is_log_incomplete: self.context.archive.is_holding_admission()
+                || branches().any(|branch| !branch.missing_ranges.is_empty()),
+            recovery_position: restore_points.chain(fork_positions).max().unwrap_or_default(),
+        }
     }
 
     /// Returns whether an erasure that nobody waits for may start now, instead of when the absent shift is back.

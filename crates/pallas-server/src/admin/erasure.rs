@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use pallas_server_core::erasure::{ErasurePlan, ErasureSummary, SERVER_AUTHOR};
+use pallas_server_core::erasure::{AgeContext, ErasurePlan, ErasureSummary, SERVER_AUTHOR};
 use pallas_server_core::{Server, ServerState};
 use pallas_wire::collection::is_reserved_collection;
 use pallas_wire::erasure::{ErasureOrder, ErasureTarget};
@@ -54,7 +54,7 @@ impl Eraser {
             }
             _ => {}
         }
-        let mut plan = self.store.plan_erasure(&order.target, &access, get_time_ms())?;
+        let mut plan = self.store.plan_erasure(&order.target, &access, self.get_age_context()?)?;
         if let ErasureTarget::Record(key) = &order.target
             && self.call_server(|server| server.has_other_branches())?
         {
@@ -130,7 +130,11 @@ impl Eraser {
     }
 
     fn erase_abandoned_uploads(&self) -> Result<()> {
-        self.log_plan(self.get_serving_epoch()?, self.store.plan_abandoned_uploads(get_time_ms())?, SERVER_AUTHOR)
+        self.log_plan(
+            self.get_serving_epoch()?,
+            self.store.plan_abandoned_uploads(self.get_age_context()?)?,
+            SERVER_AUTHOR,
+        )
     }
 
     /// Returns once the writes of `plan` are saved.
@@ -147,6 +151,10 @@ impl Eraser {
         }
         tracing::info!(author, ?summary, "logged an erasure");
         Ok(())
+    }
+
+    fn get_age_context(&self) -> Result<AgeContext> {
+        self.call_server(|server| server.get_age_context(get_time_ms()))
     }
 
     fn require_epoch(&self, epoch: Epoch) -> Result<()> {

@@ -51,7 +51,7 @@ impl ScratchWorkspace {
 
 fn compare_stores(restored: &RecordStore, live: &RecordStore) -> WorkResult {
     let position = restored.get_sealed_position();
-    if restored.compute_log_checksum(position)? != live.compute_log_checksum(position)? {
+    if !live.contains_log(restored)? {
         return Err(WorkError::Failed(format!(
             "the restored log up to position {} differs from the live one",
             position.0

@@ -1,7 +1,9 @@
 //! Runs the plans and surveys of erasures on the current view.
 
 use pallas_codec::entry::{RecordKey, WritePosition};
-use pallas_server_core::erasure::{ErasurePlan, ErasurePlanner, ErasureSurvey, read_markers, survey_erasures};
+use pallas_server_core::erasure::{
+    AgeContext, ErasurePlan, ErasurePlanner, ErasureSurvey, read_markers, survey_erasures,
+};
 use pallas_wire::erasure::{ErasureIndex, ErasureMarker, ErasureTarget};
 use pallas_wire::identity::Access;
 
@@ -41,12 +43,12 @@ impl RecordStore {
         read_erasures(&View::new(self.resolve_segments(listings, &self.shared.get_view())?, Default::default())?)
     }
 
-    pub fn plan_erasure(&self, target: &ErasureTarget, access: &Access, now_ms: i64) -> Result<ErasurePlan> {
-        self.read_view(|view| ErasurePlanner::new(view).plan_order(target, access, now_ms))
+    pub fn plan_erasure(&self, target: &ErasureTarget, access: &Access, context: AgeContext) -> Result<ErasurePlan> {
+        self.read_view(|view| ErasurePlanner::new(view).plan_order(target, access, context))
     }
 
-    pub fn plan_abandoned_uploads(&self, now_ms: i64) -> Result<ErasurePlan> {
-        self.read_view(|view| ErasurePlanner::new(view).plan_abandoned_uploads(now_ms))
+    pub fn plan_abandoned_uploads(&self, context: AgeContext) -> Result<ErasurePlan> {
+        self.read_view(|view| ErasurePlanner::new(view).plan_abandoned_uploads(context))
     }
 
     pub fn survey_erasures(&self, after: WritePosition, seed: [u8; 32]) -> Result<ErasureSurvey> {

@@ -191,8 +191,11 @@ impl History {
         }
         let is_salvaged = self.salvaged_writes.contains(&(epoch.branch(), id));
         let first_key = &log.entries[log.entries.len() - 1 - offset].key;
-        let is_omitted =
-            |change: &&Change| is_salvaged && change.key != *first_key && self.erasures.may_omit_change(&change.key);
+        let is_omitted = |change: &&Change| {
+            change.key != *first_key
+                && self.erasures.may_omit_change(&change.key)
+                && self.salvaged_writes.iter().any(|&(_, salvaged)| salvaged == id)
+        };
         let change = write.and_then(|write| write.changes.iter().skip_while(is_omitted).nth(offset));
         let may_differ = self.erasures.check_last_entry(environment, &log.entries, is_salvaged)
             || is_erased && entry.value.is_empty();

@@ -275,7 +275,10 @@ fn list_updates<S: QuerySource + ?Sized>(
         let may_be_held = match index {
             Some((definition, matcher)) if !definition.may_match_after(entry.operation, &entry.value, matcher) => {
                 let is_selected = |record: Record| definition.find_matching_term(&record.value, matcher).is_some();
-                was_reported.is_none() && read_record(source, &entry.key, after)?.is_some_and(is_selected)
+                // An erased state cannot be read, so it may have matched.
+                was_reported.is_none()
+                    && (source.get_erasures().is_erased(&entry.key, after)
+                        || read_record(source, &entry.key, after)?.is_some_and(is_selected))
             }
             _ => true,
         };

@@ -51,8 +51,9 @@ impl EraseArguments {
         let description = format!("record versions: {version_count}, attachments: {attachment_count}, size: {size}");
         if disputed_count > 0 {
             eprintln!(
-                "warning: keeping {disputed_count} deleted attachments that are old enough only by the server's clock, \
-                 and not by the devices' latest writes; check the server's date"
+                "warning: keeping {disputed_count} deleted attachments whose age is not confirmed; that takes later \
+                 writes of two other devices whose clocks agree with the server's, and no unfinished import or \
+                 salvage; check the server's date"
             );
         }
         if self.dry_run {

@@ -115,3 +115,13 @@ fn no_query_returns_an_erased_value_before_the_rewrite() {
     assert!(!survey_erasures(&fixture).stored_values.is_empty());
     fixture.assert_store_matches_model();
 }
+
+#[test]
+fn a_log_equals_its_copy_from_before_an_erasure() {
+    let [mut live, restored, other] = [NAME, NAME, PASSAGE].map(create_segment_with_text);
+    erase_keys(&mut live, &[create_key("cases", "a")]);
+    rewrite_until_clean(&mut live);
+
+    assert!(live.store.contains_log(&restored.store).unwrap());
+    assert!(!live.store.contains_log(&other.store).unwrap());
+}
