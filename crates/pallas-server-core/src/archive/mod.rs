@@ -217,6 +217,22 @@ impl Archive {
         });
     }
 
+    /// Returns whether `member` has returned while only stable devices hold a part of the manifest. Its older register
+    /// value may then be the last that leads to the history after the loss of those devices (rule D3).
+    pub(crate) fn must_keep_value(&self, presence: &Presence, member: Member) -> bool {
+        let holder = presence.get_holder_id(member);
+        let is_mobile = |holder| {
+            presence.get_device(holder).is_some_and(|device| device.is_online() && !presence.is_stable(device))
+        };
+        is_mobile(holder)
+            && !matches!(&self.phase, Phase::Serving(maintenance) if !maintenance.is_awaiting_repair(self.state.space, holder))
+            && self.manifest().is_some_and(|manifest| {
+                let hashes =
+                    manifest.root.into_iter().chain(manifest.segments.iter().filter_map(|segment| segment.page));
+                hashes.filter_map(|hash| manifest.get_stripe(hash)).any(|page| page.compute_margin(is_mobile) < 0)
+            })
+    }
+
     /// Must be called whenever messages to or from `member` may have been lost, because none is sent twice.
     pub fn on_offline(&mut self, now: Instant, presence: &mut Presence, member: Member) {
         let holder = presence.get_holder_id(member);

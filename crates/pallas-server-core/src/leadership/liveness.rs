@@ -50,6 +50,7 @@ impl Leadership {
             // A clone on an older connection is no arrival, so nothing else would ask its member again.
             self.proposer.send_value(context, &self.roster, member);
             context.archive.on_member_failed(context.now, &mut context.presence, member);
+            context.archive.require_confirmation(context.now, &mut context.presence, member);
         }
         self.authorize_device(context, connection, member);
         let membership = &self.value().membership;

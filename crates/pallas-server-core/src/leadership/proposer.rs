@@ -65,6 +65,17 @@ pub struct Proposer {
     deferred_voters: VecDeque<Member>,
     /// Each is sent once its member has accepted the version.
     pending_trims: BTreeMap<Member, (Version, TailTrim)>,
+    /// The members with a pending trim that must keep their older value for now.
+    withheld_members: BTreeSet<Member>,
+}
+
+/// Returns whether `member` has a value that no newer one may replace yet (rule D3).
+fn must_keep_value(context: &Context, roster: &Roster, member: Member) -> bool {
+    context.archive.must_keep_value(&context.presence, member)
+        && roster.iter_connections().filter(|&(_, other)| other == member).any(|(connection, _)| {
+            let report = context.sessions.get(&connection).and_then(|session| session.report.as_ref());
+            report.is_some_and(|report| report.value_version != Version::default())
+        })
 }
 
 impl Proposer {
@@ -79,6 +90,7 @@ impl Proposer {
             unproposed_ancestors: Vec::new(),
             deferred_voters: VecDeque::new(),
             pending_trims: BTreeMap::new(),
+            withheld_members: BTreeSet::new(),
         }
     }
 
@@ -145,6 +157,7 @@ impl Proposer {
         let value = self.newest_value();
         // A witness may hold the only copy of an unproposed branch.
         let is_witness = (self.witnesses.contains(&member) || self.pending_trims.contains_key(&member))
+            && !self.withheld_members.contains(&member)
             && self.unproposed_branches.is_empty();
         let is_recipient = value.membership.is_voter(&member) || is_witness;
         if is_recipient && self.proposal_count > 0 && self.get_accepted_version(&member) < value.version() {
@@ -156,6 +169,7 @@ impl Proposer {
     /// only survivor of a fire, and only the value leads to the stripes that replace its batches.
     pub fn request_trim(&mut self, context: &mut Context, roster: &Roster, member: Member, trim: TailTrim) {
         self.pending_trims.insert(member, (self.value.version(), trim));
+        self.withheld_members.extend(must_keep_value(context, roster, member).then_some(member));
         self.send_due_trim(context, roster, member);
         if !self.newest_value().membership.is_voter(&member) && !self.witnesses.contains(&member) {
             self.send_value(context, roster, member);
@@ -199,6 +213,8 @@ impl Proposer {
 
     /// Replaces the witnesses that have left or become voters with random online devices, fast ones first.
     pub fn replace_witnesses(&mut self, context: &mut Context, roster: &Roster) {
+        let released = self.withheld_members.extract_if(.., |&member| !must_keep_value(context, roster, member));
+        Vec::from_iter(released).into_iter().for_each(|member| self.send_value(context, roster, member));
         let value = self.newest_value().clone();
         self.witnesses.retain(|witness| roster.is_online(witness) && !value.membership.is_voter(witness));
         let missing_count = WITNESS_COUNT - self.witnesses.len();
@@ -208,7 +224,8 @@ impl Proposer {
         let mut eligible = roster.list_online_members();
         eligible.retain(|member| !value.membership.is_voter(member) && !self.witnesses.contains(member));
         context.shuffle_fast_first(&mut eligible);
-        for witness in eligible.into_iter().take(missing_count) {
+        let eligible = eligible.into_iter().filter(|&member| !must_keep_value(context, roster, member));
+        for witness in Vec::from_iter(eligible.take(missing_count)) {
             self.witnesses.insert(witness);
             self.send_value(context, roster, witness);
         }

@@ -18,13 +18,19 @@ const BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
 /// Runs one drill at a time, on request or on schedule.
 pub(super) struct DrillRunner {
     current: Option<Drill>,
-    last_ended_at: Instant,
+    /// `None` without a schedule.
+    next_drill_at: Option<Instant>,
     pub last_report: Option<DrillReport>,
 }
 
 impl DrillRunner {
-    pub fn new(now: Instant) -> Self {
-        Self { current: None, last_ended_at: now, last_report: None }
+    pub fn new(context: &Context) -> Self {
+        let next_drill_at = context.config.drill_interval.map(|interval| {
+            // An overdue drill waits until the outboxes have drained and the devices of the day have arrived.
+            let min_delay = context.config.presence_slot.min(interval / 4);
+            context.now + context.presence.get_first_period_delay(interval).max(min_delay)
+        });
+        Self { current: None, next_drill_at, last_report: None }
     }
 
     pub fn is_running(&self) -> bool {
@@ -51,7 +57,7 @@ impl DrillRunner {
     }
 
     pub fn run_due_work(&mut self, context: &mut Context, root: &ArchiveRoot, auditor: &mut Auditor) {
-        if context.config.drill_interval.is_some_and(|interval| context.is_due(self.last_ended_at + interval)) {
+        if self.next_drill_at.is_some_and(|time| context.is_due(time)) {
             self.request_drill(context, root, None);
         }
         let Some(report) = self.current.as_mut().and_then(|drill| drill.poll_report(context)) else { return };
@@ -61,7 +67,11 @@ impl DrillRunner {
         for request in drill.stop(context) {
             context.send_reply(request, Ok(AdminReply::Drill(report.clone())));
         }
-        (self.last_ended_at, self.last_report) = (context.now, Some(report));
+        self.last_report = Some(report);
+        self.next_drill_at = context.config.drill_interval.map(|interval| {
+            let delay = context.presence.get_next_period_delay(interval);
+            context.now + if delay < interval / 4 { interval } else { delay }
+        });
     }
 
     pub fn get_job_status(&self) -> Option<JobStatus> {

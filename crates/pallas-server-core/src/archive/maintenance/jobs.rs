@@ -11,6 +11,7 @@ use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::{Stripe, StripeContent};
 use pallas_wire::time::Instant;
 
+use super::spreading::is_link_idle;
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, Workspace};
 use crate::archive::manifest::Manifest;
@@ -18,7 +19,7 @@ use crate::archive::placement::{Layout, Lifetime, Placement, Placer, Redundancy}
 use crate::archive::space::SpaceUse;
 use crate::archive::status::{JobKind, JobStatus};
 
-/// A larger seal is spread later, like a merge.
+/// A larger seal or merge is spread later.
 const MAX_SPREAD_SEAL_BYTES: u64 = 2 << 20;
 
 pub(super) enum Purpose {
@@ -211,6 +212,8 @@ impl Jobs {
             stripes.iter().for_each(|stripes| context.state.ledger.record_built_seal(id, sealed, stripes));
         }
         let Some(stripes) = stripes else { return BuildOutcome::NoSpace };
+        let is_spreading =
+            is_spreading || kind == JobKind::Merge && incoming_bytes <= MAX_SPREAD_SEAL_BYTES && is_link_idle(context);
         let placement = Placement { job: id, kind, space_use, redundancy, is_spreading, stripes };
         if kind == JobKind::Import {
             self.deferred_placement = Some(placement);

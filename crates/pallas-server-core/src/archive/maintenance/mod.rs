@@ -56,7 +56,7 @@ use super::pull::Puller;
 use super::restore::Restore;
 use super::space::SpaceUse;
 use super::space::get_safe_holder_count;
-use super::status::{ArchiveStatus, JobKind};
+use super::status::{ArchiveStatus, JobKind, SpaceStatus};
 use crate::membership::presence::Presence;
 
 const NO_SPACE_CAUSE: &str = "too few devices with free space are online";
@@ -125,7 +125,7 @@ impl Maintenance {
             rewriter: Rewriter::default(),
             importer: Importer::default(),
             readiness: ReadinessMonitor::default(),
-            drills: DrillRunner::new(context.now),
+            drills: DrillRunner::new(context),
             next_scan_at: context.now,
             is_manifest_repair_due: false,
             is_spreading: false,
@@ -579,6 +579,11 @@ impl Maintenance {
         }
     }
 
+    /// Returns whether `holder` still keeps the unlisted fragments that it has connected with.
+    pub fn is_awaiting_repair(&self, space: Option<SpaceStatus>, holder: HolderId) -> bool {
+        self.arrivals.is_awaiting_repair(space, holder)
+    }
+
     /// Compares the manifest with the current devices.
     fn scan_manifest_if_due(&mut self, context: &mut Context) {
         if !self.is_settled(context) || !context.is_due(self.next_scan_at) {
@@ -604,7 +609,7 @@ impl Maintenance {
             if !self.jobs.has_unfinished(JobKind::Repair) {
                 has_more_work =
                     spreading::start_spreading(context, &mut self.jobs, &self.manifest, &mut planner, is_local);
-            } else if planner.layout.is_spread() {
+            } else if planner.layout.spreads_any_stripe() {
                 // Each wake-up causes a small repair, which must not take the place of spreading.
                 has_more_work = true;
             }
@@ -612,7 +617,7 @@ impl Maintenance {
             if has_more_work {
                 self.next_scan_at = context.now;
             }
-        } else if planner.layout.is_spread() {
+        } else if planner.layout.spreads_any_stripe() {
             // Nearly every scan of such a site promotes a merge, which must not postpone its repairs for ever.
             self.next_scan_at = self.next_scan_at.min(context.now + context.config.retry_delay);
         }

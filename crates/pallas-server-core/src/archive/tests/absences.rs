@@ -216,3 +216,55 @@ fn no_merge_lowers_a_margin_while_storage_is_scarce() {
     assert_eq!(get_margin(&site), Some(9));
     assert_eq!((site.manifest().segments.len(), site.manifest().staged_segments.len()), (3, 0));
 }
+
+#[test]
+fn any_dozen_of_fifty_devices_hold_a_small_merge_at_once() {
+    let mut site = Site::start(50);
+    (0..4).for_each(|_| seal_entries(&mut site, 2));
+    site.run_until(|site| site.manifest().segments.len() == 1);
+    assert!(site.compute_stored_margin(0..50) >= 38);
+}
+
+#[test]
+fn a_server_that_restarts_more_often_than_the_drill_interval_runs_drills() {
+    for has_wall_clock in [true, false] {
+        let config = ArchiveConfig { drill_interval: Some(10 * MINUTE), ..create_config() };
+        let mut site = Site::start_with(config, 12, AMPLE_BYTES);
+        site.seal_stripes(1);
+        let has_drilled = (0..4).any(|_| {
+            site.start_server(site.live.files.clone());
+            if has_wall_clock {
+                site.presence.update_notes(site.now.0.as_secs(), Default::default());
+            }
+            site.finish_restore();
+            site.run_for(6 * MINUTE);
+            site.get_status().last_drill.is_some()
+        });
+        assert!(has_drilled, "has_wall_clock: {has_wall_clock}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug")]
+fn a_spare_that_lacks_the_root_names_its_holders() {
+    let mut site = Site::start(7);
+    site.seal_stripes(1);
+    site.disconnect(0..7);
+    site.start_server(MemoryFiles::default());
+    site.run_for(MINUTE);
+    let names = site.get_status().restore.unwrap().needed_devices;
+    assert!(names[0].starts_with("device-"), "open bug: the spare asks for {names:?}");
+}
+
+#[test]
+#[should_panic(expected = "open bug")]
+fn a_grown_site_does_not_fill_its_new_devices_with_copies_of_old_stripes() {
+    let mut site = Site::start_with(create_config(), 7, 3_000_000);
+    site.seal_stripes(10);
+    site.add_devices(23, 3_000_000);
+    site.run_for(5 * MINUTE);
+    site.seal_stripes(30);
+    let stripe = get_first_stripe(&site);
+    let expansion = stripe.locations.len() / usize::from(stripe.data_count);
+    assert!(expansion <= 10, "open bug: the first stripe has an expansion of {expansion}");
+}

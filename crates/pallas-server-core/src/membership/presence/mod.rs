@@ -5,6 +5,7 @@
 
 mod history;
 mod holder_ids;
+mod marks;
 mod night;
 mod notes;
 mod sleep;
@@ -69,6 +70,8 @@ pub(super) struct SessionState {
     is_online: bool,
     pub is_charging: bool,
     is_revoked: bool,
+    /// Whether the key of the member is revoked, but its last credential was valid.
+    is_readmitted: bool,
     pub is_in_background: bool,
     sleep: sleep::SleepHistory,
     /// The space for fragments of new batches that the device last reported.
@@ -160,6 +163,8 @@ pub struct Presence {
     notes: SiteNotes,
     /// The record of the server that wrote the restored page.
     inherited_backup: BackupRecord,
+    /// The wall clock of that server when it wrote the page.
+    page_unix_time: Option<u64>,
 }
 
 impl Presence {
@@ -183,6 +188,7 @@ impl Presence {
             revoked_keys: BTreeSet::new(),
             notes: SiteNotes::default(),
             inherited_backup: BackupRecord::default(),
+            page_unix_time: None,
         }
     }
 
@@ -252,6 +258,10 @@ impl Presence {
         self.online_count += usize::from(!device.is_online());
         device.name = name;
         (device.session.is_marked_lost, device.session.is_revoked) = (false, false);
+        if self.revoked_keys.contains(&member.device_key) && !std::mem::replace(&mut device.session.is_readmitted, true)
+        {
+            self.snapshot_slot = None;
+        }
         let has_connected = std::mem::replace(&mut device.session.sleep.has_connected, true);
         device.session.sleep.last_absence = has_connected.then(|| now - device.session.changed_at);
         device.last_seen_second = self.site_second;
@@ -320,23 +330,9 @@ impl Presence {
     }
 
     pub fn record_revocation(&mut self, holder: HolderId) {
-        self.devices.entry(holder).and_modify(|device| device.session.is_revoked = true);
-    }
-
-    /// Marks the offline devices with one of `keys` as revoked, also those whose records are restored later.
-    pub fn set_revoked_keys(&mut self, keys: BTreeSet<PublicKey>) {
-        self.revoked_keys = keys;
-        self.mark_revoked_devices();
-    }
-
-    fn mark_revoked_devices(&mut self) {
-        for device in self.devices.values_mut().filter(|device| !device.is_online()) {
-            device.session.is_revoked |= self.revoked_keys.contains(&device.member.device_key);
-        }
-    }
-
-    pub fn mark_offline_devices_lost(&mut self) {
-        self.devices.values_mut().for_each(|device| device.session.is_marked_lost = !device.is_online());
+        self.devices
+            .entry(holder)
+            .and_modify(|device| (device.session.is_revoked, device.session.is_readmitted) = (true, false));
     }
 
     pub fn record_failure(&mut self, now: Instant, holder: HolderId) {

@@ -1,6 +1,7 @@
-//! What the next server needs for its status pages, stored beside the presence statistics. No decision depends on it.
+//! What the next server needs for its status pages and its drills, stored beside the presence statistics.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use pallas_codec::versioned::{DecodeError, Format, migrate};
 use pallas_wire::compatibility::FormatLevel;
@@ -8,9 +9,10 @@ use pallas_wire::ids::Member;
 use pallas_wire::status::archive::AbsenceBound;
 use serde::{Deserialize, Serialize};
 
+use super::marks::DeviceMarks;
 use super::{DeviceRecord, Presence, PresenceSnapshot};
 
-const PAGE_FORMAT: Format = Format::new("presence statistics", 2);
+const PAGE_FORMAT: Format = Format::new("presence statistics", 3);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupRecord {
@@ -42,12 +44,19 @@ impl SiteNotes {
 }
 
 #[derive(Serialize, Deserialize)]
-struct PresencePage(PresenceSnapshot, SiteNotes);
+struct PresencePage(PresenceSnapshot, SiteNotes, DeviceMarks);
+
+/// Version 2 has no marks.
+impl From<(PresenceSnapshot, SiteNotes)> for PresencePage {
+    fn from((snapshot, notes): (PresenceSnapshot, SiteNotes)) -> Self {
+        Self(snapshot, notes, DeviceMarks::default())
+    }
+}
 
 /// Version 1 has no notes.
 impl From<PresenceSnapshot> for PresencePage {
     fn from(snapshot: PresenceSnapshot) -> Self {
-        Self(snapshot, SiteNotes::default())
+        (snapshot, SiteNotes::default()).into()
     }
 }
 
@@ -69,16 +78,21 @@ impl Presence {
     /// Returns the payload of a new presence page, if the statistics have changed.
     pub fn encode_changed_page(&mut self, level: FormatLevel) -> Option<Vec<u8>> {
         let snapshot = self.take_changed_snapshot()?;
-        Some(if level >= FormatLevel::V0_3 {
-            PAGE_FORMAT.encode(&PresencePage(snapshot, self.notes.clone()))
+        Some(if level >= FormatLevel::V0_4 {
+            PAGE_FORMAT.encode(&PresencePage(snapshot, self.notes.clone(), self.list_marks()))
+        } else if level >= FormatLevel::V0_3 {
+            Format::new(PAGE_FORMAT.name, 2).encode(&(snapshot, &self.notes))
         } else {
             Format::new(PAGE_FORMAT.name, 1).encode(&snapshot)
         })
     }
 
     pub fn restore_page(&mut self, payload: &[u8]) -> Result<(), DecodeError> {
-        let PresencePage(snapshot, stored) =
-            PAGE_FORMAT.decode_migrating(payload, &[migrate::<PresenceSnapshot, _>])?;
+        let PresencePage(snapshot, stored, marks) = PAGE_FORMAT.decode_migrating(
+            payload,
+            &[migrate::<PresenceSnapshot, _>, migrate::<(PresenceSnapshot, SiteNotes), _>],
+        )?;
+        self.page_unix_time = stored.unix_time;
         // A process that regains the epoch may read a page that it has written itself.
         if self.inherited_backup == BackupRecord::default() || snapshot.site_second > self.site_second {
             self.inherited_backup = stored.backup;
@@ -102,7 +116,24 @@ impl Presence {
             self.notes.absences.insert(device.member, absence);
         }
         self.restore_snapshot(snapshot);
+        self.restore_marks(&marks);
         Ok(())
+    }
+
+    /// Returns the time until the first multiple of `period` after the restored page was written, or zero if that has
+    /// passed. It uses the wall clock, or the site time if the page has none, so that no epoch starts a period anew.
+    pub fn get_first_period_delay(&self, period: Duration) -> Duration {
+        self.get_delay_after(self.page_unix_time, period)
+    }
+
+    /// Returns the time until the next multiple of `period`, on the same clock.
+    pub fn get_next_period_delay(&self, period: Duration) -> Duration {
+        self.get_delay_after(self.page_unix_time.and(self.notes.unix_time), period)
+    }
+
+    fn get_delay_after(&self, unix_time: Option<u64>, period: Duration) -> Duration {
+        let (start, now) = unix_time.zip(self.notes.unix_time).unwrap_or((self.site_second, self.site_second));
+        Duration::from_secs((start.min(now) + 1).next_multiple_of(period.as_secs().max(1)).saturating_sub(now))
     }
 
     /// Returns the absence of `device` in seconds of real time, which passes also while no server runs.
@@ -114,8 +145,6 @@ impl Presence {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use pallas_wire::time::Instant;
 
     use super::super::tests::create_member;

@@ -189,3 +189,20 @@ fn saved_batches_stay_in_their_extent_if_the_survivors_lack_space_for_a_copy() {
     assert_eq!(cluster.get_log(spare), write_ids);
     cluster.wait_until_sealed(spare);
 }
+
+#[test]
+fn returning_devices_keep_their_value_until_they_hold_the_newer_manifest() {
+    let mut cluster = Cluster::start_site(19);
+    let (flooded, survivors) = split_devices(&cluster);
+    let evening_write = cluster.save_write(flooded[0]);
+    cluster.wait_until_sealed(0);
+    cluster.disconnect_devices(&survivors);
+    cluster.save_write(flooded[0]);
+    cluster.wait_until_sealed(0);
+    cluster.connect_devices(0, &survivors);
+    cluster.run_for(Duration::from_millis(400));
+
+    let spare = force_recovery(&mut cluster, &survivors);
+
+    assert_eq!(cluster.get_log(spare), [evening_write.id]);
+}
