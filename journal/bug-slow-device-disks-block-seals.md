@@ -9,3 +9,5 @@ succeeds"). With fsyncs of 2 s on three of seven devices, every seal failed for 
 is that such a seal takes longer to fail if a holder never answers.
 
 **Test.** `a_write_is_sealed_although_each_device_takes_seconds_to_store_a_fragment`.
+
+**Still open.** With this change the case still sees no seal within 120 s on real processes. The remaining cause is not known.
