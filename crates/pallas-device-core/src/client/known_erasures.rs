@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use pallas_codec::entry::WritePosition;
 use pallas_wire::erasure::BranchPosition;
 
+use crate::outbox::Outbox;
 use crate::rows::{load_row, store_row, try_store_row};
 use crate::storage::{Storage, StorageError, Table};
 
@@ -15,17 +17,24 @@ const ROW_KEY: &[u8] = b"known erasures";
 pub(super) struct KnownErasures(BTreeMap<u64, BranchPosition>);
 
 impl KnownErasures {
-    /// The indexes of a new outbox start at 0 again.
-    pub fn load(storage: &mut dyn Storage, is_outbox_new: bool) -> Result<Self, StorageError> {
+    /// A damaged outbox may use indexes again. If the row is missing or damaged, the writes from now on know of the
+    /// markers up to `applied_position`, which the cache has applied.
+    pub fn load(
+        storage: &mut dyn Storage,
+        outbox: &Outbox,
+        applied_position: WritePosition,
+    ) -> Result<Self, StorageError> {
         let mut known = Self(load_row(storage, Table::ClientState, ROW_KEY)?.unwrap_or_default());
-        if is_outbox_new && !known.0.keys().eq(&[0]) {
-            known.0 = [(0, known.find_marker(u64::MAX).unwrap_or_default())].into();
+        let (next_index, newest) = (outbox.indexes().end, known.find_marker(u64::MAX));
+        if newest.is_none() || !known.0.split_off(&next_index.saturating_add(1)).is_empty() {
+            let applied = BranchPosition { branch: outbox.get_branch(), position: applied_position };
+            known.0.insert(next_index, newest.unwrap_or(applied));
             try_store_row(storage, Table::ClientState, ROW_KEY, &known.0)?;
         }
         Ok(known)
     }
 
-    /// Returns `None` for a write that release 0.2 has accepted, or if the row was damaged.
+    /// Returns `None` for a write that release 0.2 has accepted, or that is older than damage to the row.
     pub fn find_marker(&self, outbox_index: u64) -> Option<BranchPosition> {
         self.0.range(..=outbox_index).next_back().map(|(_, &marker)| marker)
     }

@@ -80,9 +80,9 @@ impl Client {
         Ok(Self {
             access: ReadAccess::load(storage, &mut cache, &identity)?,
             identity,
+            known_erasures: KnownErasures::load(storage, &outbox, cache.erased_position)?,
             cache,
             idempotency_keys: IdempotencyKeys::load(storage)?,
-            known_erasures: KnownErasures::load(storage, outbox.is_new)?,
             offered_end_index: outbox.indexes().end,
             missing_writes: MissingWrites::load(storage, &outbox)?,
             outbox,

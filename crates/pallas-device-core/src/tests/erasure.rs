@@ -2,13 +2,14 @@ use pallas_codec::entry::Operation::{Delete, Put};
 use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
 use pallas_wire::client_message::{ClientReply, ClientRequest, NEXT_WRITE_PRODUCER};
 use pallas_wire::collection::{ERASURE_COLLECTION, INDEX_COLLECTION};
-use pallas_wire::erasure::{ErasureMarker, ErasureReason, compute_key_digest};
+use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason, compute_key_digest};
 use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{Query, Selection};
 use pallas_wire::write::Change;
 use serde_json::{Value, json};
 
 use super::fixture::{Fixture, create_change, create_key};
+use crate::storage::{Storage, Table};
 
 #[test]
 fn an_erasure_reaches_offline_reads_while_older_own_writes_are_unsealed() {
@@ -116,4 +117,21 @@ fn an_index_subscription_drops_an_erased_record_before_the_marker_is_read() {
     fixture.exchange_messages();
 
     assert!(!has_offline_value(&mut fixture, "1"));
+}
+
+#[test]
+fn a_device_that_has_lost_its_record_of_known_erasures_reports_the_applied_ones() {
+    let mut fixture = Fixture::create_online();
+    erase_record(&mut fixture, "1");
+    announce_erasures(&mut fixture);
+    fixture.exchange_messages();
+    fixture.storage.delete(Table::ClientState, b"known erasures").unwrap();
+    fixture.restart();
+    let write_id = fixture.submit_write("2", Put, json!({}));
+    fixture.connect();
+
+    fixture.deliver_reply(ClientReply::AskKnownErasures(write_id));
+
+    let known = Some(BranchPosition { branch: 0, position: fixture.notice.erased_position });
+    assert!(fixture.take_requests().contains(&ClientRequest::KnownErasures { write_id, known }));
 }
