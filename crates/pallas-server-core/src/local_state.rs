@@ -106,3 +106,61 @@ fn subtract_range(ranges: &[Positions], other: &Positions) -> Vec<Positions> {
     let after = WritePosition(other.end().0 + 1)..=WritePosition(u64::MAX);
     [before, after].iter().flat_map(|rest| intersect_ranges(ranges, rest)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use pallas_codec::hash::Hash;
+    use pallas_wire::compatibility::FormatLevel;
+    use pallas_wire::ids::Epoch;
+    use pallas_wire::register::branch::LostStripes;
+    use pallas_wire::register::{Membership, Version};
+
+    use super::*;
+    use crate::archive::SegmentListing;
+
+    fn create_value(generation: u16, counter: u64, sealed_position: u64) -> RegisterValue {
+        let mut value = RegisterValue::from_genesis(Membership {
+            genesis: Hash::default(),
+            version: Version { epoch: Epoch { generation, number: 1 }, counter },
+            voter_sets: Vec::new(),
+            revocations: Default::default(),
+            format_level: FormatLevel::V0_3,
+        });
+        value.archive.sealed.write = WritePosition(sealed_position);
+        value
+    }
+
+    /// Each of `segments` is a last position and whether a stripe is damaged.
+    fn create_state(counter: u64, segments: &[(u8, bool)]) -> LocalState {
+        let create_listing = |&(last_position, has_gaps): &(u8, bool)| SegmentListing {
+            last_position: WritePosition(last_position.into()),
+            stripes: vec![Hash([last_position; 32])],
+            has_gaps,
+        };
+        let value = Arc::new(create_value(0, counter, segments[segments.len() - 1].0.into()));
+        let manifest = LocalManifest { segments: segments.iter().map(create_listing).collect(), ..Default::default() };
+        LocalState { end: value.archive.sealed, value, manifest: Some(manifest) }
+    }
+
+    #[test]
+    fn each_ancestor_supplies_the_lost_positions_that_newer_ones_lack() {
+        let create_range = |first, last| WritePosition(first)..=WritePosition(last);
+        let lost = LostStripes { hashes: [Hash::default()].into(), segment_ranges: vec![create_range(11, 100)] };
+        let mut current = create_value(1, 1, 100);
+        current.branches.push(Branch::from_base(&create_value(0, 9, 100), &lost));
+        let states = [
+            create_state(4, &[(50, true), (90, false)]),
+            create_state(3, &[(50, true), (70, false)]),
+            create_state(2, &[(20, false)]),
+            create_state(1, &[(15, false)]),
+        ];
+
+        let ancestors = select_ancestors(&current, &states);
+
+        let actual = ancestors.iter().map(|ancestor| (ancestor.version.counter, ancestor.missing_ranges.clone()));
+        let expected = [(4, vec![create_range(11, 50), create_range(51, 90)]), (2, vec![create_range(11, 20)])];
+        assert_eq!(Vec::from_iter(actual), expected);
+        ancestors.into_iter().for_each(|ancestor| current.add_ancestor(ancestor));
+        assert_eq!(select_ancestors(&current, &states), []);
+    }
+}

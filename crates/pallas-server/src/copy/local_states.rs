@@ -9,7 +9,7 @@ use pallas_server_core::local_state::LocalState;
 use pallas_wire::register::RegisterValue;
 
 use super::CopyWriter;
-use super::seed::read_seed_values;
+use super::seed::{read_seed_bases, read_seed_states};
 use super::value_directory::ValueDirectory;
 use super::value_file::{ValueFile, ValueName};
 use crate::archive::StripeFiles;
@@ -17,7 +17,8 @@ use crate::archive::StripeFiles;
 impl CopyWriter {
     /// The directory is read at each call, because its disk may be plugged in later.
     pub fn list_seed_values(&self) -> Vec<LocalValue> {
-        self.read_seed_files().iter().filter_map(|file| file.decrypt(&self.data_key)).collect()
+        let files = self.seed_directory.iter().flat_map(|directory| read_seed_bases(directory, &self.data_key));
+        files.filter_map(|file| file.decrypt(&self.data_key)).collect()
     }
 
     /// Lists the value files of the history of `current` that belong to another branch. It reads no file.
@@ -39,16 +40,15 @@ impl CopyWriter {
             });
             Some(LocalState { value, manifest, end })
         };
-        let files = self.list_value_files().into_iter().chain(self.read_seed_files());
+        let files = self
+            .list_value_files()
+            .into_iter()
+            .chain(self.seed_directory.as_deref().map(read_seed_states).unwrap_or_default());
         let selected = files.filter(|file| file.summary.is_complete && is_selected(file.get_name()));
         let mut states = Vec::from_iter(selected.filter_map(verify_state));
         states.sort_by_key(|state| Reverse((state.value.version(), state.end.batch)));
         states.dedup_by_key(|state| state.value.version());
         states
-    }
-
-    fn read_seed_files(&self) -> Vec<ValueFile> {
-        self.seed_directory.iter().flat_map(|directory| read_seed_values(directory, &self.data_key)).collect()
     }
 
     fn iter_directories(&self) -> impl Iterator<Item = &PathBuf> {

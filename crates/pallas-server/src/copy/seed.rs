@@ -11,10 +11,9 @@ use super::transfer::{exclude_truncated_stripes, is_transferred_backup};
 use super::value_directory::ValueDirectory;
 use super::value_file::ValueFile;
 
-/// Returns the values of `directory`, oldest first. Its checkpoints are included, because any stripe may be damaged.
-///
-/// The rows of its batch log are added to the values that have no batches of their own, or else to a quarantine.
-pub(super) fn read_seed_values(directory: &Path, data_key: &DataKey) -> Vec<ValueFile> {
+/// Returns the values of `directory` that an election may adopt. The partial states of a transfer are only salvaged, which
+/// saves a round of the forced recovery.
+pub(super) fn read_seed_bases(directory: &Path, data_key: &DataKey) -> Vec<ValueFile> {
     let mut values = ValueDirectory::read(directory);
     match values.require_readable().and_then(|()| list_stripes(directory)) {
         Ok(mut present_stripes) if is_transferred_backup(directory) => {
@@ -24,6 +23,13 @@ pub(super) fn read_seed_values(directory: &Path, data_key: &DataKey) -> Vec<Valu
         Ok(_) => {}
         Err(error) => tracing::warn!(%error, "cannot read all of the seed directory"),
     }
+    values.values
+}
+
+/// Returns the values of `directory` with their batches, oldest first. Its checkpoints are included, because any stripe
+/// may be damaged. A batch log without values is returned as a quarantine.
+pub(super) fn read_seed_states(directory: &Path) -> Vec<ValueFile> {
+    let mut values = ValueDirectory::read(directory);
     values.values.retain(|file| !file.is_quarantine());
     match read_without_changes(directory) {
         Ok((rows, _)) if !rows.is_empty() => {

@@ -18,7 +18,7 @@ use super::batch_log::{BatchLog, StoredBatch};
 use super::earlier_states::{EarlierState, list_earlier_states};
 use super::high_water_mark::{MarkWriter, get_newest_version};
 use super::other_history::move_other_histories;
-use super::seed::read_seed_values;
+use super::seed::read_seed_states;
 use super::value_directory::ValueDirectory;
 use super::value_file::ValueFile;
 use super::{CopyError, CopySnapshot, list_stripes};
@@ -276,7 +276,7 @@ impl LocalCopy {
     fn collect_batches(&mut self, genesis: Hash, epoch: Epoch) -> Result<Vec<Bytes>, CopyError> {
         self.select_history(genesis)?;
         let logged = BTreeSet::from_iter(self.batch_log.load_batches()?.into_iter().map(|row| row.batch));
-        let seed_files = self.seed_directory.iter().flat_map(|directory| read_seed_values(directory, &self.data_key));
+        let seed_files = self.seed_directory.iter().flat_map(|directory| read_seed_states(directory));
         let files = seed_files
             .chain(self.values.values.iter().filter(|file| !file.is_quarantine()).cloned())
             .filter(|file| !file.is_foreign_to(genesis));

@@ -134,14 +134,11 @@ fn a_damaged_batch_of_a_stopped_server_does_not_replace_the_intact_one_in_its_ba
     devices[0].save_attachment("patients/1/attachments/scan", generate_photo(70_000, 1));
     let expected = site.run_command("export --data-dir primary");
     drop(devices);
-    // The export of a restarted server opens the batch log, which moves its rows out of the checksummed write-ahead log.
     primary.kill();
-    primary.start();
-    primary.wait_for_state("electing");
-    site.run_command("export --data-dir primary");
-    primary.kill();
-    site.run_command("backup --data-dir primary --output backup");
+    // Moves the rows out of the write-ahead log, which has checksums.
     let path = site.get_path("primary/batches/log.sqlite");
+    rusqlite::Connection::open(&path).unwrap().query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(())).unwrap();
+    site.run_command("backup --data-dir primary --output backup");
     let mut contents = fs::read(&path).unwrap();
     contents[40_000] ^= 1;
     fs::write(path, contents).unwrap();
