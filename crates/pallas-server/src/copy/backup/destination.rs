@@ -1,12 +1,13 @@
 //! Decides whether a directory is the backup's disk, or only the path at which that disk is usually mounted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use pallas_net::files::{self, FileError};
 use pallas_status::report::convert_to_unix_time;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::copy::CopyError;
@@ -16,6 +17,8 @@ use crate::copy::value_directory::ValueDirectory;
 const DESTINATIONS_FILE: &str = "backup-destinations";
 /// In the data directory: the start of the last complete backup, in seconds since 1970.
 pub(in crate::copy) const BACKUP_TIME_FILE: &str = "last-backup";
+/// In the data directory: a JSON array with the result of [`list_backups_with_old_states`].
+const OLD_STATES_FILE: &str = "backups-with-old-states";
 /// A directory under these that is on the file system of their parent is a mount point without its disk.
 const MOUNT_ROOTS: [&str; 4] = ["/media", "/mnt", "/run/media", "/Volumes"];
 
@@ -34,6 +37,8 @@ enum Location {
     /// The backup was on a separate disk with this mount point.
     MountPoint(PathBuf),
 }
+
+type Locations = BTreeMap<PathBuf, Location>;
 
 pub(super) struct Destination {
     path: PathBuf,
@@ -54,7 +59,7 @@ impl Destination {
         let mount_point = find_mount_point(&path).unwrap_or_default();
         let is_below_mount_point = |other: &Path| other != mount_point && other.starts_with(&mount_point);
         let mut mount_roots = MOUNT_ROOTS.into_iter().map(Path::new).filter(|root| path.starts_with(root));
-        let is_unmounted = match read_destinations(data_directory).get(&path) {
+        let is_unmounted = match read_json::<Locations>(&data_directory.join(DESTINATIONS_FILE)).get(&path) {
             _ if mount_roots.any(is_below_mount_point) => true,
             Some(Location::IsOnServerDisk(false) | Location::MountPoint(_)) if is_on_server_disk => true,
             Some(Location::MountPoint(usual)) if is_below_mount_point(usual) && !ValueDirectory::exists_in(&path) => {
@@ -76,8 +81,23 @@ impl Destination {
     pub fn record_use(&self, data_directory: &Path) {
         let mount_point = Location::MountPoint(self.mount_point.clone());
         let location = if self.is_on_server_disk { Location::IsOnServerDisk(true) } else { mount_point };
-        record_location(data_directory, &self.path, location);
+        update_json(&data_directory.join(DESTINATIONS_FILE), |locations: &mut Locations| {
+            locations.insert(self.path.clone(), location);
+        });
     }
+
+    pub fn record_old_states(&self, data_directory: &Path, has_old_states: bool) {
+        update_json(&data_directory.join(OLD_STATES_FILE), |paths: &mut BTreeSet<PathBuf>| {
+            paths.remove(&self.path);
+            paths.extend(has_old_states.then(|| self.path.clone()));
+        });
+    }
+}
+
+/// Lists the backups whose last update kept a state that no erasure reaches: the previous one for lack of space, or one
+/// from before a forced recovery.
+pub fn list_backups_with_old_states(data_directory: &Path) -> BTreeSet<PathBuf> {
+    read_json(&data_directory.join(OLD_STATES_FILE))
 }
 
 /// Returns the mount point of the file system on which `path` is or would be created.
@@ -88,19 +108,20 @@ fn find_mount_point(path: &Path) -> Option<PathBuf> {
 }
 
 /// A failure is only logged, because the data directory of a stopped server may be read-only.
-fn record_location(data_directory: &Path, path: &Path, location: Location) {
-    let mut destinations = read_destinations(data_directory);
-    if destinations.insert(path.to_owned(), location.clone()) != Some(location)
-        && let Ok(contents) = serde_json::to_vec(&destinations)
-        && let Err(error) = files::replace_file(&data_directory.join(DESTINATIONS_FILE), &contents)
+fn update_json<T: Clone + Default + PartialEq + Serialize + DeserializeOwned>(path: &Path, edit: impl FnOnce(&mut T)) {
+    let stored: T = read_json(path);
+    let mut edited = stored.clone();
+    edit(&mut edited);
+    if edited != stored
+        && let Ok(contents) = serde_json::to_vec(&edited)
+        && let Err(error) = files::replace_file(path, &contents)
     {
         tracing::warn!(%error, "cannot record the backup's destination");
     }
 }
 
-fn read_destinations(data_directory: &Path) -> BTreeMap<PathBuf, Location> {
-    let contents = std::fs::read(data_directory.join(DESTINATIONS_FILE)).unwrap_or_default();
-    serde_json::from_slice(&contents).unwrap_or_default()
+fn read_json<T: Default + DeserializeOwned>(path: &Path) -> T {
+    serde_json::from_slice(&std::fs::read(path).unwrap_or_default()).unwrap_or_default()
 }
 
 pub(super) fn record_backup_time(data_directory: &Path, time: SystemTime) {

@@ -20,7 +20,7 @@ use pallas_net::files::FileError;
 use serde::Serialize;
 
 pub(super) use self::destination::BACKUP_TIME_FILE;
-pub use self::destination::Trigger;
+pub use self::destination::{Trigger, list_backups_with_old_states};
 pub use self::verification::verify_backup;
 pub use self::writer::BackupWriter;
 use super::CopyError;

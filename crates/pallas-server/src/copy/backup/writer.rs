@@ -87,6 +87,8 @@ impl<'a> BackupWriter<'a> {
             backup.remove_checkpoints(&snapshot, &self.unavailable_stripes)?;
             result = self.write_state(&mut backup, &snapshot);
         }
+        let earlier_state_count = count_earlier_states(&backup.values.values);
+        destination.record_old_states(self.data_directory, earlier_state_count > 0 || is_disk_full(&result));
         if is_disk_full(&result) {
             let missing_bytes = backup.sum_missing_bytes(&snapshot, &StripeFiles::open_seed(self.data_directory));
             let (directory, has_erased_values) = (self.output_directory.into(), backup.has_erased_values(&snapshot));
@@ -96,7 +98,6 @@ impl<'a> BackupWriter<'a> {
         backup.require_same_directory()?;
         record_backup_time(self.data_directory, time);
         let (written_bytes, is_on_server_disk) = (self.written_bytes, destination.is_on_server_disk);
-        let earlier_state_count = count_earlier_states(&backup.values.values);
         Ok(BackupSummary { written_bytes, is_on_server_disk, earlier_state_count, ..BackupSummary::new(newest) })
     }
 

@@ -58,6 +58,7 @@ fn a_full_disk_keeps_its_backup_and_recovers_once_the_history_fits() {
         return;
     }
     const BACKUP: &str = "backup --data-dir primary --output usb/north";
+    const ERASE: &str = "erase --deleted-attachments --older-than 0s --fleet-dir fleet --site north --data-dir primary";
     let (site, primary, devices) = Site::start(7);
     run_program(&site, "mkdir usb && mount -t tmpfs -o size=3m tmpfs usb");
     let format_key = |index| format!("patients/1/attachments/{index}");
@@ -67,9 +68,7 @@ fn a_full_disk_keeps_its_backup_and_recovers_once_the_history_fits() {
     };
     let erase_photos = |indexes: std::ops::Range<u64>| {
         indexes.for_each(|index| drop(devices[0].save_write("DELETE", &format_key(index), &json!(null))));
-        site.run_command(
-            "erase --deleted-attachments --older-than 0s --fleet-dir fleet --site north --data-dir primary",
-        );
+        site.run_command(ERASE);
     };
     devices[0].save_write("PUT", "patients/1", &json!({"name": "Amina"}));
     site.run_command(BACKUP);
@@ -87,6 +86,8 @@ fn a_full_disk_keeps_its_backup_and_recovers_once_the_history_fits() {
     save_photos(14..19);
     site.assert_command_fails(BACKUP, "keeps its previous state");
     site.run_command("backup --verify --output usb/north");
+    site.assert_command_fails(BACKUP, "values that were erased since");
+    assert_eq!(pallas_server::copy::backup::list_backups_with_old_states(&primary.data_directory).len(), 1);
     assert!(site.run_command(&format_offline_export("usb/north")) == expected);
     run_program(&site, "mount -o remount,size=5m -t tmpfs tmpfs usb");
     site.run_command(&format!("{BACKUP} --verify"));
