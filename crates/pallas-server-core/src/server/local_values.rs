@@ -1,6 +1,7 @@
 //! The register values of the server's disk and seed directory, as bases of an election and sources of salvage (rules C3
 //! and C4).
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
@@ -61,6 +62,13 @@ impl Server {
         connected.into_iter().for_each(|member| self.election.record_pre_vote(&mut self.context, member, true));
         self.advance_election();
         true
+    }
+
+    /// Records for each path of `destinations` whether its backup belongs on a separate disk, and returns the site's paths
+    /// that do.
+    pub fn update_backup_paths(&mut self, destinations: &BTreeMap<String, bool>) -> BTreeSet<String> {
+        self.context.presence.record_backup_paths(destinations);
+        self.context.presence.backup_paths() | self.standby.prefetcher.presence().backup_paths()
     }
 
     /// Returns the newest value of the branch that this server follows.

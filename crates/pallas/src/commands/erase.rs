@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use clap::{ArgGroup, Args};
 use pallas_codec::entry::RecordKey;
 use pallas_server::admin::{AdminClient, ErasureProgress, ErasureSummary};
+use pallas_server::copy::backup::list_backups_with_old_states;
 use pallas_wire::erasure::ErasureTarget;
 
 use super::authority::AuthorityArguments;
@@ -83,6 +84,13 @@ impl EraseArguments {
             eprintln!(
                 "warning: the server keeps {kept_state_count} states from before a forced recovery, which may have the \
                  values and writes that the history lacks; it deletes each once it has salvaged those writes"
+            );
+        }
+        for path in list_backups_with_old_states(&self.data_dir) {
+            eprintln!(
+                "warning: erased values may remain in the backup in {}: it needs a larger disk, or keeps a state from \
+                 before a forced recovery; `pallas backup` says which",
+                path.display()
             );
         }
         match progress {

@@ -1,6 +1,6 @@
-//! What the next server needs for its status pages and its drills, stored beside the presence statistics.
+//! What the next server needs for its status pages, drills and backups, stored beside the presence statistics.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::versioned::{DecodeError, Format, migrate};
@@ -13,6 +13,8 @@ use super::marks::DeviceMarks;
 use super::{DeviceRecord, Presence, PresenceSnapshot};
 
 const PAGE_FORMAT: Format = Format::new("presence statistics", 3);
+/// Bounds the size of the page at a site whose backups each get a new directory.
+const MAX_BACKUP_PATH_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupRecord {
@@ -35,6 +37,9 @@ pub(super) struct SiteNotes {
     unix_time: Option<u64>,
     backup: BackupRecord,
     absences: BTreeMap<Member, UnobservedAbsence>,
+    /// The paths of the backups that belong on separate disks. The page stores them after the notes.
+    #[serde(skip)]
+    backup_paths: BTreeSet<String>,
 }
 
 impl SiteNotes {
@@ -44,12 +49,12 @@ impl SiteNotes {
 }
 
 #[derive(Serialize, Deserialize)]
-struct PresencePage(PresenceSnapshot, SiteNotes, DeviceMarks);
+struct PresencePage(PresenceSnapshot, SiteNotes, DeviceMarks, BTreeSet<String>);
 
 /// Version 2 has no marks.
 impl From<(PresenceSnapshot, SiteNotes)> for PresencePage {
     fn from((snapshot, notes): (PresenceSnapshot, SiteNotes)) -> Self {
-        Self(snapshot, notes, DeviceMarks::default())
+        Self(snapshot, notes, DeviceMarks::default(), BTreeSet::new())
     }
 }
 
@@ -75,11 +80,32 @@ impl Presence {
         backup
     }
 
+    /// Records for each path of `destinations` whether its backup belongs on a separate disk.
+    pub fn record_backup_paths(&mut self, destinations: &BTreeMap<String, bool>) {
+        let known = self.notes.backup_paths.iter();
+        let paths = known.chain(destinations.keys().filter(|path| !self.notes.backup_paths.contains(*path)));
+        let separate = paths.filter(|path| destinations.get(*path) != Some(&false));
+        let paths = BTreeSet::from_iter(separate.take(MAX_BACKUP_PATH_COUNT).cloned());
+        if paths != self.notes.backup_paths {
+            self.notes.backup_paths = paths;
+            self.invalidate_snapshot();
+        }
+    }
+
+    pub fn backup_paths(&self) -> &BTreeSet<String> {
+        &self.notes.backup_paths
+    }
+
     /// Returns the payload of a new presence page, if the statistics have changed.
     pub fn encode_changed_page(&mut self, level: FormatLevel) -> Option<Vec<u8>> {
         let snapshot = self.take_changed_snapshot()?;
         Some(if level >= FormatLevel::V0_4 {
-            PAGE_FORMAT.encode(&PresencePage(snapshot, self.notes.clone(), self.list_marks()))
+            PAGE_FORMAT.encode(&PresencePage(
+                snapshot,
+                self.notes.clone(),
+                self.list_marks(),
+                self.notes.backup_paths.clone(),
+            ))
         } else if level >= FormatLevel::V0_3 {
             Format::new(PAGE_FORMAT.name, 2).encode(&(snapshot, &self.notes))
         } else {
@@ -88,7 +114,7 @@ impl Presence {
     }
 
     pub fn restore_page(&mut self, payload: &[u8]) -> Result<(), DecodeError> {
-        let PresencePage(snapshot, stored, marks) = PAGE_FORMAT.decode_migrating(
+        let PresencePage(snapshot, stored, marks, backup_paths) = PAGE_FORMAT.decode_migrating(
             payload,
             &[migrate::<PresenceSnapshot, _>, migrate::<(PresenceSnapshot, SiteNotes), _>],
         )?;
@@ -117,6 +143,7 @@ impl Presence {
         }
         self.restore_snapshot(snapshot);
         self.restore_marks(&marks);
+        self.notes.backup_paths.extend(backup_paths);
         Ok(())
     }
 

@@ -100,6 +100,21 @@ pub fn list_backups_with_old_states(data_directory: &Path) -> BTreeSet<PathBuf> 
     read_json(&data_directory.join(OLD_STATES_FILE))
 }
 
+/// Returns for the path of each known backup whether it belongs on a separate disk.
+pub(super) fn list_destinations(data_directory: &Path) -> BTreeMap<String, bool> {
+    let locations = read_json::<Locations>(&data_directory.join(DESTINATIONS_FILE)).into_iter();
+    locations.map(|(path, location)| (path.display().to_string(), location != Location::IsOnServerDisk(true))).collect()
+}
+
+/// Records that another server had `separate_paths` on separate disks, unless this server has used them itself.
+pub(super) fn inherit_destinations(data_directory: &Path, separate_paths: BTreeSet<String>) {
+    update_json(&data_directory.join(DESTINATIONS_FILE), |locations: &mut Locations| {
+        for path in separate_paths {
+            locations.entry(path.into()).or_insert(Location::IsOnServerDisk(false));
+        }
+    });
+}
+
 /// Returns the mount point of the file system on which `path` is or would be created.
 fn find_mount_point(path: &Path) -> Option<PathBuf> {
     let existing = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok())?;

@@ -10,7 +10,7 @@ use pallas_status::report::convert_to_unix_time;
 use parking_lot::Mutex;
 
 use super::destination::read_backup_time;
-use super::source::BackupSource;
+use super::source::{BackupSource, exchange_destinations};
 use super::{BackupWriter, Trigger};
 use crate::copy::backup_label::BackupLabel;
 use crate::copy::{CopyError, CopyWriter};
@@ -82,7 +82,9 @@ impl BackupSchedule {
     }
 
     async fn update_site_notes_periodically(self) {
-        while self.update_site_notes().await.is_ok() {
+        while self.update_site_notes().await.is_ok()
+            && exchange_destinations(&self.server, &self.copy.data_directory).await.is_ok()
+        {
             tokio::time::sleep(NOTES_INTERVAL).await;
         }
     }

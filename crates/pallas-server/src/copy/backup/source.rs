@@ -1,6 +1,7 @@
 //! What a backup needs from a running server.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 
 use pallas_codec::hash::Hash;
@@ -11,9 +12,10 @@ use pallas_wire::erasure::ErasureReason;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
+use super::destination::{inherit_destinations, list_destinations};
 use crate::archive::StripeFiles;
 use crate::copy::{CopyError, CopySnapshot, CopyWriter};
-use crate::handle::ServerHandle;
+use crate::handle::{ServerHandle, ServerStopped};
 use crate::store::{LoggedErasure, RecordStore};
 
 #[derive(Clone)]
@@ -45,6 +47,8 @@ impl BackupSource {
         let snapshot = self.copy.take_snapshot()?;
         let erasure_digest =
             erasures.and_then(compute_erasure_digest).or_else(|| self.compute_sealed_digest(&snapshot));
+        // The writer checks its destination next. A server that has stopped has nothing to add.
+        let _ = self.runtime.block_on(exchange_destinations(&self.server, &self.copy.data_directory));
         Ok(CopySnapshot { erasure_digest, ..snapshot })
     }
 
@@ -63,6 +67,13 @@ impl BackupSource {
         }
         cached.map(|(_, digest)| digest)
     }
+}
+
+/// Tells the site which backups of `data_directory` belong on separate disks, and learns those of earlier servers.
+pub(super) async fn exchange_destinations(server: &ServerHandle, data_directory: &Path) -> Result<(), ServerStopped> {
+    let own = list_destinations(data_directory);
+    inherit_destinations(data_directory, server.call(move |server, _| server.update_backup_paths(&own)).await?);
+    Ok(())
 }
 
 /// The digest changes when an ordered erasure is logged, and again when the server's stripes have been rewritten.

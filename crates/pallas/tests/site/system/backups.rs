@@ -53,6 +53,29 @@ fn an_empty_mount_point_on_a_third_file_system_gets_no_backup() {
 
 #[test]
 #[ignore = "needs a mount namespace"]
+fn a_spare_knows_that_a_backup_belongs_on_a_separate_disk() {
+    if !enter_namespaces() {
+        return;
+    }
+    let (mut site, mut primary, devices) = Site::start(7);
+    run_program(&site, "mkdir usb && mount -t tmpfs tmpfs usb");
+    // The server reads the first destination during the second backup at the latest, and stores it with the import.
+    ["usb/north", "local"]
+        .into_iter()
+        .for_each(|path| drop(site.run_command(&format!("backup --data-dir primary --output {path}"))));
+    crate::copies::import_rows(&site, "patients");
+    run_program(&site, "umount --lazy usb");
+    primary.kill();
+    let spare = site.start_spare("spare");
+    spare.wait_for_state("serving");
+    devices[0].save_write("PUT", "visits/1", &json!({}));
+    spare.wait_until_sealed();
+    site.assert_command_fails("backup --data-dir spare --output usb/north", "is not mounted");
+    site.run_command("backup --data-dir spare --output local");
+}
+
+#[test]
+#[ignore = "needs a mount namespace"]
 fn a_full_disk_keeps_its_backup_and_recovers_once_the_history_fits() {
     if !enter_namespaces() {
         return;
@@ -87,7 +110,8 @@ fn a_full_disk_keeps_its_backup_and_recovers_once_the_history_fits() {
     site.assert_command_fails(BACKUP, "keeps its previous state");
     site.run_command("backup --verify --output usb/north");
     site.assert_command_fails(BACKUP, "values that were erased since");
-    assert_eq!(pallas_server::copy::backup::list_backups_with_old_states(&primary.data_directory).len(), 1);
+    let erasure = site.create_command(ERASE).output().unwrap();
+    assert!(String::from_utf8_lossy(&erasure.stderr).contains("usb/north"));
     assert!(site.run_command(&format_offline_export("usb/north")) == expected);
     run_program(&site, "mount -o remount,size=5m -t tmpfs tmpfs usb");
     site.run_command(&format!("{BACKUP} --verify"));
