@@ -368,9 +368,9 @@ impl Service {
         if self.admits_offers(context) {
             self.admission.start_bundle();
         }
-        let chunk_size = match self.admission.has_bundle() {
-            true => replicator.compute_bundle_chunk_size(context).min(context.config.archive.bundle_raw_bytes / 64),
-            false => replicator.get_data_size(CODED_CHUNK_BYTES),
+        let chunk_size = match self.admission.get_max_bundle_chunk_size(context.config.archive.bundle_raw_bytes) {
+            Some(max_size) => replicator.compute_bundle_chunk_size(context).min(max_size),
+            None => replicator.get_data_size(CODED_CHUNK_BYTES),
         };
         let allowance = self.compute_allowance(context, replicator);
         let end = self.log.end();

@@ -5,6 +5,8 @@ use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::backlog::TurnBuilder;
 use pallas_wire::client_message::{ClientReply, ClientRequest, RequestPace};
 use pallas_wire::compatibility::Release;
+use pallas_wire::holder_message::HolderResponse;
+use pallas_wire::message::DeviceBody;
 use pallas_wire::status::BacklogStatus;
 use pallas_wire::write::Write;
 use rand::SeedableRng;
@@ -161,4 +163,34 @@ fn requests_are_paced_only_while_rounds_are_late() {
 
     cluster.run_for_seconds(5);
     assert_eq!(send_read(&mut cluster), None);
+}
+
+#[test]
+fn the_chunks_of_an_abandoned_bundle_are_sealed_although_the_next_bundle_lacks_space_too() {
+    let mut cluster = Cluster::start_site(12);
+    cluster.servers[0].machine.context.config.archive.bundle_raw_bytes = 64 << 10;
+    let backlog = create_backlog(&mut cluster, 0);
+    send_turn(&mut cluster, 0, &backlog);
+    cluster.wait_until(|cluster| !list_batches(cluster).is_empty());
+
+    while cluster.get_value(0).archive.sealed.batch.0 == 0 && cluster.now.0.as_secs() < 180 {
+        let report = HolderResponse::Capacity { free_bytes: 1 << 30, tail_free_bytes: 0, is_charging: false };
+        cluster.devices.iter_mut().for_each(|device| device.acceptor.send(DeviceBody::Holder(report.clone())));
+        cluster.run_step();
+    }
+
+    let sealed = cluster.get_value(0).archive.sealed;
+    assert_eq!((sealed.batch.0, sealed.write.0), (list_batches(&cluster).len() as u64, 0));
+}
+
+#[test]
+fn a_small_bundle_that_compresses_badly_takes_few_rounds() {
+    let mut cluster = Cluster::start_site(12);
+    cluster.servers[0].machine.context.config.archive.bundle_raw_bytes = 4 << 10;
+    let backlog = create_backlog(&mut cluster, 0);
+
+    send_turn(&mut cluster, 0, &backlog[..4]);
+
+    cluster.wait_until_saved(0, &backlog[3]);
+    assert!(list_batches(&cluster).len() <= 4);
 }

@@ -5,6 +5,7 @@ mod cluster;
 mod connections;
 mod credentials;
 mod device_node;
+mod erasure;
 mod forced_recovery;
 mod identity;
 mod server_node;

@@ -59,6 +59,13 @@ impl Admission {
         self.bundle.is_some()
     }
 
+    /// Returns the limit on a chunk of the current bundle. Rounds are paced, so it grows with a bundle that compresses
+    /// badly: only the link may limit the rate of a drain.
+    pub fn get_max_bundle_chunk_size(&self, max_raw_bytes: usize) -> Option<usize> {
+        let (chunks, _) = self.bundle.as_ref()?;
+        Some((max_raw_bytes / 64).max((chunks.offset + chunks.remaining.len()).div_ceil(4)))
+    }
+
     /// Returns whether this bundle or the next has a chunk to send.
     pub fn has_bundle_chunks(&self) -> bool {
         self.has_bundle() || (self.large_write.is_none() && self.bundler.has_encoded_bundle())

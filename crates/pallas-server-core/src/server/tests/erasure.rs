@@ -1,0 +1,84 @@
+//! Rewrites on sites with full devices (rule E3).
+
+use pallas_codec::entry::{ProducerId, RecordKey, WriteId};
+use pallas_wire::erasure::{ErasureMarker, ErasureReason};
+use pallas_wire::write::{AdmittedWrite, Write};
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+
+use super::cluster::Cluster;
+
+/// Seals a record of `character_count` random characters and a small one, and returns the key of the latter.
+fn seal_segment(cluster: &mut Cluster, character_count: usize) -> RecordKey {
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(cluster.get_log(0).len() as u64);
+    let value = format!(r#"{{"note":"{}"}}"#, Alphanumeric.sample_string(&mut rng, character_count));
+    let write = cluster.devices[0].create_write(value);
+    cluster.devices[0].offer_write(&write);
+    let key = cluster.save_write(0).changes.remove(0).key;
+    cluster.wait_until_sealed(0);
+    cluster.run_for_seconds(5);
+    key
+}
+
+fn set_free_bytes(cluster: &mut Cluster, devices: &[usize], free_bytes: u64) {
+    cluster.disconnect_devices(devices);
+    for &device in devices {
+        let storage = &mut cluster.devices[device].storage;
+        storage.capacity_bytes =
+            Some(free_bytes + storage.entries.values().map(|value| value.len() as u64).sum::<u64>());
+    }
+    cluster.connect_devices(0, devices);
+    cluster.run_for_seconds(5);
+}
+
+/// Returns once `server` stores no value of `keys`.
+#[track_caller]
+pub(super) fn erase_records(cluster: &mut Cluster, server: usize, keys: &[RecordKey]) {
+    let id = WriteId { producer: ProducerId([255; 12]), sequence: 1 };
+    let changes = ErasureMarker::create_changes("marker".into(), ErasureReason::Record, keys);
+    let admitted = AdmittedWrite::new(Write { id, previous_producer_write: None, time_ms: 0, changes }, "ana".into());
+    let machine = &mut cluster.servers[server].machine;
+    machine.log_erasure(machine.get_restored_epoch().unwrap(), vec![admitted]);
+    cluster.wait_until(|cluster| {
+        let mut entries = cluster.servers[server].workspace.log.iter();
+        cluster.get_log(server).contains(&id)
+            && entries.all(|entry| entry.value.is_empty() || !keys.contains(&entry.key))
+    });
+}
+
+#[test]
+fn the_steps_of_an_erasure_wait_for_a_full_device_only_once() {
+    let mut cluster = Cluster::start_site(8);
+    let keys = [(); 3].map(|()| seal_segment(&mut cluster, 0));
+
+    set_free_bytes(&mut cluster, &[7], 0);
+
+    erase_records(&mut cluster, 0, &keys);
+}
+
+#[test]
+fn a_rewrite_takes_a_higher_k_if_too_few_devices_have_space_for_the_former() {
+    let mut cluster = Cluster::start_site(11);
+    let key = seal_segment(&mut cluster, 60_000);
+    set_free_bytes(&mut cluster, &[5, 6, 7, 8, 9, 10], 25_000);
+
+    erase_records(&mut cluster, 0, &[key]);
+
+    let manifest = cluster.servers[0].machine.archive().manifest().unwrap();
+    let stripe = manifest.iter_segment_stripes(&manifest.segments[0]).next().unwrap();
+    assert_eq!(stripe.data_count, 3);
+}
+
+#[test]
+fn a_rewrite_takes_the_space_of_a_staged_merge() {
+    let mut cluster = Cluster::start_site(7);
+    (0..3).for_each(|_| drop(seal_segment(&mut cluster, 3_000)));
+    cluster.disconnect_devices(&[6]);
+    seal_segment(&mut cluster, 3_000);
+    let key = seal_segment(&mut cluster, 60_000);
+    set_free_bytes(&mut cluster, &[0, 1, 2, 3, 4, 5], 45_000);
+    let staged = &cluster.servers[0].machine.archive().manifest().unwrap().staged_segments;
+    assert_eq!(Vec::from_iter(staged.iter().map(|segment| segment.positions.start().0)), [1]);
+
+    erase_records(&mut cluster, 0, &[key]);
+}
