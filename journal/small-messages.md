@@ -100,3 +100,15 @@ would save about 1.4 Mbit/s more. It is not built: tail recovery, salvage and of
 - **Bursts** caused most of the tail: ten link probes at once, 128 pings, 32 notices in a tick, a seal at a quarter of the
   link, and 63 copies of a register value. They are now spread out, replaced by the exchange's round trips, or compressed.
   These changes were measured only together: at twice the load, p99 after the first 4 s fell from 2.3 s to 0.9 s.
+
+## Earlier retries
+
+The case `steady` of `experiments/wifi-service/run`, in its first 25 s and in the next 30 s. The build with earlier retries
+also had [polling](uplink-polling.md), which never started.
+
+| The first retry waits for this percentile of the service time | Saved p99, ms | Airtime, % | Mbit/s |
+|---|---|---|---|
+| 97.5, one run (kept) | 245, then 197 | 58, then 55 | 10.2, then 9.3 |
+| 86, two runs | 229 to 237, then 188 to 189 | 59, then 56 to 57 | 10.2 to 10.3, then 9.4 to 9.5 |
+
+One run is too little to show a gain of 4%, and the airtime is further from its target than the latency.

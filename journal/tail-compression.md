@@ -26,3 +26,19 @@ Messages and batches keep zstd -3, and seals use segment blocks.
 - A trained dictionary halves a single write, but gains little on the full batches of a drain, which is when the link is the
   limit. Tail recovery would also have to recover the dictionary first. It is the option to build if steady load ever fills
   the link. [small-messages.md](small-messages.md) has what was built then.
+
+## Compressing a batch against its predecessors
+
+Only servers read batches, so such a context would show nothing to a device, and a seal would delete it with the tail. Bytes per write
+for 64 batches of 12 trace lines, with the `zstd` command:
+
+| Context | Bytes | Of the reference's 9.5 Mbit/s, it would save |
+|---|--:|--:|
+| None, level 3 (today) | 613 | |
+| None, level 15 | 569 | 0.3 |
+| Chains of 4 batches, level 6 | 450 | 1.2 |
+| Chains of 16 | 347 | 1.9 |
+| Chains of 64 | 262 | 2.5 |
+
+It is not built. A batch would be readable only with all earlier ones of its chain. The first batches of a lost branch have their
+predecessors in the main log, which may be sealed by then, so salvage would lose saved writes that it restores today.
