@@ -1,0 +1,13 @@
+"""Expected: a site with slow phones that cannot hear each other saves every write once the load ends.
+Actual: the cell collapses, and the outboxes do not drain.
+"""
+
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+SCENARIO = Path(__file__).resolve().parents[4] / "scenarios/write-path/hidden-slow.toml"
+
+with tempfile.TemporaryDirectory() as directory:
+    subprocess.run([sys.argv[1], "lab", "run", SCENARIO, "--output", f"{directory}/output"], check=True)
