@@ -358,7 +358,7 @@ impl Leadership {
             self.roster.send_reply(context, connection, ClientReply::Revoked);
         }
         match (&mut self.phase, context.sessions.get(&connection)) {
-            (Phase::Serving(service), _) if is_revoked => service.remove_connection(connection),
+            (Phase::Serving(service), _) if is_revoked => service.revoke_connection(connection),
             (Phase::Serving(service), Some(session)) => service.record_enrolment(&session.peer),
             _ => {}
         }

@@ -41,6 +41,8 @@ pub struct Bundler {
     pub bundled: ProducerTable,
     /// The open connections that have had a write in a bundle.
     pub sources: BTreeSet<Source>,
+    /// The former `sources` whose device has been revoked.
+    pub revoked_sources: BTreeSet<Source>,
 }
 
 impl Bundler {

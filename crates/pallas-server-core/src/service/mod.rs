@@ -245,6 +245,13 @@ impl Service {
         self.admission.record_known_erasures(connection, write_id, knowledge);
     }
 
+    /// Like [`Self::remove_connection`], but also keeps the device's bundled writes out of the log (rule I4).
+    pub fn revoke_connection(&mut self, connection: ConnectionId) {
+        let bundler = &mut self.admission.bundler;
+        bundler.revoked_sources.extend(bundler.sources.take(&Source::Device(connection)));
+        self.remove_connection(connection);
+    }
+
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.admission.remove_connection(connection);
         self.congestion.remove_connection(connection);

@@ -6,13 +6,14 @@ use pallas_wire::backlog::TurnBuilder;
 use pallas_wire::client_message::{ClientReply, ClientRequest, RequestPace};
 use pallas_wire::compatibility::Release;
 use pallas_wire::holder_message::HolderResponse;
+use pallas_wire::identity::Revocation;
 use pallas_wire::message::DeviceBody;
 use pallas_wire::status::BacklogStatus;
 use pallas_wire::write::Write;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, create_fleet_key, create_site};
 use super::server_node::DATA_KEY;
 use crate::EncryptedBatch;
 use crate::ServerState::Serving;
@@ -82,6 +83,21 @@ fn a_bundle_omits_the_writes_that_were_logged_while_its_chunks_were_sent() {
         let spare = replace_server(&mut cluster);
         assert_eq!([cluster.get_log(0), cluster.get_log(spare)], [list_ids(&backlog), list_ids(&backlog)]);
     }
+}
+
+#[test]
+fn a_bundle_omits_the_writes_of_a_device_that_was_revoked_meanwhile() {
+    let mut cluster = Cluster::start_site(12);
+    let backlog = create_backlog(&mut cluster, 0);
+    send_turn(&mut cluster, 0, &backlog);
+    let new_write = cluster.save_write(1);
+
+    let revocation = Revocation::sign(&create_site(), cluster.devices[0].peer.key, None, &create_fleet_key());
+    cluster.servers[0].machine.revoke_key(revocation).unwrap();
+
+    cluster.run_for_seconds(10);
+    assert_eq!(cluster.get_log(0), [new_write.id]);
+    cluster.wait_until_sealed(0);
 }
 
 #[test]

@@ -154,6 +154,7 @@ impl Admission {
             let mut omitted_indexes = Vec::new();
             for (index, (source, offered)) in writes.into_iter().enumerate() {
                 if self.producers.is_next(&offered.admitted.write)
+                    && !self.bundler.revoked_sources.contains(&source)
                     && self.bulk_shares.has_space(source, offered.get_demand(source), *allowance)
                     && !self.erasures.may_alter_write(&offered.admitted.write)
                 {
