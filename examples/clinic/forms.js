@@ -45,27 +45,35 @@ export function handleSubmit(form, saveInput) {
   const dialog = form.closest("dialog");
   /** @type {Map<string, Submission>} */
   const submissions = new Map();
-  let isSaving = false;
+  /** @type {Submission | undefined} */
+  let activeSubmission;
   form.onreset = () => submissions.clear();
   form.querySelector(".cancel")?.addEventListener("click", () => dialog?.close());
   form.onsubmit = async (event) => {
     event.preventDefault();
-    if (isSaving) return;
-    isSaving = true;
-    showError("");
     const action = event.submitter?.getAttribute("value") ?? "";
-    const content = JSON.stringify([readInput(form), action]);
+    const readContent = () => JSON.stringify([readInput(form), action]);
+    const content = readContent();
     const submission = submissions.get(content) ?? { id: crypto.randomUUID(), time: new Date().toISOString() };
+    if (activeSubmission) {
+      if (activeSubmission !== submission) showError("Not saved: the previous entry is still being saved. Try again.");
+      return;
+    }
+    activeSubmission = submission;
     submissions.set(content, submission);
+    showError("");
     try {
       await saveInput(submission, action);
-      form.reset();
-      dialog?.close();
+      // The form may have been opened again or edited meanwhile, and that input is not saved.
+      if (submissions.get(readContent()) === submission) {
+        form.reset();
+        dialog?.close();
+      }
       requestRefresh();
     } catch (error) {
       showError(error);
     }
-    isSaving = false;
+    activeSubmission = undefined;
   };
 }
 

@@ -9,7 +9,10 @@ use pallas_codec::signing::PublicKey;
 use pallas_net::document::Document;
 use pallas_server::admin::AdminClient;
 use pallas_status::finding::format_duration;
+use pallas_wire::collection::ENROLMENT_COLLECTION;
 use pallas_wire::identity::Revocation;
+use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryResult};
+use pallas_wire::status::ServerState;
 
 use super::authority::{Authority, AuthorityArguments};
 
@@ -63,28 +66,69 @@ fn parse_key(text: &str) -> Option<PublicKey> {
     hex::FromHex::from_hex(text).ok().map(PublicKey)
 }
 
-/// A revocation is permanent, so a name must denote exactly one key. Letter case counts only if a name matches exactly.
+/// The first use of an invitation, as the log records it.
+struct Enrolment {
+    name: String,
+    invitation_key: PublicKey,
+    device_key: PublicKey,
+}
+
+fn list_enrolments(server: &mut AdminClient) -> anyhow::Result<Vec<Enrolment>> {
+    let (mut enrolments, mut after) = (Vec::new(), None);
+    loop {
+        let (collection, prefix, order) = (ENROLMENT_COLLECTION.to_owned(), String::new(), Default::default());
+        let query = Query::List { collection, prefix, after, limit: MAX_PAGE_ITEMS, order, as_of: None };
+        let QueryResult::Records(page) = server.run_query(query)?.result? else {
+            bail!("the server's answer is not a page of records");
+        };
+        enrolments.extend(page.items.iter().filter_map(|record| {
+            let (invitation_key, device_key) = record.id.split_once('/')?;
+            let name = serde_json::from_slice::<serde_json::Value>(&record.value).ok()?["name"].as_str()?.to_owned();
+            Some(Enrolment { name, invitation_key: parse_key(invitation_key)?, device_key: parse_key(device_key)? })
+        }));
+        after = page.next;
+        if after.is_none() {
+            return Ok(enrolments);
+        }
+    }
+}
+
+/// A revocation is permanent, so a name must denote exactly one key that the site has not revoked. Letter case counts only
+/// if a name matches exactly.
 fn resolve_target(target: &str, authority: &Authority, server: Option<&mut AdminClient>) -> anyhow::Result<PublicKey> {
     if let Some(key) = parse_key(target) {
         return Ok(key);
     }
-    let devices = server.map(|server| server.find_devices(target)).transpose()?.unwrap_or_default();
-    let has_exact_device = devices.iter().any(|device| device.name == target);
-    let subjects = match authority {
-        Authority::Fleet { fleet, site } if !has_exact_device => fleet.list_issued(&site.name)?,
-        _ => Vec::new(),
-    };
-    let has_exact_name = has_exact_device || subjects.iter().any(|subject| subject.name == target);
-    let is_match = |name: &str| name == target || !has_exact_name && name.to_lowercase() == target.to_lowercase();
-    let subjects = subjects.iter().filter(|subject| is_match(&subject.name));
-    let mut keys: BTreeMap<_, _> = subjects.map(|subject| (subject.key, subject.role.to_string())).collect();
-    for device in devices.iter().filter(|device| is_match(&device.name)) {
-        let presence = if device.is_online {
-            "online".to_owned()
-        } else {
-            format!("absent for {}", format_duration(device.absent_seconds))
-        };
-        keys.extend(parse_key(&device.key).map(|key| (key, presence)));
+    let (mut names, mut revoked_keys) = (BTreeMap::new(), Vec::new());
+    if let Authority::Fleet { fleet, site } = authority {
+        let subjects = fleet.list_issued(&site.name)?.into_iter();
+        names.extend(subjects.map(|subject| (subject.key, (subject.name, subject.role.to_string()))));
+    }
+    if let Some(server) = server {
+        let (devices, status) = (server.find_devices(target)?, server.get_status()?);
+        // An absent device is listed under its first key, and only the log has those of its later invitations.
+        if status.state == ServerState::Serving || devices.iter().any(|device| !device.is_online) {
+            for Enrolment { name, invitation_key, device_key } in list_enrolments(server)? {
+                names.remove(&invitation_key);
+                names.insert(device_key, (name, "device".to_owned()));
+            }
+        }
+        for device in devices {
+            let presence = if device.is_online {
+                "online".to_owned()
+            } else {
+                format!("absent for {}", format_duration(device.absent_seconds))
+            };
+            names.extend(parse_key(&device.key).map(|key| (key, (device.name, presence))));
+        }
+        revoked_keys = status.revoked_keys;
+    }
+    let has_exact_name = names.values().any(|(name, _)| name == target);
+    names.retain(|_, (name, _)| name == target || !has_exact_name && name.to_lowercase() == target.to_lowercase());
+    let unrevoked = names.iter().filter(|(key, _)| !revoked_keys.contains(&key.to_string()));
+    let keys = BTreeMap::from_iter(unrevoked.map(|(&key, (_, description))| (key, description)));
+    if keys.is_empty() && !names.is_empty() {
+        bail!("every known key with the name {target:?} is revoked already");
     }
     if keys.len() > 1 {
         let lines: String = keys.iter().map(|(key, description)| format!("\n  {key} ({description})")).collect();

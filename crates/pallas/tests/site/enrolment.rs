@@ -166,6 +166,36 @@ fn enrolments_are_neither_exported_nor_imported() {
 }
 
 #[test]
+fn revoking_a_name_selects_its_one_unrevoked_key_or_fails() {
+    const AUTHORITY: &str = "--fleet-dir fleet --site north";
+    let (mut site, _primary, _devices) = Site::start(7);
+    let command_line = format!("revoke phone {AUTHORITY} --data-dir primary");
+    invite_devices(&site, AUTHORITY, "name\nphone\n");
+    let mut phone = start_invited_device(&mut site, "phone");
+    phone.save_write("PUT", "stock/ors", &json!({"count": 1}));
+    phone.kill();
+    site.run_command(&command_line);
+    site.assert_command_fails(&command_line, "revoked already");
+
+    invite_devices(&site, AUTHORITY, "name\nphone\n");
+    site.run_command(&command_line);
+    phone.start();
+    assert_blocked(&phone);
+    phone.kill();
+
+    site.issue_credential("administrator", "admin");
+    invite_devices(&site, "--credential admin.credential", "name\nphone\n");
+    phone.start();
+    phone.save_write("PUT", "stock/ors", &json!({"count": 2}));
+    phone.kill();
+    invite_devices(&site, AUTHORITY, "name\ndevice-1\n");
+    site.assert_command_fails(&format!("revoke device-1 {AUTHORITY} --data-dir primary"), "several keys");
+    site.run_command(&command_line);
+    phone.start();
+    assert_blocked(&phone);
+}
+
+#[test]
 fn revocation_ignores_letter_case_unless_a_name_matches_exactly() {
     let (site, _primary, devices) = Site::start(8);
     site.issue_credential("administrator", "admin");

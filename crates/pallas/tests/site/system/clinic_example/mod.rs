@@ -83,6 +83,30 @@ fn concurrent_edits_merge_or_are_listed_with_both_values() {
 
 #[test]
 #[ignore = "needs Python, chromium and chromedriver"]
+fn a_card_that_is_submitted_while_another_is_being_saved_is_refused_and_keeps_its_text() {
+    let (mut site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({"name": "Ana"}));
+    devices[0].save_write("PUT", "patients/2", &json!({"name": "Bo"}));
+    let tablet = Tablet::start(&mut site);
+    tablet.wait_for_rows("#patients", &["Ana (saved)", "Bo (saved)"]);
+
+    tablet.device.pause();
+    tablet.click_element("#patients button");
+    tablet.submit_form("edit-patient", &[("note", "fever")]);
+    tablet.click_element("#edit-patient .cancel");
+    tablet.click_element("#patients li:last-child button");
+    tablet.submit_form("edit-patient", &[("note", "allergy")]);
+    tablet.browser.wait_for_text("Not saved");
+    tablet.device.resume();
+
+    tablet.wait_for_rows("#patients", &["Ana: fever (saved)", "Bo (saved)"]);
+    assert!(tablet.is_on_screen("#edit-patient"));
+    tablet.submit_form("edit-patient", &[]);
+    tablet.wait_for_rows("#patients", &["Ana: fever (saved)", "Bo: allergy (saved)"]);
+}
+
+#[test]
+#[ignore = "needs Python, chromium and chromedriver"]
 fn a_long_list_is_paged_and_keeps_forms_and_errors_on_screen() {
     let (mut site, _primary, devices) = Site::start(7);
     for index in 100..250 {
