@@ -20,7 +20,7 @@ use crate::service::{Service, measure_raw_bytes};
 use crate::tail::{Replicator, TailRecovery};
 use crate::{Effect, StoreEffect};
 
-/// Bounds the size of the register value. No decision depends on the history: hashes identify stale local data.
+/// Bounds the size of the register value. A fork position is exact while the histories of both values share an epoch.
 const MAX_EPOCH_HISTORY: usize = 32;
 
 impl Leadership {

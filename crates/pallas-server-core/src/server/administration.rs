@@ -1,6 +1,7 @@
 //! The operator's commands to a running server: revocation (rule I4), the format level (rule U2) and forced recovery.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::forced_recovery::{OrderWithRevocations, RecoveryRequest};
@@ -11,6 +12,9 @@ use pallas_wire::register::{RegisterValue, Version};
 
 use super::Server;
 use crate::succession::election::Election;
+
+/// Longer than voters follow a failed server, and shorter than the timeout of `pallas restore force`.
+const ORDER_REFUSAL_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Debug, serde::Serialize, serde::Deserialize, thiserror::Error)]
 pub enum AdministrationError {
@@ -162,16 +166,20 @@ impl Server {
             self.discovery.add_binding_value(base.clone());
         }
         self.end_leadership();
-        self.recovery_order = Some(order);
+        (self.recovery_order, self.order_refused_since) = (Some(order), None);
         self.election = Election::start_pre_vote(self.context.now, &mut self.discovery, false);
         Ok(())
     }
 
-    /// An order is obsolete once a value of its generation exists, or a device has moved on to a later generation.
+    /// An order is obsolete once a value of its generation exists, a device has moved on to a later generation, or
+    /// the voters have followed another server for [`ORDER_REFUSAL_TIMEOUT`].
     pub(super) fn remove_obsolete_order(&mut self) {
         let generation = self.get_newest_value().map_or(0, |value| value.version().epoch.generation);
         let min_generation = self.discovery.epochs.highest.generation.max(generation.saturating_add(1));
-        self.recovery_order.take_if(|order| order.request.generation < min_generation);
+        let (now, is_refused) = (self.context.now, self.election.is_standby() && self.fault.is_none());
+        self.order_refused_since = is_refused.then(|| self.order_refused_since.unwrap_or(now));
+        let is_expired = self.order_refused_since.is_some_and(|since| now - since >= ORDER_REFUSAL_TIMEOUT);
+        self.recovery_order.take_if(|order| is_expired || order.request.generation < min_generation);
     }
 
     pub(super) fn get_newest_value(&self) -> Option<&RegisterValue> {

@@ -52,6 +52,8 @@ pub struct Server {
     leadership: Option<Leadership>,
     /// An order whose forced recovery has not been committed yet.
     recovery_order: Option<RecoveryOrder>,
+    /// Since when voters have refused every pre-vote under `recovery_order`.
+    order_refused_since: Option<Instant>,
     /// The revocations that came with orders. Each epoch of this server commits those that its value lacks.
     ordered_revocations: RevocationList,
     fault: Option<ServerFault>,
@@ -72,6 +74,7 @@ impl Server {
             discovery,
             leadership: None,
             recovery_order: None,
+            order_refused_since: None,
             ordered_revocations: RevocationList::default(),
             fault: None,
             challenges: Challenges::default(),

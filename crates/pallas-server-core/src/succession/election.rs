@@ -129,7 +129,7 @@ impl Election {
             for connection in list_voters(context, discovery, |session| session.probed_round < discovery.round) {
                 discovery.send_probe(context, connection);
             }
-            let claim = Claim { epoch: select_epoch(discovery, grants, order)?, candidate: context.candidate };
+            let claim = Claim { epoch: select_epoch(context, discovery, grants, order)?, candidate: context.candidate };
             if order.is_none() && claim.epoch.generation > discovery.epochs.highest.generation {
                 if context.now - *started_at < ABANDONED_ORDER_DELAY || discovery.is_fetching_value() {
                     return None;
@@ -166,8 +166,18 @@ impl Election {
 }
 
 /// Returns the epoch to claim, once the pre-vote is won (rule S2).
-fn select_epoch(discovery: &Discovery, grants: &BTreeSet<Member>, order: Option<&RecoveryOrder>) -> Option<Epoch> {
-    let is_excluded = |member: &Member| order.is_some_and(|order| order.request.excluded.contains_key(member));
+fn select_epoch(
+    context: &Context,
+    discovery: &Discovery,
+    grants: &BTreeSet<Member>,
+    order: Option<&RecoveryOrder>,
+) -> Option<Epoch> {
+    // An excluded voter that has reconnected may follow a healthy server, so it answers for itself.
+    let is_connected =
+        |member: &Member| context.sessions.values().any(|session| discovery.get_member(session) == Some(*member));
+    let is_excluded = |member: &Member| {
+        order.is_some_and(|order| order.request.excluded.contains_key(member)) && !is_connected(member)
+    };
     let is_won = discovery.membership.as_ref()?.has_quorum(|member| grants.contains(member) || is_excluded(member));
     let (branch, highest) = (discovery.value.as_ref()?.version().epoch.branch(), discovery.epochs.highest);
     // Quorums of different branches need not intersect, so only an order carries a value into another one (rule F2).

@@ -25,6 +25,9 @@ const MAX_IMMEDIATE_REWRITE_BYTES: usize = 256 << 10;
 /// How long after the start of recovery a larger rewrite waits for those members. Only cost depends on it.
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How long a forced recovery waits for an excluded member that is connected, but has not answered the certificate.
+const EXCLUDED_MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// The batches from the sealed position to the restore point.
 #[derive(Debug, Default)]
 pub struct RecoveredTail {
@@ -135,7 +138,7 @@ impl TailRecovery {
             && let Some(index) = self.find_reader(next_position)
             && !self.is_proven_unsaved(context.now, &self.readers[index], next_position)
         {
-            if !self.is_unrecoverable_under_order(roster, &self.readers[index], next_position) {
+            if !self.is_unrecoverable_under_order(context, roster, &self.readers[index], next_position) {
                 return None;
             }
             let remaining = self.readers[index..].iter().map(ExtentReader::extent);
@@ -209,11 +212,21 @@ impl TailRecovery {
     }
 
     /// Returns whether an order is in force, every member that it spares has answered, and under k hold the batch.
-    fn is_unrecoverable_under_order(&self, roster: &Roster, reader: &ExtentReader, position: BatchPosition) -> bool {
+    fn is_unrecoverable_under_order(
+        &self,
+        context: &Context,
+        roster: &Roster,
+        reader: &ExtentReader,
+        position: BatchPosition,
+    ) -> bool {
         let Some(excluded) = &self.excluded else { return false };
+        let is_joining = |member: &Member| {
+            context.now - self.start_time < EXCLUDED_MEMBER_TIMEOUT
+                && context.sessions.values().any(|session| session.member() == Some(*member))
+        };
         let answers: Option<Vec<Answer>> = reader
             .iter_answers(position)
-            .filter(|(member, _)| !excluded.contains(member) || roster.is_online(member))
+            .filter(|(member, _)| !excluded.contains(member) || roster.is_online(member) || is_joining(member))
             .map(|(_, answer)| answer)
             .collect();
         answers.is_some_and(|answers| {

@@ -169,7 +169,9 @@ impl RegisterValue {
     /// Two logs can diverge only at the restore point of an epoch that one of them lacks.
     fn find_fork_position(&self, other: &Self) -> WritePosition {
         let (own, others) = (self.list_epoch_starts(), other.list_epoch_starts());
-        let unshared = own.iter().chain(&others).filter(|start| !own.contains(start) || !others.contains(start));
+        // The epochs before a shared one are shared too, although a truncated history no longer lists them.
+        let last_shared_epoch = own.iter().filter(|start| others.contains(start)).map(|start| start.epoch).max();
+        let unshared = own.iter().chain(&others).filter(|start| Some(start.epoch) > last_shared_epoch);
         unshared.map(|start| start.restore_point).min().unwrap_or_default()
     }
 

@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
+use pallas_codec::entry::WritePosition;
 use pallas_codec::signing::SigningKey;
 use pallas_device_core::storage::{Storage, Table};
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::client_message::ClientRequest;
+use pallas_wire::ids::Epoch;
+use pallas_wire::register::EpochStart;
 
 use super::cluster::{Cluster, create_fleet_key};
 use super::write_path::create_random_write;
 use crate::AdministrationError;
-use crate::ServerState::{Electing, Serving};
+use crate::ServerState::{Electing, Serving, Standby};
 
 /// Returns the devices that a flood would destroy, and the others.
 fn split_devices(cluster: &Cluster) -> (Vec<usize>, Vec<usize>) {
@@ -205,4 +208,64 @@ fn returning_devices_keep_their_value_until_they_hold_the_newer_manifest() {
     let spare = force_recovery(&mut cluster, &survivors);
 
     assert_eq!(cluster.get_log(spare), [evening_write.id]);
+}
+
+#[test]
+fn a_late_order_neither_replaces_a_healthy_server_nor_runs_at_a_later_partition() {
+    let mut cluster = Cluster::start_site(30);
+    let (flooded, survivors) = split_devices(&cluster);
+    let spare = start_blocked_spare(&mut cluster, &survivors);
+    let order = cluster.servers[spare].machine.create_recovery_request().unwrap().sign(&create_fleet_key());
+    cluster.connect_all(0);
+    cluster.run_for_seconds(5);
+    cluster.save_write(flooded[0]);
+    cluster.connect_devices(spare, &flooded);
+    cluster.run_for_seconds(5);
+
+    cluster.servers[spare].machine.force_recovery(order).unwrap();
+    cluster.run_for_seconds(20);
+    assert_eq!([0, spare].map(|server| cluster.get_state(server)), [Serving, Standby]);
+
+    cluster.isolate_server(0);
+    cluster.disconnect_devices(&flooded);
+    cluster.run_for_seconds(60);
+    assert_ne!(cluster.get_state(spare), Serving);
+}
+
+#[test]
+fn an_order_keeps_the_batches_of_excluded_holders_that_have_reconnected() {
+    let mut cluster = Cluster::start_site(30);
+    let (flooded, survivors) = split_devices(&cluster);
+    let holders = cluster.list_ensemble(0)[..4].to_vec();
+    let write = cluster.save_write(flooded[0]);
+    let spare = start_blocked_spare(&mut cluster, &survivors);
+    let order = cluster.servers[spare].machine.create_recovery_request().unwrap().sign(&create_fleet_key());
+    cluster.connect_devices(spare, &holders);
+    cluster.run_for_seconds(1);
+
+    cluster.delay_requests(move |link, _| holders.contains(&link.device));
+    cluster.servers[spare].machine.force_recovery(order).unwrap();
+    cluster.run_for_seconds(1);
+    cluster.release_requests();
+    cluster.wait_for_state(spare, Serving);
+
+    assert_eq!(cluster.get_status(spare).forced_recoveries[0].restore_point.0, 1);
+    assert_eq!(cluster.get_log(spare), [write.id]);
+}
+
+#[test]
+fn truncation_of_the_epoch_history_does_not_lower_the_fork_position() {
+    let cluster = Cluster::start_site(8);
+    let create_value = |numbers: std::ops::RangeInclusive<u32>| {
+        let mut value = cluster.get_value(0).clone();
+        value.epoch_history = Vec::from_iter(numbers.map(|number| EpochStart {
+            epoch: Epoch { generation: (number > 40).into(), number },
+            restore_point: WritePosition(number.into()),
+        }));
+        value.membership.version.epoch = value.epoch_history.last().unwrap().epoch;
+        value
+    };
+    let mut recovered = create_value(10..=41);
+    recovered.add_branch(&create_value(9..=40));
+    assert_eq!(recovered.find_shared_position(0), WritePosition(41));
 }
