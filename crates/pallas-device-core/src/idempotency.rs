@@ -13,6 +13,9 @@ use crate::storage::{Storage, StorageError, Table};
 
 pub const REMEMBERED_IDEMPOTENCY_KEY_COUNT: u64 = 10_000;
 
+/// A store that is short of space still keeps this many keys.
+const MIN_KEY_COUNT: usize = 100;
+
 type Digest = [u8; 16];
 
 /// The digests of an idempotency key and of the changes that came with it.
@@ -67,6 +70,14 @@ impl IdempotencyKeys {
             ))),
             row => Ok(row.map(|row| row.write_id)),
         }
+    }
+
+    pub fn remove_oldest_key(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        let oldest =
+            self.numbers.iter().min_by_key(|(_, number)| *number).filter(|_| self.numbers.len() > MIN_KEY_COUNT);
+        let Some((&key, &number)) = oldest else { return Ok(()) };
+        self.numbers.remove(&key);
+        storage.delete(Table::IdempotencyKeys, &encode_slot(number))
     }
 
     /// Returns whether the row fits.

@@ -10,6 +10,7 @@
 //! calls [`Device::load`] again.
 
 pub mod acceptor;
+mod attachments;
 mod cache;
 mod client;
 mod error;
@@ -33,6 +34,7 @@ mod upload;
 
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_wire::client_message::SiteState;
+use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::compatibility::Feature;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::Peer;
@@ -44,6 +46,8 @@ use pallas_wire::transport::DiscoveryMode;
 use pallas_wire::write::Receipt;
 use rand::Rng;
 
+use self::attachments::OpenUploads;
+pub use self::attachments::{UploadPart, UploadState, UploadStep};
 pub use self::client::Client;
 pub use self::error::ClientError;
 pub use self::idempotency::REMEMBERED_IDEMPOTENCY_KEY_COUNT;
@@ -79,6 +83,7 @@ pub enum Event {
 pub struct Device {
     acceptor: Acceptor,
     client: Client,
+    open_uploads: OpenUploads,
     is_charging: bool,
     /// `None` while a report is due whatever the free space.
     reported_space: Option<FreeSpace>,
@@ -94,7 +99,13 @@ impl Device {
         rng: &mut impl Rng,
     ) -> Result<Self, StorageError> {
         let acceptor = Acceptor::load(config, storage, StoreId(rng.random()))?;
-        Ok(Self { acceptor, client: Client::load(identity, storage, rng)?, is_charging: false, reported_space: None })
+        Ok(Self {
+            acceptor,
+            client: Client::load(identity, storage, rng)?,
+            open_uploads: OpenUploads::default(),
+            is_charging: false,
+            reported_space: None,
+        })
     }
 
     pub fn acceptor(&self) -> &Acceptor {
@@ -139,7 +150,12 @@ impl Device {
 
     /// Appends a write to the outbox (rule W1). It is accepted once the transaction has committed.
     pub fn submit_write(&mut self, storage: &mut dyn Storage, request: WriteRequest) -> Result<WriteId, ClientError> {
-        self.client.submit_write(storage, request)
+        let descriptor_changes = Vec::from_iter(
+            request.changes.iter().filter(|change| change.key.collection == ATTACHMENT_COLLECTION).cloned(),
+        );
+        let write_id = self.client.submit_write(storage, request)?;
+        descriptor_changes.iter().for_each(|change| self.open_uploads.record_change(change));
+        Ok(write_id)
     }
 
     /// Fails if the server has said that the site lacks space for `byte_count` more bytes of attachments (rule B3).

@@ -16,6 +16,8 @@ pub struct MemoryStorage {
     pub capacity_bytes: Option<u64>,
     /// A limit of its own for [`Table::Cache`].
     pub cache_capacity_bytes: Option<u64>,
+    /// The size of the receipts and idempotency keys above which [`Storage::has_excess_history`] holds.
+    pub history_capacity_bytes: Option<u64>,
 }
 
 impl MemoryStorage {
@@ -50,6 +52,12 @@ impl Storage for MemoryStorage {
         self.corrupt_keys.remove(&key);
         self.entries.remove(&key);
         Ok(())
+    }
+
+    fn has_excess_history(&self) -> bool {
+        self.history_capacity_bytes.is_some_and(|capacity_bytes| {
+            self.sum_value_bytes(Table::Receipts) + self.sum_value_bytes(Table::IdempotencyKeys) > capacity_bytes
+        })
     }
 
     fn recovery_reserve_bytes(&self) -> u64 {

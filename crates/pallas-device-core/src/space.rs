@@ -48,7 +48,7 @@ impl SpaceUsage {
         let [recovery_bytes, tail_bytes, outbox_bytes, cache_bytes, seal_bytes] = [
             self.recovery_reserve_bytes(),
             self.get_share_bytes(TAIL_PERCENT).saturating_sub(self.tail_bytes),
-            self.get_share_bytes(OUTBOX_PERCENT).saturating_sub(self.outbox_bytes),
+            self.get_outbox_share_bytes().saturating_sub(self.outbox_bytes),
             self.get_share_bytes(CACHE_PERCENT).saturating_sub(self.cache_bytes),
             // A member that stores a fragment of a batch also keeps the space to seal it.
             self.get_share_bytes(SEAL_PERCENT).max(MIN_SEAL_BYTES) + self.tail_bytes,
@@ -67,6 +67,10 @@ impl SpaceUsage {
             Table::Subscribed => cache_bytes + shared_bytes,
             Table::Cache => cache_bytes,
         }
+    }
+
+    pub fn get_outbox_share_bytes(&self) -> u64 {
+        self.get_share_bytes(OUTBOX_PERCENT)
     }
 
     fn get_share_bytes(&self, percent: u64) -> u64 {

@@ -107,6 +107,16 @@ pub trait Storage {
 
     /// How much of the available bytes of [`Table::Tail`] only recovered batches may use (rule B1).
     fn recovery_reserve_bytes(&self) -> u64;
+
+    /// Returns false if [`Storage::put`] would refuse this row even after the deletion of all of [`Table::Cache`].
+    fn may_fit_after_eviction(&self, _table: Table, _key: &[u8], _value: &[u8]) -> bool {
+        true
+    }
+
+    /// Returns whether receipts and idempotency keys exceed their share, and take the reserves of other tables.
+    fn has_excess_history(&self) -> bool {
+        false
+    }
 }
 
 pub trait Transaction {

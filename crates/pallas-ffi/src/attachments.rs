@@ -1,10 +1,10 @@
 //! Binary attachments.
 
-use pallas_device::{Attachment, AttachmentKey, Consistency, WriteId};
+use pallas_device::{Answer, Attachment, AttachmentKey, Consistency, Source, WriteId, WritePosition};
 use tokio::sync::Mutex;
 
 use crate::device::Device;
-use crate::error::{PallasError, Result};
+use crate::error::Result;
 use crate::reads::{ListOptions, convert_options};
 
 type ByteCount = usize;
@@ -34,6 +34,10 @@ struct Attachment {
 pub struct AttachmentPage {
     items: Vec<Attachment>,
     next: Option<String>,
+    source: Source,
+    position: WritePosition,
+    /// False if the page may lack attachments, because the device has no copy of them.
+    is_complete: bool,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -73,8 +77,9 @@ impl Device {
         id: String,
         options: Option<ListOptions>,
     ) -> Result<AttachmentPage> {
-        let page = self.0.list_attachments(&collection, &id, convert_options(options)).await?.value;
-        Ok(AttachmentPage { items: page.items, next: page.next })
+        let Answer { value: page, source, position, is_complete } =
+            self.0.list_attachments(&collection, &id, convert_options(options)).await?;
+        Ok(AttachmentPage { items: page.items, next: page.next, source, position, is_complete })
     }
 
     /// Returns the bytes from `offset` to the end of their chunk, or none at the end of the attachment.
@@ -87,24 +92,12 @@ impl Device {
 #[derive(uniffi::Object)]
 pub struct AttachmentUpload {
     upload_id: String,
-    /// `None` after `finish`.
-    upload: Mutex<Option<pallas_device::AttachmentUpload>>,
+    upload: Mutex<pallas_device::AttachmentUpload>,
 }
 
 impl From<pallas_device::AttachmentUpload> for AttachmentUpload {
     fn from(upload: pallas_device::AttachmentUpload) -> Self {
-        Self { upload_id: upload.upload_id().to_owned(), upload: Some(upload).into() }
-    }
-}
-
-impl AttachmentUpload {
-    fn require_unfinished<T>(&self, upload: Option<T>) -> Result<T> {
-        upload.ok_or_else(|| {
-            PallasError::InvalidRequest(format!(
-                "finish was called on upload {}; resume it or start another",
-                self.upload_id
-            ))
-        })
+        Self { upload_id: upload.upload_id().to_owned(), upload: upload.into() }
     }
 }
 
@@ -114,17 +107,18 @@ impl AttachmentUpload {
         self.upload_id.clone()
     }
 
-    /// Returns the count of durable bytes. A resumed upload, or one whose last call failed, continues from there.
+    /// Returns the offset at which `append_bytes` continues. Ask for it after resuming, and after cancelling a call.
     pub async fn get_stored_bytes(&self) -> Result<ByteCount> {
-        Ok(self.require_unfinished(self.upload.lock().await.as_ref())?.stored_bytes())
+        Ok(self.upload.lock().await.stored_bytes())
     }
 
+    /// A call that fails adds nothing, so it can be repeated.
     pub async fn append_bytes(&self, data: Vec<u8>) -> Result<()> {
-        Ok(self.require_unfinished(self.upload.lock().await.as_mut())?.append_bytes(&data).await?)
+        Ok(self.upload.lock().await.append_bytes(&data).await?)
     }
 
-    /// Publishes the attachment.
+    /// Publishes the attachment. A repeated call returns the same write.
     pub async fn finish(&self) -> Result<WriteId> {
-        Ok(self.require_unfinished(self.upload.lock().await.take())?.finish().await?)
+        Ok(self.upload.lock().await.publish_attachment().await?)
     }
 }

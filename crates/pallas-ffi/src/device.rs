@@ -1,9 +1,9 @@
 //! The device object, its status, and the hooks for the host app.
 
 use pallas_device::{ConnectionState, PowerNeeds, RestoreProgress};
-use tokio::sync::Mutex;
 
 use crate::error::{PallasError, Result};
+use crate::feed::Feed;
 use crate::options::DeviceOptions;
 
 #[uniffi::remote(Enum)]
@@ -40,6 +40,9 @@ pub struct Status {
     saved_position: u64,
     unreadable_writes: u64,
     is_revoked: bool,
+    is_outbox_full: bool,
+    is_upload_stalled: bool,
+    is_waiting_for_space: bool,
     is_charging: bool,
     is_suspended: bool,
     storage_used_bytes: u64,
@@ -63,6 +66,9 @@ impl From<pallas_device::Status> for Status {
             saved_position: status.saved_position,
             unreadable_writes: status.unreadable_writes,
             is_revoked: status.is_revoked,
+            is_outbox_full: status.is_outbox_full,
+            is_upload_stalled: status.is_upload_stalled,
+            is_waiting_for_space: status.is_waiting_for_space,
             is_charging: status.is_charging,
             is_suspended: status.is_suspended,
             storage_used_bytes: status.storage.used_bytes,
@@ -98,7 +104,7 @@ impl Device {
     }
 
     pub fn follow_status(&self) -> StatusFeed {
-        StatusFeed { device: self.0.clone(), previous: Mutex::default() }
+        StatusFeed { device: self.0.clone(), feed: Feed::new(None) }
     }
 
     /// The server prefers devices on a charger for work that drains a battery.
@@ -130,18 +136,24 @@ impl Device {
 #[derive(uniffi::Object)]
 pub struct StatusFeed {
     device: pallas_device::Device,
-    previous: Mutex<Option<pallas_device::Status>>,
+    /// Its source is the previous status.
+    feed: Feed<Option<pallas_device::Status>, Status>,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
 impl StatusFeed {
-    /// Returns the current status at first, and then waits for each change that an app would show.
-    pub async fn next_status(&self) -> Result<Status> {
-        let mut previous = self.previous.lock().await;
+    /// Provides the current status at first, and then waits for each change that an app would show.
+    pub async fn wait_for_status(&self) -> Result<()> {
+        let Some(mut previous) = self.feed.lock_if_empty().await else { return Ok(()) };
         let status = match &*previous {
             Some(previous) => self.device.wait_status_change(previous).await?,
             None => self.device.get_status(),
         };
-        Ok(previous.insert(status).clone().into())
+        self.feed.set_item(previous.insert(status).clone().into());
+        Ok(())
+    }
+
+    pub fn take_status(&self) -> Option<Status> {
+        self.feed.take_item()
     }
 }

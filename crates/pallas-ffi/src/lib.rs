@@ -3,6 +3,7 @@
 mod attachments;
 mod device;
 mod error;
+mod feed;
 mod findings;
 mod indexes;
 mod logs;

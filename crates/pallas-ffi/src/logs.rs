@@ -2,13 +2,14 @@
 
 use std::sync::LazyLock;
 
-use tokio::sync::Mutex;
 use tokio::sync::broadcast::{self, error::RecvError};
 use tracing::{Event, Subscriber};
 use tracing_subscriber::Layer;
 use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::fmt::format::{DefaultFields, FormatFields, Writer};
 use tracing_subscriber::layer::{Context, SubscriberExt};
+
+use crate::feed::Feed;
 
 const BUFFERED_RECORD_COUNT: usize = 256;
 
@@ -54,22 +55,27 @@ impl<S: Subscriber> Layer<S> for ForwardingLayer {
 }
 
 #[derive(uniffi::Object)]
-pub struct LogFeed(Mutex<broadcast::Receiver<LogRecord>>);
+pub struct LogFeed(Feed<broadcast::Receiver<LogRecord>, LogRecord>);
 
 /// Follows the log of all devices of this process, from now on. Call it before `open_device`.
 #[uniffi::export]
 pub fn follow_log() -> LogFeed {
-    LogFeed(SENDER.subscribe().into())
+    LogFeed(Feed::new(SENDER.subscribe()))
 }
 
 #[uniffi::export(async_runtime = "tokio")]
 impl LogFeed {
     /// A slow reader never blocks the library. It gets one warning in place of the records that it missed.
-    pub async fn next_record(&self) -> LogRecord {
-        self.0.lock().await.recv().await.unwrap_or_else(|error: RecvError| LogRecord {
+    pub async fn wait_for_record(&self) {
+        let Some(mut receiver) = self.0.lock_if_empty().await else { return };
+        self.0.set_item(receiver.recv().await.unwrap_or_else(|error: RecvError| LogRecord {
             level: LogLevel::Warning,
             target: module_path!().to_owned(),
             message: format!("log records were dropped: {error}"),
-        })
+        }));
+    }
+
+    pub fn take_record(&self) -> Option<LogRecord> {
+        self.0.take_item()
     }
 }

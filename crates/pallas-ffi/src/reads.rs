@@ -4,10 +4,10 @@ use pallas_device::{
     Answer, ChangeFilter, Conflict, Consistency, Operation, Outcome, RecordKey, RecordView, SortOrder, Source, WriteId,
     WritePosition,
 };
-use tokio::sync::Mutex;
 
 use crate::device::Device;
 use crate::error::Result;
+use crate::feed::Feed;
 use crate::scalars::JsonText;
 
 #[uniffi::remote(Enum)]
@@ -130,11 +130,18 @@ impl From<pallas_device::LogEntry> for LogEntry {
 pub struct EntryPage {
     items: Vec<LogEntry>,
     next: Option<WritePosition>,
+    source: Source,
+    position: WritePosition,
 }
 
 impl From<Answer<pallas_device::EntryPage>> for EntryPage {
     fn from(answer: Answer<pallas_device::EntryPage>) -> Self {
-        Self { items: answer.value.items.into_iter().map(Into::into).collect(), next: answer.value.next }
+        Self {
+            items: answer.value.items.into_iter().map(Into::into).collect(),
+            next: answer.value.next,
+            source: answer.source,
+            position: answer.position,
+        }
     }
 }
 
@@ -174,24 +181,37 @@ impl Device {
     /// Lists the unresolved writes whose outcome is not `applied`.
     #[uniffi::method(default(after = 0, limit = 100))]
     pub async fn list_conflicts(&self, filter: ChangeFilter, after: u64, limit: u32) -> Result<EntryPage> {
-        let page = self.0.list_conflicts(filter, WritePosition(after), limit).await?.value;
+        let Answer { value: page, source, position, .. } =
+            self.0.list_conflicts(filter, WritePosition(after), limit).await?;
         let convert_conflict =
             |Conflict { entry, previous }| LogEntry { previous: previous.map(Into::into), ..entry.into() };
-        Ok(EntryPage { items: page.items.into_iter().map(convert_conflict).collect(), next: page.next })
+        Ok(EntryPage {
+            items: page.items.into_iter().map(convert_conflict).collect(),
+            next: page.next,
+            source,
+            position,
+        })
     }
 
     pub fn follow_changes(&self, filter: ChangeFilter, after: WritePosition) -> ChangeFeed {
-        ChangeFeed(self.0.follow_changes(filter, after).into())
+        ChangeFeed(Feed::new(self.0.follow_changes(filter, after)))
     }
 }
 
 /// Yields each saved write that passes a filter exactly once, in commit order, through outages and rebuilds.
 #[derive(uniffi::Object)]
-pub struct ChangeFeed(Mutex<pallas_device::ChangeFeed>);
+pub struct ChangeFeed(Feed<pallas_device::ChangeFeed, LogEntry>);
 
 #[uniffi::export(async_runtime = "tokio")]
 impl ChangeFeed {
-    pub async fn next_entry(&self) -> Result<LogEntry> {
-        Ok(self.0.lock().await.next_entry().await?.into())
+    pub async fn wait_for_entry(&self) -> Result<()> {
+        if let Some(mut source) = self.0.lock_if_empty().await {
+            self.0.set_item(source.next_entry().await?.into());
+        }
+        Ok(())
+    }
+
+    pub fn take_entry(&self) -> Option<LogEntry> {
+        self.0.take_item()
     }
 }

@@ -48,7 +48,10 @@ async def write_online(device: pallas.Device) -> None:
     await upload.append_bytes(PHOTO[:300_000])
     upload = await device.resume_attachment(PHOTO_KEY, upload.get_upload_id())
     await upload.append_bytes(PHOTO[await upload.get_stored_bytes() :])
-    assert await wait_for_outcome(device, await upload.finish()) == Outcome.APPLIED
+    assert await upload.get_stored_bytes() == len(PHOTO)
+    write_id = await upload.finish()
+    assert await upload.finish() == write_id
+    assert await wait_for_outcome(device, write_id) == Outcome.APPLIED
     await assert_raises("InvalidRequest", device.put("patients", "p-2", "{"))
     await assert_raises("InvalidRequest", device.get_receipt("not a write id"))
     await device.subscribe("stock", pallas.Selection.PREFIX(collection="stock", prefix=""))
@@ -63,6 +66,7 @@ async def write_offline(device: pallas.Device) -> str:
     assert (page.source, json.loads(page.items[0].value)) == (Source.LOCAL, {"count": 7})
     assert [write.write_id for write in (await device.list_writes(pallas.WriteFilter.PENDING)).items] == [write_id]
     await assert_raises("Offline", device.get("stock", "ors", Consistency.CONFIRMED))
+    assert not (await device.list_attachments("patients", "p-1")).is_complete
     key = RecordKey(collection="patients", id="p-1")
     return await device.write([Change(key=key, operation=Operation.PUT, value="{}", if_version=0)])
 
@@ -85,6 +89,17 @@ async def verify_rebuilt_site(device: pallas.Device) -> None:
     while part := await device.read_attachment(attachment, len(content)):
         content += part
     assert content == PHOTO
+
+
+async def verify_cancelled_calls_lose_no_entry(device: pallas.Device) -> None:
+    expected = [entry.position for entry in (await device.list_changes(pallas.ChangeFilter())).items]
+    feed = device.follow_changes(pallas.ChangeFilter(), 0)
+    for position in expected:
+        call = asyncio.create_task(feed.next_entry())
+        await asyncio.sleep(0)
+        call.cancel()
+        await asyncio.wait([call])
+        assert (await feed.next_entry() if call.cancelled() else call.result()).position == position
 
 
 async def save_write_from_scheduled_job(device: pallas.Device) -> None:
@@ -120,6 +135,7 @@ async def main(credential_path: str, data_directory: str, probe_addresses: str) 
     assert (await feed.next_entry()).operation == Operation.INCREMENT
     assert device.get_status().epoch > first_epoch
     await verify_rebuilt_site(device)
+    await verify_cancelled_calls_lose_no_entry(device)
     assert (await device.list_findings())[0].headline == "Work is being saved."
     assert "Work is being saved." in await device.render_status_page()
     assert (await log.next_record()).target.startswith("pallas")

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
+use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::query::Record;
 use pallas_wire::record::{OperationConflict, apply_operations};
 use pallas_wire::write::{Change, Receipt, Write};
@@ -111,6 +112,8 @@ pub struct CacheEntry {
     pub subscription_mask: u64,
     /// The value has own writes that its version does not name.
     pub is_past_version: bool,
+    /// The record is missing because of a deletion, rather than never written.
+    pub is_deleted: bool,
     #[serde(skip)]
     pub overlay: OverlayEffects,
 }
@@ -189,6 +192,9 @@ impl CacheEntry {
     }
 
     pub fn adopt_state(&mut self, other: &Self) {
+        // A server also omits the descriptor of an attachment while its record is deleted.
+        let has_existed = self.state.version().is_some() && self.key.collection != ATTACHMENT_COLLECTION;
+        self.is_deleted = other.state == CachedState::Missing && (self.is_deleted || has_existed);
         (self.state, self.snapshot, self.is_past_version) =
             (other.state.clone(), other.snapshot, other.is_past_version);
     }
@@ -235,7 +241,7 @@ impl CacheEntry {
             Err(_) if writes.len() == 1 => {
                 // An edit that took effect proves that another device has created the record.
                 if self.state == CachedState::Missing && last.has_taken_effect() {
-                    self.state = CachedState::Unknown;
+                    (self.state, self.is_deleted) = (CachedState::Unknown, false);
                 }
             }
             Err(_) => writes.chunks(writes.len().div_ceil(2)).for_each(|half| self.apply_valid_writes(half)),
@@ -286,6 +292,7 @@ impl CacheEntry {
                 version: position.or(self.find_base_version(change)),
             },
         };
+        self.is_deleted = change.operation == Operation::Delete;
         self.snapshot.position = position.unwrap_or(self.snapshot.position);
         (self.overlay.is_replaced, self.is_past_version) = (position.is_none(), position.is_none());
     }

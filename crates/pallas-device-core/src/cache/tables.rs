@@ -131,6 +131,9 @@ impl Cache {
         let (encoded, mut sample_count) = (FORMAT.encode(row), EVICTION_SAMPLE_COUNT);
         loop {
             match storage.put(table, row_key, &encoded) {
+                Err(StorageError::Full) if !storage.may_fit_after_eviction(table, row_key, &encoded) => {
+                    return Ok(false);
+                }
                 Err(StorageError::Full) if self.evict_entries(storage, row_key, sample_count)? => sample_count *= 2,
                 Err(StorageError::Full) => return Ok(false),
                 result => return result.map(|()| true),

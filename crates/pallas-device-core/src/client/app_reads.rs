@@ -87,7 +87,12 @@ impl Client {
     pub fn start_read(&mut self, now: Instant, storage: &mut dyn Storage, read: Read) -> Result<ReadId, StorageError> {
         let read_id = self.reads.allocate_id();
         if let Some(name) = &read.subscription {
-            let result = ClientError::split_storage_error(self.query_subscription(storage, name, &read.query))?;
+            let result = match read.consistency {
+                Consistency::Confirmed => Err(ClientError::InvalidRequest(
+                    "`subscription` is answered on the device; omit it or `consistency=confirmed`".into(),
+                )),
+                _ => ClientError::split_storage_error(self.query_subscription(storage, name, &read.query))?,
+            };
             self.events.push_back(Event::ReadFinished { read_id, result });
             return Ok(read_id);
         }

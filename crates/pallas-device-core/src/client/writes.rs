@@ -11,7 +11,7 @@ use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt};
 
 use super::Client;
 use super::overlay::read_record_writes;
-use crate::cache::{RecordWrite, split_write};
+use crate::cache::{CacheEntry, RecordWrite, split_write};
 use crate::idempotency::RequestDigests;
 use crate::storage::{Storage, StorageError, Table};
 use crate::{ClientError, WriteFilter, WriteRequest, WriteState, WriteSummary};
@@ -24,6 +24,8 @@ const RELEASED_BYTES_PER_CHANGE: u64 = 16 << 10;
 
 /// An outbox with this much space is not full: it takes any write that is not bulk data.
 const MIN_USABLE_OUTBOX_BYTES: u64 = 256 << 10;
+
+const TRIMMED_ROWS_PER_WRITE: usize = 2;
 
 impl Client {
     pub fn submit_write(&mut self, storage: &mut dyn Storage, request: WriteRequest) -> Result<WriteId, ClientError> {
@@ -38,6 +40,7 @@ impl Client {
         self.fill_read_versions(storage, &mut changes)?;
         let write = self.outbox.create_write(time_ms, changes);
         self.check_large_write(&write)?;
+        self.trim_history(storage)?;
         let is_stored = self.outbox.append_write(storage, &write, |storage| {
             digests.map_or(Ok(true), |digests| self.idempotency_keys.record_write(storage, digests, write.id))
         })?;
@@ -94,6 +97,49 @@ impl Client {
         // Version 0 stands only for a creation that is itself pending.
         self.overlay.apply_outbox(storage, &self.outbox, &mut entry)?;
         Ok(entry.state.value().is_some() && entry.state.version().is_none())
+    }
+
+    pub(crate) fn get_next_write_id(&self) -> WriteId {
+        self.outbox.create_write(0, Vec::new()).id
+    }
+
+    pub(crate) fn load_overlaid_entry(
+        &mut self,
+        storage: &mut dyn Storage,
+        key: &RecordKey,
+    ) -> Result<CacheEntry, StorageError> {
+        let mut entry = self.cache.load_entry(storage, key)?;
+        self.overlay.apply_outbox(storage, &self.outbox, &mut entry).map(|()| entry)
+    }
+
+    /// Replaces each part that no server has been offered with the `deletion` of its upload's progress.
+    pub(crate) fn discard_unsent_parts(
+        &mut self,
+        storage: &mut dyn Storage,
+        deletion: &Change,
+    ) -> Result<(), StorageError> {
+        // A session may have requested credit for the size of its next write.
+        let session_index = self
+            .session
+            .as_ref()
+            .map_or(0, |session| session.upload.get_offered_end_index().max(session.upload.next_index()) + 1);
+        let indexes =
+            Vec::from_iter(self.outbox.keys.find_by_key(&deletion.key, self.offered_end_index.max(session_index)));
+        indexes.into_iter().try_for_each(|index| self.outbox.replace_changes(storage, index, deletion))
+    }
+
+    /// Drops the oldest receipts and idempotency keys, faster than writes add them, while they crowd out the outbox.
+    fn trim_history(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        if !storage.has_excess_history() {
+            return Ok(());
+        }
+        let first_key = self.outbox.indexes().start.to_be_bytes();
+        let receipt_keys = storage.list_keys(Table::Receipts, &[], TRIMMED_ROWS_PER_WRITE)?;
+        receipt_keys
+            .iter()
+            .filter(|key| key[..] < first_key[..])
+            .try_for_each(|key| storage.delete(Table::Receipts, key))?;
+        (0..TRIMMED_ROWS_PER_WRITE).try_for_each(|_| self.idempotency_keys.remove_oldest_key(storage))
     }
 
     pub fn find_write(&self, storage: &dyn Storage, write_id: WriteId) -> Result<Option<WriteState>, StorageError> {

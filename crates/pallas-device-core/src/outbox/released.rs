@@ -1,13 +1,14 @@
-//! What the device remembers of the writes that have left its outbox.
+//! What the device remembers of the writes that have left its outbox, or whose changes it has discarded.
 
 use itertools::Itertools;
 use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_wire::write::Write;
+use pallas_wire::write::{Change, Write};
 use serde::{Deserialize, Serialize};
 
 use super::{Outbox, load_receipt_row};
-use crate::storage::{Storage, StorageError};
+use crate::rows::try_store_row;
+use crate::storage::{Storage, StorageError, Table};
 
 /// A write with more changes counts as a change to every record of its collections.
 const MAX_KEY_COUNT: usize = 8;
@@ -61,6 +62,25 @@ impl ReleasedWrite {
 }
 
 impl Outbox {
+    /// Makes `change` the only change of the unsent write at `index`, if that has a change of the same record.
+    pub fn replace_changes(
+        &mut self,
+        storage: &mut dyn Storage,
+        index: u64,
+        change: &Change,
+    ) -> Result<(), StorageError> {
+        let mut write = self.read_write(storage, index)?;
+        let replaced = std::mem::replace(&mut write.changes, vec![change.clone()]);
+        if replaced.iter().any(|other| other.key == change.key)
+            && try_store_row(storage, Table::Outbox, &index.to_be_bytes(), &write)?
+        {
+            replaced.iter().for_each(|change| self.keys.remove(&change.key, index));
+            self.bulk_sizes.remove(&index);
+            self.index_write(index, &write);
+        }
+        Ok(())
+    }
+
     /// Lists the released writes below `end_index` that may have taken effect, newest first.
     pub fn list_released_writes(
         &self,

@@ -7,8 +7,8 @@ use serde_json::{Value, json};
 
 use super::fixture::{COLLECTION, Fixture, create_change, create_key};
 use super::subscriptions::{list_records, subscribe_to_prefix};
-use crate::ClientError;
 use crate::storage::Table;
+use crate::{ClientError, WriteRequest};
 
 fn save_records(fixture: &mut Fixture, prefix: &str, record_count: usize) {
     for index in 0..record_count {
@@ -142,4 +142,18 @@ fn a_delayed_page_of_a_subscription_hides_no_evicted_record() {
     delayed_replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
     fixture.restart();
     assert_ne!(fixture.read_record("a0"), Ok(Value::Null));
+}
+
+#[test]
+fn receipts_and_idempotency_keys_do_not_fill_a_small_store() {
+    let mut fixture = Fixture::create_online();
+    (fixture.storage.capacity_bytes, fixture.storage.history_capacity_bytes) = (Some(20_000), Some(10_000));
+    for index in 0..500 {
+        let changes = vec![create_change("a", Put, json!({}))];
+        let request = WriteRequest { changes, time_ms: 0, idempotency_key: Some(index.to_string()) };
+        let write_id = fixture.client.submit_write(&mut fixture.storage, request.clone()).unwrap();
+        fixture.exchange_messages();
+        fixture.seal_log();
+        assert_eq!(fixture.client.submit_write(&mut fixture.storage, request), Ok(write_id));
+    }
 }

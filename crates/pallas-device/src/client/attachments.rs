@@ -5,22 +5,23 @@
 
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WriteId};
-use pallas_device_core::{ClientError, Consistency, RecordView};
+use pallas_device_core::{ClientError, Consistency, Read, RecordView, Source, UploadPart, UploadState, UploadStep};
 pub use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey, MAX_ATTACHMENT_BYTES};
 use pallas_wire::attachment::{MAX_NAME_BYTES, create_descriptor_prefix};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
-use pallas_wire::query::Page;
+use pallas_wire::query::{Page, Query};
 use pallas_wire::record::validate_key;
 use pallas_wire::write::{Change, MAX_SMALL_ATTACHMENT_BYTES};
 
-use super::writes::refuse_reserved_collection;
+use super::writes::{get_time_ms, refuse_reserved_collection};
 use super::{Answer, Device, ListOptions, create_key};
+use crate::runtime::{Command, Engine};
 
 /// An attachment that is being written. Other readers see nothing of it before [`Self::finish`].
+#[derive(Clone)]
 pub struct AttachmentUpload {
     device: Device,
-    /// Its size counts the chunks that are in the outbox.
-    stored: Attachment,
+    stored: UploadState,
     buffer: Vec<u8>,
     /// The total size that has passed [`Self::declare_size`].
     declared_bytes: usize,
@@ -29,69 +30,93 @@ pub struct AttachmentUpload {
 impl AttachmentUpload {
     /// The `upload_id` for [`Device::resume_attachment`].
     pub fn upload_id(&self) -> &str {
-        &self.stored.upload_id
+        &self.stored.attachment.upload_id
     }
 
-    /// The bytes that are durable. A resumed upload, or one whose last call failed, continues from this offset.
+    /// The offset at which [`Self::append_bytes`] continues. Ask for it after resuming, and after cancelling a call.
     pub fn stored_bytes(&self) -> usize {
-        self.stored.size
+        self.get_durable_bytes() + self.buffer.len()
+    }
+
+    /// Returns the bytes that a resumed upload still has.
+    pub fn get_durable_bytes(&self) -> usize {
+        self.stored.attachment.size
     }
 
     /// Fails at once if the upload cannot grow to `size` bytes: that exceeds the limit, or the site has no space for it.
     pub async fn declare_size(&mut self, size: usize) -> Result<(), ClientError> {
         if size > self.declared_bytes {
-            self.device.check_attachment_size(size, self.stored.size).await?;
+            self.device.check_attachment_size(size, self.get_durable_bytes()).await?;
             self.declared_bytes = size;
         }
         Ok(())
     }
 
-    /// Adds `data`, and moves each chunk that it completes to the outbox.
+    /// Adds `data`, and moves each chunk that it completes to the outbox. A call that fails or is cancelled leaves
+    /// [`Self::stored_bytes`] as it was, so it can be repeated.
     pub async fn append_bytes(&mut self, mut data: &[u8]) -> Result<(), ClientError> {
-        self.declare_size(self.stored.size + self.buffer.len() + data.len()).await?;
-        if !data.is_empty() && !self.stored.size.is_multiple_of(ATTACHMENT_CHUNK_BYTES) {
-            return Err(ClientError::InvalidRequest(format!("upload {} is finished; start another", self.upload_id())));
-        }
-        while let Some(part) = data.split_off(..ATTACHMENT_CHUNK_BYTES - self.buffer.len()) {
-            self.buffer.extend_from_slice(part);
-            self.store_buffer(None).await?;
+        self.stored.check_size(self.stored_bytes() + data.len())?;
+        self.declare_size(self.stored_bytes() + data.len()).await?;
+        if self.buffer.len() + data.len() >= ATTACHMENT_CHUNK_BYTES {
+            let mut updated = self.clone();
+            while let Some(part) = data.split_off(..ATTACHMENT_CHUNK_BYTES - updated.buffer.len()) {
+                updated.buffer.extend_from_slice(part);
+                updated.submit_buffer(UploadStep::Append).await?;
+            }
+            *self = updated;
         }
         self.buffer.extend_from_slice(data);
         Ok(())
     }
 
-    /// Publishes the attachment. Once the returned write is saved, so is every byte.
+    /// Publishes the attachment. Once the returned write is saved, so is every byte. For an upload that is already
+    /// finished, it returns the same write and changes nothing.
     pub async fn finish(mut self) -> Result<WriteId, ClientError> {
-        self.store_buffer(Some(create_valid_descriptor_key(&self.stored.key)?)).await
+        self.publish_attachment().await
     }
 
-    /// For an upload that nobody will resume: finishes it if `result` is a success. If either fails, it tells the server
-    /// to free the chunks.
-    pub async fn finish_or_abort<Error: From<ClientError>>(self, result: Result<(), Error>) -> Result<WriteId, Error> {
-        let (device, progress_key) = (self.device.clone(), self.stored.create_progress_key());
-        let result = async {
-            result?;
-            Ok(self.finish().await?)
-        }
-        .await;
+    /// As [`Self::finish`], but keeps the upload, so that the call can be repeated.
+    pub async fn publish_attachment(&mut self) -> Result<WriteId, ClientError> {
+        self.end_upload(UploadStep::Finish).await
+    }
+
+    /// For an upload that nobody will resume: finishes it if `result` is a success. If either fails, it frees the chunks.
+    /// A replacement or deletion of the attachment that began after this upload stays in effect.
+    pub async fn finish_or_abort<Error: From<ClientError>>(
+        mut self,
+        result: Result<(), Error>,
+    ) -> Result<WriteId, Error> {
+        let result = match result {
+            Ok(()) => self.end_upload(UploadStep::FinishUnlessSuperseded).await.map_err(Error::from),
+            Err(error) => Err(error),
+        };
         if result.is_err() {
             // If this write fails too, the upload expires instead.
-            _ = device.submit_write(vec![Change::new(progress_key, Operation::Delete, "")], None).await;
+            _ = self.end_upload(UploadStep::Abort).await;
         }
         result
     }
 
-    /// Writes the buffered chunk, the upload's progress and the descriptor under `descriptor_key` in one atomic batch.
-    async fn store_buffer(&mut self, descriptor_key: Option<RecordKey>) -> Result<WriteId, ClientError> {
-        let chunk = std::mem::take(&mut self.buffer);
-        let updated = Attachment { size: self.stored.size + chunk.len(), ..self.stored.clone() };
-        let chunk_change =
-            (!chunk.is_empty()).then(|| Change::new(updated.create_chunk_key(self.stored.size), Operation::Put, chunk));
-        let keys = [updated.create_progress_key()].into_iter().chain(descriptor_key);
-        let changes = chunk_change.into_iter().chain(keys.map(|key| updated.create_change(key))).collect();
-        let write_id = self.device.submit_write(changes, None).await?;
-        self.stored = updated;
-        Ok(write_id)
+    async fn end_upload(&mut self, step: UploadStep) -> Result<WriteId, ClientError> {
+        if self.stored.final_write.is_none() {
+            self.submit_buffer(step).await?;
+        }
+        Ok(self.stored.final_write.expect("`step` ends the upload"))
+    }
+
+    async fn submit_buffer(&mut self, step: UploadStep) -> Result<(), ClientError> {
+        let attachment = Attachment { size: self.stored_bytes(), ..self.stored.attachment.clone() };
+        let part = UploadPart {
+            step,
+            attachment: attachment.clone(),
+            chunk: self.buffer.clone().into(),
+            time_ms: get_time_ms(),
+        };
+        let submit_part = move |engine: &mut Engine| engine.machine.submit_upload_part(&mut engine.store, part);
+        let final_write = self.device.call_when_space_is_free(true, submit_part).await?;
+        self.stored = UploadState { attachment, final_write };
+        self.buffer.clear();
+        Ok(())
     }
 }
 
@@ -128,10 +153,11 @@ impl Device {
         self.check_attachment_size(min_size, 0).await?;
         ClientError::check_limit("bytes in its content type", content_type.len(), MAX_NAME_BYTES)?;
         let upload_id = format!("{:032x}", rand::random::<u128>());
-        let stored = Attachment { key, content_type: content_type.into(), size: 0, upload_id };
+        let attachment = Attachment { key, content_type: content_type.into(), size: 0, upload_id };
+        let stored = UploadState { attachment, final_write: None };
         let mut upload =
             AttachmentUpload { device: self.clone(), stored, buffer: Vec::new(), declared_bytes: min_size };
-        upload.store_buffer(None).await?;
+        upload.submit_buffer(UploadStep::Begin).await?;
         Ok(upload)
     }
 
@@ -150,7 +176,11 @@ impl Device {
     ) -> Result<AttachmentUpload, ClientError> {
         let progress =
             self.get(CHUNK_COLLECTION, &key.create_progress_key(upload_id).id, Consistency::Available).await?;
-        let stored = progress.value.map(parse_descriptor).transpose()?.filter(|stored| stored.key == key);
+        let stored = progress
+            .value
+            .map(parse_descriptor)
+            .transpose()?
+            .filter(|stored: &UploadState| stored.attachment.key == key);
         let stored = stored
             .ok_or_else(|| ClientError::NotFound(format!("attachment {:?} has no upload {upload_id:?}", key.name)))?;
         Ok(AttachmentUpload { device: self.clone(), stored, buffer: Vec::new(), declared_bytes: 0 })
@@ -166,7 +196,19 @@ impl Device {
         key: &AttachmentKey,
         consistency: Consistency,
     ) -> Result<Answer<Option<Attachment>>, ClientError> {
-        let answer = self.get(ATTACHMENT_COLLECTION, &create_valid_descriptor_key(key)?.id, consistency).await?;
+        let mut answer = self.get(ATTACHMENT_COLLECTION, &create_valid_descriptor_key(key)?.id, consistency).await?;
+        if answer.value.is_some() && self.is_record_deleted(key.create_record_key(), consistency, answer.source).await?
+        {
+            answer.value = None;
+        } else if (&answer.value, answer.source) == (&None, Source::Local) {
+            let key = key.clone();
+            if self
+                .call_engine(move |engine| Ok(engine.machine.may_have_restored_attachment(&mut engine.store, &key)?))
+                .await?
+            {
+                return Err(ClientError::Offline);
+            }
+        }
         answer.try_map(|record| record.map(parse_descriptor).transpose())
     }
 
@@ -178,10 +220,37 @@ impl Device {
         options: ListOptions,
     ) -> Result<Answer<Page<Attachment, String>>, ClientError> {
         validate_record_key(collection, id)?;
-        let answer = self.list(ATTACHMENT_COLLECTION, &create_descriptor_prefix(collection, id), options).await?;
+        let consistency = options.consistency;
+        let mut answer = self.list(ATTACHMENT_COLLECTION, &create_descriptor_prefix(collection, id), options).await?;
+        if !answer.value.items.is_empty()
+            && self.is_record_deleted(create_key(collection, id), consistency, answer.source).await?
+        {
+            answer.value = Page { items: Vec::new(), next: None };
+        }
         answer.try_map(|Page { items, next }| {
             Ok(Page { items: items.into_iter().map(parse_descriptor).collect::<Result<_, _>>()?, next })
         })
+    }
+
+    /// Returns whether the record under `key` has a deletion that an answer from `source` may lack.
+    async fn is_record_deleted(
+        &self,
+        key: RecordKey,
+        consistency: Consistency,
+        source: Source,
+    ) -> Result<bool, ClientError> {
+        let local_key = key.clone();
+        let is_deleted =
+            move |engine: &mut Engine| Ok(engine.machine.is_record_deleted(&mut engine.store, &local_key)?);
+        if consistency == Consistency::Confirmed || !self.call_engine(is_deleted.clone()).await? {
+            return Ok(false);
+        }
+        if source != Source::Local {
+            // The server has listed an attachment, so another device may have created the record again.
+            let read = Read::new(Query::Get { key }, consistency);
+            self.send_command(read.timeout, |responder| Command::Read(read, responder)).await?;
+        }
+        self.call_engine(is_deleted).await
     }
 
     /// Returns the bytes from `offset` to the end of their chunk, or none at the end of the attachment.
@@ -213,7 +282,7 @@ fn create_valid_descriptor_key(key: &AttachmentKey) -> Result<RecordKey, ClientE
     Ok(key.create_descriptor_key())
 }
 
-fn parse_descriptor(record: RecordView) -> Result<Attachment, ClientError> {
+fn parse_descriptor<T: serde::de::DeserializeOwned>(record: RecordView) -> Result<T, ClientError> {
     serde_json::from_slice(&record.value)
         .map_err(|error| ClientError::NotFound(format!("the attachment's descriptor is invalid: {error}")))
 }

@@ -5,13 +5,14 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, WriteId, WritePosition};
 use pallas_device_core::{ClientError, Consistency, ReadValue, WriteFilter, WriteRequest, WriteState, WriteSummary};
-use pallas_wire::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, is_reserved_collection};
+use pallas_wire::collection::{RESOLVED_CONFLICT_COLLECTION, is_reserved_collection};
 use pallas_wire::query::{Page, Query};
 use pallas_wire::write::{Change, Receipt};
 
 use super::reads::report_unexpected_answer;
 use super::{Device, create_key};
 use crate::Status;
+use crate::runtime::Engine;
 
 /// How long a write that does not fit waits for a seal to release saved writes from the outbox.
 const RECORD_SEAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -112,17 +113,28 @@ impl Device {
         changes: Vec<Change>,
         idempotency_key: Option<String>,
     ) -> Result<WriteId, ClientError> {
-        let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
-        let is_chunk = changes.first().is_some_and(|change| change.key.collection == CHUNK_COLLECTION);
+        let request = WriteRequest { changes, time_ms: get_time_ms(), idempotency_key };
+        self.call_when_space_is_free(false, move |engine| engine.machine.submit_write(&mut engine.store, request)).await
+    }
+
+    /// Repeats `append_write` while the outbox is full and about to drain.
+    pub(super) async fn call_when_space_is_free<T: Send + 'static>(
+        &self,
+        is_chunk: bool,
+        append_write: impl FnOnce(&mut Engine) -> Result<T, ClientError> + Clone + Send + 'static,
+    ) -> Result<T, ClientError> {
         let deadline = Instant::now() + if is_chunk { CHUNK_SEAL_TIMEOUT } else { RECORD_SEAL_TIMEOUT };
         loop {
-            let request = WriteRequest { changes: changes.clone(), time_ms, idempotency_key: idempotency_key.clone() };
+            // An app may fill the outbox with chunks before the link has saved the first.
+            let is_uploading = |status: &Status| is_chunk && status.pending_writes > 0 && !status.is_waiting_for_space;
             // The seal may release every saved write between the refusal and the second look at the status.
-            let awaits_seal = |status: &Status| status.has_quorum && status.outbox_writes > status.pending_writes;
+            let awaits_seal = |status: &Status| {
+                status.has_quorum && (status.outbox_writes > status.pending_writes || is_uploading(status))
+            };
             let has_awaited_seal = awaits_seal(&self.status.borrow());
-            let result = self.call_engine(|engine| engine.machine.submit_write(&mut engine.store, request)).await;
+            let result = self.call_engine(append_write.clone()).await;
             let may_gain_space = has_awaited_seal || awaits_seal(&self.status.borrow());
-            if result != Err(ClientError::StorageFull) || !may_gain_space || Instant::now() >= deadline {
+            if !matches!(result, Err(ClientError::StorageFull)) || !may_gain_space || Instant::now() >= deadline {
                 return result;
             }
             tokio::time::sleep(SEAL_POLL_INTERVAL).await;
@@ -138,6 +150,10 @@ impl Device {
             _ => Err(report_unexpected_answer()),
         }
     }
+}
+
+pub(super) fn get_time_ms() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64
 }
 
 pub(super) fn refuse_reserved_collection(collection: &str) -> Result<(), ClientError> {

@@ -149,4 +149,14 @@ impl Storage for Store {
     fn recovery_reserve_bytes(&self) -> u64 {
         self.get_quota().get_usage().recovery_reserve_bytes()
     }
+
+    fn may_fit_after_eviction(&self, table: Table, key: &[u8], value: &[u8]) -> bool {
+        let (mut quota, encoded) = (self.get_quota(), self.files.codec.encode_value(table, value));
+        quota.table_bytes[Table::Cache as usize] = self.log.measure_stored_row(Table::Cache, key);
+        quota.has_space_for_row(table, self.log.measure_stored_row(table, key), measure_row(table, key, encoded.len()))
+    }
+
+    fn has_excess_history(&self) -> bool {
+        self.get_quota().has_excess_history()
+    }
 }

@@ -13,6 +13,12 @@ const SLACK_BYTES: u64 = 64 << 10;
 /// Two active segments, three spares, the output of a compaction, and the reserve for overwrites.
 const OVERHEAD_SEGMENT_COUNT: u64 = 7;
 
+/// On a nearly full disk, the outbox may grow to this size before any other reserve is served.
+const MIN_OUTBOX_BYTES: u64 = 1 << 20;
+
+/// The share of the cap, in percent, that receipts and idempotency keys keep in a store without unreserved space.
+const HISTORY_PERCENT: u64 = 8;
+
 #[derive(Debug, Default)]
 pub struct Quota {
     pub cap_bytes: u64,
@@ -72,7 +78,24 @@ impl Quota {
 
     /// Returns how much `table` may grow over several transactions.
     pub fn get_available_bytes(&self, table: Table) -> u64 {
-        self.get_usage().get_available_bytes(table)
+        self.get_usage().get_available_bytes(table).max(self.get_guaranteed_bytes(table))
+    }
+
+    /// Returns the space that an app's writes get whatever the other tables hold, even if those exceed a lowered cap.
+    fn get_guaranteed_bytes(&self, table: Table) -> u64 {
+        if !matches!(table, Table::Outbox | Table::IdempotencyKeys | Table::Receipts) {
+            return 0;
+        }
+        let (usage, disk_bytes) = (self.get_usage(), self.free_disk_bytes.saturating_sub(MIN_FREE_DISK_BYTES));
+        let share_bytes = usage.get_outbox_share_bytes().min((disk_bytes / 2).max(MIN_OUTBOX_BYTES));
+        share_bytes.saturating_sub(usage.outbox_bytes).min(disk_bytes)
+    }
+
+    pub fn has_excess_history(&self) -> bool {
+        let history_bytes = self.sum_table_bytes(&[Table::IdempotencyKeys, Table::Receipts]);
+        // Of these two tables, only the first may use unreserved space.
+        history_bytes > self.cap_bytes / 100 * HISTORY_PERCENT
+            && self.get_available_bytes(Table::Subscribed) == self.get_available_bytes(Table::Cache)
     }
 
     pub fn get_usage(&self) -> SpaceUsage {
@@ -93,6 +116,27 @@ impl Quota {
         let fits_until_commit = self.written_bytes + new_bytes + self.get_overhead_bytes()
             <= self.cap_bytes + self.garbage_reserve_bytes() / 2
             && new_bytes + MIN_FREE_DISK_BYTES <= self.free_disk_bytes;
-        available_bytes == u64::MAX || (new_bytes.saturating_sub(old_bytes) <= available_bytes && fits_until_commit)
+        available_bytes == u64::MAX
+            || new_bytes <= self.get_guaranteed_bytes(table)
+            || (new_bytes.saturating_sub(old_bytes) <= available_bytes && fits_until_commit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_outbox_has_space_under_a_lowered_cap_and_on_a_nearly_full_disk() {
+        for (cap_mebibytes, free_mebibytes, expected) in [(30, 1000, true), (128, 8, true), (128, 3, false)] {
+            let mut quota = Quota {
+                free_disk_bytes: free_mebibytes << 20,
+                written_bytes: 60 << 20,
+                ..Quota::new(cap_mebibytes << 20)
+            };
+            quota.table_bytes[Table::Fragments as usize] = quota.written_bytes;
+            assert_eq!(quota.has_space_for_row(Table::Outbox, 0, 1000), expected, "{quota:?}");
+            assert!(!quota.has_space_for_row(Table::Outbox, 0, quota.cap_bytes / 6), "{quota:?}");
+        }
     }
 }

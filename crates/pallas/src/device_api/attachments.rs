@@ -14,7 +14,7 @@ use pallas_device::{Attachment, AttachmentKey, AttachmentUpload, ClientError, De
 use serde::Deserialize;
 use serde_json::json;
 
-use super::extract::{Path, Query, read_chunk};
+use super::extract::{NoParameters, Path, Query, read_chunk};
 use super::reads::{GetParameters, PageParameters};
 use super::representation::respond_with_page;
 use super::writes::{AwaitedState, WaitParameters};
@@ -48,7 +48,7 @@ pub async fn put_attachment(
     body: Body,
 ) -> ApiResult {
     let body = UploadBody(body.into_data_stream());
-    let mut upload = device.begin_sized_attachment(key, get_content_type(&headers), body.get_min_size()).await?;
+    let mut upload = device.begin_sized_attachment(key, get_content_type(&headers)?, body.get_min_size()).await?;
     // A task of its own outlasts the request, so that a client that disconnects leaves no chunks behind.
     let task = tokio::spawn(async move {
         let result = append_body(&mut upload, 0, body).await;
@@ -60,15 +60,17 @@ pub async fn put_attachment(
 pub async fn begin_upload(
     State(device): State<Device>,
     Path(key): Path<AttachmentKey>,
+    _: Query<NoParameters>,
     headers: HeaderMap,
 ) -> ApiResult {
-    respond_with_progress(&device.begin_attachment(key, get_content_type(&headers)).await?)
+    respond_with_progress(&device.begin_attachment(key, get_content_type(&headers)?).await?)
 }
 
 pub async fn get_upload(
     State(device): State<Device>,
     Path(key): Path<AttachmentKey>,
     Path(path): Path<UploadPath>,
+    _: Query<NoParameters>,
 ) -> ApiResult {
     respond_with_progress(&device.resume_attachment(key, &path.upload_id).await?)
 }
@@ -164,7 +166,8 @@ async fn read_chunk_with_retries(
 }
 
 fn create_download_headers(attachment: &Attachment) -> HeaderMap {
-    let content_type = attachment.content_type.parse().unwrap_or(HeaderValue::from_static(DEFAULT_CONTENT_TYPE));
+    let content_type = HeaderValue::from_bytes(attachment.content_type.as_bytes())
+        .unwrap_or(HeaderValue::from_static(DEFAULT_CONTENT_TYPE));
     // An uploaded HTML or SVG file must not run as a page of the API's origin.
     let mut headers = HeaderMap::from_iter([
         (header::CONTENT_TYPE, content_type),
@@ -225,10 +228,12 @@ impl Drop for UploadBody {
     }
 }
 
-fn get_content_type(headers: &HeaderMap) -> &str {
-    headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or(DEFAULT_CONTENT_TYPE)
+fn get_content_type(headers: &HeaderMap) -> ApiResult<&str> {
+    let text =
+        headers.get(header::CONTENT_TYPE).map_or(Ok(DEFAULT_CONTENT_TYPE), |value| str::from_utf8(value.as_bytes()));
+    text.map_err(|error| ApiError::from_invalid_request(format!("the Content-Type is not UTF-8: {error}")))
 }
 
 fn respond_with_progress(upload: &AttachmentUpload) -> ApiResult {
-    Ok(Json(json!({"upload_id": upload.upload_id(), "offset": upload.stored_bytes()})).into_response())
+    Ok(Json(json!({"upload_id": upload.upload_id(), "offset": upload.get_durable_bytes()})).into_response())
 }

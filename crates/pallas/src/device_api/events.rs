@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, stream};
 use pallas_device::{Device, WritePosition};
 
-use super::extract::Query;
+use super::extract::{NoParameters, Query};
 use super::reads::ChangeParameters;
 use super::representation::EntryBody;
 use super::{ApiError, ApiResult};
@@ -35,7 +35,7 @@ pub async fn stream_changes(
     })))
 }
 
-pub async fn stream_status(State(device): State<Device>) -> Response {
+pub async fn stream_status(State(device): State<Device>, _: Query<NoParameters>) -> Response {
     respond_with_events(stream::unfold((device, None), async |(device, previous)| {
         let status = match previous {
             Some(previous) => device.wait_status_change(&previous).await.ok()?,

@@ -93,3 +93,8 @@ pub fn parse_json<'a, T: serde::Deserialize<'a>>(text: &'a [u8]) -> ApiResult<T>
     serde_json::from_slice(text)
         .map_err(|error| ApiError::from_invalid_request(format!("the body is invalid: {error}")))
 }
+
+/// The query of a path that takes no parameter.
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NoParameters {}

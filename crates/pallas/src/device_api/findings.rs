@@ -6,10 +6,12 @@ use axum::response::IntoResponse;
 use pallas_device::{Device, Finding};
 use pallas_status::page::HEADERS;
 
+use super::extract::{NoParameters, Query};
+
 pub async fn get_status_page(State(device): State<Device>) -> impl IntoResponse {
     (HEADERS, device.render_status_page().await)
 }
 
-pub async fn list_findings(State(device): State<Device>) -> Json<Vec<Finding>> {
+pub async fn list_findings(State(device): State<Device>, _: Query<NoParameters>) -> Json<Vec<Finding>> {
     Json(device.list_findings().await)
 }

@@ -9,7 +9,7 @@ use pallas_device::{Device, Status};
 use serde::Deserialize;
 
 use super::ApiResult;
-use super::extract::read_settings;
+use super::extract::{NoParameters, Query, read_settings};
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -21,11 +21,11 @@ struct HostUpdate {
     run_ms: Option<u32>,
 }
 
-pub async fn get_status(State(device): State<Device>) -> Json<Status> {
+pub async fn get_status(State(device): State<Device>, _: Query<NoParameters>) -> Json<Status> {
     Json(device.get_status())
 }
 
-pub async fn update_host(State(device): State<Device>, body: Body) -> ApiResult<Json<Status>> {
+pub async fn update_host(State(device): State<Device>, _: Query<NoParameters>, body: Body) -> ApiResult<Json<Status>> {
     let update: HostUpdate = read_settings(body).await?;
     if let Some(is_charging) = update.charging {
         device.set_charging(is_charging).await?;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::extract::{Path, Query, read_settings};
+use super::extract::{NoParameters, Path, Query, read_settings};
 use super::reads::{Limit, PageParameters};
 use super::representation::{RecordBody, respond_with_page};
 use super::writes::WaitParameters;
@@ -168,24 +168,37 @@ pub async fn query_index(
     ))
 }
 
-pub async fn list_subscriptions(State(device): State<Device>) -> ApiResult {
+pub async fn list_subscriptions(State(device): State<Device>, _: Query<NoParameters>) -> ApiResult {
     let items = device.list_subscriptions().await?.into_iter().map(SubscriptionBody::from).collect();
     Ok(Json(Page::<_, ()> { items, next: None }).into_response())
 }
 
-pub async fn get_subscription(State(device): State<Device>, Path(name): Path<String>) -> ApiResult {
+pub async fn get_subscription(
+    State(device): State<Device>,
+    _: Query<NoParameters>,
+    Path(name): Path<String>,
+) -> ApiResult {
     let subscription = device.list_subscriptions().await?.into_iter().find(|subscription| subscription.name == name);
     let subscription =
         subscription.ok_or_else(|| ClientError::NotFound(format!("subscription {name:?} does not exist")))?;
     Ok(Json(SubscriptionBody::from(subscription)).into_response())
 }
 
-pub async fn put_subscription(State(device): State<Device>, Path(name): Path<String>, body: Body) -> ApiResult {
+pub async fn put_subscription(
+    State(device): State<Device>,
+    _: Query<NoParameters>,
+    Path(name): Path<String>,
+    body: Body,
+) -> ApiResult {
     device.subscribe(&name, read_settings::<SelectionBody>(body).await?.try_into()?).await?;
-    get_subscription(State(device), Path(name)).await
+    get_subscription(State(device), Query(NoParameters {}), Path(name)).await
 }
 
-pub async fn delete_subscription(State(device): State<Device>, Path(name): Path<String>) -> ApiResult {
+pub async fn delete_subscription(
+    State(device): State<Device>,
+    _: Query<NoParameters>,
+    Path(name): Path<String>,
+) -> ApiResult {
     device.unsubscribe(&name).await?;
     Ok(Json(json!({})).into_response())
 }

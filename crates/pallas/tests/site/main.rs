@@ -32,4 +32,5 @@ mod space;
 mod status;
 mod status_findings;
 mod system;
+mod uploads;
 mod wrong_peers;

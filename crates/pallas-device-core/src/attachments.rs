@@ -1,0 +1,151 @@
+//! The parts of uploads, of which any may be repeated or overlap another, and attachments of deleted records.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use pallas_codec::entry::{Operation, RecordKey, WriteId};
+use pallas_wire::attachment::{Attachment, AttachmentKey};
+use pallas_wire::write::Change;
+use serde::{Deserialize, Serialize};
+
+use crate::storage::{Storage, StorageError};
+use crate::{ClientError, Device, WriteRequest};
+
+const MAX_OPEN_UPLOADS: usize = 1024;
+
+/// The value of an upload's progress record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadState {
+    /// Its size counts the bytes that are stored.
+    #[serde(flatten)]
+    pub attachment: Attachment,
+    /// The write that has finished the upload.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub final_write: Option<WriteId>,
+}
+
+impl UploadState {
+    /// Fails if the upload is finished with a size other than `size`.
+    pub fn check_size(&self, size: usize) -> Result<(), ClientError> {
+        let Attachment { size: final_size, upload_id, .. } = &self.attachment;
+        // Before 0.4.0, only a short last chunk showed that an upload was finished.
+        let is_finished =
+            self.final_write.is_some() || !final_size.is_multiple_of(pallas_wire::attachment::ATTACHMENT_CHUNK_BYTES);
+        if is_finished && size != *final_size {
+            let message = format!("upload {upload_id} is finished with {final_size} bytes; start another");
+            return Err(ClientError::InvalidRequest(message));
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UploadStep {
+    Begin,
+    Append,
+    Finish,
+    /// Aborts instead if a request that began later has replaced or deleted the attachment.
+    FinishUnlessSuperseded,
+    Abort,
+}
+
+#[derive(Clone, Debug)]
+pub struct UploadPart {
+    pub step: UploadStep,
+    /// Its size includes `chunk`.
+    pub attachment: Attachment,
+    pub chunk: Bytes,
+    pub time_ms: i64,
+}
+
+#[derive(Debug)]
+struct OpenUpload {
+    upload_id: String,
+    descriptor_key: RecordKey,
+    is_superseded: bool,
+}
+
+/// The unfinished uploads of this opening of the store, in the order in which they began.
+#[derive(Debug, Default)]
+pub(super) struct OpenUploads(VecDeque<OpenUpload>);
+
+impl OpenUploads {
+    fn insert_upload(&mut self, Attachment { key, upload_id, .. }: &Attachment) {
+        self.0.drain(..self.0.len().saturating_sub(MAX_OPEN_UPLOADS - 1));
+        let (upload_id, descriptor_key) = (upload_id.clone(), key.create_descriptor_key());
+        self.0.push_back(OpenUpload { upload_id, descriptor_key, is_superseded: false });
+    }
+
+    /// Marks the uploads that began before the request behind `change`, and that have its key.
+    pub fn record_change(&mut self, change: &Change) {
+        let uploads = self.0.iter_mut().filter(|upload| upload.descriptor_key == change.key);
+        let upload_id = Attachment::parse(&change.key, &change.value).map(|attachment| attachment.upload_id);
+        uploads
+            .take_while(|upload| Some(&upload.upload_id) != upload_id.as_ref())
+            .for_each(|upload| upload.is_superseded = true);
+    }
+}
+
+impl Device {
+    /// Writes the chunk, the progress and any descriptor of `part` in one batch. Returns the write that has ended the
+    /// upload, if any. A part that the upload already has changes nothing.
+    pub fn submit_upload_part(
+        &mut self,
+        storage: &mut dyn Storage,
+        UploadPart { step, attachment, chunk, time_ms }: UploadPart,
+    ) -> Result<Option<WriteId>, ClientError> {
+        let (progress_key, size) = (attachment.create_progress_key(), attachment.size);
+        let progress = self.client.load_overlaid_entry(storage, &progress_key)?;
+        if let Some(stored) = progress.state.value().and_then(|value| serde_json::from_slice::<UploadState>(value).ok())
+        {
+            if step == UploadStep::Append && size <= stored.attachment.size {
+                return Ok(None);
+            }
+            stored.check_size(size)?;
+            if stored.final_write.is_some() {
+                return Ok(stored.final_write);
+            }
+        }
+        let is_own_upload = |upload: &OpenUpload| upload.upload_id == attachment.upload_id;
+        let is_superseded = step == UploadStep::FinishUnlessSuperseded
+            && self.open_uploads.0.iter().any(|upload| is_own_upload(upload) && upload.is_superseded);
+        let is_last_part = !matches!(step, UploadStep::Begin | UploadStep::Append);
+        let final_write = is_last_part.then(|| self.client.get_next_write_id());
+        let changes = if step == UploadStep::Abort || is_superseded {
+            let deletion = Change::new(progress_key, Operation::Delete, "");
+            self.client.discard_unsent_parts(storage, &deletion)?;
+            vec![deletion]
+        } else {
+            let chunk_key = attachment.create_chunk_key(size - chunk.len());
+            let chunk_change = (!chunk.is_empty()).then(|| Change::new(chunk_key, Operation::Put, chunk));
+            let state = serde_json::to_vec(&UploadState { attachment: attachment.clone(), final_write });
+            let progress = Change::new(progress_key, Operation::Put, state.expect("JSON supports every field"));
+            let descriptor = is_last_part.then(|| attachment.create_change(attachment.key.create_descriptor_key()));
+            chunk_change.into_iter().chain([progress]).chain(descriptor).collect()
+        };
+        self.submit_write(storage, WriteRequest { changes, time_ms, idempotency_key: None })?;
+        match step {
+            UploadStep::Begin => self.open_uploads.insert_upload(&attachment),
+            UploadStep::Append => {}
+            _ => self.open_uploads.0.retain(|upload| !is_own_upload(upload)),
+        }
+        Ok(final_write)
+    }
+
+    /// Returns whether the device knows that the record under `key` is deleted, which hides its attachments.
+    pub fn is_record_deleted(&mut self, storage: &mut dyn Storage, key: &RecordKey) -> Result<bool, StorageError> {
+        Ok(self.client.load_overlaid_entry(storage, key)?.is_deleted)
+    }
+
+    /// Returns whether an attachment that the device knows as missing may have returned with its record since.
+    pub fn may_have_restored_attachment(
+        &mut self,
+        storage: &mut dyn Storage,
+        key: &AttachmentKey,
+    ) -> Result<bool, StorageError> {
+        let descriptor = self.client.load_overlaid_entry(storage, &key.create_descriptor_key())?;
+        let record = self.client.load_overlaid_entry(storage, &key.create_record_key())?;
+        let is_record_newer = record.overlay.is_replaced || record.state.version() > Some(descriptor.snapshot.position);
+        Ok(!descriptor.is_deleted && !record.is_deleted && is_record_newer)
+    }
+}

@@ -1,0 +1,147 @@
+//! Uploads whose calls fail, overlap or are repeated, and attachments of deleted records.
+
+use futures_util::FutureExt;
+use pallas_device::{ATTACHMENT_CHUNK_BYTES, AttachmentKey, ClientError, Consistency, Device, DeviceOptions};
+use pallas_net::fleet::FleetDirectory;
+use pallas_wire::identity::{Access, Role};
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::harness::Site;
+
+const CAP_BYTES: usize = 16 << 20;
+
+async fn open_offline_device() -> (TempDir, Device) {
+    let directory = TempDir::new().unwrap();
+    let fleet = FleetDirectory::create(&directory.path().join("fleet")).unwrap();
+    fleet.create_site("north").unwrap();
+    let credential = fleet.issue_credential("north", Role::Device, "phone", Access::default()).unwrap();
+    let mut options = DeviceOptions::new(credential, directory.path().join("phone"));
+    (options.network.listen, options.network.multicast) = (([127, 0, 0, 1], 0).into(), false);
+    options.storage_cap_bytes = CAP_BYTES as u64;
+    (directory, Device::open(options).await.unwrap())
+}
+
+fn create_key() -> AttachmentKey {
+    AttachmentKey::new("patients", "1", "photo")
+}
+
+fn generate_photo(byte_count: usize) -> Vec<u8> {
+    let mut photo = vec![0; byte_count];
+    StdRng::seed_from_u64(1).fill_bytes(&mut photo);
+    photo
+}
+
+async fn read_photo(device: &Device) -> Option<Vec<u8>> {
+    let attachment = device.get_attachment(&create_key(), Consistency::Available).await.unwrap().value?;
+    let mut photo = Vec::new();
+    while photo.len() < attachment.size {
+        photo.extend(device.read_attachment(&attachment, photo.len()).await.unwrap());
+    }
+    Some(photo)
+}
+
+#[tokio::test]
+async fn an_upload_continues_at_its_offset_after_each_cancelled_call() {
+    let ((_directory, device), photo) = (open_offline_device().await, generate_photo(1_000_000));
+    let mut upload = device.begin_attachment(create_key(), "image/jpeg").await.unwrap();
+    for end in (100_000..=photo.len()).step_by(100_000) {
+        upload.append_bytes(&photo[upload.stored_bytes()..end]).now_or_never();
+        upload.append_bytes(&photo[upload.stored_bytes()..end]).await.unwrap();
+    }
+    upload.finish().await.unwrap();
+    assert!(read_photo(&device).await == Some(photo));
+}
+
+#[tokio::test]
+async fn a_finished_upload_neither_grows_nor_is_published_again() {
+    let (_directory, device) = open_offline_device().await;
+    let mut upload = device.begin_attachment(create_key(), "image/jpeg").await.unwrap();
+    upload.append_bytes(&generate_photo(ATTACHMENT_CHUNK_BYTES)).await.unwrap();
+    let upload_id = upload.upload_id().to_owned();
+    let resume_upload = async || device.resume_attachment(create_key(), &upload_id).await.unwrap();
+    let concurrent_upload = resume_upload().await;
+    let write_id = upload.finish().await.unwrap();
+    device.delete_attachment(&create_key()).await.unwrap();
+
+    assert!(matches!(resume_upload().await.append_bytes(b"more").await, Err(ClientError::InvalidRequest(_))));
+    for repeated_upload in [concurrent_upload, resume_upload().await] {
+        assert_eq!(repeated_upload.finish().await, Ok(write_id));
+    }
+    assert!(read_photo(&device).await.is_none());
+}
+
+#[tokio::test]
+async fn an_overlapping_request_does_not_set_an_upload_back() {
+    let ((_directory, device), photo) = (open_offline_device().await, generate_photo(3 * ATTACHMENT_CHUNK_BYTES));
+    let mut abandoned_upload = device.begin_attachment(create_key(), "image/jpeg").await.unwrap();
+    let upload_id = abandoned_upload.upload_id().to_owned();
+    device.resume_attachment(create_key(), &upload_id).await.unwrap().append_bytes(&photo).await.unwrap();
+    abandoned_upload.append_bytes(&photo[..ATTACHMENT_CHUNK_BYTES]).await.unwrap();
+    assert_eq!(device.resume_attachment(create_key(), &upload_id).await.unwrap().stored_bytes(), photo.len());
+}
+
+#[tokio::test]
+async fn of_two_overlapping_puts_of_an_attachment_the_later_one_stays() {
+    for is_reordered in [false, true] {
+        let ((_directory, device), mut uploads) = (open_offline_device().await, Vec::new());
+        for photo in ["earlier", "later"] {
+            let mut upload = device.begin_attachment(create_key(), "image/jpeg").await.unwrap();
+            upload.append_bytes(photo.as_bytes()).await.unwrap();
+            uploads.insert(if is_reordered { 0 } else { uploads.len() }, upload);
+        }
+        for upload in uploads {
+            upload.finish_or_abort::<ClientError>(Ok(())).await.unwrap();
+        }
+        assert_eq!(read_photo(&device).await.unwrap(), b"later");
+    }
+}
+
+#[tokio::test]
+async fn a_refused_attachment_frees_the_outbox() {
+    let (_directory, device) = open_offline_device().await;
+    let put_photo =
+        async |byte_count| device.put_attachment(create_key(), "image/jpeg", &generate_photo(byte_count)).await;
+    assert_eq!(put_photo(CAP_BYTES).await, Err(ClientError::StorageFull));
+    put_photo(1_000_000).await.unwrap();
+    assert!(read_photo(&device).await == Some(generate_photo(1_000_000)));
+}
+
+#[test]
+fn an_attachment_is_hidden_exactly_while_its_record_is_deleted() {
+    let (_site, _primary, devices) = Site::start(7);
+    let (device, other) = (&devices[0], &devices[1]);
+    let path = "/v1/records/patients/1/attachments/scan";
+    let get_offline_status = || {
+        device.send_request("POST", "/v1/host", &json!({"suspended": true}));
+        let (code, _) = device.send_request("GET", path, &Value::Null);
+        device.send_request("POST", "/v1/host", &json!({"suspended": false}));
+        code
+    };
+    assert_eq!(device.read_confirmed("patients/1"), Value::Null);
+    device.save_write("PUT", "patients/1/attachments/scan", &json!("scan"));
+    assert_eq!(get_offline_status(), 200);
+    device.save_write("DELETE", "patients/1", &Value::Null);
+    assert_eq!(get_offline_status(), 404);
+    assert_eq!(device.retry_get(&format!("{path}?consistency=confirmed")).0, 404);
+    other.save_write("PUT", "patients/1/attachments/scan", &json!("late scan"));
+    device.save_write("PUT", "patients/1", &json!({}));
+    assert_eq!(get_offline_status(), 503);
+    assert_eq!(device.retry_get(path), (200, json!("late scan")));
+}
+
+#[test]
+fn a_request_is_refused_rather_than_changed() {
+    let (_site, _primary, devices) = Site::start(7);
+    for path in
+        ["status?unknown=1", "subscriptions?unknown=1", "records/notes?consistency=confirmed&subscription=notes"]
+    {
+        assert_eq!(devices[0].send_request("GET", &format!("/v1/{path}"), &Value::Null).0, 400, "{path}");
+    }
+    let (path, content_type) = ("/v1/records/cards/1/attachments/scan", "application/pdf; name=résumé.pdf");
+    devices[0].build_request("PUT", path).header("Content-Type", content_type.as_bytes()).body("scan").send().unwrap();
+    let response = devices[0].build_request("GET", path).send().unwrap();
+    assert_eq!(response.headers()["Content-Type"].as_bytes(), content_type.as_bytes());
+}
