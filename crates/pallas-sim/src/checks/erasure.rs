@@ -107,9 +107,13 @@ impl ErasureMonitor {
         write_ids.filter(|id| self.marker_writes.get(id) == Some(key)).map(|id| self.served_at[&id]).min()
     }
 
-    /// Returns whether a salvage may omit the change of `key` from a batch or from a marker (rules E4 and E7).
-    pub(super) fn may_omit_change(&self, key: &RecordKey) -> bool {
-        key.collection == ERASABLE_COLLECTION && self.erased_keys.contains(key)
+    /// Returns whether a salvage may omit the change of `key` from a batch or from a marker (rules E4 and E7):
+    /// `log` must have a marker of `key` other than `write_id`.
+    pub(super) fn may_omit_change(&self, log: &[LogEntry], write_id: WriteId, key: &RecordKey) -> bool {
+        key.collection == ERASABLE_COLLECTION
+            && log
+                .iter()
+                .any(|entry| entry.write_id != write_id && self.marker_writes.get(&entry.write_id) == Some(key))
     }
 
     /// Requires that the `stored` entries of a server have no value whose erasure they call complete.

@@ -193,7 +193,7 @@ impl History {
         let first_key = &log.entries[log.entries.len() - 1 - offset].key;
         let is_omitted = |change: &&Change| {
             change.key != *first_key
-                && self.erasures.may_omit_change(&change.key)
+                && self.erasures.may_omit_change(&log.entries, id, &change.key)
                 && self.salvaged_writes.iter().any(|&(_, salvaged)| salvaged == id)
         };
         let change = write.and_then(|write| write.changes.iter().skip_while(is_omitted).nth(offset));

@@ -75,8 +75,9 @@ impl Replay {
         position: Option<WritePosition>,
     ) -> Result<bool, QueryFailure> {
         let erasure = self.erasures.index.find_erasure(key);
-        // Such an erasure has removed every value of the branch, and admitted only writes that knew of it.
-        if erasure.is_some_and(|erasure| !self.knows_erasure(position, i64::MIN, erasure)) {
+        let is_unknown_at = |time_ms| erasure.is_some_and(|erasure| !self.knows_erasure(position, time_ms, erasure));
+        // Without an earlier equivalent marker in the branch, that erasure has removed every value of the branch.
+        if is_unknown_at(i64::MAX) {
             return Ok(false);
         }
         let after = erasure.map(|erasure| erasure.position).unwrap_or_default();
@@ -84,13 +85,18 @@ impl Replay {
         for attachment in list_attachments(run_query, &create_descriptor_prefix(&key.collection, &key.id))? {
             entries.extend(read_history(run_query, &attachment.key.create_descriptor_key(), after)?);
         }
-        entries.retain(|entry| entry.outcome.is_effective() && !entry.value.is_empty());
+        entries.retain(|entry| !entry.value.is_empty());
         entries.sort_by_key(|entry| entry.position);
         let shared_position = position.filter(|&position| position <= self.fork_position);
         let precedes_marker = |LogEntry { position, write_id, .. }: &LogEntry| {
             *position <= shared_position.unwrap_or(self.fork_position)
                 || self.last_sequences.get(&write_id.producer) >= Some(&write_id.sequence)
         };
+        // With one, it may have admitted later values of the branch, also as conflicts.
+        if is_unknown_at(i64::MIN) && !entries.iter().any(precedes_marker) {
+            return Ok(false);
+        }
+        entries.retain(|entry| entry.outcome.is_effective());
         let has_successor = entries.iter().any(|entry| entry.position <= self.fork_position && !precedes_marker(entry));
         let is_created_again = (erasure.is_some() || shared_position.is_some())
             && entries.first().is_some_and(|entry| !precedes_marker(entry));

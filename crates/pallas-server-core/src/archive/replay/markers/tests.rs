@@ -151,3 +151,28 @@ fn an_erasure_covers_a_salvaged_photo_that_was_imported() {
 
     assert!(!log.has_text("imported"));
 }
+
+#[test]
+fn a_second_salvaged_erasure_covers_its_record_unless_this_log_created_it_again() {
+    for is_created_in_log in [false, true] {
+        let (mut log, mut branch, fork_position) = create_fork();
+        log.erase_patient();
+        if is_created_in_log {
+            log.save_patient("independent");
+        }
+        branch.erase_patient();
+        branch.day = 2;
+        branch.save_patient("second");
+        salvage_branch(&mut log, &branch, fork_position);
+        assert!(log.has_text("second"));
+        branch.erase_patient();
+
+        salvage_branch(&mut log, &branch, fork_position);
+
+        if is_created_in_log {
+            assert!(log.has_patient("independent"));
+        } else {
+            assert!(!log.has_text("second"));
+        }
+    }
+}
