@@ -56,11 +56,12 @@ impl AdminClient {
         self.send_request(&AdminRequest::CompleteErasures)
     }
 
-    /// Stages `writes` for a bulk load, skipping those whose ids are in the log.
+    /// Stages `writes` for a bulk load, skipping those whose ids are in the log. Returns the indexes of those that the
+    /// server refuses because of an erasure.
     ///
     /// Live writes wait in their outboxes until [`Self::commit_staged_writes`]. Dropping the client before that discards
     /// the staged writes.
-    pub fn stage_writes(&mut self, writes: Vec<AdmittedWrite>) -> Result<()> {
+    pub fn stage_writes(&mut self, writes: Vec<AdmittedWrite>) -> Result<Vec<usize>> {
         self.send_request(&AdminRequest::StageWrites(writes))
     }
 
@@ -82,7 +83,12 @@ impl AdminClient {
         last_position: WritePosition,
     ) -> Result<impl FnMut() -> Result<Vec<LogEntry>>> {
         self.send_request::<()>(&AdminRequest::StartHistoryScan { filter, after, last_position })?;
-        Ok(|| self.send_request(&AdminRequest::ReadHistoryPage))
+        Ok(|| self.read_history_page())
+    }
+
+    /// Returns the next entries of the scan that this connection last started, or none at its end.
+    pub fn read_history_page(&mut self) -> Result<Vec<LogEntry>> {
+        self.send_request(&AdminRequest::ReadHistoryPage)
     }
 
     /// Returns a snapshot of the server's disk with every write that was saved before the call. The server starts to

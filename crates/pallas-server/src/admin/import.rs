@@ -12,21 +12,22 @@ use parking_lot::Mutex;
 
 use super::error::{AdminError, Result};
 use crate::archive::{ArchiveExecutor, ImportSession};
-use crate::store::{RecordStore, SegmentLayout};
+use crate::store::{RecordStore, SegmentLayout, StagingGeneration};
 
-/// How long a bulk load waits for its next request before the server discards it and admits live writes again.
-pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a trace waits for its next part before the server discards it and admits live writes again.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// An open bulk load. Dropping it discards the uncommitted writes, and then admits live writes again.
 pub(super) struct BulkLoad {
     store: Arc<RecordStore>,
+    generation: StagingGeneration,
     session: ImportSession,
     erasures: WriteFilter,
 }
 
 impl Drop for BulkLoad {
     fn drop(&mut self) {
-        if let Err(error) = self.store.discard_staged() {
+        if let Err(error) = self.store.discard_generation(self.generation) {
             tracing::warn!(%error, "cannot delete the staged files of a bulk load");
         }
     }
@@ -52,8 +53,13 @@ impl Importer {
         Self { store, archive, merge_policy, suspended: Arc::default() }
     }
 
-    /// Adds `writes` to the client's `current_load`. A failure ends that load.
-    pub fn stage_writes(&self, current_load: &mut Option<BulkLoad>, mut writes: Vec<AdmittedWrite>) -> Result<()> {
+    /// Adds `writes` to the client's `current_load`, except the erased ones, whose indexes it returns. A failure
+    /// ends that load.
+    pub fn stage_writes(
+        &self,
+        current_load: &mut Option<BulkLoad>,
+        mut writes: Vec<AdmittedWrite>,
+    ) -> Result<Vec<usize>> {
         let mut load = self.open_load(current_load.take())?;
         for change in writes.iter().flat_map(|admitted| &admitted.write.changes) {
             let collection = &change.key.collection;
@@ -62,15 +68,20 @@ impl Importer {
             }
         }
         // A file does not show whether it was made with knowledge of an erasure (rule E4).
-        writes.retain_mut(|admitted| !load.erasures.filter_write(admitted, |_, _| false));
-        self.store.stage_writes(writes)?;
+        let (mut indexes, mut skipped_indexes) = (0.., Vec::new());
+        writes.retain_mut(|admitted| {
+            let is_erased = load.erasures.filter_write(admitted, |_, _| false);
+            skipped_indexes.extend(indexes.next().filter(|_| is_erased));
+            !is_erased
+        });
+        self.store.stage_writes(load.generation, writes)?;
         *current_load = Some(load);
-        Ok(())
+        Ok(skipped_indexes)
     }
 
     pub fn commit_staged_writes(&self, current_load: Option<BulkLoad>, layout: SegmentLayout) -> Result<WritePosition> {
         let mut load = self.open_load(current_load)?;
-        for positions in self.store.plan_staged_segments(&self.merge_policy, layout)? {
+        for positions in self.store.plan_staged_segments(load.generation, &self.merge_policy, layout)? {
             load.session.commit_segment(positions)?;
         }
         let sealed_position = load.session.sealed_position();
@@ -84,6 +95,8 @@ impl Importer {
         match current_load.or_else(|| Some(self.suspended.lock().take()?.load)) {
             Some(load) => Ok(load),
             None => Ok(BulkLoad {
+                // Read first, so that the epoch that ends the session also ends this generation.
+                generation: self.store.get_staging_generation(),
                 session: self.archive.begin_import()?,
                 erasures: WriteFilter::new(self.store.get_erasures()),
                 store: self.store.clone(),

@@ -40,6 +40,7 @@ pub(super) enum AdminRequest {
     ReadHistoryPage,
     ListFingerprints(Vec<RecordKey>),
     CompareChanges(Vec<Change>),
+    ReadValues(Vec<RecordKey>),
     TakeCopySnapshot { damaged_stripes: BTreeSet<Hash> },
 }
 

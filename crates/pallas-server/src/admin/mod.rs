@@ -1,6 +1,7 @@
 //! The admin socket: a Unix socket in the owner-only data directory, through which commands reach a running server.
 
 mod client;
+mod connection;
 mod erasure;
 mod error;
 mod forced_recovery;

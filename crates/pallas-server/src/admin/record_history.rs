@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
@@ -39,13 +40,26 @@ pub struct RecordSummary {
     pub is_erased: bool,
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WriteSummary {
+    pub fingerprint: u128,
+    /// The fingerprint with a `time_ms` of 0. It identifies a row that got the time of its import.
+    pub untimed_fingerprint: u128,
+    pub is_deletion: bool,
+}
+
 impl AdminClient {
+    /// Returns the value of each record, or `None` if it is missing or deleted.
+    pub fn read_values(&mut self, keys: Vec<RecordKey>) -> Result<Vec<Option<Bytes>>> {
+        self.send_request(&AdminRequest::ReadValues(keys))
+    }
+
     pub fn summarize_records(&mut self, keys: Vec<RecordKey>) -> Result<Vec<RecordSummary>> {
         self.send_request(&AdminRequest::SummarizeRecords(keys))
     }
 
     /// Returns the fingerprints of each record's effective writes, oldest first.
-    pub fn list_fingerprints(&mut self, keys: Vec<RecordKey>) -> Result<Vec<Vec<u128>>> {
+    pub fn list_fingerprints(&mut self, keys: Vec<RecordKey>) -> Result<Vec<Vec<WriteSummary>>> {
         self.send_request(&AdminRequest::ListFingerprints(keys))
     }
 
@@ -75,7 +89,7 @@ pub(super) fn summarize_records(store: &RecordStore, keys: &[RecordKey]) -> Stor
     Ok(summaries)
 }
 
-pub(super) fn list_fingerprints(store: &RecordStore, keys: &[RecordKey]) -> StoreResult<Vec<Vec<u128>>> {
+pub(super) fn list_fingerprints(store: &RecordStore, keys: &[RecordKey]) -> StoreResult<Vec<Vec<WriteSummary>>> {
     let read_history = |key: &RecordKey| {
         let (mut fingerprints, mut cursor) = (Vec::new(), Some(WritePosition(0)));
         while let Some(after) = cursor {
@@ -84,13 +98,23 @@ pub(super) fn list_fingerprints(store: &RecordStore, keys: &[RecordKey]) -> Stor
                 unreachable!("a history query yields entries");
             };
             for entry in page.items.iter().filter(|entry| entry.outcome.is_effective()) {
-                fingerprints.push(compute_fingerprint(&entry.device, entry.time_ms, entry.operation, &entry.value));
+                let compute_for_time =
+                    |time_ms| compute_fingerprint(&entry.device, time_ms, entry.operation, &entry.value);
+                fingerprints.push(WriteSummary {
+                    fingerprint: compute_for_time(entry.time_ms),
+                    untimed_fingerprint: compute_for_time(0),
+                    is_deletion: entry.operation == Operation::Delete,
+                });
             }
             cursor = page.next;
         }
         Ok(fingerprints)
     };
     keys.par_iter().map(read_history).collect()
+}
+
+pub(super) fn read_values(store: &RecordStore, keys: &[RecordKey]) -> StoreResult<Vec<Option<Bytes>>> {
+    store.map_key_states(&Vec::from_iter(keys), |_, state| state.to_record().map(|record| record.value))
 }
 
 pub(super) fn compare_changes(store: &RecordStore, changes: &[Change]) -> StoreResult<Vec<bool>> {

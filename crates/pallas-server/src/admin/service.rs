@@ -8,15 +8,16 @@ use std::{io, thread};
 use pallas_server_core::merge_policy::MergePolicy;
 use serde::Serialize;
 
+use super::connection::ClientConnection;
 use super::erasure::Eraser;
 use super::error::Result;
 use super::forced_recovery::{apply_order, create_request};
 use super::format_level::raise_format_level;
-use super::import::{IDLE_TIMEOUT, Importer};
+use super::import::Importer;
 use super::local_salvage::LocalSalvage;
 use super::message::{AdminRequest, read_message, write_message};
 use super::reads::StoreReader;
-use super::record_history::{compare_changes, list_fingerprints, summarize_records};
+use super::record_history::{compare_changes, list_fingerprints, read_values, summarize_records};
 use super::revocation;
 use super::socket::bind_socket;
 use crate::archive::ArchiveExecutor;
@@ -76,11 +77,12 @@ impl AdminService {
     }
 
     fn serve_client(&mut self, stream: &UnixStream) -> io::Result<std::convert::Infallible> {
+        let stream = &ClientConnection { stream, server: self.server.clone(), runtime: self.runtime.clone() };
         let mut bulk_load = None;
         let mut history_scan = HistoryScan::new(Default::default(), Default::default(), Default::default());
         loop {
             // An open bulk load blocks live writes, so a stalled client must not keep it.
-            stream.set_read_timeout(bulk_load.is_some().then_some(IDLE_TIMEOUT))?;
+            stream.set_timeouts(bulk_load.is_some())?;
             match read_message(stream)? {
                 AdminRequest::FindDevices { name } => {
                     send_response(stream, self.runtime.block_on(revocation::find_devices(&self.server, &name)))
@@ -108,6 +110,9 @@ impl AdminService {
                 }
                 AdminRequest::ListFingerprints(keys) => {
                     send_response(stream, self.reader.read_store(|store| list_fingerprints(store, &keys)))
+                }
+                AdminRequest::ReadValues(keys) => {
+                    send_response(stream, self.reader.read_store(|store| read_values(store, &keys)))
                 }
                 AdminRequest::CompareChanges(changes) => {
                     send_response(stream, self.reader.read_store(|store| compare_changes(store, &changes)))
@@ -148,6 +153,6 @@ impl AdminService {
     }
 }
 
-fn send_response(stream: &UnixStream, result: Result<impl Serialize>) -> io::Result<()> {
+fn send_response(stream: &ClientConnection<'_>, result: Result<impl Serialize>) -> io::Result<()> {
     write_message(stream, &result)
 }

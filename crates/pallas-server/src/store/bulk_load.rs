@@ -6,10 +6,11 @@ use pallas_codec::entry::RecordKey;
 use pallas_server_core::merge_policy::MergePolicy;
 use pallas_wire::record::KeyState;
 use pallas_wire::write::AdmittedWrite;
+use parking_lot::MutexGuard;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::error::Result;
+use super::error::{Result, StoreError};
 use super::file_name::FileKind;
 use super::staging::Staging;
 use super::{PositionRange, RecordStore, get_next_position};
@@ -24,12 +25,26 @@ pub enum SegmentLayout {
     Merged { remaining_raw_bytes: u64 },
 }
 
+/// Identifies the owner of the staged writes. Discarding them ends the generation, and each later call with it fails.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StagingGeneration(u64);
+
 impl RecordStore {
+    pub fn get_staging_generation(&self) -> StagingGeneration {
+        *self.staging_generation.lock()
+    }
+
+    fn lock_generation(&self, expected: StagingGeneration) -> Result<MutexGuard<'_, StagingGeneration>> {
+        let current = self.staging_generation.lock();
+        if *current == expected { Ok(current) } else { Err(StoreError::BulkLoadEnded) }
+    }
+
     /// Gives `writes` the positions after the sealed log, whose tail must be empty. They stay invisible to reads and are
     /// lost on a restart until their segment is installed.
     ///
     /// Each write must have one change. A write whose id is already sealed or staged is skipped.
-    pub fn stage_writes(&self, writes: Vec<AdmittedWrite>) -> Result<()> {
+    pub fn stage_writes(&self, generation: StagingGeneration, writes: Vec<AdmittedWrite>) -> Result<()> {
+        let _generation = self.lock_generation(generation)?;
         let mut slot = self.staging.lock();
         let staging = match &mut *slot {
             Some(staging) => staging,
@@ -45,7 +60,13 @@ impl RecordStore {
     }
 
     /// Returns the segments to build now.
-    pub fn plan_staged_segments(&self, policy: &MergePolicy, layout: SegmentLayout) -> Result<Vec<PositionRange>> {
+    pub fn plan_staged_segments(
+        &self,
+        generation: StagingGeneration,
+        policy: &MergePolicy,
+        layout: SegmentLayout,
+    ) -> Result<Vec<PositionRange>> {
+        let _generation = self.lock_generation(generation)?;
         self.release_sealed_staging()?;
         let Some(staging) = &mut *self.staging.lock() else { return Ok(Vec::new()) };
         staging.start_run(&self.shared)?;
@@ -74,8 +95,18 @@ impl RecordStore {
         Ok(results.into_values().collect())
     }
 
-    /// Forgets the staged writes that are not sealed.
+    /// Ends `generation` and forgets its writes that are not sealed. Does nothing if it has already ended.
+    pub fn discard_generation(&self, generation: StagingGeneration) -> Result<()> {
+        self.lock_generation(generation).map_or(Ok(()), |mut current| self.advance_generation(&mut current))
+    }
+
+    /// Ends the current generation, whichever bulk load owns it.
     pub fn discard_staged(&self) -> Result<()> {
+        self.advance_generation(&mut self.staging_generation.lock())
+    }
+
+    fn advance_generation(&self, current: &mut StagingGeneration) -> Result<()> {
+        current.0 += 1;
         *self.staging.lock() = None;
         Ok(self.shared.files.remove_unused_files(FileKind::Staged)?)
     }

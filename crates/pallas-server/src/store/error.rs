@@ -38,6 +38,8 @@ pub enum StoreError {
     NoSpaceToMerge { required_bytes: u64, free_bytes: u64 },
     #[error("live writes and a bulk load cannot be unsealed at the same time")]
     BulkLoadOverlap,
+    #[error("the server has discarded the staged writes, because it began a new epoch or another import")]
+    BulkLoadEnded,
     #[error("a write of a bulk load has {0} changes instead of 1")]
     BulkChangeCount(usize),
 }

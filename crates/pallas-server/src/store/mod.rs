@@ -58,7 +58,7 @@ use pallas_wire::write::{AdmittedWrite, Receipt};
 use parking_lot::Mutex;
 
 pub use builder::{BuiltSegment, BuiltStripe};
-pub use bulk_load::SegmentLayout;
+pub use bulk_load::{SegmentLayout, StagingGeneration};
 pub use erasure::LoggedErasure;
 use error::Result;
 pub use error::StoreError;
@@ -90,6 +90,8 @@ pub struct RecordStore {
     /// The newest segments that are built but not installed. This keeps their files and indexes.
     built_segments: Mutex<VecDeque<Arc<Segment>>>,
     staging: Mutex<Option<Staging>>,
+    /// Locked before `staging`.
+    staging_generation: Mutex<StagingGeneration>,
     maintenance: Maintenance,
     pub(crate) bundle_dictionary: Arc<pallas_codec::block::Dictionary>,
 }
@@ -104,6 +106,7 @@ impl RecordStore {
             allows_pending_attachments: AtomicBool::new(false),
             built_segments: Mutex::default(),
             staging: Mutex::default(),
+            staging_generation: Mutex::default(),
             bundle_dictionary: Arc::default(),
         })
     }

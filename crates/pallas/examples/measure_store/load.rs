@@ -48,9 +48,11 @@ pub fn load_history(store: &RecordStore, stripes_path: &Path, options: &LoadOpti
     std::fs::create_dir_all(stripes_path)?;
     let write_stripe = |hash: Hash, stripe| std::fs::write(stripes_path.join(hash.to_string()), stripe);
     measure_phase("build segments", || {
-        for positions in
-            store.plan_staged_segments(&options.merge_policy, SegmentLayout::Merged { remaining_raw_bytes: 0 })?
-        {
+        for positions in store.plan_staged_segments(
+            store.get_staging_generation(),
+            &options.merge_policy,
+            SegmentLayout::Merged { remaining_raw_bytes: 0 },
+        )? {
             let built = store.build_segment(positions.clone(), &write_stripe)?;
             print_segment(&built);
             summary.raw_bytes += built.raw_bytes;
@@ -91,7 +93,7 @@ fn stage_history(store: &RecordStore, options: &LoadOptions) -> Result<HashMap<R
                     *record = apply_operation(record.as_ref(), *operation, value).unwrap_or_else(|_| record.take());
                 }
             }
-            store.stage_writes(writes)?;
+            store.stage_writes(store.get_staging_generation(), writes)?;
         }
         Ok(model)
     })

@@ -1,17 +1,18 @@
 //! `pallas export`: writing the records or the history of a server or a backup to a file.
 
 use std::io::{self, BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pallas_codec::entry::{LogEntry, WritePosition};
-use pallas_wire::collection::{CHUNK_COLLECTION, is_reserved_collection};
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, is_reserved_collection};
 use pallas_wire::query::ChangeFilter;
 
 use crate::export::Format;
 use crate::export::line::ExportLine;
+use crate::export::output::write_file;
 use crate::export::snapshot::{Scope, Snapshot};
 use crate::export::source::Source;
 use crate::export::table::{Columns, HISTORY_COLUMNS, MAX_COLUMN_COUNT, format_history_row};
@@ -112,7 +113,9 @@ impl ExportCommand {
         } else {
             let mut write_line = |line: ExportLine<'_>| Ok(line.write_to(&mut output).map(|()| progress.inc(1))?);
             if self.history {
-                self.visit_history(snapshot, &scopes, |entry| write_line(ExportLine::from_entry(entry)))?;
+                self.visit_history(snapshot, &scopes, |entry, base_version| {
+                    write_line(ExportLine::from_entry(entry, base_version))
+                })?;
             } else {
                 snapshot.visit_records(&scopes, |name, record| write_line(ExportLine::from_record(name, record)))?;
             }
@@ -131,7 +134,7 @@ impl ExportCommand {
         let mut writer = csv::Writer::from_writer(output);
         if self.history {
             writer.write_record(HISTORY_COLUMNS)?;
-            self.visit_history(snapshot, scopes, |entry| {
+            self.visit_history(snapshot, scopes, |entry, _| {
                 progress.inc(1);
                 Ok(writer.write_record(format_history_row(entry))?)
             })?;
@@ -157,29 +160,21 @@ impl ExportCommand {
         &self,
         snapshot: &mut Snapshot,
         scopes: &[Scope],
-        mut visit: impl FnMut(&LogEntry) -> Result<()>,
+        mut visit: impl FnMut(&LogEntry, Option<WritePosition>) -> Result<()>,
     ) -> Result<()> {
         // The default filter passes all but the chunks of attachments.
         let is_whole_site = self.collections.is_empty();
         let scopes = scopes.iter().filter(|(collection, _)| !is_whole_site || collection == CHUNK_COLLECTION).cloned();
         let filters = scopes.map(|(collection, id_prefix)| ChangeFilter { collection: Some(collection), id_prefix });
-        for filter in is_whole_site.then(ChangeFilter::default).into_iter().chain(filters) {
-            snapshot.visit_entries(&filter, WritePosition(self.after.unwrap_or(0)), &mut visit)?;
+        let filters = Vec::from_iter(is_whole_site.then(ChangeFilter::default).into_iter().chain(filters));
+        // The deletion of a record removes only the attachments before it, so they share one order.
+        for group in filters
+            .chunk_by(|_, next| matches!(next.collection.as_deref(), Some(ATTACHMENT_COLLECTION | CHUNK_COLLECTION)))
+        {
+            snapshot.visit_entries(&group[0], &group[1..], WritePosition(self.after.unwrap_or(0)), &mut visit)?;
         }
         Ok(())
     }
-}
-
-/// Replaces the file at `path` with an owner-only file, unless `write_content` fails. A device or pipe is written as is.
-fn write_file<T>(path: &Path, write_content: impl FnOnce(&mut dyn Write) -> Result<T>) -> Result<T> {
-    if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
-        return write_content(&mut std::fs::File::create(path)?);
-    }
-    let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-    let output = write_content(&mut file)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    Ok(output)
 }
 
 fn is_broken_pipe(error: &anyhow::Error) -> bool {

@@ -111,16 +111,16 @@ impl ImportCommand {
         };
         let mut comparison = Comparison::new(&mut client, existing_records)?;
         let (bad_row_count, checker) = self.check_sources(sources, |row| comparison.add_row(row))?;
-        let plan = comparison.create_plan(&checker)?;
+        let plan = comparison.create_plan(&checker, self.skip_bad_rows)?;
         drop(checker);
 
         let destination = match (self.dry_run, self.json) {
-            (false, _) => Destination::Site(client),
+            (false, _) => Destination::Site,
             (true, false) => Destination::StandardOutput,
             (true, true) => Destination::Discard,
         };
         let summary = ImportSummary::new(self.dry_run, bad_row_count);
-        let mut loader = Loader::new(destination, plan, self.chunk_size.0 as usize, summary);
+        let mut loader = Loader::new(client, destination, plan, self.chunk_size.0 as usize, summary);
         let result = visit_sources("importing", sources, |source, checker, progress| {
             let is_skipped = |row: &Result<Result<_, _>>| self.skip_bad_rows && matches!(row, Ok(Err(_)));
             source
@@ -198,7 +198,7 @@ impl ImportCommand {
             let (sender, chunks) = mpsc::sync_channel(PARSED_CHUNK_COUNT);
             let mut results = std::iter::from_fn(|| source.read_writes().transpose());
             scope.spawn(move || results.try_for_each(|result| sender.send(result)));
-            chunks.into_iter().try_for_each(|writes| anyhow::Ok(client.stage_writes(writes?)?))
+            chunks.into_iter().try_for_each(|writes| anyhow::Ok(client.stage_writes(writes?).map(drop)?))
         })?;
         let remaining_raw_bytes = self.expected_bytes.as_u64().saturating_sub(source.consumed_bytes);
         let sealed_position = client.commit_staged_writes(SegmentLayout::Merged { remaining_raw_bytes })?;

@@ -49,8 +49,9 @@ impl<'a> ExportLine<'a> {
         Self { op: Some(change.operation), ..Self::from_value(&change.key.collection, &change.key.id, &change.value) }
     }
 
-    pub fn from_entry(entry: &'a LogEntry) -> Self {
+    pub fn from_entry(entry: &'a LogEntry, base_version: Option<WritePosition>) -> Self {
         Self {
+            version: base_version,
             position: Some(entry.position),
             write_id: Some(entry.write_id.to_string()),
             device: Some((*entry.device).into()),

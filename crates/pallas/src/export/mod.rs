@@ -1,6 +1,7 @@
 //! The formats that `pallas export` writes, each with its inverse for `pallas import`, and the scans that feed them.
 
 pub mod line;
+pub mod output;
 pub mod snapshot;
 pub mod source;
 pub mod table;
@@ -18,13 +19,14 @@ pub enum Format {
 }
 
 impl Format {
-    /// Goes by the last known extension, so that a compression suffix may follow it.
+    /// Goes by the last extension, which `.gz` or `.zst` may follow.
     pub fn from_path(path: &Path) -> Option<Self> {
         let name = path.file_name()?.to_str()?.to_ascii_lowercase();
-        name.split_once('.')?.1.rsplit('.').find_map(|extension| match extension {
+        let name = name.strip_suffix(".gz").or(name.strip_suffix(".zst")).unwrap_or(&name);
+        match name.rsplit_once('.')?.1 {
             "ndjson" | "jsonl" | "json" => Some(Self::Ndjson),
             "csv" | "tsv" => Some(Self::Csv),
             _ => None,
-        })
+        }
     }
 }

@@ -1,9 +1,9 @@
 //! Reads the records or the history of a site, as they were at one position.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet, VecDeque};
 
 use anyhow::{Result, bail, ensure};
-use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
 use pallas_wire::collection::{
     ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, is_portable_collection, is_reserved_collection,
 };
@@ -13,6 +13,14 @@ use super::source::Source;
 
 /// A collection and an id prefix.
 pub type Scope = (String, String);
+
+/// The entries of one filter that are yet to be merged into a history.
+struct ChangeCursor<'a> {
+    filter: &'a ChangeFilter,
+    entries: VecDeque<LogEntry>,
+    /// The position after which the next page starts.
+    next: Option<WritePosition>,
+}
 
 pub struct Snapshot {
     source: Source,
@@ -121,17 +129,61 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Visits the entries after position `start` that `filter` matches, in commit order. Enrolments are omitted.
+    /// Visits the entries after position `start` that `filter` or one of `attachment_filters` matches, in commit order.
+    /// The first effective write of a record comes with the record's version at `start`. Enrolments are omitted.
     pub fn visit_entries(
         &mut self,
         filter: &ChangeFilter,
+        attachment_filters: &[ChangeFilter],
         start: WritePosition,
-        mut visit: impl FnMut(&LogEntry) -> Result<()>,
+        mut visit: impl FnMut(&LogEntry, Option<WritePosition>) -> Result<()>,
     ) -> Result<()> {
+        let create_cursor = |filter| ChangeCursor { filter, entries: VecDeque::new(), next: Some(start) };
+        let mut cursors = Vec::from_iter(attachment_filters.iter().map(create_cursor));
         let mut read_page = self.source.scan_history(filter.clone(), start, self.position)?;
-        while let page @ [_, ..] = &read_page()?[..] {
-            page.iter().filter(|entry| entry.key.collection != ENROLMENT_COLLECTION).try_for_each(&mut visit)?;
+        let mut visited_keys = HashSet::new();
+        while let page @ [_, ..] = &read_page(&mut self.source)?[..] {
+            for entry in page.iter().filter(|entry| entry.key.collection != ENROLMENT_COLLECTION) {
+                while let Some(earlier) = self.pop_earliest_entry(&mut cursors, entry.position)? {
+                    visit(&earlier, None)?;
+                }
+                let is_first = start.0 > 0 && entry.outcome.is_effective() && visited_keys.insert(entry.key.clone());
+                visit(entry, if is_first { self.read_version(&entry.key, start)? } else { None })?;
+            }
+        }
+        while let Some(entry) = self.pop_earliest_entry(&mut cursors, self.position)? {
+            visit(&entry, None)?;
         }
         Ok(())
+    }
+
+    /// Removes the earliest entry of all `cursors`, unless it is after `last_position`.
+    fn pop_earliest_entry(
+        &mut self,
+        cursors: &mut [ChangeCursor<'_>],
+        last_position: WritePosition,
+    ) -> Result<Option<LogEntry>> {
+        for cursor in cursors.iter_mut() {
+            while let Some(after) = cursor.next.filter(|&after| cursor.entries.is_empty() && after < last_position) {
+                let query = Query::Changes { filter: cursor.filter.clone(), after, limit: MAX_PAGE_ITEMS };
+                let QueryResult::Entries(page) = self.source.run_query(query)?.result? else {
+                    bail!("the server's answer does not match the query");
+                };
+                (cursor.entries, cursor.next) = (page.items.into(), page.next);
+            }
+        }
+        let queues = cursors.iter_mut().map(|cursor| &mut cursor.entries);
+        let due_queues = queues.filter(|entries| entries.front().is_some_and(|entry| entry.position <= last_position));
+        Ok(due_queues.min_by_key(|entries| entries[0].position).and_then(VecDeque::pop_front))
+    }
+
+    /// Returns `None` if the record did not exist at position `as_of`.
+    fn read_version(&mut self, key: &RecordKey, as_of: WritePosition) -> Result<Option<WritePosition>> {
+        let (collection, prefix, as_of) = (key.collection.clone(), key.id.clone(), Some(as_of));
+        let query = Query::List { collection, prefix, after: None, limit: 1, order: Default::default(), as_of };
+        let QueryResult::Records(page) = self.source.run_query(query)?.result? else {
+            bail!("the server's answer does not match the query");
+        };
+        Ok(page.items.first().filter(|record| record.id == key.id).map(|record| record.version))
     }
 }

@@ -14,7 +14,7 @@ use pallas_wire::identity::Role;
 use pallas_wire::query::{ChangeFilter, Query, QueryAnswer};
 
 /// Returns the next entries of a history, or none at its end.
-type PageReader<'a> = Box<dyn FnMut() -> Result<Vec<LogEntry>> + 'a>;
+type PageReader = Box<dyn FnMut(&mut Source) -> Result<Vec<LogEntry>>>;
 
 pub enum Source {
     Server { client: AdminClient, source: ExportSource },
@@ -59,17 +59,15 @@ impl Source {
         filter: ChangeFilter,
         after: WritePosition,
         last_position: WritePosition,
-    ) -> Result<PageReader<'_>> {
-        Ok(match self {
-            Self::Server { client, .. } => {
-                let mut read_page = client.scan_history(filter, after, last_position)?;
-                Box::new(move || Ok(read_page()?))
-            }
-            Self::Directory { reader, .. } => {
-                let mut scan = HistoryScan::new(filter, after, last_position);
-                Box::new(move || Ok(scan.read_page(&reader.store)?))
-            }
-        })
+    ) -> Result<PageReader> {
+        if let Self::Server { client, .. } = self {
+            client.scan_history(filter.clone(), after, last_position).map(drop)?;
+        }
+        let mut local_scan = HistoryScan::new(filter, after, last_position);
+        Ok(Box::new(move |source| match source {
+            Self::Server { client, .. } => Ok(client.read_history_page()?),
+            Self::Directory { reader, .. } => Ok(local_scan.read_page(&reader.store)?),
+        }))
     }
 
     pub fn run_query(&mut self, query: Query) -> Result<QueryAnswer> {

@@ -16,7 +16,7 @@ use serde_json::value::RawValue;
 
 use super::line::ExportLine;
 
-const KEY_COLUMNS: [&str; 2] = ["_collection", "_id"];
+pub const KEY_COLUMNS: [&str; 2] = ["_collection", "_id"];
 const TEXT_COLUMN: &str = "_text";
 
 pub const HISTORY_COLUMNS: [&str; 9] =

@@ -74,7 +74,9 @@ impl HistoryTracker {
             && *self.producer_files.entry(xxh3_64(producer.as_bytes())).or_insert(file_index) != file_index;
         let is_adjacent = !self.has_write_in_file && position.0.checked_sub(1) == Some(self.last_position.0);
         self.is_same_site |= is_repeated || has_known_producer || (is_adjacent && position.0 > 1);
-        (self.last_position, self.has_write_in_file) = (position, true);
+        // The exports of 0.3.0 and of several collections are not in commit order.
+        let highest = if self.has_write_in_file { self.last_position.max(position) } else { position };
+        (self.last_position, self.has_write_in_file) = (highest, true);
         is_repeated
     }
 }
@@ -131,8 +133,22 @@ impl RowChecker {
         let is_in_order = row.exported_position.is_none_or(|position| position > previous.exported_position);
         let (is_same_file, has_history) =
             (previous.file_index == file_index, previous.is_history || current.is_history);
+        let previous_position = previous.exported_position;
+        if let Some(base_version) =
+            row.base_version.filter(|&version| previous_position.0 > 0 && version > previous_position)
+        {
+            self.rejected_records.insert((key_hash, file_index));
+            bail!(
+                "a part of the history is missing: this write to id {:?} follows that at position {}, but the earlier \
+                 files end at position {}; pass all parts in their order",
+                key.id,
+                base_version.0,
+                previous_position.0
+            );
+        }
         let is_same_record = match has_history {
             true if !is_in_order || self.rejected_records.contains(&(key_hash, file_index)) => false,
+            true if row.base_version == Some(previous_position) => true,
             true => is_same_file || row.is_edit() || (previous.is_history && self.history.is_same_site),
             false => previous.value_hash == current.value_hash,
         };

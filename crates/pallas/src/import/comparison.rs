@@ -1,12 +1,13 @@
 //! Compares all rows with the site before anything is written, and applies the rule of imports to each record.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_server::admin::AdminClient;
-use pallas_server::admin::record_history::{RecordSummary, compute_fingerprint};
+use pallas_server::admin::record_history::RecordSummary;
+use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, MAX_ATTACHMENT_BYTES};
 use pallas_wire::collection::is_reserved_collection;
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::write::Change;
@@ -14,8 +15,10 @@ use rayon::prelude::*;
 use serde::de::IgnoredAny;
 
 use super::checker::RowChecker;
+use super::column_update::convert_to_update;
 use super::lookup::{KEYS_PER_MESSAGE, request_for_keys};
 use super::plan::{Action, Plan, parse_descriptor};
+use super::resumption::{compute_row_fingerprint, count_committed_rows};
 use super::{Row, hash_key};
 use crate::spreadsheet::find_column;
 
@@ -42,10 +45,16 @@ enum SiteState {
 
 struct RecordComparison {
     site_state: SiteState,
+    site_version: WritePosition,
     is_erased: bool,
+    /// The numbers, from 1 across all files, of the record's last row and of its last deletion.
+    last_row_number: u64,
+    last_deletion_number: u64,
+    /// Empty if the record never existed. A row that repeats the previous one is not written, and is omitted.
+    row_fingerprints: Vec<u128>,
     /// The rows lack the record's creation, so they do not determine its value.
     starts_with_edit: bool,
-    /// Whether the rows are written as patches.
+    /// Whether the rows keep the members that they do not name.
     updates_columns: bool,
     /// Whether the rows leave the value as it is. Not computed for a history.
     is_equal: bool,
@@ -101,6 +110,11 @@ pub struct Comparison<'a> {
     records: HashMap<u128, RecordComparison>,
     /// The records that have attachments in the files.
     owner_keys: BTreeSet<RecordKey>,
+    /// The last version of each attachment in the files, by the key of its descriptor.
+    attachments: BTreeMap<RecordKey, Attachment>,
+    /// The records of the site that have several rows, between which an earlier run may have stopped.
+    resumable_keys: Vec<RecordKey>,
+    row_count: u64,
     plan: Plan,
 }
 
@@ -108,11 +122,25 @@ impl<'a> Comparison<'a> {
     pub fn new(client: &'a mut AdminClient, existing_records: ExistingRecords) -> Result<Self> {
         let start_position = client.run_query(Query::Position)?.position;
         let (batch, batch_bytes, records, owner_keys, plan) = Default::default();
-        Ok(Self { client, existing_records, start_position, batch, batch_bytes, records, owner_keys, plan })
+        let (attachments, resumable_keys, row_count) = Default::default();
+        Ok(Self {
+            client,
+            existing_records,
+            start_position,
+            attachments,
+            resumable_keys,
+            row_count,
+            batch,
+            batch_bytes,
+            records,
+            owner_keys,
+            plan,
+        })
     }
 
     pub fn add_row(&mut self, row: Row) -> Result<()> {
         if let Some(attachment) = parse_descriptor(&row.change) {
+            self.attachments.insert(row.change.key.clone(), attachment.clone());
             self.owner_keys.insert(self.plan.add_attachment(&row.change.key, attachment));
         }
         self.batch_bytes += row.measure_bytes();
@@ -124,7 +152,7 @@ impl<'a> Comparison<'a> {
     }
 
     /// `checker` has read all files.
-    pub fn create_plan(mut self, checker: &RowChecker) -> Result<Plan> {
+    pub fn create_plan(mut self, checker: &RowChecker, skips_bad_rows: bool) -> Result<Plan> {
         self.compare_batch()?;
         // Nothing shows that a record of the site is the owner of an attachment that comes without its record.
         self.owner_keys.retain(|key| !self.records.contains_key(&hash_key(key)));
@@ -132,6 +160,7 @@ impl<'a> Comparison<'a> {
         for (key, _) in self.owner_keys.iter().zip(summaries).filter(|(_, summary)| summary.version.0 > 0) {
             self.plan.add_record(hash_key(key), Action::Keep, 0, self.start_position);
         }
+        let may_restore = matches!(self.existing_records, ExistingRecords::RestoreDeleted | ExistingRecords::Replace);
         for (&key_hash, record) in &self.records {
             let owner = self.plan.find_owner(key_hash).and_then(|owner_hash| self.records.get(&owner_hash));
             let owner_decision = owner.map(|owner| owner.decide_action(self.existing_records));
@@ -142,14 +171,73 @@ impl<'a> Comparison<'a> {
                 {
                     (Action::Replace, 0)
                 }
+                // The same, after a run that stopped between the record and its attachment.
+                (Action::Unchanged, _)
+                    if may_restore && record.site_state == SiteState::Deleted && self.is_attachment_live(key_hash) =>
+                {
+                    (Action::Replace, 0)
+                }
+                // The attachment was deleted by itself, and not with its record.
+                (Action::Replace, 0)
+                    if self.existing_records == ExistingRecords::RestoreDeleted
+                        && owner.is_some_and(|owner| {
+                            owner.site_state == SiteState::Present && owner.site_version < record.site_version
+                        }) =>
+                {
+                    (Action::Keep, 0)
+                }
                 decision => decision,
             };
             self.plan.add_record(key_hash, action, skipped_count, self.start_position);
         }
+        self.resumable_keys.retain(|key| {
+            matches!(self.records[&hash_key(key)].decide_action(self.existing_records), (Action::Keep, _))
+        });
+        let histories =
+            request_for_keys(self.resumable_keys.iter().cloned(), |keys| self.client.list_fingerprints(keys))?;
+        for (key_hash, history) in self.resumable_keys.iter().map(hash_key).zip(histories) {
+            if let Some(count) = count_committed_rows(&history, &self.records[&key_hash].row_fingerprints, may_restore)
+            {
+                self.plan.resume_record(key_hash, count);
+            }
+        }
         for key_hash in checker.list_rejected_descriptors() {
             self.plan.add_record(key_hash, Action::Keep, 0, self.start_position);
         }
+        self.check_attachment_chunks(skips_bad_rows)?;
+        self.plan.updates_columns = self.existing_records == ExistingRecords::UpdateColumns;
         Ok(self.plan)
+    }
+
+    /// Returns whether no deletion of the attachment or of its record follows its last version in the files.
+    fn is_attachment_live(&self, descriptor_hash: u128) -> bool {
+        let Some(owner_hash) = self.plan.find_owner(descriptor_hash) else { return false };
+        let mut records = [descriptor_hash, owner_hash].into_iter().filter_map(|hash| self.records.get(&hash));
+        records.all(|record| record.last_deletion_number < self.records[&descriptor_hash].last_row_number)
+    }
+
+    /// Refuses each attachment with a chunk that is neither in the files nor in the site.
+    fn check_attachment_chunks(&mut self, skips_bad_rows: bool) -> Result<()> {
+        for (key, attachment) in &self.attachments {
+            if !self.plan.get_action(key).is_write() || !self.is_attachment_live(hash_key(key)) {
+                continue;
+            }
+            let offsets = (0..attachment.size.min(MAX_ATTACHMENT_BYTES + 1)).step_by(ATTACHMENT_CHUNK_BYTES);
+            let chunk_keys = offsets.map(|offset| attachment.create_chunk_key(offset));
+            let absent_keys = chunk_keys.filter(|key| !self.records.contains_key(&hash_key(key)));
+            let summaries = request_for_keys(absent_keys, |keys| self.client.summarize_records(keys))?;
+            if summaries.iter().any(|summary| summary.value_hash.is_none()) {
+                ensure!(
+                    skips_bad_rows,
+                    "nothing was imported: the files have attachment {:?} of id {:?} but lack its bytes; add its lines \
+                     of collection \"_attachment_chunks\", or pass --skip-bad-rows to import the rest",
+                    attachment.key.name,
+                    attachment.key.id
+                );
+                self.plan.add_record(hash_key(key), Action::MissingChunks, 0, self.start_position);
+            }
+        }
+        Ok(())
     }
 
     fn updates_columns(&self, row: &Row) -> bool {
@@ -177,7 +265,11 @@ impl<'a> Comparison<'a> {
                     RecordSummary { version: WritePosition(0), .. } => SiteState::NeverExisted,
                     _ => SiteState::Deleted,
                 },
+                site_version: summary.version,
                 is_erased: summary.is_erased,
+                last_row_number: 0,
+                last_deletion_number: 0,
+                row_fingerprints: Vec::new(),
                 starts_with_edit: row.is_edit(),
                 updates_columns,
                 is_equal,
@@ -185,12 +277,27 @@ impl<'a> Comparison<'a> {
             });
             // Only the last of several puts decides the value.
             record.is_equal = is_equal && (record.is_equal || !updates_columns);
-            let Some((device, time_ms)) = &row.origin else { continue };
+            self.row_count += 1;
+            record.last_row_number = self.row_count;
+            if row.change.operation == Operation::Delete {
+                record.last_deletion_number = self.row_count;
+            }
+            if record.site_state == SiteState::NeverExisted {
+                continue;
+            }
+            let fingerprint = compute_row_fingerprint(row);
+            if row.origin.is_some() || record.row_fingerprints.last() != Some(&fingerprint) {
+                record.row_fingerprints.push(fingerprint);
+                self.resumable_keys.extend((record.row_fingerprints.len() == 2).then(|| row.change.key.clone()));
+            }
+            if row.origin.is_none() {
+                continue;
+            }
             if let Some(site) = site_histories.remove(&key_hash) {
                 record.histories = Some(Histories { site, files: Vec::new() }.into());
             }
             if let Some(histories) = &mut record.histories {
-                histories.files.push(compute_fingerprint(device, *time_ms, row.change.operation, &row.change.value));
+                histories.files.push(fingerprint);
             }
         }
         Ok(())
@@ -218,10 +325,18 @@ impl<'a> Comparison<'a> {
         };
         let hash_equalities: Vec<_> = rows.par_iter().zip(summaries).map(compare_hashes).collect();
         let differing_rows = rows.iter().zip(&hash_equalities).filter(|(_, is_equal)| **is_equal == Some(false));
-        let changes = Vec::from_iter(differing_rows.map(|(row, _)| Change {
-            operation: if self.updates_columns(row) { Operation::Patch } else { Operation::Put },
-            ..row.change.clone()
-        }));
+        let updated_rows = differing_rows.clone().filter(|(row, _)| self.updates_columns(row));
+        let updated_keys = updated_rows.map(|(row, _)| row.change.key.clone()).collect();
+        let (mut current_values, mut changes) = (self.client.read_values(updated_keys)?.into_iter(), Vec::new());
+        for (row, _) in differing_rows {
+            let mut change = row.change.clone();
+            if self.updates_columns(row)
+                && let Some(current_value) = current_values.next().flatten()
+            {
+                convert_to_update(&mut change, &current_value)?;
+            }
+            changes.push(change);
+        }
         let mut json_equalities = self.client.compare_changes(changes)?.into_iter();
         let is_equal =
             |is_equal: Option<bool>| is_equal.is_some_and(|is_equal| is_equal || json_equalities.next() == Some(true));
@@ -235,6 +350,7 @@ impl<'a> Comparison<'a> {
         let mut keys = BTreeSet::from_iter(writes.map(|(row, _)| &row.change.key));
         keys.retain(|key| self.records.get(&hash_key(key)).is_none_or(|record| record.histories.is_none()));
         let histories = self.client.list_fingerprints(keys.iter().copied().cloned().collect())?;
+        let histories = histories.iter().map(|history| history.iter().map(|write| write.fingerprint).collect());
         Ok(keys.into_iter().map(hash_key).zip(histories).collect())
     }
 }

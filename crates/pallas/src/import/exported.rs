@@ -38,7 +38,13 @@ pub fn convert_export_line(line: ExportLine<'_>, input: &Input, options: &RowOpt
         None => (format!("{device} ({})", input.get_stem().unwrap_or("-")).into(), 0),
     });
     let (exported_position, exported_write_id) = (line.position.or(line.version), line.write_id);
-    Ok(Some(Row { exported_position, exported_write_id, origin, ..Row::new(change) }))
+    Ok(Some(Row {
+        exported_position,
+        exported_write_id,
+        base_version: line.position.and(line.version),
+        origin,
+        ..Row::new(change)
+    }))
 }
 
 /// Moves a record, or a part of one of its attachments, to `collection`.

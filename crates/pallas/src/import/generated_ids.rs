@@ -75,13 +75,16 @@ pub fn adopt_existing_ids(client: &mut AdminClient, sources: &mut [Source<'_>], 
     let mut groups = BTreeMap::<u64, Vec<&mut Source<'_>>>::new();
     sources.iter_mut().for_each(|source| groups.entry(source.ids.name_hash).or_default().push(source));
     ensure!(groups.len() == 1 || options.id_prefix.is_none(), "--id-prefix identifies one file; pass only that file");
+    // An interrupted run of this command may have imported some of its files, which are no editions of the others.
+    let command_prefixes = BTreeSet::from_iter(groups.values().map(|group| group[0].ids.prefix.clone()));
     for (name_hash, group) in groups {
         let (path, mut prefix) = (group[0].input.path.display().to_string(), group[0].ids.prefix.clone());
         let rows = read_row_ids(client, &group, name_hash).context(path.clone())?;
         let former_ids = find_former_ids(client, &rows)?;
         if options.id_prefix.is_none()
             && former_ids.is_empty()
-            && let Some(adopted) = find_earlier_edition(client, &rows, &prefix).context(path.clone())?
+            && let Some(adopted) =
+                find_earlier_edition(client, &rows, &prefix, &command_prefixes).context(path.clone())?
         {
             eprintln!(
                 "{path}: an edition of this file was imported under another name, and its rows are not imported again; \
@@ -139,7 +142,12 @@ fn find_former_ids(client: &mut AdminClient, rows: &[RowIds]) -> Result<HashMap<
 
 /// Returns the prefix of an imported file all of whose records are among `rows`, and are most of them. Returns `None`
 /// if `own_prefix` is in use. Fails if `rows` only resemble an imported file.
-fn find_earlier_edition(client: &mut AdminClient, rows: &[RowIds], own_prefix: &str) -> Result<Option<String>> {
+fn find_earlier_edition(
+    client: &mut AdminClient,
+    rows: &[RowIds],
+    own_prefix: &str,
+    excluded_prefixes: &BTreeSet<String>,
+) -> Result<Option<String>> {
     let collections = BTreeSet::from_iter(rows.iter().map(|row| &row.collection));
     let suffixes: HashSet<_> = rows.iter().map(|row| row.suffix.as_str()).collect();
     // For each prefix, the number of its records that are among `rows`, and of all.
@@ -164,6 +172,7 @@ fn find_earlier_edition(client: &mut AdminClient, rows: &[RowIds], own_prefix: &
             }
         }
     }
+    counts.retain(|prefix, _| !excluded_prefixes.contains(prefix));
     let similar = counts.into_iter().filter(|(_, (shared_count, total_count))| 2 * shared_count > *total_count);
     let Some((prefix, (shared_count, total_count))) = similar.max_by_key(|(_, counts)| counts.0) else {
         return Ok(None);

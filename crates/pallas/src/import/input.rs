@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
 use encoding_rs_io::DecodeReaderBytesBuilder;
@@ -18,6 +19,8 @@ pub struct Input {
     pub path: PathBuf,
     /// The size before decompression.
     pub size_bytes: u64,
+    /// Whether the first JSON row is a FHIR resource.
+    pub(super) is_fhir: OnceLock<bool>,
     file: File,
     is_pipe: bool,
 }
@@ -41,7 +44,7 @@ impl Input {
             let mut pipe = std::mem::replace(&mut file, tempfile::tempfile()?);
             io::copy(&mut pipe, &mut file).with_context(|| format!("cannot read {}", path.display()))?;
         }
-        Ok(Self { path: path.to_owned(), size_bytes: file.metadata()?.len(), file, is_pipe })
+        Ok(Self { path: path.to_owned(), size_bytes: file.metadata()?.len(), is_fhir: OnceLock::new(), file, is_pipe })
     }
 
     /// Starts to read from the beginning. Only one reader may be in use at a time.
@@ -68,9 +71,9 @@ impl Input {
         Ok(if matches!(first_byte, None | Some(b'{' | b'[')) { Format::Ndjson } else { Format::Csv })
     }
 
-    /// Returns the file's name without the extensions of its format and compression. A pipe has none.
+    /// Returns the file's name without the extensions of its format and compression. A pipe or `-` has none.
     pub fn get_stem(&self) -> Option<&str> {
-        let mut name = Path::new(self.path.file_name().filter(|_| !self.is_pipe)?);
+        let mut name = Path::new(self.path.file_name().filter(|_| !self.is_pipe && self.path != Path::new("-"))?);
         if name.extension().is_some_and(|extension| extension == "gz" || extension == "zst") {
             name = Path::new(name.file_stem()?);
         }

@@ -3,19 +3,22 @@
 //! A chunk lies in one segment, so it is in the log as a whole or not at all. A repeated import finds the rows of the
 //! committed chunks in the site, even after a rebuild, and so resumes after them.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io::{BufWriter, Write as _};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use pallas_codec::entry::{ProducerId, WriteId};
 use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
 use pallas_server::admin::{AdminClient, SegmentLayout};
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
+use pallas_wire::query::Query;
+use pallas_wire::record::apply_operation;
 use pallas_wire::write::{AdmittedWrite, Write};
 
+use super::column_update::convert_to_update;
 use super::lookup::request_for_keys;
-use super::plan::Plan;
+use super::plan::{Action, Plan};
 use super::summary::ImportSummary;
 use super::{Row, hash_key};
 use crate::export::line::ExportLine;
@@ -24,12 +27,13 @@ const MESSAGE_BYTES: usize = 8 << 20;
 
 /// Where the selected rows go.
 pub enum Destination {
-    Site(AdminClient),
+    Site,
     StandardOutput,
     Discard,
 }
 
 pub struct Loader {
+    client: AdminClient,
     destination: Destination,
     plan: Plan,
     chunk_bytes: usize,
@@ -43,8 +47,23 @@ pub struct Loader {
 }
 
 impl Loader {
-    pub fn new(destination: Destination, plan: Plan, chunk_bytes: usize, summary: ImportSummary) -> Self {
-        Self { destination, plan, chunk_bytes, chunk: Vec::new(), queued_bytes: 0, descriptors: Vec::new(), summary }
+    pub fn new(
+        client: AdminClient,
+        destination: Destination,
+        plan: Plan,
+        chunk_bytes: usize,
+        summary: ImportSummary,
+    ) -> Self {
+        Self {
+            client,
+            destination,
+            plan,
+            chunk_bytes,
+            chunk: Vec::new(),
+            queued_bytes: 0,
+            descriptors: Vec::new(),
+            summary,
+        }
     }
 
     pub fn add_row(&mut self, row: Row) -> Result<()> {
@@ -67,56 +86,81 @@ impl Loader {
     }
 
     fn commit_chunk(&mut self) -> Result<()> {
-        let (mut rows, plan, mut key_hashes) = (std::mem::take(&mut self.chunk), &mut self.plan, HashSet::new());
+        let (rows, plan, mut key_hashes) = (std::mem::take(&mut self.chunk), &mut self.plan, HashSet::new());
         self.queued_bytes = 0;
         let keys = rows.iter().map(|row| &row.change.key);
         let keys =
             Vec::from_iter(keys.filter(|key| plan.get_action(key).is_write() && key_hashes.insert(hash_key(key))));
-        if let (Destination::Site(client), [_, ..]) = (&mut self.destination, &keys[..]) {
+        let client = &mut self.client;
+        if let (Destination::Site, [_, ..]) = (&self.destination, &keys[..]) {
             // No live write is saved from here to the commit, so the versions stay current.
             client.stage_writes(Vec::new())?;
             let summaries = request_for_keys(keys.iter().copied().cloned(), |keys| client.summarize_records(keys))?;
             keys.iter().zip(summaries).for_each(|(key, summary)| plan.check_version(key, summary.version));
         }
-        rows.retain_mut(|row| {
-            let action = plan.select_row(row);
-            self.summary.add_row(&row.change, action);
-            action.is_write()
-        });
-        match &mut self.destination {
-            Destination::Site(client) if !key_hashes.is_empty() => {
-                let has_rows = !rows.is_empty();
-                stage_rows(client, rows)?;
+        let mut rows = Vec::from_iter(rows.into_iter().map(|row| (plan.select_row(&row), row)));
+        convert_updates(client, &mut rows)?;
+        match self.destination {
+            Destination::Site if !key_hashes.is_empty() => {
+                let start = client.run_query(Query::Position)?.position;
+                stage_rows(client, &mut rows)?;
                 let position = client.commit_staged_writes(SegmentLayout::Single)?;
+                let write_count = rows.iter().filter(|(action, _)| action.is_write()).count() as u64;
+                ensure!(
+                    position.0 == start.0 + write_count,
+                    "the server has sealed position {} instead of {write_count} writes after position {}",
+                    position.0,
+                    start.0
+                );
                 key_hashes.into_iter().for_each(|key_hash| plan.record_commit(key_hash, position));
-                self.summary.position = has_rows.then_some(position).or(self.summary.position);
+                self.summary.position = (write_count > 0).then_some(position).or(self.summary.position);
             }
             Destination::StandardOutput => {
                 let mut output = BufWriter::new(std::io::stdout().lock());
-                rows.iter().try_for_each(|row| ExportLine::from_change(&row.change).write_to(&mut output))?;
+                let mut writes = rows.iter().filter(|(action, _)| action.is_write());
+                writes.try_for_each(|(_, row)| ExportLine::from_change(&row.change).write_to(&mut output))?;
                 output.flush()?;
             }
-            Destination::Site(_) | Destination::Discard => {}
+            Destination::Site | Destination::Discard => {}
         }
+        rows.iter().for_each(|(action, row)| self.summary.add_row(&row.change, *action));
         Ok(())
     }
 }
 
-fn stage_rows(client: &mut AdminClient, rows: Vec<Row>) -> Result<()> {
-    let default_origin = (Arc::from(IMPORT_DEVICE_NAME), jiff::Timestamp::now().as_millisecond());
-    // With a store tag, no imported write counts as that of a local device with the same name.
-    let producer = ProducerId(rand::random()).with_store_tag(rand::random());
-    let (mut writes, mut byte_count) = (Vec::new(), 0);
-    for (row, sequence) in rows.into_iter().zip(1..) {
-        byte_count += row.measure_bytes();
-        let (id, (device, time_ms)) =
-            (WriteId { producer, sequence }, row.origin.unwrap_or_else(|| default_origin.clone()));
-        let write = Write { id, previous_producer_write: None, time_ms, changes: vec![row.change] };
-        writes.push(AdmittedWrite::new(write, device));
-        if byte_count >= MESSAGE_BYTES {
-            client.stage_writes(std::mem::take(&mut writes))?;
-            byte_count = 0;
+/// Turns each of the `rows` with [`Action::Update`] into the write that sets its columns.
+fn convert_updates(client: &mut AdminClient, rows: &mut [(Action, Row)]) -> Result<()> {
+    let updates = rows.iter().filter(|(action, _)| *action == Action::Update);
+    let keys = BTreeSet::from_iter(updates.map(|(_, row)| &row.change.key));
+    let values = request_for_keys(keys.iter().copied().cloned(), |keys| client.read_values(keys))?;
+    let mut values: HashMap<_, _> = keys.into_iter().map(hash_key).zip(values).collect();
+    for (action, Row { change, .. }) in rows.iter_mut().filter(|(action, _)| action.is_write()) {
+        let Some(value) = values.get_mut(&hash_key(&change.key)) else { continue };
+        if let (Action::Update, Some(current_value)) = (*action, &mut *value) {
+            *current_value = convert_to_update(change, current_value)?;
+        } else if let Ok(result) = apply_operation(value.as_ref(), change.operation, &change.value) {
+            *value = result;
         }
     }
-    Ok(client.stage_writes(writes)?)
+    Ok(())
+}
+
+/// Stages the `rows` whose action is a write, and marks those that the server refuses as erased.
+fn stage_rows(client: &mut AdminClient, rows: &mut [(Action, Row)]) -> Result<()> {
+    let default_origin = (Arc::from(IMPORT_DEVICE_NAME), jiff::Timestamp::now().as_millisecond());
+    let producer = ProducerId(rand::random());
+    let mut rows = rows.iter_mut().filter(|(action, _)| action.is_write()).zip(1..).peekable();
+    while rows.peek().is_some() {
+        let (mut writes, mut actions, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        while let Some(((action, row), sequence)) = rows.next_if(|_| byte_count < MESSAGE_BYTES) {
+            byte_count += row.measure_bytes();
+            let (id, (device, time_ms)) =
+                (WriteId { producer, sequence }, row.origin.as_ref().unwrap_or(&default_origin).clone());
+            let write = Write { id, previous_producer_write: None, time_ms, changes: vec![row.change.clone()] };
+            writes.push(AdmittedWrite::new(write, device));
+            actions.push(action);
+        }
+        client.stage_writes(writes)?.into_iter().for_each(|index| *actions[index] = Action::Erased);
+    }
+    Ok(())
 }

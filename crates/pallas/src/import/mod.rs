@@ -1,6 +1,7 @@
 //! Reads the files that `pallas import` accepts, and loads their rows. docs/import-export.md has the rules.
 
 pub mod checker;
+mod column_update;
 pub mod comparison;
 pub mod csv;
 mod exported;
@@ -10,6 +11,7 @@ mod json;
 pub mod loader;
 mod lookup;
 pub mod plan;
+mod resumption;
 pub mod summary;
 pub mod trace;
 
@@ -48,7 +50,7 @@ pub struct RowOptions {
     /// Prefix of the generated ids [default: that of an imported edition of the file, or a hash of its name]
     #[arg(long, value_name = "TEXT", requires = "generate_ids", value_parser = generated_ids::parse_prefix)]
     pub id_prefix: Option<String>,
-    /// Member of a JSON document that holds the array of rows. Join nested members with "."
+    /// Member of a JSON document that holds the array of rows. Join nested members with "."; "." alone is the document
     #[arg(long, value_name = "PATH")]
     pub rows_member: Option<String>,
     /// Let a later row replace an earlier one with the same id
@@ -78,6 +80,8 @@ pub struct Row {
     /// The position of the write, or the version of the record, in the site that exported it.
     exported_position: Option<WritePosition>,
     exported_write_id: Option<String>,
+    /// The version that the record had in that site before this part of its history.
+    base_version: Option<WritePosition>,
     /// The device and time of a write from an exported history.
     pub origin: Option<(Arc<str>, i64)>,
     /// Present with --generate-ids.
@@ -94,7 +98,14 @@ struct ContentHash {
 
 impl Row {
     fn new(change: Change) -> Self {
-        Self { change, exported_position: None, exported_write_id: None, origin: None, content_hash: None }
+        Self {
+            change,
+            exported_position: None,
+            exported_write_id: None,
+            base_version: None,
+            origin: None,
+            content_hash: None,
+        }
     }
 
     fn create_put(key: RecordKey, value: impl Into<bytes::Bytes>) -> Self {

@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 
-use pallas_codec::entry::{Operation, RecordKey, WritePosition};
+use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_wire::attachment::{Attachment, get_progress_id};
-use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, is_reserved_collection};
 use pallas_wire::write::Change;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,12 +19,14 @@ pub enum Action {
     /// Appends the later writes of the record's own history.
     Extend,
     Replace,
-    /// Writes the row as a patch.
+    /// Sets the row's members, and keeps the others.
     Update,
     /// The site's record differs, and stays as it is.
     Keep,
     /// The history lacks the writes that it builds on, and is skipped.
     Incomplete,
+    /// Neither the files nor the site have all chunks of the attachment.
+    MissingChunks,
     Erased,
 }
 
@@ -42,6 +44,8 @@ struct RecordPlan {
     action: Action,
     /// The number of the next rows that the site already has.
     skipped_count: usize,
+    /// Whether `skipped_count` also counts the rows that are not from a history.
+    is_resumed: bool,
     /// The action takes the site's writes up to this position into account.
     known_position: WritePosition,
     /// The hash of the value that was last selected for writing.
@@ -54,6 +58,7 @@ pub struct Plan {
     records: HashMap<u128, RecordPlan>,
     /// Maps an upload to its descriptor, and a descriptor to its record.
     owners: HashMap<u128, u128>,
+    pub(super) updates_columns: bool,
 }
 
 pub fn parse_descriptor(change: &Change) -> Option<Attachment> {
@@ -62,8 +67,17 @@ pub fn parse_descriptor(change: &Change) -> Option<Attachment> {
 
 impl Plan {
     pub(super) fn add_record(&mut self, key_hash: u128, action: Action, skipped_count: usize, position: WritePosition) {
-        self.records
-            .insert(key_hash, RecordPlan { action, skipped_count, known_position: position, written_hash: None });
+        self.records.insert(
+            key_hash,
+            RecordPlan { action, skipped_count, is_resumed: false, known_position: position, written_hash: None },
+        );
+    }
+
+    /// Continues a record after the `committed_count` rows that an earlier run has written.
+    pub(super) fn resume_record(&mut self, key_hash: u128, committed_count: usize) {
+        if let Some(record) = self.records.get_mut(&key_hash) {
+            (record.action, record.skipped_count, record.is_resumed) = (Action::Extend, committed_count, true);
+        }
     }
 
     /// Returns the key of the attachment's record.
@@ -105,23 +119,27 @@ impl Plan {
         self.records.entry(key_hash).and_modify(|record| record.known_position = position);
     }
 
-    /// Returns the action for the next `row` of its record, and turns the row into the change to write.
-    pub(super) fn select_row(&mut self, Row { change, origin, .. }: &mut Row) -> Action {
+    /// Returns the action for the next `row` of its record.
+    pub(super) fn select_row(&mut self, Row { change, origin, .. }: &Row) -> Action {
         let action = self.get_action(&change.key);
         let Some(record) = self.records.get_mut(&hash_key(&change.key)).filter(|_| action.is_write()) else {
             return action;
         };
-        if origin.is_some() && record.skipped_count > 0 {
-            record.skipped_count -= 1;
-            return Action::Unchanged;
-        }
         let value_hash = origin.is_none().then(|| xxh3_64(&change.value));
-        let is_repeated = std::mem::replace(&mut record.written_hash, value_hash) == value_hash && origin.is_none();
-        if is_repeated || record.skipped_count > 0 {
+        let previous_hash = std::mem::replace(&mut record.written_hash, value_hash);
+        if origin.is_none() && previous_hash == value_hash {
             return Action::Unchanged;
         }
-        if action == Action::Update {
-            change.operation = Operation::Patch;
+        if record.skipped_count > 0 {
+            record.skipped_count -= usize::from(origin.is_some() || record.is_resumed);
+            return Action::Unchanged;
+        }
+        // An earlier row has created the record.
+        if self.updates_columns
+            && previous_hash.and(value_hash).is_some()
+            && !is_reserved_collection(&change.key.collection)
+        {
+            return Action::Update;
         }
         action
     }

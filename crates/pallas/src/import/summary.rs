@@ -77,6 +77,7 @@ impl fmt::Display for ImportSummary {
                     "Kept with their attachments, because the site has another value or history, or has deleted them. \
                      --overwrite replaces them, and --update-columns sets only the file's columns"
                 }
+                Action::MissingChunks => "Skipped, because the files lack their bytes",
                 Action::Erased => "Skipped with their attachments, because they were erased",
                 Action::Incomplete => {
                     "Skipped, because the history lacks their earlier writes. Pass all its parts, in order, to one command"

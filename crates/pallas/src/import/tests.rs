@@ -149,7 +149,7 @@ fn errors_name_the_line_and_the_cause() {
         (b"{\"name\":1}", "line 1: member \"id\" is missing"),
         (b"{\"id\":\"\"}", "line 1: the record id has 0 bytes"),
         (b"{\"id\":\"\xe9\"}", "line 1: the text is not UTF-8"),
-        (b"{\"id\":1,\"resourceType\":\"_indexes\"}", "is reserved"),
+        (b"{\"collection\":\"_other\",\"id\":\"1\",\"value\":{}}", "is reserved"),
         (b"id,a\n1,x\n1,x\n1,y\n", "line 4: id \"1\" is also that of line 2"),
         (b"id,a\n1,\"x\ny\"\n ,z\n", "line 4: the id in column \"id\" is empty"),
         (b"id,a\n1.23457E+17,x\n", "line 2: a spreadsheet has rounded id"),
@@ -338,4 +338,82 @@ fn a_generated_id_survives_another_programs_encoding() {
 fn reads_the_digits_of_any_script() {
     let records = read_records("t.csv", "id,a,b,c,d\n1,６１.５,١٢,२०२६-०१-३१,10²\n", "");
     assert_eq!(records, [r#"t/1 {"id":"1","a":61.5,"b":12,"c":"2026-01-31","d":"10²"}"#]);
+}
+
+#[track_caller]
+fn assert_refused(file_name: &str, content: &str, arguments: &str, expected: &str) {
+    let message = format!("{:#}", read_changes(file_name, content, arguments).expect_err(content));
+    assert!(message.contains(expected), "expected {expected:?} in {message:?}");
+}
+
+#[test]
+fn mixed_line_ends_and_unclosed_quotes_drop_no_row() {
+    for file in ["id,a\r1,\"x\ny\"\r2,z\r3,z\r", "id,a\r1,x\r2,y\r3,z\n", "id,a\r1,x\r2,y\r3,z\r\n"] {
+        assert_eq!(read_records("t.csv", file, "").len(), 3, "{file:?}");
+    }
+    assert_refused("t.csv", "id,a\r1,x\n2,y\n3,z\n", "", "line 1 has a carriage return");
+    assert_refused("t.csv", "id,a,b\n1,\"x,5\n2,y,6\n3,\"z\",7\n", "", "line 2: a quotation mark");
+    assert_refused("t.csv", "id,a,b\n1,\"x 2\"\",5\n2,\"y\",6\n", "", "line 2: a quotation mark");
+}
+
+#[test]
+fn concatenated_tables_give_the_records_of_one() {
+    let expected = read_records("t.csv", "id,n\n1,5\n2,6\n3,7\n", "");
+    for start in ["\u{feff}id,n\n", "\u{feff}\"id\",\"n\"\n", "id,n\n#meta+id,#value\n", "Prices,\nid,n\n"] {
+        assert_eq!(read_records("t.csv", format!("{start}1,5\n2,6\n{start}3,7\n"), ""), expected, "{start:?}");
+    }
+    assert_refused(
+        "t.csv",
+        "January,\nid,n\n1,5\n2,6\nFebruary,\nid,n\n3,7\n",
+        "",
+        "line 5 could be data or the title",
+    );
+}
+
+#[test]
+fn a_row_of_totals_is_bad_in_any_language() {
+    for footer in ["Total général,11", "Total,11\nSource: stock count,", "Итого,11", "Subtotal,11\nzinc,3"] {
+        assert_refused("t.csv", &format!("item,count\nors,5\nsoap,6\n{footer}\n"), "--id item", "line 4: ");
+    }
+    assert_eq!(read_records("t.csv", "item,count\nors,5\nsoap,6\nzinc,11\nTotal protein,4\n", "--id item").len(), 4);
+}
+
+#[test]
+fn a_header_with_dates_is_not_taken_for_a_title() {
+    let file = "Item,2026-01-31,2026-02-28\nAmoxicillin,out of stock,ordered\nGauze,40,35\nSaline,12,9\n";
+    assert_refused("t.csv", file, "--generate-ids", "--header-line");
+    assert_eq!(read_records("t.csv", file, "--generate-ids --header-line 1").len(), 3);
+}
+
+#[test]
+fn an_export_that_a_spreadsheet_has_respelled_is_refused() {
+    for row in ["7;FALSE", "7;61,5", "7;21.03.1990", "1,23457E+17;x", "7;1.23457E+17"] {
+        assert_refused("t.csv", &format!("_collection;_id;a\nt;{row}\n"), "", "spreadsheet");
+    }
+    assert_refused("t.csv", "_collection,_id,a\r\nt,7,FALSE\r\n", "", "spreadsheet");
+    assert_eq!(read_records("t.csv", "_collection,_id,a\r\nt,7,FALSE\r\n", "--text a"), [r#"t/7 {"a":"FALSE"}"#]);
+}
+
+#[test]
+fn lines_that_resemble_envelopes_lose_no_member() {
+    let first = r#"{"count":3,"items":[{"sku":"soap"}]}"#;
+    for second in [r#"{"count":4,"items":[{"sku":"rice"}],"household":"h2"}"#, first] {
+        assert_refused("t.ndjson", &format!("{first}\n{second}\n"), "--generate-ids", "--rows-member");
+        assert_eq!(read_records("t.ndjson", format!("{first}\n{second}\n"), "--generate-ids --rows-member .").len(), 2);
+    }
+}
+
+#[test]
+fn only_a_fhir_resource_type_names_the_collection() {
+    for name in ["family tent", "Tent", "_indexes"] {
+        let line = format!(r#"{{"id":"1","resourceType":"{name}"}}"#);
+        assert_eq!(read_records("t.ndjson", &line, ""), [format!("t/1 {line}")]);
+        assert_refused("t.ndjson", &format!("{line}\n{{\"id\":2,\"resourceType\":\"Device\"}}"), "", "--collection");
+    }
+}
+
+#[test]
+fn a_backup_copy_has_no_format() {
+    assert_eq!(Format::from_path("t.csv.bak".as_ref()), None);
+    assert_eq!(Format::from_path("t.2026.CSV.gz".as_ref()), Some(Format::Csv));
 }

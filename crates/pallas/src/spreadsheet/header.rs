@@ -4,6 +4,7 @@ use std::io::Read;
 
 use csv::{ByteRecord, ReaderBuilder, Terminator};
 
+use super::syntax::detect_terminator;
 use super::{SpreadsheetError, compute_start_line};
 
 /// The first occurs in no text. It wins for a file of one column, whose cells may contain unquoted commas.
@@ -144,6 +145,12 @@ impl SampleRow {
                 RowKind::Title
             }
             (true, true) if is_next_header && !next_has_key => RowKind::Ambiguous,
+            // The columns of a header may be dates, and the first row may have words in place of numbers.
+            (true, false)
+                if !next_has_key && !self.has_labels() && self.count_common_names() >= next.count_common_names() =>
+            {
+                RowKind::Ambiguous
+            }
             _ if is_next_header => RowKind::Title,
             (true, true) if self.may_be_title_above(next, rest) => RowKind::Ambiguous,
             (true, true) => RowKind::Header,
@@ -160,8 +167,7 @@ fn is_value(cell: &str) -> bool {
 }
 
 fn list_dialects(text: &[u8]) -> impl Iterator<Item = Dialect> {
-    let terminator = if text.contains(&b'\n') { b'\n' } else { b'\r' };
-    SEPARATORS.iter().map(move |&separator| Dialect { separator, terminator })
+    SEPARATORS.iter().map(|&separator| Dialect { separator, terminator: detect_terminator(text, separator) })
 }
 
 /// Returns the first row with one of `key_column_names`, in the dialect that gives it the most columns.

@@ -5,9 +5,10 @@
 
 mod header;
 mod hxl;
+mod syntax;
 
-use std::collections::HashSet;
-use std::io::{self, Cursor, Read};
+use std::collections::{HashSet, VecDeque};
+use std::io::{self, BufReader, Cursor, Read};
 
 use csv::{ByteRecord, StringRecord};
 use encoding_rs_io::DecodeReaderBytesBuilder;
@@ -15,6 +16,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 pub use self::header::find_column;
 use self::header::{Dialect, HEADER_SEARCH_ROWS, find_header_by_key, find_header_by_shape};
 use self::hxl::is_tag_row;
+use self::syntax::SyntaxFilter;
 
 const HEADER_SEARCH_BYTES: u64 = 1 << 20;
 /// Follows the last byte of the input, so it ends the last cell unless a line break does.
@@ -47,6 +49,10 @@ pub enum SpreadsheetError {
     TruncatedRow { line: u64 },
     #[error("line {line} could be the header, a title or data; name the header's line with --header-line NUMBER")]
     AmbiguousHeader { line: u64 },
+    #[error("line {line} has a carriage return that may end a row; save the file with one kind of line end")]
+    MixedLineEnds { line: u64 },
+    #[error("line {line} could be data or the title of another table; delete it, or the header below it")]
+    AmbiguousTitle { line: u64 },
 }
 
 /// A data row, with one cell for each column.
@@ -62,6 +68,12 @@ pub struct SpreadsheetReader<'a> {
     reader: csv::Reader<Box<dyn Read + Send + 'a>>,
     separator: u8,
     columns: Vec<String>,
+    /// The rows above the header, which a concatenated file repeats.
+    titles: Vec<StringRecord>,
+    lookahead: VecDeque<Result<Row, SpreadsheetError>>,
+    /// The line of the last data row, if it has the shape of a title.
+    possible_title_line: Option<u64>,
+    /// Whether the last row was a header.
     is_first_row: bool,
     /// Whether the last row ended with a carriage return, and whether the header did.
     has_carriage_return: bool,
@@ -100,12 +112,17 @@ impl<'a> SpreadsheetReader<'a> {
         let report_missing_column = || SpreadsheetError::MissingColumn(key_column_name.to_owned());
         let (dialect, header) = find_header(&prefix)?.ok_or_else(report_missing_column)?;
 
-        let suffix = format!("{LAST_CELL_MARKER}{0}{END_MARKER}{0}", dialect.terminator as char);
-        let text: Box<dyn Read + Send> = Box::new(Cursor::new(prefix).chain(text).chain(Cursor::new(suffix)));
+        let suffix = format!("{LAST_CELL_MARKER}\n{END_MARKER}\n");
+        let text =
+            SyntaxFilter::new(BufReader::new(Cursor::new(prefix).chain(text)), dialect.separator, dialect.terminator);
+        let text: Box<dyn Read + Send> = Box::new(text.chain(Cursor::new(suffix)));
         let mut reader = Self {
-            reader: dialect.create_reader(text),
+            reader: Dialect { terminator: b'\n', ..dialect }.create_reader(text),
             separator: dialect.separator,
             columns: header,
+            titles: Vec::new(),
+            lookahead: VecDeque::new(),
+            possible_title_line: None,
             is_first_row: true,
             has_carriage_return: false,
             header_has_carriage_return: true,
@@ -118,12 +135,17 @@ impl<'a> SpreadsheetReader<'a> {
                 reader.header_has_carriage_return = reader.has_carriage_return;
                 return Ok(reader);
             }
+            reader.titles.extend((!row.cells.iter().all(is_blank)).then_some(row.cells));
         }
     }
 
     /// The names in the header, without surrounding white space. A name may be empty.
     pub fn columns(&self) -> &[String] {
         &self.columns
+    }
+
+    pub fn has_crlf_header(&self) -> bool {
+        self.header_has_carriage_return
     }
 
     pub fn separator(&self) -> u8 {
@@ -165,14 +187,39 @@ impl<'a> SpreadsheetReader<'a> {
         Ok(Some(Row { line, cells }))
     }
 
+    /// Returns whether a repeated header follows within as many rows as the first one has titles.
+    fn is_header_ahead(&mut self) -> bool {
+        while self.lookahead.len() < self.titles.len()
+            && let Some(row) = self.read_any_row().transpose()
+        {
+            if !row.as_ref().is_ok_and(|row| row.cells.iter().all(is_blank)) {
+                self.lookahead.push_back(row);
+            }
+        }
+        self.lookahead.iter().flatten().any(|row| self.is_header(row))
+    }
+
     fn read_data_row(&mut self) -> Result<Option<Row>, SpreadsheetError> {
-        while let Some(mut row) = self.read_any_row()? {
-            if row.cells.iter().all(is_blank) || self.is_header(&row) {
+        while let Some(mut row) = self.lookahead.pop_front().or_else(|| self.read_any_row().transpose()).transpose()? {
+            if row.cells.iter().all(is_blank) {
+                continue;
+            }
+            let previous_title_line = self.possible_title_line.take();
+            if self.is_header(&row) {
+                self.is_first_row = true;
+                previous_title_line.map_or(Ok(()), |line| Err(SpreadsheetError::AmbiguousTitle { line }))?;
+                continue;
+            }
+            if self.titles.contains(&row.cells) && self.is_header_ahead() {
                 continue;
             }
             if std::mem::take(&mut self.is_first_row) && is_tag_row(&self.columns, &row.cells) {
                 continue;
             }
+            let has_same_shape = |title: &StringRecord| title.iter().map(is_blank).eq(row.cells.iter().map(is_blank));
+            let has_one_cell = self.columns.len() > 1 && row.cells.iter().skip(1).all(is_blank);
+            self.possible_title_line =
+                (has_one_cell || self.titles.last().is_some_and(has_same_shape)).then_some(row.line);
             if !row.cells.iter().skip(self.columns.len()).all(is_blank) {
                 return Err(SpreadsheetError::ExtraCell { line: row.line });
             }

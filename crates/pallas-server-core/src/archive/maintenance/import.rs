@@ -11,6 +11,7 @@ use super::jobs::{Jobs, Purpose};
 use crate::airtime::Urgency;
 use crate::archive::context::Context;
 use crate::archive::effect::{AdminError, AdminReply, RequestId};
+use crate::archive::manifest::Manifest;
 use crate::archive::status::JobKind;
 
 /// The longest time that `pallas import` is expected to take between two chunks.
@@ -22,6 +23,8 @@ struct ImportSession {
     is_drained: bool,
     /// The request to answer once nothing is left to seal or commit.
     waiting_request: Option<RequestId>,
+    /// The last position of the segment that was last requested.
+    requested_position: WritePosition,
 }
 
 #[derive(Default)]
@@ -56,19 +59,24 @@ impl Importer {
         if self.is_holding_admission(jobs) {
             return Err(AdminError::ImportInProgress);
         }
-        self.session = Some(ImportSession { id: request, is_drained: false, waiting_request: Some(request) });
+        self.session = Some(ImportSession {
+            id: request,
+            is_drained: false,
+            waiting_request: Some(request),
+            requested_position: WritePosition(0),
+        });
         jobs.placer.urgency = Urgency::Foreground;
         Ok(())
     }
 
-    /// Returns the purpose of the job that answers `request`.
+    /// [`Self::run_due_work`] builds the segment, and answers `request` once it is committed.
     pub fn accept_segment(
         &mut self,
         committed: LogPoint,
         request: RequestId,
         session_id: RequestId,
         positions: RangeInclusive<WritePosition>,
-    ) -> Result<Purpose, AdminError> {
+    ) -> Result<(), AdminError> {
         let session = self.session.as_mut().filter(|session| session.id == session_id).ok_or(AdminError::NotServing)?;
         if session.waiting_request.is_some() {
             return Err(AdminError::ImportInProgress);
@@ -76,9 +84,8 @@ impl Importer {
         if positions.is_empty() || positions.start().0 != committed.write.0 + 1 {
             return Err(AdminError::NotContiguous { first: *positions.start(), sealed: committed.write });
         }
-        session.waiting_request = Some(request);
-        let sealed = LogPoint { write: *positions.end(), ..committed };
-        Ok(Purpose::Import { positions, sealed })
+        (session.waiting_request, session.requested_position) = (Some(request), *positions.end());
+        Ok(())
     }
 
     pub fn end_session(&mut self, now: Instant, jobs: &mut Jobs, session_id: RequestId) {
@@ -88,12 +95,27 @@ impl Importer {
         }
     }
 
-    /// Must be called only while the record store has the committed segments.
-    pub fn answer_if_sealed(&mut self, context: &mut Context, jobs: &Jobs, committed: LogPoint) {
-        let is_sealed = context.state.tail.is_sealed(committed) && !jobs.has_unfinished(JobKind::Import);
-        if is_sealed && self.is_tail_drained() {
-            self.answer_request(context, Ok(AdminReply::Sealed(committed.write)));
+    /// Must be called only while the record store has the committed segments, and no stripe file is being deleted.
+    pub fn run_due_work(&mut self, context: &mut Context, jobs: &mut Jobs, manifest: &Manifest, committed: LogPoint) {
+        let Some(ImportSession { is_drained: true, waiting_request: Some(_), requested_position, .. }) = self.session
+        else {
+            return;
+        };
+        if !context.state.tail.is_sealed(committed) || jobs.has_unfinished(JobKind::Import) {
+            return;
         }
+        if committed.write >= requested_position {
+            return self.answer_request(context, Ok(AdminReply::Sealed(committed.write)));
+        }
+        // This also repeats a job whose edit no longer applied to the manifest.
+        let positions = WritePosition(committed.write.0 + 1)..=requested_position;
+        let sealed = LogPoint { write: requested_position, ..committed };
+        jobs.start_segment_build(
+            context,
+            manifest,
+            Purpose::Import { positions: positions.clone(), sealed },
+            positions,
+        );
     }
 
     pub fn answer_request(&mut self, context: &mut Context, result: Result<AdminReply, AdminError>) {

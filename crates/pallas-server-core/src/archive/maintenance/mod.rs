@@ -151,8 +151,7 @@ impl Maintenance {
         match body {
             AdminRequest::BeginImport => self.importer.begin_session(&mut self.jobs, request)?,
             AdminRequest::ImportSegment { session, positions } => {
-                let purpose = self.importer.accept_segment(self.root.sealed, request, session, positions.clone())?;
-                self.jobs.start_segment_build(context, &self.manifest, purpose, positions);
+                self.importer.accept_segment(self.root.sealed, request, session, positions)?
             }
             AdminRequest::EndImport { session } => {
                 self.importer.end_session(context.now, &mut self.jobs, session);
@@ -491,7 +490,7 @@ impl Maintenance {
             self.root.sealed,
             self.importer.is_tail_drained(),
         );
-        self.importer.answer_if_sealed(context, &self.jobs, self.root.sealed);
+        self.importer.run_due_work(context, &mut self.jobs, &self.manifest, self.root.sealed);
         if self.publisher.is_idle() && !self.garbage.is_backlogged() {
             self.jobs.start_deferred_placement(context);
         }
@@ -526,7 +525,7 @@ impl Maintenance {
         if !self.drills.is_running() {
             self.auditor.start_due_audits(context, &self.manifest, &self.arrivals);
         }
-        self.publisher.start_publication(context, &mut self.jobs, &self.manifest, self.root.sealed);
+        self.publisher.start_publication(context, &mut self.jobs, &mut self.garbage, &self.manifest, self.root.sealed);
     }
 
     /// Audits delete the fragments of earlier epochs only under a deletion floor of this one.

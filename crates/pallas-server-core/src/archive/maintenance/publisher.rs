@@ -91,16 +91,29 @@ impl Publisher {
         &mut self,
         context: &mut Context,
         jobs: &mut Jobs,
+        garbage: &mut Garbage,
         committed: &Manifest,
         mut sealed: LogPoint,
     ) {
         if self.queued.is_none() || self.current.is_some() || !jobs.may_start(context, JobKind::Manifest) {
             return;
         }
-        let edits = self.take_edits();
+        let mut edits = self.take_edits();
         let mut manifest = committed.clone();
-        let unfit_count = edits.iter().filter(|queued| !queued.edit.apply(&mut manifest, &mut sealed)).count();
-        tracing::debug!(edit_count = edits.len(), unfit_count, "publishing a manifest");
+        let mut failed_jobs = BTreeSet::new();
+        edits.retain(|QueuedEdit { edit, job }| {
+            let is_applied = !failed_jobs.contains(job) && edit.apply(&mut manifest, &mut sealed);
+            // Any other edit that does not apply is obsolete, because its stripe or segment is no longer listed.
+            if let (false, Some(id), Edit::Append { .. } | Edit::Stage(_)) = (is_applied, job, edit) {
+                let kind = jobs.abandon_job(context, *id);
+                tracing::info!(?kind, "repeating a job whose segment no longer applies to the manifest");
+                garbage.add_stripes(context, &edit.list_new_stripes(committed));
+                failed_jobs.insert(*job);
+            }
+            !failed_jobs.contains(job)
+        });
+        self.queued.iter_mut().for_each(|queued| queued.retain(|edit| !failed_jobs.contains(&edit.job)));
+        tracing::debug!(edit_count = edits.len(), "publishing a manifest");
 
         let changed_segments = manifest.iter_all_segments().filter(|segment| segment.page.is_none());
         let mut payloads: Vec<Vec<u8>> = changed_segments.map(|segment| manifest.encode_page(segment)).collect();

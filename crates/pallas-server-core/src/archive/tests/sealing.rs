@@ -1,7 +1,11 @@
 use pallas_codec::entry::WritePosition;
 
 use super::site::*;
-use crate::archive::{AdminError, AdminReply, AdminRequest, ArchiveEvent, RequestId, Work};
+use crate::archive::status::JobKind;
+use crate::archive::worker::run_work;
+use crate::archive::{
+    AdminError, AdminReply, AdminRequest, ArchiveEffect, ArchiveEvent, JobId, RequestId, Work, WorkOutput,
+};
 
 pub(super) fn import_stripes(site: &mut Site, stripe_count: usize) -> Result<AdminReply, AdminError> {
     let positions =
@@ -179,4 +183,60 @@ fn an_import_that_does_not_fit_is_refused() {
     let error = import_stripes(&mut site, 10).unwrap_err();
     assert_eq!(error.to_string(), "too few devices with free space are online");
     site.run_until(Site::is_storage_exact);
+}
+
+/// Requests the import of one stripe, and returns the work that the archive has started, without running it.
+fn start_segment_import(site: &mut Site) -> Vec<(JobId, Work)> {
+    let positions = WritePosition(site.root.sealed.write.0 + 1)..=site.append_entries(ENTRIES_PER_STRIPE);
+    let body = AdminRequest::ImportSegment { session: RequestId(0), positions };
+    site.archive.on_event(site.now, &mut site.presence, ArchiveEvent::Requested { request: RequestId(1), body });
+    let get_work = |effect| match effect {
+        ArchiveEffect::Run { job, work, .. } => (job, work),
+        ArchiveEffect::Reply { result, .. } => panic!("the request was answered early with {result:?}"),
+    };
+    std::iter::from_fn(|| site.archive.poll_effect()).map(get_work).collect()
+}
+
+/// Returns a site with an import session and a running merge, which is about to replace its inputs.
+fn start_import_before_promotion() -> Site {
+    let mut site = Site::start(12);
+    (0..4).for_each(|_| site.seal_stripes(1));
+    site.run_until(|site| site.get_status().jobs.iter().any(|job| job.kind == JobKind::Merge));
+    site.send_admin_request(AdminRequest::BeginImport).unwrap();
+    assert_eq!(site.manifest().segments.len(), 4);
+    site
+}
+
+#[test]
+fn an_imported_segment_is_built_again_if_a_merge_unlists_a_stripe_that_it_reuses() {
+    let mut site = start_import_before_promotion();
+    let reused = site.root.manifest.as_ref().unwrap().content;
+    for (job, work) in start_segment_import(&mut site) {
+        let result = match work {
+            Work::BuildSegment { positions, .. } if positions.start().0 > 1 => {
+                Ok(WorkOutput::Built { stripes: vec![reused], attachment_count: 0, raw_bytes: 1 })
+            }
+            work => run_work(&mut site.live, &DATA_KEY, work),
+        };
+        if matches!(result, Ok(WorkOutput::Built { raw_bytes: 1, .. })) {
+            site.run_until(|site| site.get_status().jobs.iter().any(|job| job.kind == JobKind::Manifest));
+        }
+        site.archive.on_event(site.now, &mut site.presence, ArchiveEvent::Finished { job, result });
+    }
+    site.run_for(MINUTE);
+    assert!(site.is_sealed());
+    site.rebuild_from_devices();
+}
+
+#[test]
+fn an_imported_segment_is_not_built_while_the_local_files_are_updated() {
+    let mut site = start_import_before_promotion();
+    site.run_until(|site| site.manifest().segments.len() == 1);
+    let started = start_segment_import(&mut site);
+    assert!(!started.is_empty() && !started.iter().any(|(_, work)| matches!(work, Work::BuildSegment { .. })));
+    for (job, work) in started {
+        let result = run_work(&mut site.live, &DATA_KEY, work);
+        site.archive.on_event(site.now, &mut site.presence, ArchiveEvent::Finished { job, result });
+    }
+    site.run_until(Site::is_sealed);
 }

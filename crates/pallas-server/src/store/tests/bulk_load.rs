@@ -19,10 +19,14 @@ fn load_writes(fixture: &mut Fixture, writes: &[AdmittedWrite], call_size: usize
     for (call_index, call_writes) in writes.chunks(call_size).enumerate() {
         let remaining = writes.iter().skip((call_index + 1) * call_size).map(|admitted| &admitted.write.changes[0]);
         let remaining_raw_bytes = remaining.map(|change| measure_raw_bytes(&change.key, &change.value)).sum();
-        fixture.store.stage_writes(call_writes.to_vec()).unwrap();
+        fixture.store.stage_writes(fixture.store.get_staging_generation(), call_writes.to_vec()).unwrap();
         for positions in fixture
             .store
-            .plan_staged_segments(&MergePolicy::default(), SegmentLayout::Merged { remaining_raw_bytes })
+            .plan_staged_segments(
+                fixture.store.get_staging_generation(),
+                &MergePolicy::default(),
+                SegmentLayout::Merged { remaining_raw_bytes },
+            )
             .unwrap()
         {
             raw_sizes.push(fixture.commit_segment(positions).raw_bytes);
@@ -54,7 +58,7 @@ fn continues_a_live_log_and_skips_writes_that_it_already_has() {
     fixture.seal_tail();
     let writes = admit_random_writes(&mut fixture, 400);
     load_writes(&mut fixture, &writes[..150], 150);
-    fixture.store.stage_writes(writes[..300].to_vec()).unwrap();
+    fixture.store.stage_writes(fixture.store.get_staging_generation(), writes[..300].to_vec()).unwrap();
     load_writes(&mut fixture, &writes, 400);
     assert_eq!(load_writes(&mut fixture, &writes, 400).len(), 0);
     fixture.apply_random_writes(50);
@@ -65,11 +69,33 @@ fn continues_a_live_log_and_skips_writes_that_it_already_has() {
 fn never_overlaps_with_unsealed_live_writes() {
     let mut fixture = Fixture::new(0);
     let writes = admit_random_writes(&mut Fixture::new(1), 1);
-    fixture.store.stage_writes(writes.clone()).unwrap();
+    fixture.store.stage_writes(fixture.store.get_staging_generation(), writes.clone()).unwrap();
     assert!(matches!(fixture.store.apply(WritePosition(1), &writes), Err(StoreError::BulkLoadOverlap)));
 
     fixture.store.discard_staged().unwrap();
     fixture.apply_random_writes(5);
-    assert!(matches!(fixture.store.stage_writes(writes), Err(StoreError::BulkLoadOverlap)));
+    assert!(matches!(
+        fixture.store.stage_writes(fixture.store.get_staging_generation(), writes),
+        Err(StoreError::BulkLoadOverlap)
+    ));
     fixture.assert_store_matches_model();
+}
+
+#[test]
+fn a_load_of_an_earlier_epoch_neither_continues_nor_affects_the_current_one() {
+    let mut fixture = Fixture::new(0);
+    let writes = admit_random_writes(&mut fixture, 10);
+    let store = &fixture.store;
+    let plan_segments =
+        |generation| store.plan_staged_segments(generation, &MergePolicy::default(), SegmentLayout::Single);
+    let stale = store.get_staging_generation();
+    store.stage_writes(stale, writes[..3].to_vec()).unwrap();
+    store.discard_tail().unwrap();
+    assert!(matches!(plan_segments(stale), Err(StoreError::BulkLoadEnded)));
+
+    let current = store.get_staging_generation();
+    store.stage_writes(current, writes[..5].to_vec()).unwrap();
+    assert!(matches!(store.stage_writes(stale, writes), Err(StoreError::BulkLoadEnded)));
+    store.discard_generation(stale).unwrap();
+    assert_eq!(plan_segments(current).unwrap(), [WritePosition(1)..=WritePosition(5)]);
 }

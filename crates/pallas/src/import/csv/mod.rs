@@ -1,6 +1,7 @@
 //! CSV: each row becomes a record, with one member for each cell that is not empty.
 
 mod cell_type;
+mod footer;
 mod inference;
 mod serial_dates;
 
@@ -14,12 +15,15 @@ use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use self::cell_type::{CellType, DateOrder, DecimalSeparator, is_scientific_notation, normalize_cell, normalize_text};
+use self::footer::is_footer;
 use self::inference::TypeInference;
 use self::serial_dates::DateSystem;
 use super::exported::convert_export_line;
 use super::input::{Input, Text};
 use super::{BadRow, ContentHash, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions};
-use crate::export::table::{HISTORY_COLUMNS, is_export_header, join_members, parse_export_row, parse_history_row};
+use crate::export::table::{
+    HISTORY_COLUMNS, KEY_COLUMNS, is_export_header, join_members, parse_export_row, parse_history_row,
+};
 use crate::spreadsheet::{SpreadsheetError, SpreadsheetReader};
 
 #[derive(Args, Debug, Default)]
@@ -50,7 +54,10 @@ pub struct CsvOptions {
 /// How the rows of one file become records.
 pub enum Table {
     /// A file that `pallas export` wrote. It states its keys and types.
-    Export,
+    Export {
+        /// Whether its separator or line ends show that another program has saved it.
+        is_resaved: bool,
+    },
     /// A file that `pallas export --history` wrote.
     History,
     Spreadsheet {
@@ -74,7 +81,7 @@ impl Table {
     pub fn analyze(input: &Input, options: &RowOptions) -> Result<Self> {
         let reader = open_reader(input.open_text(&ProgressBar::hidden())?, options)?;
         if is_export_header(reader.columns()) {
-            return Ok(Self::Export);
+            return Ok(Self::Export { is_resaved: reader.separator() != b',' || reader.has_crlf_header() });
         }
         if reader.columns() == HISTORY_COLUMNS && options.id_fields.is_empty() && !options.generate_ids {
             return Ok(Self::History);
@@ -129,8 +136,9 @@ impl Table {
         let mut rows = reader.peekable();
         let rows = std::iter::from_fn(move || Some((rows.next()?, rows.peek().is_none())));
         let convert_cells = move |cells: &csv::StringRecord, is_last: bool| match self {
-            Self::Spreadsheet { .. } if is_last && is_footer(cells) => {
-                bail!("the last row looks like a total or a footer; delete it, or move it up")
+            Self::Spreadsheet { .. } if is_footer(cells, is_last) => {
+                let subject = if is_last { "the last row" } else { "the row" };
+                bail!("{subject} looks like a total or a footer; delete it, or change its label")
             }
             Self::History => match parse_history_row(cells)? {
                 // The table lacks the chunks that the descriptor names.
@@ -145,13 +153,21 @@ impl Table {
                 Some(Ok(result.map(|converted| (row.line, converted)).map_err(|error| BadRow::new(row.line, error))))
             }
             // An unclosed quotation mark swallows all later rows, so skipping its row would lose them too.
-            Err(error @ (SpreadsheetError::Io(_) | SpreadsheetError::UnclosedQuote { .. })) => Some(Err(error.into())),
+            // An ambiguous title has already been yielded as a row.
+            Err(
+                error @ (SpreadsheetError::Io(_)
+                | SpreadsheetError::UnclosedQuote { .. }
+                | SpreadsheetError::AmbiguousTitle { .. }),
+            ) => Some(Err(error.into())),
             Err(error) => Some(Ok(Err(BadRow(error.to_string())))),
         })))
     }
 
     fn convert_row(&self, header: &[String], cells: &csv::StringRecord, options: &RowOptions) -> Result<Row> {
         let Self::Spreadsheet { collection, id_indexes, serial_date_indexes, columns } = self else {
+            if matches!(self, Self::Export { is_resaved: true }) {
+                check_saved_export_row(header, cells, options)?;
+            }
             let (key, value) = parse_export_row(header, cells)?;
             let collection = super::parse_collection(options.collection.as_ref().unwrap_or(&key.collection))?;
             return Ok(Row::create_put(RecordKey { collection, ..key }, value));
@@ -202,9 +218,26 @@ fn convert_serial_dates<'a>(
     }
 }
 
-fn is_footer(cells: &csv::StringRecord) -> bool {
-    let label = cells.iter().map(|cell| cell.trim_matches([' ', ':'])).find(|cell| !cell.is_empty());
-    matches!(&*label.unwrap_or_default().to_lowercase(), "total" | "totals" | "grand total" | "```")
+/// Fails if a cell of an export that another program has saved may be a spreadsheet's spelling of another value.
+fn check_saved_export_row(header: &[String], cells: &csv::StringRecord, options: &RowOptions) -> Result<()> {
+    let is_text_column = |name: &String| options.csv.text_columns.iter().any(|text| text == name || text == "*");
+    for (index, (name, cell)) in header.iter().zip(cells).enumerate().filter(|(_, (name, _))| !is_text_column(name)) {
+        let types = [
+            CellType::Boolean,
+            CellType::Number(DecimalSeparator::Point),
+            CellType::Number(DecimalSeparator::Comma),
+            CellType::Date(DateOrder::Dmy),
+            CellType::Date(DateOrder::Mdy),
+        ];
+        let mut values = types.into_iter().filter_map(|cell_type| cell_type.convert_cell(cell));
+        let is_respelled = index >= KEY_COLUMNS.len() && values.any(|json| json.trim_matches('"') != cell.trim());
+        ensure!(
+            !is_respelled && !is_scientific_notation(cell),
+            "a spreadsheet may have changed {cell:?} in column {name:?}; have it read the export's columns as text, or \
+             pass --text {name:?} to import the cell as it is"
+        );
+    }
+    Ok(())
 }
 
 fn find_id_columns(reader: &SpreadsheetReader<'_>, options: &RowOptions) -> Result<Vec<usize>> {

@@ -15,6 +15,8 @@ use crate::import::{DEFAULT_ID_FIELDS, RowOptions};
 const METADATA_NAMES: &str = "total_rows offset update_seq new_edits bookmark warning execution_stats count next \
     previous pager page pageCount pageSize per_page total_pages limit has_more links meta";
 
+const PAGING_NAMES: [&str; 6] = ["total_rows", "bookmark", "previous", "pager", "total_pages", "has_more"];
+
 /// An array of objects with one of these names makes a lone document ambiguous, even if that has an id.
 const ROW_ARRAY_NAMES: [&str; 7] = ["data", "docs", "features", "records", "results", "rows", "submissions"];
 
@@ -40,7 +42,10 @@ impl Layout {
     /// Goes by the first value of `input`. Returns `None` for one object per line.
     pub fn detect(input: &Input, options: &RowOptions) -> Result<Option<Self>> {
         if let Some(path) = &options.rows_member {
-            return Ok(Some(Self { array_path: path.split('.').map(str::to_owned).collect(), ..Self::default() }));
+            return Ok(Some(Self {
+                array_path: path.split('.').filter(|_| path != ".").map(str::to_owned).collect(),
+                ..Self::default()
+            }));
         }
         let mut text = input.open_text(&ProgressBar::hidden())?;
         let first_line = text.fill_buf()?.trim_ascii_start().split(|&byte| byte == b'\n').next().unwrap_or_default();
@@ -58,6 +63,14 @@ impl Layout {
         };
         let has_several_lines = reader.line > start_line;
         if let Some((name, row_kind)) = find_known_envelope(&members) {
+            // Without a member for paging, each of several values may as well be a record.
+            let is_page =
+                members.keys().any(|name| name.starts_with("@odata") || PAGING_NAMES.contains(&name.as_str()));
+            ensure!(
+                is_page || matches!(row_kind, RowKind::BundleEntry) || reader.peek_byte()?.is_none(),
+                "line {start_line}: if the rows are in {name:?}, pass --rows-member {name:?}; if each object of the file \
+                 is one record, pass --rows-member \".\""
+            );
             return Ok(Some(Self { array_path: vec![name.to_owned()], row_kind }));
         }
         if reader.peek_byte()?.is_none() {

@@ -1,6 +1,7 @@
 //! JSON: plain objects, FHIR resources, CouchDB's documents, and the lines of an export or a trace.
 
 mod documents;
+mod fhir;
 mod layout;
 
 use std::io::{BufRead, Read};
@@ -17,7 +18,7 @@ use self::documents::{DocumentReader, remove_white_space};
 use self::layout::{Layout, RowKind};
 use super::exported::convert_export_line;
 use super::input::{Input, Text};
-use super::{BadRow, ContentHash, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions, parse_collection};
+use super::{BadRow, ContentHash, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions};
 use crate::export::line::ExportLine;
 
 /// Twice the largest write, so that a file without line breaks is refused quickly.
@@ -109,14 +110,21 @@ fn parse_object(text: &str, default_id_fields: &[&str], input: &Input, options: 
     if options.id_fields.is_empty() && ExportLine::matches_members(&members) {
         return convert_export_line(serde_json::from_str(text).map_err(describe_json_error)?, input, options);
     }
-    let collection = match (&options.collection, members.get("resourceType")) {
-        (Some(collection), _) => collection.clone(),
-        (None, Some(_)) => parse_collection(&read_text_member(&members, "resourceType")?)?,
-        (None, None) => input.derive_collection()?,
-    };
+    let collection = options.collection.clone().map_or_else(|| select_collection(&members, input), Ok)?;
     let key = RecordKey { collection, id: read_id(&members, default_id_fields, options)? };
     let content_hash = options.generate_ids.then(|| hash_object(text, &members));
     Ok(Some(Row { content_hash, ..Row::create_put(key, text.to_owned()) }))
+}
+
+/// Returns the type of a FHIR resource, or else the name of `input`. Fails if `input` has both kinds of row.
+fn select_collection(members: &Members<'_>, input: &Input) -> Result<String> {
+    let name = members.get("resourceType").and_then(|json| serde_json::from_str::<String>(json.get()).ok());
+    let resource_type = name.filter(|name| fhir::is_resource_type(name));
+    ensure!(
+        *input.is_fhir.get_or_init(|| resource_type.is_some()) == resource_type.is_some(),
+        "only some rows of the file have a FHIR type in member \"resourceType\"; split it, or pass --collection NAME"
+    );
+    resource_type.map_or_else(|| input.derive_collection(), Ok)
 }
 
 /// The current hash depends neither on the order of `members` nor on the escapes in their strings.

@@ -125,3 +125,19 @@ fn a_restored_record_has_its_attachments() {
         assert_eq!(run_import(&site, &arguments)[0], 0, "{name}");
     }
 }
+
+#[test]
+fn an_updated_column_gets_exactly_the_value_of_the_file() {
+    let (site, _primary, devices) = Site::start(7);
+    devices[0].save_write(
+        "PUT",
+        "patients/1",
+        &json!({"left": null, "bed": 1, "address": {"camp": "north", "tent": null}}),
+    );
+    site.run_command("export --data-dir primary --output patients.csv");
+    assert_eq!(run_import(&site, "--data-dir primary --update-columns patients.csv"), [0, 1, 0]);
+    write_file(&site, "patients.ndjson", r#"{"id":"1","bed":null,"address":{"village":"Kalma"}}"#);
+    assert_eq!(run_import(&site, "--data-dir primary --update-columns patients.ndjson"), [1, 0, 0]);
+    let expected = json!({"id": "1", "left": null, "bed": null, "address": {"village": "Kalma"}});
+    assert_eq!(devices[0].read_confirmed("patients/1"), expected);
+}

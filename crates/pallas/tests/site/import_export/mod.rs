@@ -1,7 +1,11 @@
 //! `pallas import` and `pallas export` against a running site.
 
 mod generated_ids;
+mod histories;
 mod merges;
+mod output_files;
+mod resumption;
+mod sessions;
 
 use std::io::Write;
 use std::process::Stdio;

@@ -1,0 +1,26 @@
+//! Recognizes the rows of a record that an interrupted run of the same import has committed.
+
+use pallas_server::admin::record_history::{IMPORT_DEVICE_NAME, WriteSummary, compute_fingerprint};
+
+use super::Row;
+
+pub fn compute_row_fingerprint(row: &Row) -> u128 {
+    let (device, time_ms) = row.origin.as_ref().map_or((IMPORT_DEVICE_NAME, 0), |(device, time_ms)| (device, *time_ms));
+    compute_fingerprint(device, time_ms, row.change.operation, &row.change.value)
+}
+
+/// Returns how many of `row_fingerprints` are committed, if the first of them created the record or, with `may_restore`,
+/// followed its deletion, and `site_history` has no other write since.
+pub fn count_committed_rows(
+    site_history: &[WriteSummary],
+    row_fingerprints: &[u128],
+    may_restore: bool,
+) -> Option<usize> {
+    let is_same_write =
+        |(write, row): (&WriteSummary, &u128)| [write.fingerprint, write.untimed_fingerprint].contains(row);
+    (site_history.len().saturating_sub(row_fingerprints.len())..site_history.len())
+        .filter(|&start| start == 0 || (may_restore && site_history[start - 1].is_deletion))
+        .map(|start| &site_history[start..])
+        .find(|suffix| suffix.iter().zip(row_fingerprints).all(is_same_write))
+        .map(<[_]>::len)
+}

@@ -1,0 +1,64 @@
+//! A history is exported in commit order, and nothing is imported without the parts that it builds on.
+
+use super::*;
+
+#[test]
+fn a_history_has_its_attachments_in_commit_order() {
+    let (site, primary, devices) = Site::start(7);
+    for id in ["kept", "deleted"] {
+        devices[0].save_attachment(&format!("patients/{id}/attachments/photo"), id.into());
+        devices[0].save_write("PUT", &format!("patients/{id}"), &json!({}));
+    }
+    let middle = primary.get_status()["saved_position"].take();
+    devices[1].save_write("DELETE", "patients/deleted", &Value::Null);
+    for arguments in ["", "--collection patients"] {
+        let positions = export_members(&site, &format!("--data-dir primary --history {arguments}"), &["position"]);
+        assert!(positions.len() == 11 && positions.is_sorted_by_key(|line| line[0].as_u64()), "{positions:?}");
+    }
+    site.run_command(&format!("export --data-dir primary --history --as-of {middle} --output first.ndjson"));
+    site.run_command(&format!("export --data-dir primary --history --after {middle} --output second.ndjson"));
+    run_import(&site, "--data-dir primary --collection copy first.ndjson second.ndjson");
+    assert_eq!(devices[0].read_attachment("copy/kept/attachments/photo"), Some(b"kept".to_vec()));
+    assert_eq!(devices[0].read_attachment("copy/deleted/attachments/photo"), None);
+}
+
+#[test]
+fn a_history_without_its_middle_part_is_refused() {
+    let (site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "stock/ors", &json!({"count": 0}));
+    (0..2).for_each(|_| drop(devices[0].save_write("POST", "stock/ors/increment", &json!({"count": 1}))));
+    devices[0].save_write("PUT", "beds/1", &json!({}));
+    devices[1].save_write("POST", "stock/ors/increment", &json!({"count": 1}));
+    for (name, range) in [("a", "--as-of 2"), ("b", "--after 2 --as-of 3"), ("c", "--after 4")] {
+        site.run_command(&format!("export --data-dir primary --history --collection stock {range} --output {name}"));
+    }
+    site.assert_command_fails("import --data-dir primary --collection copy a c", "a part of the history is missing");
+    assert_eq!(run_import(&site, "--data-dir primary --collection copy a b c"), [4, 0, 0]);
+}
+
+#[test]
+fn an_attachment_without_its_chunks_is_refused() {
+    let (site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    devices[0].save_attachment("patients/1/attachments/xray", b"image".to_vec());
+    let export = site.run_command("export --data-dir primary");
+    write_file(
+        &site,
+        "filtered",
+        String::from_iter(export.split_inclusive('\n').filter(|line| !line.contains("base64"))),
+    );
+    site.assert_command_fails("import --data-dir primary --collection copy filtered", "lack its bytes");
+    run_import(&site, "--data-dir primary --collection copy --skip-bad-rows filtered");
+    assert_eq!(devices[0].read_confirmed("copy/1"), json!({}));
+    assert!(!site.run_command("export --data-dir primary --collection copy").contains("xray"));
+}
+
+#[test]
+fn an_undo_restores_no_attachment_of_a_record_that_was_not_deleted() {
+    let (site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    devices[0].save_attachment("patients/1/attachments/xray", b"image".to_vec());
+    site.run_command("export --data-dir primary --output before.ndjson");
+    devices[0].save_write("DELETE", "patients/1/attachments/xray", &Value::Null);
+    assert_eq!(run_import(&site, "--data-dir primary --only-missing before.ndjson")[0], 0);
+}
