@@ -138,6 +138,7 @@ impl Device {
         let server = self.acceptor.certified_server();
         if server != previous_server {
             self.client.has_backlog_turns = self.acceptor.server_supports(Feature::BacklogTurns);
+            self.client.has_shared_positions = self.acceptor.server_supports(Feature::SharedPositions);
             self.client.replace_session(storage, server.map(|server| server.epoch))?;
             self.reported_space = None;
         }

@@ -12,6 +12,7 @@ use crate::airtime::ByteCost;
 use crate::backlog::CompressedWrites;
 use crate::bounded::deserialize_bounded;
 use crate::erasure::BranchPosition;
+use crate::ids::BranchId;
 use crate::query::{Query, QueryAnswer, QueryResult};
 use crate::transport::Priority;
 use crate::write::{Receipt, Write};
@@ -64,6 +65,8 @@ pub enum ClientRequest {
         /// Unless it is 0, this acts like [`Self::RequestTurn`].
         remaining_write_count: u32,
     },
+    /// Asks up to which position the log equals that of this branch (rule F7).
+    FindSharedPosition(BranchId),
 }
 
 impl ClientRequest {
@@ -135,6 +138,8 @@ pub enum ClientReply {
         number: u64,
         pace: Option<RequestPace>,
     },
+    /// Answers [`ClientRequest::FindSharedPosition`].
+    SharedPosition(BranchPosition),
 }
 
 /// How often a device on a congested link may start an *exchange*, in which it sends all its waiting requests together.

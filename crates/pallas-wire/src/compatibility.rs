@@ -53,6 +53,8 @@ pub enum Feature {
     ExtentDeletion,
     /// `DeviceMessage::MemberReport`.
     MemberKeys,
+    /// `ClientRequest::FindSharedPosition` with its answer.
+    SharedPositions,
 }
 
 impl Feature {
@@ -64,7 +66,7 @@ impl Feature {
             | Self::BacklogTurns
             | Self::ErasedWrites
             | Self::ExtentDeletion => Release::V0_3,
-            Self::MemberKeys => Release::V0_4,
+            Self::MemberKeys | Self::SharedPositions => Release::V0_4,
         }
     }
 }

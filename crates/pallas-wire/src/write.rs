@@ -26,6 +26,9 @@ pub const MAX_SMALL_ATTACHMENT_BYTES: usize = 4 << 10;
 /// The device name of imported records. The writes of an imported history keep their own.
 pub const IMPORT_DEVICE_NAME: &str = "import";
 
+/// No record has this version, so a precondition on it fails.
+pub const UNMATCHED_VERSION: WritePosition = WritePosition(u64::MAX);
+
 /// The approximate encoded size of a write's id, time and lengths.
 const HEADER_BYTES: usize = 32;
 

@@ -67,6 +67,8 @@ pub struct Client {
     erasure_poll: ErasurePoll,
     /// Whether the server of the next session grants turns.
     pub has_backlog_turns: bool,
+    /// Whether it answers [`ClientRequest::FindSharedPosition`].
+    pub has_shared_positions: bool,
     pub watched_position: WritePosition,
     pub events: VecDeque<Event>,
     /// Computed by [`Self::collect_requests`].
@@ -95,6 +97,7 @@ impl Client {
             reads: Reads::default(),
             app_reads: BTreeMap::new(),
             has_backlog_turns: false,
+            has_shared_positions: false,
             watched_position: WritePosition::default(),
             events: VecDeque::new(),
             next_deadline: None,
@@ -141,6 +144,7 @@ impl Client {
         if let Some(session) = self.session.take() {
             self.offered_end_index = self.offered_end_index.max(session.upload.get_offered_end_index());
         }
+        self.outbox.origins.end_session();
         self.abandon_reads(storage)?;
         for subscription in self.cache.subscriptions.values_mut() {
             (subscription.read_id, subscription.next_poll_time) = Default::default();
@@ -181,6 +185,7 @@ impl Client {
                 let known = index.and_then(|index| self.known_erasures.find_marker(index));
                 session.requests.push(ClientRequest::KnownErasures { write_id, known });
             }
+            ClientReply::SharedPosition(shared) => self.outbox.origins.record_shared_position(shared),
             ClientReply::Revoked => {
                 session.is_revoked = true;
                 return self.record_revocation(storage);
@@ -255,7 +260,12 @@ impl Client {
         let Some(session) = &mut self.session else { return Ok(Vec::new()) };
         let is_upload_due = session.gate.get_next_exchange_time() <= now || session.upload.has_grant();
         if session.is_serving() {
-            while is_upload_due && let Some(request) = session.upload.poll_request(storage, &self.outbox)? {
+            let knows_versions = !self.has_shared_positions
+                || self.outbox.origins.request_shared_positions(self.outbox.indexes().start, &mut session.requests);
+            while knows_versions
+                && is_upload_due
+                && let Some(request) = session.upload.poll_request(storage, &self.outbox)?
+            {
                 session.requests.push(request);
             }
             if is_watching {

@@ -4,6 +4,7 @@
 //! a long backlog costs storage but little memory.
 
 mod key_index;
+mod origins;
 mod producers;
 mod recovery;
 mod released;
@@ -18,6 +19,7 @@ use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
 use self::key_index::KeyIndex;
+use self::origins::Origins;
 use self::producers::Producers;
 use self::released::KeyDigests;
 pub(super) use self::released::{KeyFilter, ReleasedWrite};
@@ -60,6 +62,7 @@ pub(super) struct Outbox {
     producer: ProducerId,
     pub producers: Producers,
     pub keys: KeyIndex,
+    pub origins: Origins,
     /// The results of the saved writes, which are a prefix of the outbox.
     saved_results: VecDeque<(WritePosition, Outcome)>,
     /// The sizes of the bulk writes, by index.
@@ -135,7 +138,9 @@ impl Outbox {
 
     /// Returns the write at `index`, or a placeholder under the same id if it is unreadable (rule W3).
     pub fn read_write(&self, storage: &dyn Storage, index: u64) -> Result<Write, StorageError> {
-        Ok(load_write(storage, index)?.unwrap_or_else(|| {
+        let mut write = load_write(storage, index)?;
+        write.iter_mut().for_each(|write| self.origins.convert_versions(index, write));
+        Ok(write.unwrap_or_else(|| {
             let id = self.get_write_id(index);
             let previous_id = index.checked_sub(1).and_then(|previous| self.producers.find_write_id(previous));
             Write { id, previous_producer_write: previous_id.filter(|_| id.sequence == 1), time_ms: 0, changes: vec![] }
@@ -188,6 +193,7 @@ impl Outbox {
         if self.head.generation == generation {
             return Ok(false);
         }
+        self.origins.leave_branch(storage, self.get_branch(), self.indexes())?;
         self.head.generation = generation;
         self.saved_results.clear();
         self.store_head(storage).map(|()| true)

@@ -5,7 +5,7 @@ use pallas_codec::hash::Hash;
 use pallas_wire::simulation::RareState;
 use rand::Rng;
 
-use super::{HEAD_KEY, Head, Outbox, RETAINED_RECEIPT_COUNT, is_possible_id, load_receipt_row, load_write};
+use super::{HEAD_KEY, Head, Origins, Outbox, RETAINED_RECEIPT_COUNT, is_possible_id, load_receipt_row, load_write};
 use crate::rows::load_row;
 use crate::storage::{Storage, StorageError, Table};
 
@@ -28,6 +28,7 @@ impl Outbox {
         }
         let mut outbox =
             Self { head, producer: ProducerId(rng.random()), is_new: stored_head.is_none(), ..Self::default() };
+        outbox.origins = Origins::load(storage)?;
         outbox.index_entries(storage, rng)?;
         outbox.load_receipts(storage)?;
         if let Some(last_index) = outbox.indexes().last() {

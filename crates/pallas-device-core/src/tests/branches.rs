@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use pallas_codec::entry::Operation::Put;
+use pallas_codec::entry::Operation::{Patch, Put};
+use pallas_codec::entry::{Outcome, RecordKey, WritePosition};
 use pallas_wire::client_message::ReadRefusal;
+use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::Query;
-use pallas_wire::write::Write;
+use pallas_wire::write::{Change, Write};
 use serde_json::{Value, json};
 
 use super::fixture::{COLLECTION, Fixture, Server, convert_to_json, create_change, create_key};
@@ -23,6 +25,7 @@ fn run_for_seconds(fixture: &mut Fixture, seconds: u64) {
 
 fn connect_to_new_branch(fixture: &mut Fixture) {
     fixture.restart();
+    fixture.client.has_shared_positions = true;
     fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
     fixture.send_notice();
     run_for_seconds(fixture, 30);
@@ -80,4 +83,46 @@ fn writes_that_never_return_block_their_records_for_an_hour_across_restarts() {
     assert_eq!(read_record(&mut fixture, "299"), RESTORING);
     run_for_seconds(&mut fixture, 300);
     assert_eq!(read_record(&mut fixture, "299"), Ok(Value::Null));
+}
+
+#[test]
+fn version_from_another_branch_hides_no_write_of_the_current_one() {
+    let mut fixture = Fixture::create_online();
+    let save_records = |server: &mut Server, ids: [&str; 4], ward| {
+        ids.into_iter().for_each(|id| server.save_change(create_change(id, Put, json!({"ward": ward}))));
+    };
+    save_records(&mut fixture.server, ["shared", "other", "edited", "guarded"], 1);
+    for (id, if_version) in [("shared", Some(1)), ("edited", None), ("guarded", Some(4))] {
+        fixture.read_record(id).unwrap();
+        let change = create_change(id, Patch, json!({"ward": 3}));
+        fixture.submit_changes(vec![Change { if_version: if_version.map(WritePosition), ..change }]).unwrap();
+    }
+
+    fixture.server = Server::default();
+    fixture.server.shared_position = WritePosition(1);
+    save_records(&mut fixture.server, ["shared", "edited", "other", "guarded"], 2);
+    fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
+    connect_to_new_branch(&mut fixture);
+
+    let outcomes = Vec::from_iter(fixture.server.log[4..].iter().map(|entry| entry.outcome));
+    assert_eq!(outcomes, [Outcome::Applied, Outcome::Overwrote, Outcome::Conflict]);
+}
+
+#[test]
+fn resolution_from_another_branch_closes_only_a_shared_conflict() {
+    let mut fixture = Fixture::create_online();
+    for position in ["1", "2"] {
+        let key = RecordKey { collection: RESOLVED_CONFLICT_COLLECTION.into(), id: position.into() };
+        fixture.submit_changes(vec![Change::new(key, Put, "{}")]).unwrap();
+    }
+
+    fixture.server = Server::default();
+    fixture.server.shared_position = WritePosition(1);
+    for id in ["shared", "unreviewed"] {
+        fixture.server.save_change(create_change(id, Patch, json!({"ward": 1})));
+    }
+    connect_to_new_branch(&mut fixture);
+
+    let outcomes = Vec::from_iter(fixture.server.log[2..].iter().map(|entry| entry.outcome));
+    assert_eq!(outcomes, [Outcome::Applied, Outcome::Conflict]);
 }

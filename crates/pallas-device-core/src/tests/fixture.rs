@@ -5,6 +5,7 @@ use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition
 use pallas_codec::signing::SigningKey;
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRequest, SiteNotice, SiteState};
 use pallas_wire::compatibility::FormatLevel;
+use pallas_wire::erasure::BranchPosition;
 use pallas_wire::execution::answer_from_log;
 use pallas_wire::identity::{Peer, Role};
 use pallas_wire::ids::Epoch;
@@ -48,6 +49,7 @@ pub fn convert_to_json(output: ReadOutput) -> Value {
 #[derive(Default)]
 pub struct Server {
     pub log: Vec<LogEntry>,
+    pub shared_position: WritePosition,
     receipts: BTreeMap<WriteId, Receipt>,
     next_grant: Option<ClientReply>,
 }
@@ -67,6 +69,9 @@ impl Server {
         Some(match request {
             ClientRequest::Inquire(ids) => {
                 ClientReply::Logged { receipts: ids.iter().filter_map(|id| self.receipts.get(id).copied()).collect() }
+            }
+            ClientRequest::FindSharedPosition(branch) => {
+                ClientReply::SharedPosition(BranchPosition { branch, position: self.shared_position })
             }
             ClientRequest::RequestCredit { bytes } => ClientReply::Credit { bytes },
             ClientRequest::RequestTurn { .. } => ClientReply::TurnGranted { max_bytes: TURN_BYTES },

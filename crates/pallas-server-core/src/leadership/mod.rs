@@ -24,6 +24,7 @@ use pallas_codec::hash::Hash;
 use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadRefusal, SiteState};
 use pallas_wire::epoch_certificate::{AbridgedCertificate, EpochCertificate};
+use pallas_wire::erasure::BranchPosition;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::{BranchId, ConnectionId, Epoch, Member};
 use pallas_wire::message::{DeviceBody, ServerBody};
@@ -295,9 +296,12 @@ impl Leadership {
             (ClientRequest::WatchSealed(position), ..) => {
                 self.notices.watch_sealed(context, &self.roster, connection, position);
             }
+            (ClientRequest::FindSharedPosition(branch), ..) => {
+                let shared = BranchPosition { branch, position: self.proposer.find_shared_position(branch) };
+                self.roster.send_reply(context, connection, ClientReply::SharedPosition(shared));
+            }
             (ClientRequest::KnownErasures { write_id, known }, Phase::Serving(service), _) => {
-                let knowledge =
-                    known.map(|known| (known, self.proposer.newest_value().find_shared_position(known.branch)));
+                let knowledge = known.map(|known| (known, self.proposer.find_shared_position(known.branch)));
                 service.record_known_erasures(connection, write_id, knowledge);
             }
             (request, Phase::Serving(service), Some(replicator)) if !is_refused => {

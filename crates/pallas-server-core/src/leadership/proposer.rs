@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use pallas_codec::entry::WritePosition;
 use pallas_wire::acceptor_message::{AcceptorRequest, TailTrim};
-use pallas_wire::ids::Member;
+use pallas_wire::ids::{BranchId, Member};
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::register::branch::Branch;
 use pallas_wire::register::{RegisterValue, Version};
@@ -101,6 +102,13 @@ impl Proposer {
     /// The outstanding proposal's value, or else [`Self::value`].
     pub fn newest_value(&self) -> &Arc<RegisterValue> {
         self.proposal.as_ref().map_or(&self.value, |proposal| &proposal.value)
+    }
+
+    /// Returns the position up to which the log equals that of `branch`, which may not be recorded yet.
+    pub fn find_shared_position(&self, branch: BranchId) -> WritePosition {
+        let mut value = self.newest_value().clone();
+        self.unproposed_branches.values().for_each(|other| Arc::make_mut(&mut value).add_branch(other));
+        value.find_shared_position(branch)
     }
 
     pub fn is_idle(&self) -> bool {

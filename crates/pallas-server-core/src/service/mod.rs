@@ -210,7 +210,10 @@ impl Service {
             ClientRequest::Read(request) => {
                 self.reads.push_read(context, roster, replicator.rounds().last_started() + 1, connection, request);
             }
-            ClientRequest::WatchSaved(_) | ClientRequest::WatchSealed(_) | ClientRequest::KnownErasures { .. } => {}
+            ClientRequest::WatchSaved(_)
+            | ClientRequest::WatchSealed(_)
+            | ClientRequest::KnownErasures { .. }
+            | ClientRequest::FindSharedPosition(_) => {}
         }
     }
 

@@ -23,13 +23,12 @@ use pallas_wire::erasure::{WriteFilter, is_marker_write};
 use pallas_wire::ids::BranchId;
 use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryResult};
 use pallas_wire::simulation::{Mutation, RareState};
+pub(crate) use pallas_wire::write::UNMATCHED_VERSION;
 use pallas_wire::write::{AdmittedWrite, Authorization, Change, Write};
 
 pub use self::queries::{QueryFailure, QueryRunner, SalvagedWrite, read_writes};
 use self::queries::{query_entries, read_entry_page};
 
-/// No record has this version, so a precondition on it fails.
-pub(crate) const UNMATCHED_VERSION: WritePosition = WritePosition(u64::MAX);
 /// A plan ends with the write that reaches this size.
 const MAX_PLAN_BYTES: usize = 1 << 20;
 

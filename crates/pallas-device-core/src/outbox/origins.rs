@@ -1,0 +1,78 @@
+//! The branch of the log in which each write was accepted, and to whose positions its versions refer (rule F7).
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use pallas_codec::entry::{Operation, WritePosition};
+use pallas_wire::client_message::ClientRequest;
+use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
+use pallas_wire::erasure::BranchPosition;
+use pallas_wire::ids::BranchId;
+use pallas_wire::write::{UNMATCHED_VERSION, Write};
+
+use crate::rows::{load_row, store_row};
+use crate::storage::{Storage, StorageError, Table};
+
+const ROW_KEY: &[u8] = b"origins";
+
+#[derive(Debug, Default)]
+pub struct Origins {
+    /// Each branch that the device has left, by the end of its outbox at that time.
+    branches: BTreeMap<u64, BranchId>,
+    /// The position up to which the current log equals each of them. `None` while the server's answer is awaited.
+    shared_positions: BTreeMap<BranchId, Option<WritePosition>>,
+}
+
+impl Origins {
+    pub(super) fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
+        Ok(Self { branches: load_row(storage, Table::ClientState, ROW_KEY)?.unwrap_or_default(), ..Self::default() })
+    }
+
+    pub(super) fn leave_branch(
+        &mut self,
+        storage: &mut dyn Storage,
+        branch: BranchId,
+        outbox_indexes: Range<u64>,
+    ) -> Result<(), StorageError> {
+        self.branches.entry(outbox_indexes.end).or_insert(branch);
+        self.branches.retain(|&end_index, _| end_index > outbox_indexes.start);
+        store_row(storage, Table::ClientState, ROW_KEY, &self.branches)
+    }
+
+    pub fn end_session(&mut self) {
+        self.shared_positions.clear();
+    }
+
+    /// Asks for the shared positions that the writes from `start_index` need, and returns whether all are known.
+    pub fn request_shared_positions(&mut self, start_index: u64, requests: &mut Vec<ClientRequest>) -> bool {
+        for (_, &branch) in self.branches.range(start_index + 1..) {
+            self.shared_positions.entry(branch).or_insert_with(|| {
+                requests.push(ClientRequest::FindSharedPosition(branch));
+                None
+            });
+        }
+        self.shared_positions.values().all(Option::is_some)
+    }
+
+    pub fn record_shared_position(&mut self, BranchPosition { branch, position }: BranchPosition) {
+        self.shared_positions.insert(branch, Some(position));
+    }
+
+    /// Replaces the versions in `write` that name other entries in the current log, and so could hide an unseen write.
+    pub(super) fn convert_versions(&self, index: u64, write: &mut Write) {
+        let branch = self.branches.range(index + 1..).next();
+        let Some(&Some(shared)) = branch.and_then(|(_, branch)| self.shared_positions.get(branch)) else { return };
+        for change in &mut write.changes {
+            if change.if_version > Some(shared) {
+                change.if_version = Some(if change.follows_own_writes() { shared } else { UNMATCHED_VERSION });
+            }
+            change.read_version = change.read_version.min(Some(shared));
+            // Only a `put` resolves a conflict. Any other operation on a marker makes the whole write a conflict.
+            if change.key.collection == RESOLVED_CONFLICT_COLLECTION
+                && change.key.id.parse().is_ok_and(|position: u64| position > shared.0)
+            {
+                change.operation = Operation::Patch;
+            }
+        }
+    }
+}
