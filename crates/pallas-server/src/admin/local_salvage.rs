@@ -17,7 +17,7 @@ use crate::handle::{ServerHandle, ServerStopped};
 const SALVAGED_STATES_FILE: &str = "salvaged-states";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
-/// Applies without a seed directory, if the serving server knows the states and may find their writes on the devices.
+/// Applies if the serving server knows the states, and may find their writes on the devices or in its own seed.
 const KNOWN_STATE_TAKEOVER_DELAY: Duration = Duration::from_secs(300);
 const MAX_TAKEOVER_COUNT: u32 = 3;
 /// The register does not show the end of a salvage of batches, which starts 30 s after the server has recorded them.
@@ -37,6 +37,8 @@ pub(super) struct LocalSalvage {
     /// The last change of `states` or `server_state`, or the last takeover.
     changed_at: Instant,
     takeover_count: u32,
+    /// Whether this process has served with `states`.
+    has_served: bool,
 }
 
 impl LocalSalvage {
@@ -53,6 +55,7 @@ impl LocalSalvage {
             server_state: ServerState::Electing,
             changed_at: Instant::now(),
             takeover_count: 0,
+            has_served: false,
         }
     }
 
@@ -73,6 +76,7 @@ impl LocalSalvage {
         if names != self.names {
             self.states = self.copy.verify_states(|name| names.contains(&name)).into();
             (self.names, self.changed_at, self.takeover_count) = (names, Instant::now(), 0);
+            self.has_served = false;
         }
         let is_pending =
             |state: &&LocalState| state.may_add_writes(&value) && !self.salvaged_ids.contains(&get_state_id(state));
@@ -80,15 +84,17 @@ impl LocalSalvage {
         let (pending, later): (Vec<_>, Vec<_>) = (self.states.iter().filter(is_pending).map(get_state_id))
             .partition(|(version, _)| *version < value.version());
         if server_state == ServerState::Serving {
+            self.has_served = true;
             let states = self.states.clone();
             self.call_server(move |server| server.salvage_local_states(&states))?;
             self.copy.set_unsalvaged_state_count(later.len());
             self.record_salvaged_states(&value, pending);
         } else {
             self.copy.set_unsalvaged_state_count(pending.len() + later.len());
-            let are_known =
-                self.copy.seed_directory.is_none() && pending.iter().all(|(version, _)| value.covers_version(*version));
-            let delay = if are_known { KNOWN_STATE_TAKEOVER_DELAY } else { TAKEOVER_DELAY };
+            let are_known = pending.iter().all(|(version, _)| value.covers_version(*version));
+            let has_missing_ranges = value.branches.iter().any(|branch| !branch.missing_ranges.is_empty());
+            let has_seed = self.copy.seed_directory.is_some();
+            let delay = select_takeover_delay(are_known, has_seed, has_missing_ranges, self.has_served);
             let is_due = self.changed_at.elapsed() >= delay * (1 << self.takeover_count)
                 && self.takeover_count < MAX_TAKEOVER_COUNT;
             if !pending.is_empty() && is_due && self.call_server(Server::take_over_epoch)? {
@@ -123,4 +129,31 @@ impl LocalSalvage {
 
 fn get_state_id(state: &LocalState) -> StateId {
     (state.value.version(), state.end.batch)
+}
+
+/// For known states, only a seed that may fill missing ranges justifies the short delay. A deposed server never uses
+/// it, because its successor may have the same seed.
+fn select_takeover_delay(are_known: bool, has_seed: bool, has_missing_ranges: bool, has_served: bool) -> Duration {
+    if are_known && (!has_seed || !has_missing_ranges || has_served) {
+        KNOWN_STATE_TAKEOVER_DELAY
+    } else {
+        TAKEOVER_DELAY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seeded_standby_uses_the_short_delay_for_known_states_only_once_and_for_missing_ranges() {
+        for (has_missing_ranges, has_served, expected) in [
+            (false, false, KNOWN_STATE_TAKEOVER_DELAY),
+            (true, false, TAKEOVER_DELAY),
+            (true, true, KNOWN_STATE_TAKEOVER_DELAY),
+        ] {
+            let select_delay = |are_known| select_takeover_delay(are_known, true, has_missing_ranges, has_served);
+            assert_eq!([true, false].map(select_delay), [expected, TAKEOVER_DELAY]);
+        }
+    }
 }
