@@ -6,12 +6,12 @@ that always wrote with the `if_version` of its last read removed another device'
 **Cause.** The overlay predicted success for every conditional write that followed a pending one, and kept the version
 of the saved state under a pending `put`.
 
-**Fix.** A pending `put` shows the version that its author had seen. Once a precondition is known to fail, later writes
-with the same one are predicted to fail too. The cost: after a blind `put` over another device's record, a conditional
+**Fix.** A pending `put` shows the version that its author had seen.
+The cost: after a blind `put` over another device's record, a conditional
 write conflicts until the record is read without that `put` pending.
 
 **Test.** `a_pending_put_is_not_shown_under_a_version_that_its_author_has_not_seen`,
-`every_pending_put_of_an_outdated_version_is_predicted_to_conflict`.
+`pending_puts_of_an_outdated_version_never_lead_to_the_removal_of_a_foreign_edit`.
 
 **Rejected.** Predicting a conflict for every newer version. That version may be the device's own, and the app would
 then build on a value without its pending write.

@@ -95,8 +95,6 @@ pub struct ShownVersion {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct OverlayEffects {
     pub has_pending_writes: bool,
-    /// The version that a rejected write required in vain. No later write that requires it can take effect.
-    pub outdated_version: Option<WritePosition>,
     /// A pending `put` or `delete` has made the saved state irrelevant.
     pub is_replaced: bool,
 }
@@ -256,11 +254,6 @@ impl CacheEntry {
                 Some(receipt) => receipt.outcome.is_effective(),
                 None => write.list_changes().all(|change| self.may_meet_precondition(change)),
             };
-            if !is_effective {
-                let failed = write.changes.iter().find(|(change, _)| !self.may_meet_precondition(change));
-                let failed_version = failed.and_then(|(change, _)| change.if_version).filter(|version| version.0 > 0);
-                self.overlay.outdated_version = failed_version.or(self.overlay.outdated_version);
-            }
             let replacement_position = write.find_replacement_position();
             for (change, position) in
                 write.changes.iter().filter(|(_, position)| is_effective && *position >= replacement_position)
@@ -312,7 +305,7 @@ impl CacheEntry {
     fn may_meet_precondition(&self, change: &Change) -> bool {
         let Some(expected) = change.if_version else { return true };
         match self.state {
-            _ if change.follows_own_writes() => self.overlay.outdated_version != Some(expected),
+            _ if change.follows_own_writes() => true,
             CachedState::Unknown => true,
             CachedState::Missing if expected.0 == 0 => true,
             // The earlier writes were saved before `change` was submitted, and have lost their receipts. Another device

@@ -59,11 +59,26 @@ fn a_pending_put_is_not_shown_under_a_version_that_its_author_has_not_seen() {
 }
 
 #[test]
-fn every_pending_put_of_an_outdated_version_is_predicted_to_conflict() {
+fn pending_puts_of_an_outdated_version_never_lead_to_the_removal_of_a_foreign_edit() {
     let mut fixture = create_reader();
     (0..3).for_each(|_| submit_conditional_put(&mut fixture, 1));
     fixture.server.save_change(create_change("a", Patch, json!({"allergy": 1})));
+    assert_eq!(read_before_upload(&mut fixture), (json!({"own": 1}), Some(1)));
+    submit_conditional_put(&mut fixture, 1);
+    assert_eq!(save_outbox(&mut fixture), Conflict);
     assert_eq!(read_before_upload(&mut fixture), (json!({"allergy": 1}), Some(2)));
+}
+
+#[test]
+fn a_read_shows_a_pending_write_that_takes_effect_after_a_rejected_one_of_its_version() {
+    let mut fixture = create_reader();
+    submit_conditional_put(&mut fixture, 1);
+    save_outbox(&mut fixture);
+    submit_conditional_put(&mut fixture, 1);
+    let patch = create_change("a", Patch, json!({"allergy": 1}));
+    fixture.submit_changes(vec![Change { if_version: Some(WritePosition(1)), ..patch }]).unwrap();
+    assert_eq!(read_before_upload(&mut fixture).0["allergy"], 1);
+    assert!(save_outbox(&mut fixture).is_effective());
 }
 
 #[test]
