@@ -52,6 +52,7 @@ impl Leadership {
             context.archive.on_member_failed(context.now, &mut context.presence, member);
             context.archive.require_confirmation(context.now, &mut context.presence, member);
         }
+        context.presence.clear_revocation(member);
         self.authorize_device(context, connection, member);
         let membership = &self.value().membership;
         let known_version = report.membership_version.max(self.certificate.membership.version);

@@ -31,6 +31,16 @@ impl Presence {
         }
     }
 
+    /// Clears the revocation of `member`. The caller must then verify the credential of its new connection.
+    pub fn clear_revocation(&mut self, member: Member) {
+        let Some(device) = self.devices.get_mut(&self.get_holder_id(member)) else { return };
+        device.session.is_revoked = false;
+        if self.revoked_keys.contains(&member.device_key) && !std::mem::replace(&mut device.session.is_readmitted, true)
+        {
+            self.snapshot_slot = None;
+        }
+    }
+
     pub fn mark_offline_devices_lost(&mut self) {
         self.devices.values_mut().for_each(|device| device.session.is_marked_lost = !device.is_online());
     }
@@ -65,6 +75,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_revoked_device_stays_ineligible_when_it_answers_after_a_timeout() {
+        let (now, member) = (Instant::default(), create_member(0));
+        let mut presence = Presence::new(Duration::from_secs(3600));
+        presence.set_online(now, member, "device".into());
+        presence.record_revocation(member.into());
+
+        presence.set_offline(now, member.into());
+        presence.set_online(now, member, "device".into());
+
+        assert_eq!(presence.count_eligible_devices(), 0);
+    }
+
+    #[test]
     fn the_next_server_knows_which_absent_devices_are_readmitted_or_given_up() {
         let (now, members @ [readmitted, revoked, _]) = (Instant::default(), [0, 1, 2].map(create_member));
         let [mut first, mut second] = [(); 2].map(|()| Presence::new(Duration::from_secs(3600)));
@@ -78,6 +101,7 @@ mod tests {
         }
         first.mark_offline_devices_lost();
         visit_site(&mut first, readmitted);
+        first.clear_revocation(readmitted);
 
         second.restore_page(&first.encode_changed_page(FormatLevel::V0_4).unwrap()).unwrap();
 

@@ -257,11 +257,7 @@ impl Presence {
         });
         self.online_count += usize::from(!device.is_online());
         device.name = name;
-        (device.session.is_marked_lost, device.session.is_revoked) = (false, false);
-        if self.revoked_keys.contains(&member.device_key) && !std::mem::replace(&mut device.session.is_readmitted, true)
-        {
-            self.snapshot_slot = None;
-        }
+        device.session.is_marked_lost = false;
         let has_connected = std::mem::replace(&mut device.session.sleep.has_connected, true);
         device.session.sleep.last_absence = has_connected.then(|| now - device.session.changed_at);
         device.last_seen_second = self.site_second;
