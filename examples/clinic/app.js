@@ -1,7 +1,7 @@
 // Keeps the status line and the lists current, also while the site or the device itself is down.
 
 import { conflictList } from "./conflicts.js";
-import { listItems, sendRequest } from "./device.js";
+import { AccessError, COLLECTIONS, listItems, replaceError, sendRequest } from "./device.js";
 import { describeError, getElement } from "./forms.js";
 import { patientList } from "./patients.js";
 import { stockList } from "./stock.js";
@@ -35,8 +35,9 @@ async function configureDevice() {
   for (const [name, definition] of Object.entries(INDEXES)) {
     if (!items.some(({ id }) => id === name)) await sendRequest("PUT", `/indexes/${name}`, definition);
   }
-  for (const collection of ["patients", "stock"])
-    await sendRequest("PUT", `/subscriptions/${collection}`, { collection });
+  for (const collection of COLLECTIONS) {
+    await sendRequest("PUT", `/subscriptions/${collection}`, { collection }).catch(replaceError(AccessError, null));
+  }
   isDeviceConfigured = true;
 }
 

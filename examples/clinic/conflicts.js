@@ -1,8 +1,9 @@
 // The site's writes that were rejected, or that replaced a value which their author had not seen.
 
-import { AccessError, deviceUrl, listItems, sendRequest } from "./device.js";
+import { AccessError, COLLECTIONS, deviceUrl, listItems, replaceError, sendRequest } from "./device.js";
 import { getElement } from "./forms.js";
 import { ListView } from "./list.js";
+import { formatCardNumber } from "./patients.js";
 
 /**
  * @typedef {object} Conflict
@@ -42,14 +43,20 @@ function loadStoredConflicts() {
   return excludeReviewed(JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? localStorage.getItem(STORAGE_KEY) ?? "[]"));
 }
 
-/** @param {number} limit */
+/**
+ * Lists the conflicts of the app's collections that the device's role may read.
+ * @param {number} limit
+ */
 async function listConflicts(limit) {
+  /** @type {(collection: string) => ReturnType<typeof listItems<Conflict>>} */
+  const listCollection = (collection) => listItems("/conflicts", { collection }, limit);
   try {
-    /** @type {Awaited<ReturnType<typeof listItems<Conflict>>>} */
-    const result = await listItems("/conflicts", {}, limit);
-    const items = excludeReviewed(result.items);
+    const requests = COLLECTIONS.map((collection) => listCollection(collection).catch(replaceError(AccessError, [])));
+    const results = (await Promise.all(requests)).flat();
+    if (results.length === 0) throw new AccessError("This device may read neither the cards nor the stock.");
+    const items = excludeReviewed(results.flatMap((result) => result.items)).sort((a, b) => a.position - b.position);
     storeConflicts(items);
-    return { ...result, items };
+    return { items, hasMore: results.some((result) => result.hasMore), isComplete: true };
   } catch (error) {
     if (!(error instanceof AccessError)) return { items: loadStoredConflicts(), hasMore: false, isComplete: false };
     storeConflicts([]);
@@ -58,13 +65,13 @@ async function listConflicts(limit) {
 }
 
 /** @param {Conflict} conflict */
-async function resolveConflict({ position }) {
+async function resolveConflict({ position, collection }) {
   if (reviewedPositions.has(position)) return;
   reviewedPositions.add(position);
   try {
     /** @type {{outcome?: string}} */
     const { outcome } = await sendRequest("POST", `/conflicts/${position}/resolve?wait=saved&timeout_ms=1000`);
-    if (outcome === "refused") throw new Error("This device may not review that change.");
+    if (outcome === "refused") throw new Error(`Only a device that may change ${collection} can review that change.`);
   } catch (error) {
     reviewedPositions.delete(position);
     throw error;
@@ -77,7 +84,11 @@ async function resolveConflict({ position }) {
 function describeConflict({ position, device, collection, id, outcome, value, previous }) {
   const key = String(position);
   const mark = outcome === "overwrote" ? "overwrote" : "rejected";
-  if (previous === undefined) return { key, label: `${collection}/${id}: a change by ${device}`, mark };
+  if (previous === undefined) {
+    // Without the values, a rejected creation may be a merged item, and nobody can review the change.
+    const [label, details] = [`${collection}/${id}: a change by ${device}`, "Review it when the server is back."];
+    return { key, label, details, mark: outcome === "conflict" ? outcome : mark, hasActions: false };
+  }
   if (collection === "stock" && outcome === "conflict" && value?.name && previous) {
     const label = `${value.name}: ${device} added it too. Both counts are included; check that no stock was counted twice`;
     return { key, label, mark: "merged" };
@@ -86,8 +97,9 @@ function describeConflict({ position, device, collection, id, outcome, value, pr
   /** @param {Record<string, unknown>} record */
   const formatFields = (record) => fields.map((field) => `${field} ${JSON.stringify(record[field] ?? "")}`).join(", ");
   const write = `${previous?.value.name ?? value?.name ?? id}: ${device} ${value ? `wrote ${formatFields(value)}` : "deleted it"}`;
-  if (outcome !== "overwrote") return { key, label: `${write}, with no effect`, mark };
-  return { key, label: `${write}, replacing ${formatFields(previous?.value ?? {})}`, mark };
+  const effect = outcome === "overwrote" ? `replacing ${formatFields(previous?.value ?? {})}` : "with no effect";
+  const details = collection === "patients" ? `Card ${formatCardNumber(id)}` : "";
+  return { key, label: `${write}, ${effect}`, mark, details };
 }
 
 /** @type {ListView<Conflict>} */

@@ -13,6 +13,8 @@
  * @typedef {{id: string, value: Value, version: number | null, pending: boolean}} StoredRecord
  */
 
+export const COLLECTIONS = ["patients", "stock"];
+
 const REQUEST_TIMEOUT_MS = 30_000;
 
 // The fragment of a URL is never sent to a web server.
@@ -21,6 +23,23 @@ export const deviceUrl = `http://127.0.0.1:${Number(settings.get("port") ?? 7481
 
 /** The token is wrong, or the device may not read or write the data. The page must then stop showing it. */
 export class AccessError extends Error {}
+
+/** The record, index or subscription does not exist. */
+export class NotFoundError extends Error {}
+
+/** The request may or may not have taken effect. */
+export class NoResponseError extends Error {}
+
+/**
+ * Returns a handler for `catch` that replaces an error of `errorClass` with `value`.
+ * @template Value
+ * @param {new () => Error} errorClass
+ * @param {Value} value
+ */
+export const replaceError = (errorClass, value) => (/** @type {unknown} */ error) => {
+  if (error instanceof errorClass) return value;
+  throw error;
+};
 
 /**
  * Returns the JSON response, or throws the device's error message.
@@ -37,13 +56,14 @@ export async function sendRequest(method, path, body, idempotencyKey) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const reportNoAnswer = () => {
     const advice = idempotencyKey ? " It may have stored this entry. Sending it again unchanged is safe." : "";
-    throw new Error(`The device does not answer.${advice}`);
+    throw new NoResponseError(`The device does not answer.${advice}`);
   };
   const response = await fetch(deviceUrl + path, { method, headers, body: JSON.stringify(body), signal }).catch(
     reportNoAnswer,
   );
   const result = await response.json().catch(reportNoAnswer);
   if ([401, 403].includes(response.status)) throw new AccessError(result.message);
+  if (response.status === 404) throw new NotFoundError(result.message);
   if (!response.ok) throw new Error(result.message);
   return result;
 }

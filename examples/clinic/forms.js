@@ -61,17 +61,24 @@ export function handleSubmit(form, saveInput) {
     }
     activeSubmission = submission;
     submissions.set(content, submission);
+    const summary = [form.querySelector(".subject")?.textContent, ...Object.values(readInput(form))];
+    // The form may have been closed, opened again or edited while the request ran.
+    const isOnScreen = () => submissions.get(readContent()) === submission && dialog?.open !== false;
     showError("");
     try {
       await saveInput(submission, action);
-      // The form may have been opened again or edited meanwhile, and that input is not saved.
-      if (submissions.get(readContent()) === submission) {
+      if (isOnScreen()) {
         form.reset();
         dialog?.close();
       }
       requestRefresh();
     } catch (error) {
-      showError(error);
+      if (isOnScreen()) {
+        showError(error);
+      } else {
+        getElement("error").textContent =
+          `Earlier entry (${summary.filter(Boolean).join(", ")}): ${describeError(error)}`;
+      }
     }
     activeSubmission = undefined;
   };

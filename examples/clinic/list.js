@@ -10,7 +10,7 @@ const PAGE_ROW_COUNT = 100;
  * @typedef {object} ListOptions
  * @property {string} id The id of the list element. Its note and its button have the suffixes `-note` and `-more`.
  * @property {(limit: number) => Promise<{items: Item[], hasMore: boolean, isComplete: boolean}>} loadItems
- * @property {(item: Item) => {key: string, label: string, mark: string, details?: string}} describeItem
+ * @property {(item: Item) => {key: string, label: string, mark: string, details?: string, hasActions?: boolean}} describeItem
  * @property {string} [partialNote] Shown above an incomplete list.
  * @property {Record<string, (item: Item) => unknown>} actions
  */
@@ -66,13 +66,14 @@ export class ListView {
     }
     let nextElement = list.firstElementChild;
     for (const item of items) {
-      const { key, label, mark, details = "" } = describeItem(item);
+      const { key, label, mark, details = "", hasActions = true } = describeItem(item);
       const row = this.#rows.get(key) ?? this.#createRow(item);
       this.#rows.set(key, Object.assign(row, { item }));
       const [labelElement, markElement, detailsElement] = row.element.children;
       if (detailsElement.textContent !== details) detailsElement.textContent = details;
       if (labelElement.textContent !== label) labelElement.textContent = label;
       if (markElement.className !== mark) Object.assign(markElement, { className: mark, textContent: mark });
+      for (const button of row.element.querySelectorAll("button")) button.toggleAttribute("hidden", !hasActions);
       if (row.element === nextElement) nextElement = nextElement.nextElementSibling;
       else list.insertBefore(row.element, nextElement);
     }

@@ -1,6 +1,6 @@
 // Patient cards.
 
-import { listRecords, sendRequest } from "./device.js";
+import { listRecords, NotFoundError, replaceError, sendRequest } from "./device.js";
 import { getElement, getForm, handleSubmit, openDialog, readInput } from "./forms.js";
 import { describeRecord, ListView } from "./list.js";
 
@@ -16,17 +16,29 @@ const editForm = getForm("edit-patient");
 let openedCard;
 
 /** The start of a generated id, or a whole imported one. @param {string} id */
-const formatCardNumber = (id) => id.replace(/^([\da-f]{8})-[\da-f-]{27}$/, "$1");
+export const formatCardNumber = (id) => id.replace(/^([\da-f]{8})-[\da-f-]{27}$/, "$1");
+
+/** A date without a time is parsed as midnight in UTC, which is the day before in the west. @param {string} text */
+function formatTime(text) {
+  const time = new Date(text);
+  if (Number.isNaN(time.getTime())) return text;
+  const isDate = /^\d{4}-\d\d-\d\d$/.test(text);
+  return time.toLocaleString([], { dateStyle: "medium", ...(isDate ? { timeZone: "UTC" } : { timeStyle: "short" }) });
+}
 
 /** The details tell namesakes apart. @param {Patient} patient */
 function describePatient(patient) {
   const { name, born, village, note, registered } = patient.value;
-  const time = registered && new Date(registered).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+  const time = registered && formatTime(registered);
   const details = [`Card ${formatCardNumber(patient.id)}`, born && `born ${born}`, village, time && `added ${time}`];
-  return {
-    ...describeRecord(patient, [name, note].filter(Boolean).join(": ")),
-    details: details.filter(Boolean).join(" · "),
-  };
+  let label = [name, note].filter(Boolean).join(": ");
+  if (name === undefined) {
+    label = Object.entries(patient.value)
+      .map((member) => member.join(": "))
+      .join(", ");
+    details.push(`No search finds this card. Import it with the columns ${FIELDS.join(", ")}, in lower case.`);
+  }
+  return { ...describeRecord(patient, label), details: details.filter(Boolean).join(" · ") };
 }
 
 /**
@@ -37,10 +49,19 @@ async function listPatients(limit) {
   /** @type {(path: string, parameters: Record<string, string>) => ReturnType<typeof listRecords<Patient>>} */
   const runQuery = (path, parameters) => listRecords("patients", path, parameters, limit);
   const prefix = searchInput.value.trim();
-  if (prefix) return runQuery("/indexes/patient-names/records", { prefix });
-  const newest = await runQuery("/indexes/patient-registrations/records", { order: "descending" });
-  if (newest.hasMore) return newest;
+  // A restricted role may not define the indexes.
+  /** @type {(name: string, parameters: Record<string, string>) => Promise<Awaited<ReturnType<typeof runQuery>> | null>} */
+  const queryIndex = (name, parameters) =>
+    runQuery(`/indexes/${name}/records`, parameters).catch(replaceError(NotFoundError, null));
+  if (prefix) {
+    const matches = await queryIndex("patient-names", { prefix });
+    if (matches) return matches;
+    throw new Error("The search is not set up. Open this app once on a device whose role may write every collection.");
+  }
+  const newest = await queryIndex("patient-registrations", { order: "descending" });
+  if (newest?.hasMore) return newest;
   const all = await runQuery("/records/patients", {});
+  if (!newest) return all;
   const items = [...new Map([...newest.items, ...all.items].map((patient) => [patient.id, patient])).values()];
   return { ...all, items: items.slice(0, limit), hasMore: all.hasMore || items.length > limit };
 }

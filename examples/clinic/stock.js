@@ -1,10 +1,12 @@
 // Stock counts. Increments from several offline devices add up, where puts would overwrite each other.
 
-import { listRecords, sendRequest } from "./device.js";
+import { listRecords, NoResponseError, replaceError, sendRequest } from "./device.js";
 import { getElement, getForm, handleSubmit, openDialog, readInput, showError } from "./forms.js";
 import { describeRecord, ListView } from "./list.js";
 
 /** @typedef {import("./device.js").StoredRecord<{name?: string, count?: number}>} StockItem */
+
+const RETRY_INTERVAL_MS = 1000;
 
 const newForm = getForm("new-item");
 const countForm = getForm("count-item");
@@ -34,6 +36,17 @@ const listStock = (limit) => listRecords("stock", "/records/stock", {}, limit);
  */
 function incrementCount(id, count, idempotencyKey) {
   return sendRequest("POST", `/records/stock/${encodeURIComponent(id)}/increment`, { count }, idempotencyKey);
+}
+
+/** Retries under one key until the device answers, because the user cannot tell whether it counted. @param {StockItem} item */
+async function decrementCount(item) {
+  const [key, alert] = [crypto.randomUUID(), getElement("error")];
+  const message = `${getItemName(item)} −1 is counted once, when the device answers. Keep this page open.`;
+  while (!(await incrementCount(item.id, -1, key).catch(replaceError(NoResponseError, null)))) {
+    alert.textContent = message;
+    await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+  }
+  if (alert.textContent === message) alert.textContent = "";
 }
 
 /** @param {StockItem} item */
@@ -75,5 +88,5 @@ export const stockList = new ListView({
   id: "stock",
   loadItems: listStock,
   describeItem: (item) => describeRecord(item, `${getItemName(item)}: ${item.value.count ?? 0}`),
-  actions: { "−1": ({ id }) => incrementCount(id, -1), Count: openCountForm },
+  actions: { "−1": decrementCount, Count: openCountForm },
 });

@@ -1,10 +1,14 @@
-// Ignores a tap on a button that has just appeared or moved, because the user aimed at what was there before.
+// Ignores a tap on a button that has just appeared or moved, because the user aimed at what was there before, and
+// the second tap of a double tap.
 
 const GUARD_INTERVAL_MS = 600;
 const MAX_IGNORED_SHIFT_PX = 8;
 
 /** The buttons that can be tapped. @type {Map<Element, {x: number, y: number, guardEndTime: number}>} */
 let positions = new Map();
+
+/** @param {Element} button */
+const dimButton = (button) => button.animate({ opacity: [0.3, 0.6] }, GUARD_INTERVAL_MS);
 
 /** @param {boolean} hasPageChanged False if the user has scrolled, and so expects the buttons to move. */
 function measureButtons(hasPageChanged) {
@@ -22,9 +26,7 @@ function measureButtons(hasPageChanged) {
   }
   // A second loop, so that the measurements above need only one layout.
   for (const [button, { guardEndTime }] of positions) {
-    if (guardEndTime !== previousPositions.get(button)?.guardEndTime) {
-      button.animate({ opacity: [0.3, 0.6] }, GUARD_INTERVAL_MS);
-    }
+    if (guardEndTime !== previousPositions.get(button)?.guardEndTime) dimButton(button);
   }
 }
 
@@ -32,9 +34,14 @@ function measureButtons(hasPageChanged) {
 function filterClick(event) {
   const button = event.target instanceof Element && event.target.closest("button");
   // A click from the keyboard has no `detail`, and goes to the focused button wherever that is.
-  if (button && event.detail > 0 && event.timeStamp < (positions.get(button)?.guardEndTime ?? 0)) {
+  const position = button && event.detail > 0 && positions.get(button);
+  if (!position) return;
+  if (event.timeStamp < position.guardEndTime) {
     event.preventDefault();
     event.stopPropagation();
+  } else {
+    position.guardEndTime = event.timeStamp + GUARD_INTERVAL_MS;
+    dimButton(button);
   }
 }
 

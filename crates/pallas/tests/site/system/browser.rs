@@ -65,12 +65,12 @@ impl Browser {
     pub fn tap_point(&self, point: &Value, time_s: f64) {
         for (event_type, touch_points) in [("touchStart", json!([point])), ("touchEnd", json!([]))] {
             let params = json!({"type": event_type, "touchPoints": touch_points, "timestamp": time_s});
-            self.send_command(
-                "POST",
-                "/goog/cdp/execute",
-                &json!({"cmd": "Input.dispatchTouchEvent", "params": params}),
-            );
+            self.execute_devtools_command("Input.dispatchTouchEvent", &params);
         }
+    }
+
+    pub fn execute_devtools_command(&self, command: &str, params: &Value) {
+        self.send_command("POST", "/goog/cdp/execute", &json!({"cmd": command, "params": params}));
     }
 
     pub fn press_enter(&self) {

@@ -49,6 +49,7 @@ fn unread_conflicts_survive_a_double_tap_and_a_reload_during_an_outage() {
     first.browser.evaluate_expression("sessionStorage.clear()");
     first.browser.reload_page();
     first.wait_for_rows("#conflicts", &["patients/3: a change by device-1 (overwrote)"]);
+    assert_eq!(first.evaluate_on_element("#conflicts button", "element.checkVisibility()"), false);
     let _spare = site.start_spare("spare");
     second.wait_for_rows("#conflicts", &[rows[2]]);
 }
@@ -129,4 +130,27 @@ fn each_patient_keeps_a_distinct_card_after_lost_answers() {
     second.check_layout("card");
     second.tap_button("#edit-patient button");
     first.browser.wait_for_text("Ana Ríos: Dose 2\n5 days, oral");
+}
+
+#[test]
+#[ignore = "needs Python, chromium and chromedriver"]
+fn a_decrement_counts_once_after_a_double_tap_and_after_a_restart_of_the_device() {
+    let (mut site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "stock/ors", &json!({"name": "ORS", "count": 10}));
+    let mut tablet = Tablet::start(&mut site);
+    tablet.wait_for_rows("#stock", &["ORS: 10 (saved)"]);
+    tablet.browser.wait_for_text("Online. 0 pending");
+
+    let (point, time_s) = tablet.tap_button("#stock button");
+    assert_eq!(tablet.tap_point(&point, time_s + DOUBLE_TAP_INTERVAL_S), "−1");
+    tablet.wait_for_rows("#stock", &["ORS: 9 (saved)"]);
+    tablet.device.save_write("PUT", "barrier/1", &json!({}));
+    assert_eq!(devices[0].read_confirmed("stock/ors")["count"], 9);
+
+    tablet.device.kill();
+    tablet.click_element("#stock button");
+    tablet.browser.wait_for_text("ORS −1 is counted once, when the device answers.");
+    tablet.device.start();
+    tablet.wait_for_rows("#stock", &["ORS: 8 (saved)"]);
+    wait_until("the message is gone", || tablet.evaluate_on_element("#error", "element.textContent") == "");
 }

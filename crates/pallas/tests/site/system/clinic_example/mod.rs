@@ -1,6 +1,7 @@
 //! The web app in examples/clinic.
 
 mod input;
+mod messages;
 mod tablet;
 
 use serde_json::json;

@@ -16,6 +16,22 @@ pub struct Tablet {
 
 impl Tablet {
     pub fn start(site: &mut Site) -> Self {
+        Self::open_app(site, Site::start_device)
+    }
+
+    /// `access` has the options `--read` and `--write` of the device's credential.
+    pub fn start_with_role(site: &mut Site, name: &str, access: &str) -> Self {
+        site.run_command(&format!(
+            "credential issue --fleet-dir fleet --site north --role device --name {name} {access} --output {name}.credential"
+        ));
+        Self::open_app(site, |site, arguments| {
+            let mut device = site.create_device(name, arguments);
+            device.start();
+            device
+        })
+    }
+
+    fn open_app(site: &mut Site, start_device: impl FnOnce(&mut Site, &str) -> Node) -> Self {
         let mut web_server = site.create_device("web-server", "");
         let mut command = Command::new("python3");
         command.args(["-m", "http.server", "--bind", "127.0.0.1", &web_server.http_address.port().to_string()]);
@@ -23,7 +39,7 @@ impl Tablet {
         web_server.process = Some(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
         wait_until("the web server answers", || web_server.build_request("GET", "/").send().is_ok());
         let origin = format!("http://{}", web_server.http_address);
-        let device = site.start_device(&format!("--allow-origin {origin}"));
+        let device = start_device(site, &format!("--allow-origin {origin}"));
         let token = std::fs::read_to_string(device.data_directory.join("http-token")).unwrap();
         let url = format!("{origin}/#port={}&token={}", device.http_address.port(), token.trim());
         let browser = Browser::start(site);
