@@ -11,6 +11,7 @@ use pallas_wire::write::AdmittedWrite;
 use parking_lot::Mutex;
 
 use super::error::{AdminError, Result};
+use super::record_history::is_value_logged;
 use crate::archive::{ArchiveExecutor, ImportSession};
 use crate::store::{RecordStore, SegmentLayout, StagingGeneration};
 
@@ -55,11 +56,7 @@ impl Importer {
 
     /// Adds `writes` to the client's `current_load`, except the erased ones, whose indexes it returns. A failure
     /// ends that load.
-    pub fn stage_writes(
-        &self,
-        current_load: &mut Option<BulkLoad>,
-        mut writes: Vec<AdmittedWrite>,
-    ) -> Result<Vec<usize>> {
+    pub fn stage_writes(&self, current_load: &mut Option<BulkLoad>, writes: Vec<AdmittedWrite>) -> Result<Vec<usize>> {
         let mut load = self.open_load(current_load.take())?;
         for change in writes.iter().flat_map(|admitted| &admitted.write.changes) {
             let collection = &change.key.collection;
@@ -67,14 +64,20 @@ impl Importer {
                 return Err(AdminError::ReservedCollection(collection.clone()));
             }
         }
-        // A file does not show whether it was made with knowledge of an erasure (rule E4).
-        let (mut indexes, mut skipped_indexes) = (0.., Vec::new());
-        writes.retain_mut(|admitted| {
-            let is_erased = load.erasures.filter_write(admitted, |_, _| false);
-            skipped_indexes.extend(indexes.next().filter(|_| is_erased));
-            !is_erased
-        });
-        self.store.stage_writes(load.generation, writes)?;
+        let (mut accepted_writes, mut skipped_indexes) = (Vec::with_capacity(writes.len()), Vec::new());
+        for (index, mut admitted) in writes.into_iter().enumerate() {
+            // Only a value that is still in the log shows that a file was made after an erasure (rule E4).
+            let mut is_known = true;
+            for change in admitted.write.changes.iter().filter(|change| load.erasures.find_erasure(change).is_some()) {
+                is_known &= is_value_logged(&self.store, change)?;
+            }
+            if load.erasures.filter_write(&mut admitted, |_, _| is_known) {
+                skipped_indexes.push(index);
+            } else {
+                accepted_writes.push(admitted);
+            }
+        }
+        self.store.stage_writes(load.generation, accepted_writes)?;
         *current_load = Some(load);
         Ok(skipped_indexes)
     }

@@ -42,6 +42,7 @@ pub(super) enum AdminRequest {
     CompareChanges(Vec<Change>),
     ReadValues(Vec<RecordKey>),
     TakeCopySnapshot { damaged_stripes: BTreeSet<Hash> },
+    CheckLoggedValues(Vec<Change>),
 }
 
 /// Writes the length of the encoded `message` as 4 little-endian bytes, then the encoding.

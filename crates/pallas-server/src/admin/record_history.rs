@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use pallas_codec::entry::{Operation, RecordKey, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryResult};
@@ -36,7 +36,7 @@ pub struct RecordSummary {
     pub value_hash: Option<Hash>,
     /// The position of the last effective write, or 0 if the record never existed.
     pub version: WritePosition,
-    /// A bulk load skips the writes to a key that was ever erased.
+    /// Whether the key was ever erased. A bulk load then writes only values that are still in its history.
     pub is_erased: bool,
 }
 
@@ -67,6 +67,11 @@ impl AdminClient {
     pub fn compare_changes(&mut self, changes: Vec<Change>) -> Result<Vec<bool>> {
         self.send_request(&AdminRequest::CompareChanges(changes))
     }
+
+    /// Returns for each of `changes` whether it puts a value that its record has had, and that is not erased.
+    pub fn check_logged_values(&mut self, changes: Vec<Change>) -> Result<Vec<bool>> {
+        self.send_request(&AdminRequest::CheckLoggedValues(changes))
+    }
 }
 
 type StoreResult<T> = std::result::Result<T, StoreError>;
@@ -89,28 +94,51 @@ pub(super) fn summarize_records(store: &RecordStore, keys: &[RecordKey]) -> Stor
     Ok(summaries)
 }
 
+/// Visits the effective writes of the record under `key`, oldest first. An erased write is a deletion.
+fn visit_history(store: &RecordStore, key: &RecordKey, mut visit: impl FnMut(&LogEntry)) -> StoreResult<()> {
+    let mut cursor = Some(WritePosition(0));
+    while let Some(after) = cursor {
+        let query = Query::History { key: key.clone(), after, limit: MAX_PAGE_ITEMS };
+        let Ok(QueryResult::Entries(page)) = store.run_query(&query, &[])?.result else {
+            unreachable!("a history query yields entries");
+        };
+        page.items.iter().filter(|entry| entry.outcome.is_effective()).for_each(&mut visit);
+        cursor = page.next;
+    }
+    Ok(())
+}
+
 pub(super) fn list_fingerprints(store: &RecordStore, keys: &[RecordKey]) -> StoreResult<Vec<Vec<WriteSummary>>> {
     let read_history = |key: &RecordKey| {
-        let (mut fingerprints, mut cursor) = (Vec::new(), Some(WritePosition(0)));
-        while let Some(after) = cursor {
-            let query = Query::History { key: key.clone(), after, limit: MAX_PAGE_ITEMS };
-            let Ok(QueryResult::Entries(page)) = store.run_query(&query, &[])?.result else {
-                unreachable!("a history query yields entries");
-            };
-            for entry in page.items.iter().filter(|entry| entry.outcome.is_effective()) {
-                let compute_for_time =
-                    |time_ms| compute_fingerprint(&entry.device, time_ms, entry.operation, &entry.value);
-                fingerprints.push(WriteSummary {
-                    fingerprint: compute_for_time(entry.time_ms),
-                    untimed_fingerprint: compute_for_time(0),
-                    is_deletion: entry.operation == Operation::Delete,
-                });
-            }
-            cursor = page.next;
-        }
+        let mut fingerprints = Vec::new();
+        visit_history(store, key, |entry| {
+            let compute_for_time = |time_ms| compute_fingerprint(&entry.device, time_ms, entry.operation, &entry.value);
+            fingerprints.push(WriteSummary {
+                fingerprint: compute_for_time(entry.time_ms),
+                untimed_fingerprint: compute_for_time(0),
+                is_deletion: entry.operation == Operation::Delete,
+            });
+        })?;
         Ok(fingerprints)
     };
     keys.par_iter().map(read_history).collect()
+}
+
+/// Returns whether `change` puts a value that its record has had, and that is not erased.
+pub(super) fn is_value_logged(store: &RecordStore, change: &Change) -> StoreResult<bool> {
+    let (mut value, mut is_logged) = (None, false);
+    if change.operation == Operation::Put {
+        visit_history(store, &change.key, |entry| {
+            value = apply_operation(value.as_ref(), entry.operation, &entry.value).ok().flatten();
+            is_logged |= value.as_ref().is_some_and(|value| is_equal_value(value, &change.value));
+        })?;
+    }
+    Ok(is_logged)
+}
+
+fn is_equal_value(left: &[u8], right: &[u8]) -> bool {
+    let values = serde_json::from_slice(left).ok().zip(serde_json::from_slice(right).ok());
+    values.is_some_and(|(left, right)| is_equal_json(left, right))
 }
 
 pub(super) fn read_values(store: &RecordStore, keys: &[RecordKey]) -> StoreResult<Vec<Option<Bytes>>> {
@@ -122,7 +150,7 @@ pub(super) fn compare_changes(store: &RecordStore, changes: &[Change]) -> StoreR
         let compare_values = || {
             let before = state.to_record()?.value;
             let after = apply_operation(Some(&before), changes[index].operation, &changes[index].value).ok()??;
-            Some(is_equal_json(serde_json::from_slice(&before).ok()?, serde_json::from_slice(&after).ok()?))
+            Some(is_equal_value(&before, &after))
         };
         compare_values().unwrap_or(false)
     })

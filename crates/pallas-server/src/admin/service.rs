@@ -17,7 +17,7 @@ use super::import::Importer;
 use super::local_salvage::LocalSalvage;
 use super::message::{AdminRequest, read_message, write_message};
 use super::reads::StoreReader;
-use super::record_history::{compare_changes, list_fingerprints, read_values, summarize_records};
+use super::record_history::{compare_changes, is_value_logged, list_fingerprints, read_values, summarize_records};
 use super::revocation;
 use super::socket::bind_socket;
 use crate::archive::ArchiveExecutor;
@@ -113,6 +113,12 @@ impl AdminService {
                 }
                 AdminRequest::ReadValues(keys) => {
                     send_response(stream, self.reader.read_store(|store| read_values(store, &keys)))
+                }
+                AdminRequest::CheckLoggedValues(changes) => {
+                    let check_values = |store: &RecordStore| -> std::result::Result<Vec<_>, _> {
+                        changes.iter().map(|change| is_value_logged(store, change)).collect()
+                    };
+                    send_response(stream, self.reader.read_store(check_values))
                 }
                 AdminRequest::CompareChanges(changes) => {
                     send_response(stream, self.reader.read_store(|store| compare_changes(store, &changes)))

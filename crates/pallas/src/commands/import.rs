@@ -146,9 +146,11 @@ impl ImportCommand {
                 continue;
             }
             let mut children: Vec<_> = path.read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<_>>()?;
-            children.retain(|child| Format::from_path(child).is_some());
-            ensure!(!children.is_empty(), "directory {} has no NDJSON or CSV file", path.display());
             children.sort();
+            for child in children.extract_if(.., |child| Format::from_path(child).is_none()) {
+                eprintln!("{}: skipped, because it is not named like an NDJSON or CSV file", child.display());
+            }
+            ensure!(!children.is_empty(), "directory {} has no NDJSON or CSV file", path.display());
             files.extend(children);
         }
         let mut distinct_paths = HashSet::new();

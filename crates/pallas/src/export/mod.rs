@@ -10,6 +10,10 @@ use std::path::Path;
 
 use clap::ValueEnum;
 
+/// The extensions of backup copies, unfinished downloads, checksums and signatures, without trailing digits.
+const DERIVED_FILE_EXTENSIONS: [&str; 13] =
+    ["bak", "backup", "old", "orig", "swp", "tmp", "part", "crdownload", "md", "sha", "crc", "asc", "sig"];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Format {
     /// One JSON object per line
@@ -19,11 +23,20 @@ pub enum Format {
 }
 
 impl Format {
-    /// Goes by the last extension, which `.gz` or `.zst` may follow.
+    /// Goes by the last known extension, so that `.gz` or the number of a part may follow it.
     pub fn from_path(path: &Path) -> Option<Self> {
         let name = path.file_name()?.to_str()?.to_ascii_lowercase();
-        let name = name.strip_suffix(".gz").or(name.strip_suffix(".zst")).unwrap_or(&name);
-        match name.rsplit_once('.')?.1 {
+        let is_derived =
+            |extension: &str| DERIVED_FILE_EXTENSIONS.contains(&extension.trim_end_matches(char::is_numeric));
+        name.split_once('.')?
+            .1
+            .rsplit('.')
+            .take_while(|extension| !is_derived(extension))
+            .find_map(Self::from_extension)
+    }
+
+    pub fn from_extension(extension: &str) -> Option<Self> {
+        match extension.to_ascii_lowercase().as_str() {
             "ndjson" | "jsonl" | "json" => Some(Self::Ndjson),
             "csv" | "tsv" => Some(Self::Csv),
             _ => None,

@@ -46,6 +46,7 @@ enum SiteState {
 struct RecordComparison {
     site_state: SiteState,
     site_version: WritePosition,
+    /// Whether a row may have a value that was erased.
     is_erased: bool,
     /// The numbers, from 1 across all files, of the record's last row and of its last deletion.
     last_row_number: u64,
@@ -257,6 +258,9 @@ impl<'a> Comparison<'a> {
         }
         let equalities = self.compare_values(&rows, &summaries)?;
         let mut site_histories = self.read_new_histories(&rows, &summaries)?;
+        let erased_rows = rows.iter().zip(&summaries).filter(|(_, summary)| summary.is_erased);
+        let mut logged_flags =
+            self.client.check_logged_values(erased_rows.map(|(row, _)| row.change.clone()).collect())?.into_iter();
         for ((row, summary), is_equal) in rows.iter().zip(summaries).zip(equalities) {
             let (key_hash, updates_columns) = (hash_key(&row.change.key), self.updates_columns(row));
             let record = self.records.entry(key_hash).or_insert(RecordComparison {
@@ -266,7 +270,7 @@ impl<'a> Comparison<'a> {
                     _ => SiteState::Deleted,
                 },
                 site_version: summary.version,
-                is_erased: summary.is_erased,
+                is_erased: false,
                 last_row_number: 0,
                 last_deletion_number: 0,
                 row_fingerprints: Vec::new(),
@@ -275,6 +279,7 @@ impl<'a> Comparison<'a> {
                 is_equal,
                 histories: None,
             });
+            record.is_erased |= summary.is_erased && (logged_flags.next() != Some(true) || row.origin.is_some());
             // Only the last of several puts decides the value.
             record.is_equal = is_equal && (record.is_equal || !updates_columns);
             self.row_count += 1;

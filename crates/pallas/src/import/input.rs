@@ -80,10 +80,11 @@ impl Input {
         name.file_stem()?.to_str()
     }
 
-    /// Returns the stem without its trailing numbers and dates, as in `Patient.000` or `stock.2026-01`.
+    /// Returns the stem without its format and its trailing numbers and dates, as in `Patient.000` or `stock.2026-01`.
     pub fn derive_collection(&self) -> Result<String> {
         let mut name = self.get_stem().context("the input names no collection; pass --collection NAME")?;
-        while let Some((prefix, _)) = name.rsplit_once('.').filter(|(_, last)| !last.contains(char::is_alphabetic)) {
+        let is_suffix = |last: &str| !last.contains(char::is_alphabetic) || Format::from_extension(last).is_some();
+        while let Some((prefix, _)) = name.rsplit_once('.').filter(|(_, last)| is_suffix(last)) {
             name = prefix;
         }
         super::parse_collection(name)

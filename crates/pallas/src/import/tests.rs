@@ -417,3 +417,50 @@ fn a_backup_copy_has_no_format() {
     assert_eq!(Format::from_path("t.csv.bak".as_ref()), None);
     assert_eq!(Format::from_path("t.2026.CSV.gz".as_ref()), Some(Format::Csv));
 }
+
+#[test]
+fn a_suffix_after_the_extension_changes_neither_the_format_nor_the_collection() {
+    for file_name in ["t.ndjson.001", "t.2026.ndjson.aa", "t.NDJSON.txt"] {
+        assert_eq!(Format::from_path(file_name.as_ref()), Some(Format::Ndjson), "{file_name}");
+        assert_eq!(read_records(file_name, r#"{"id":"1"}"#, ""), [r#"t/1 {"id":"1"}"#]);
+    }
+    for file_name in ["csv", "t.csv.bak2", "t.csv.OLD.gz", "t.csv.gz.sha256", "t.csv.part", "t.csv~"] {
+        assert_eq!(Format::from_path(file_name.as_ref()), None, "{file_name}");
+    }
+}
+
+#[test]
+fn a_byte_order_mark_is_data_except_at_the_start_of_a_row() {
+    for line_end in ["\n", "\r\n", "\r"] {
+        let file = ["_collection,_id,\u{feff}a,b", "t,\u{feff}7,\u{feff}x,\u{feff}", ""].join(line_end);
+        let expected = "t/\u{feff}7 {\"\u{feff}a\":\"\u{feff}x\",\"b\":\"\u{feff}\"}";
+        assert_eq!(read_records("t.csv", &file, ""), [expected], "{line_end:?}");
+        assert_eq!(read_records("t.csv", format!("{file}\u{feff}{file}"), ""), [expected; 2], "{line_end:?}");
+    }
+}
+
+#[test]
+fn a_name_that_resembles_a_total_is_data() {
+    assert_eq!(read_records("t.csv", "district,cases\nHumla,4\nJumla,9\nMugu,3\n", "--id district").len(), 3);
+    let fuel = "supplier,receipt,litres\nShell,71,40\nTotal,72,50\nEngen,73,30\n";
+    assert_eq!(read_records("t.csv", fuel, "--id receipt").len(), 3);
+    for rows in ["Total,3.3\nc,4", "Total,9\nSource: census,", "Jumla,9"] {
+        let file = format!("name,n\na,1.1\nb,2.2\n{rows}\n");
+        assert_refused("t.csv", &file, "--id name", "line 4: ");
+        assert_eq!(read_records("t.csv", &file, "--id name --no-totals").len(), file.lines().count() - 1);
+    }
+}
+
+#[test]
+fn concatenated_couchdb_batches_give_the_records_of_each() {
+    let first = r#"{"new_edits":false,"docs":[{"_id":"1","id":"a"},{"_id":"_design/x"},{"_id":"3","_deleted":true}]}"#;
+    let records = read_records("t.json", format!("{first}\n{}\n", r#"{"docs":[{"_id":"2"}]}"#), "");
+    assert_eq!(records, [r#"t/1 {"_id":"1","id":"a"}"#, r#"t/2 {"_id":"2"}"#]);
+}
+
+#[test]
+fn an_export_with_other_line_ends_keeps_three_decimals() {
+    assert_eq!(read_records("t.csv", "_collection,_id,a\r\nt,7,3.125\r\n", ""), [r#"t/7 {"a":3.125}"#]);
+    assert_refused("t.csv", "_collection,_id,a\r\nt,7,\"3,125\"\r\n", "", "spreadsheet");
+    assert_refused("t.csv", "_collection;_id;a\r\nt;7;3.125\r\n", "", "spreadsheet");
+}

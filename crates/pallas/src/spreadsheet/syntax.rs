@@ -51,7 +51,8 @@ pub struct SyntaxFilter<Input> {
     previous_byte: u8,
     line: u64,
     cell_line: u64,
-    cell_bytes: usize,
+    /// The bytes of the current row so far.
+    row_bytes: usize,
     /// Whether the current cell has a quoted separator or line break.
     has_quoted_delimiter: bool,
 }
@@ -67,7 +68,7 @@ impl<Input: BufRead> SyntaxFilter<Input> {
             previous_byte: 0,
             line: 1,
             cell_line: 1,
-            cell_bytes: 0,
+            row_bytes: 0,
             has_quoted_delimiter: false,
         }
     }
@@ -81,7 +82,8 @@ impl<Input: BufRead> SyntaxFilter<Input> {
                 self.line += u64::from(byte == b'\n');
                 output.push(byte);
             }
-            (self.cell_line, self.cell_bytes, self.has_quoted_delimiter) = (self.line, 0, false);
+            self.row_bytes = if byte == b'\n' { 0 } else { self.row_bytes + 1 };
+            (self.cell_line, self.has_quoted_delimiter) = (self.line, false);
             return Ok(());
         }
         if follows_carriage_return && self.terminator == b'\n' {
@@ -92,11 +94,11 @@ impl<Input: BufRead> SyntaxFilter<Input> {
         }
         self.has_quoted_delimiter |= [self.separator, b'\r', b'\n'].contains(&byte);
         self.line += u64::from(byte == b'\n');
-        self.cell_bytes += 1;
+        self.row_bytes += 1;
         output.push(byte);
-        if self.cell_bytes == BYTE_ORDER_MARK.len() && output.ends_with(BYTE_ORDER_MARK) {
+        if self.row_bytes == BYTE_ORDER_MARK.len() && output.ends_with(BYTE_ORDER_MARK) {
             output.truncate(output.len() - BYTE_ORDER_MARK.len());
-            (self.state, self.cell_bytes) = (CellState::Start, 0);
+            (self.state, self.row_bytes) = (CellState::Start, 0);
         }
         Ok(())
     }
@@ -107,7 +109,7 @@ impl<Input: BufRead> Read for SyntaxFilter<Input> {
         if self.output.fill_buf()?.is_empty() {
             let mut output = Vec::with_capacity(BUFFER_BYTES);
             // The buffer must not end within a byte-order mark.
-            while (output.len() < BUFFER_BYTES || (1..BYTE_ORDER_MARK.len()).contains(&self.cell_bytes))
+            while (output.len() < BUFFER_BYTES || (1..BYTE_ORDER_MARK.len()).contains(&self.row_bytes))
                 && let Some(byte) = self.input.next()
             {
                 self.filter_byte(byte?, &mut output).map_err(io::Error::other)?;

@@ -1,16 +1,65 @@
 //! Recognizes the rows of totals that spreadsheets add to a table.
 
+use csv::StringRecord;
+
+use super::cell_type::CellType;
+
 const TOTAL_LABELS: &str = "total,totals,grand total,subtotal,sub-total,total général,total general,total geral,\
     sous-total,totaux,totales,totale,totale complessivo,totaal,eindtotaal,gesamt,gesamtergebnis,summe,jumla,toplam,\
     genel toplam,итого,всего,общий итог,разом,المجموع,الإجمالي,合计,总计,合計,```";
 
-/// Returns whether the first filled cell is the label of a total and, unless the row `is_last`, only numbers follow.
-pub fn is_footer(cells: &csv::StringRecord, is_last: bool) -> bool {
-    let mut filled_cells =
-        cells.iter().map(|cell| cell.trim_matches([' ', '\u{a0}', ':'])).filter(|cell| !cell.is_empty()).peekable();
-    let Some(label) = filled_cells.next().filter(|label| !label.contains(char::is_numeric)) else { return false };
-    let has_only_numbers =
-        filled_cells.peek().is_some() && !filled_cells.any(|cell| cell.contains(char::is_alphabetic));
-    let label = label.to_lowercase();
-    (is_last || has_only_numbers) && TOTAL_LABELS.split(',').any(|known| known == label)
+/// The labels that are also the name of a company or a district.
+const PROPER_NAMES: [&str; 2] = ["total", "jumla"];
+
+/// A total is often computed from values that the file has rounded.
+const RELATIVE_SUM_TOLERANCE: f64 = 0.005;
+
+pub struct FooterDetector {
+    cell_types: Vec<CellType>,
+    /// The sum of each column over all data rows, and over those since the last total.
+    sums: Vec<[f64; 2]>,
+}
+
+impl FooterDetector {
+    pub fn new(cell_types: Vec<CellType>) -> Self {
+        Self { sums: vec![[0.0; 2]; cell_types.len()], cell_types }
+    }
+
+    /// Returns whether `cells` is a row of totals. `next_cells` is `None` at the end of the file.
+    pub fn check_row(&mut self, cells: &StringRecord, next_cells: Option<&StringRecord>) -> bool {
+        let parse_number = |(cell_type, cell): (&CellType, &str)| {
+            matches!(cell_type, CellType::Number(_)).then(|| cell_type.convert_cell(cell)?.parse::<f64>().ok())?
+        };
+        let numbers = Vec::from_iter(self.cell_types.iter().zip(cells).map(parse_number));
+        let is_footer = self.is_footer(cells, &numbers, next_cells);
+        for ([total, subtotal], number) in self.sums.iter_mut().zip(numbers) {
+            let number = number.unwrap_or_default();
+            (*total, *subtotal) = if is_footer { (*total, 0.0) } else { (*total + number, *subtotal + number) };
+        }
+        is_footer
+    }
+
+    fn is_footer(&self, cells: &StringRecord, numbers: &[Option<f64>], next_cells: Option<&StringRecord>) -> bool {
+        let Some(label) = list_filled_cells(cells).next().filter(|label| !label.contains(char::is_numeric)) else {
+            return false;
+        };
+        let label = label.to_lowercase();
+        if !TOTAL_LABELS.split(',').any(|known| known == label) {
+            return false;
+        }
+        let Some(next_cells) = next_cells else { return true };
+        let mut values = list_filled_cells(cells).skip(1).peekable();
+        let has_only_numbers = values.peek().is_some() && !values.any(|cell| cell.contains(char::is_alphabetic));
+        let has_sum = numbers.iter().zip(&self.sums).any(|(number, sums)| {
+            number
+                .is_some_and(|number| sums.iter().any(|sum| (number - sum).abs() < sum.abs() * RELATIVE_SUM_TOLERANCE))
+        });
+        let precedes_note = list_filled_cells(next_cells).count() == 1;
+        let is_name = PROPER_NAMES.contains(&label.as_str()) && numbers.iter().any(Option::is_some);
+        has_only_numbers && (!is_name || has_sum || precedes_note)
+    }
+}
+
+fn list_filled_cells(cells: &StringRecord) -> impl Iterator<Item = &str> {
+    cells.iter().map(|cell| cell.trim_matches([' ', '\u{a0}', ':'])).filter(|cell| !cell.is_empty())
 }

@@ -15,14 +15,14 @@ use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use self::cell_type::{CellType, DateOrder, DecimalSeparator, is_scientific_notation, normalize_cell, normalize_text};
-use self::footer::is_footer;
+use self::footer::FooterDetector;
 use self::inference::TypeInference;
 use self::serial_dates::DateSystem;
 use super::exported::convert_export_line;
 use super::input::{Input, Text};
 use super::{BadRow, ContentHash, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions};
 use crate::export::table::{
-    HISTORY_COLUMNS, KEY_COLUMNS, is_export_header, join_members, parse_export_row, parse_history_row,
+    HISTORY_COLUMNS, KEY_COLUMNS, is_export_header, is_json, join_members, parse_export_row, parse_history_row,
 };
 use crate::spreadsheet::{SpreadsheetError, SpreadsheetReader};
 
@@ -49,6 +49,9 @@ pub struct CsvOptions {
     /// Settles which line is the header. The first line is 1
     #[arg(long, value_name = "NUMBER", help_heading = "CSV")]
     header_line: Option<u64>,
+    /// Settles that every row is data, even if it is labelled like a total
+    #[arg(long, help_heading = "CSV")]
+    no_totals: bool,
 }
 
 /// How the rows of one file become records.
@@ -57,6 +60,7 @@ pub enum Table {
     Export {
         /// Whether its separator or line ends show that another program has saved it.
         is_resaved: bool,
+        may_have_decimal_commas: bool,
     },
     /// A file that `pallas export --history` wrote.
     History,
@@ -80,8 +84,11 @@ fn open_reader(text: Text, options: &RowOptions) -> Result<SpreadsheetReader<'st
 impl Table {
     pub fn analyze(input: &Input, options: &RowOptions) -> Result<Self> {
         let reader = open_reader(input.open_text(&ProgressBar::hidden())?, options)?;
+        // A spreadsheet with decimal commas rarely separates its cells with commas.
+        let may_have_decimal_commas = reader.separator() != b',';
         if is_export_header(reader.columns()) {
-            return Ok(Self::Export { is_resaved: reader.separator() != b',' || reader.has_crlf_header() });
+            let is_resaved = may_have_decimal_commas || reader.has_crlf_header();
+            return Ok(Self::Export { is_resaved, may_have_decimal_commas });
         }
         if reader.columns() == HISTORY_COLUMNS && options.id_fields.is_empty() && !options.generate_ids {
             return Ok(Self::History);
@@ -102,15 +109,13 @@ impl Table {
         for index in find_columns(&reader, &options.csv.plain_number_columns)? {
             inferences[index].serial_dates = None;
         }
-        let separator = reader.separator();
         // The next pass reports the bad rows.
         for row in reader.take_while(|row| !matches!(row, Err(SpreadsheetError::Io(_)))).flatten() {
             let cells = convert_serial_dates(&row.cells, &serial_date_indexes, options);
             inferences.iter_mut().zip(&*cells).for_each(|(inference, cell)| inference.add_cell(row.line, cell));
         }
-        // A spreadsheet with decimal commas rarely separates its cells with commas.
         let may_have_decimal_commas =
-            b";\t|".contains(&separator) || inferences.iter().any(|inference| inference.suggests_decimal_comma);
+            may_have_decimal_commas || inferences.iter().any(|inference| inference.suggests_decimal_comma);
         let columns = inferences
             .into_iter()
             .map(|inference| inference.choose_type(may_have_decimal_commas))
@@ -134,11 +139,26 @@ impl Table {
         let reader = open_reader(text, options)?;
         let header = reader.columns().to_vec();
         let mut rows = reader.peekable();
-        let rows = std::iter::from_fn(move || Some((rows.next()?, rows.peek().is_none())));
-        let convert_cells = move |cells: &csv::StringRecord, is_last: bool| match self {
-            Self::Spreadsheet { .. } if is_footer(cells, is_last) => {
+        let mut footers = match self {
+            Self::Spreadsheet { columns, .. } if !options.csv.no_totals => {
+                Some(FooterDetector::new(columns.iter().map(|(_, cell_type)| *cell_type).collect()))
+            }
+            _ => None,
+        };
+        let malformed_cells = csv::StringRecord::new();
+        let rows = std::iter::from_fn(move || {
+            let row = rows.next()?;
+            let next_cells = rows.peek().map(|next| next.as_ref().map_or(&malformed_cells, |next| &next.cells));
+            let is_footer = footers
+                .as_mut()
+                .zip(row.as_ref().ok())
+                .is_some_and(|(footers, row)| footers.check_row(&row.cells, next_cells));
+            Some((row, is_footer, next_cells.is_none()))
+        });
+        let convert_cells = move |cells: &csv::StringRecord, is_footer: bool, is_last: bool| match self {
+            _ if is_footer => {
                 let subject = if is_last { "the last row" } else { "the row" };
-                bail!("{subject} looks like a total or a footer; delete it, or change its label")
+                bail!("{subject} looks like a total or a footer; delete it, or pass --no-totals if it is data")
             }
             Self::History => match parse_history_row(cells)? {
                 // The table lacks the chunks that the descriptor names.
@@ -147,9 +167,9 @@ impl Table {
             },
             _ => self.convert_row(&header, cells, options).map(Some),
         };
-        Ok(Box::new(rows.filter_map(move |(row, is_last)| match row {
+        Ok(Box::new(rows.filter_map(move |(row, is_footer, is_last)| match row {
             Ok(row) => {
-                let result = convert_cells(&row.cells, is_last).transpose()?;
+                let result = convert_cells(&row.cells, is_footer, is_last).transpose()?;
                 Some(Ok(result.map(|converted| (row.line, converted)).map_err(|error| BadRow::new(row.line, error))))
             }
             // An unclosed quotation mark swallows all later rows, so skipping its row would lose them too.
@@ -165,8 +185,8 @@ impl Table {
 
     fn convert_row(&self, header: &[String], cells: &csv::StringRecord, options: &RowOptions) -> Result<Row> {
         let Self::Spreadsheet { collection, id_indexes, serial_date_indexes, columns } = self else {
-            if matches!(self, Self::Export { is_resaved: true }) {
-                check_saved_export_row(header, cells, options)?;
+            if let Self::Export { is_resaved: true, may_have_decimal_commas } = self {
+                check_saved_export_row(header, cells, *may_have_decimal_commas, options)?;
             }
             let (key, value) = parse_export_row(header, cells)?;
             let collection = super::parse_collection(options.collection.as_ref().unwrap_or(&key.collection))?;
@@ -219,7 +239,12 @@ fn convert_serial_dates<'a>(
 }
 
 /// Fails if a cell of an export that another program has saved may be a spreadsheet's spelling of another value.
-fn check_saved_export_row(header: &[String], cells: &csv::StringRecord, options: &RowOptions) -> Result<()> {
+fn check_saved_export_row(
+    header: &[String],
+    cells: &csv::StringRecord,
+    may_have_decimal_commas: bool,
+    options: &RowOptions,
+) -> Result<()> {
     let is_text_column = |name: &String| options.csv.text_columns.iter().any(|text| text == name || text == "*");
     for (index, (name, cell)) in header.iter().zip(cells).enumerate().filter(|(_, (name, _))| !is_text_column(name)) {
         let types = [
@@ -230,7 +255,8 @@ fn check_saved_export_row(header: &[String], cells: &csv::StringRecord, options:
             CellType::Date(DateOrder::Mdy),
         ];
         let mut values = types.into_iter().filter_map(|cell_type| cell_type.convert_cell(cell));
-        let is_respelled = index >= KEY_COLUMNS.len() && values.any(|json| json.trim_matches('"') != cell.trim());
+        let is_exact = index < KEY_COLUMNS.len() || (!may_have_decimal_commas && is_json(cell));
+        let is_respelled = !is_exact && values.any(|json| json.trim_matches('"') != cell.trim());
         ensure!(
             !is_respelled && !is_scientific_notation(cell),
             "a spreadsheet may have changed {cell:?} in column {name:?}; have it read the export's columns as text, or \

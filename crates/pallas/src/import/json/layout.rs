@@ -66,8 +66,11 @@ impl Layout {
             // Without a member for paging, each of several values may as well be a record.
             let is_page =
                 members.keys().any(|name| name.starts_with("@odata") || PAGING_NAMES.contains(&name.as_str()));
+            // A batch of CouchDB has no id, so it is a record only if the options give it one.
+            let has_id = options.generate_ids || options.id_fields.iter().any(|name| members.contains_key(name));
+            let is_batch = matches!(row_kind, RowKind::CouchDocument | RowKind::CouchRow) && !has_id;
             ensure!(
-                is_page || matches!(row_kind, RowKind::BundleEntry) || reader.peek_byte()?.is_none(),
+                is_page || is_batch || matches!(row_kind, RowKind::BundleEntry) || reader.peek_byte()?.is_none(),
                 "line {start_line}: if the rows are in {name:?}, pass --rows-member {name:?}; if each object of the file \
                  is one record, pass --rows-member \".\""
             );

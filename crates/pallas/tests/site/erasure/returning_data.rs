@@ -61,6 +61,29 @@ fn an_import_restores_no_erased_record_and_accepts_a_history_with_markers() {
 }
 
 #[test]
+fn an_undo_restores_a_record_that_was_created_after_an_erasure_of_its_id() {
+    let (site, primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({"note": SECRET}));
+    devices[0].save_attachment("patients/1/attachments/photo", SECRET.into());
+    site.run_command("export --data-dir primary --output erased.ndjson");
+    erase_patient(&site, &primary, "1");
+    devices[0].save_write("PUT", "patients/1", &json!({"note": "new"}));
+    devices[0].save_write("PATCH", "patients/1", &json!({"bed": 2}));
+    devices[0].save_attachment("patients/1/attachments/photo", "new photo".into());
+    site.run_command("export --data-dir primary --output new.ndjson");
+    devices[0].save_write("DELETE", "patients/1", &json!(null));
+
+    let report = site.run_command("import --data-dir primary --overwrite erased.ndjson");
+    assert!(report.contains("Imported 0 rows"), "{report}");
+    let report = site.run_command("import --data-dir primary --only-missing new.ndjson");
+
+    assert!(report.contains("restored (2):\n  patients/1\n  patients/1/attachments/photo\n"), "{report}");
+    assert_eq!(devices[1].read_confirmed("patients/1"), json!({"note": "new", "bed": 2}));
+    let export = site.run_command("export --data-dir primary --collection patients");
+    assert!(export.contains("bmV3IHBob3Rv") && !export.contains(SECRET), "{export}");
+}
+
+#[test]
 fn an_administrator_erases_only_in_the_collections_of_its_role() {
     let (site, _primary, devices) = Site::start(7);
     for collection in ["patients", "stock"] {
