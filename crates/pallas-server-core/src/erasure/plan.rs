@@ -245,13 +245,16 @@ impl<'a, S: QuerySource + ?Sized> ErasurePlanner<'a, S> {
         for key in list_keys(self.log, ATTACHMENT_COLLECTION, "")? {
             let mut current = None;
             for entry in self.read_history(&key)? {
-                let named = Attachment::parse(&entry.key, &entry.value).map(|attachment| (attachment, entry.position));
+                let named = Attachment::parse(&entry.key, &entry.value).map(|attachment| (attachment, entry.clone()));
                 let removed = if entry.outcome.is_effective() { std::mem::replace(&mut current, named) } else { named };
                 publications.extend(removed.map(|(attachment, _)| (attachment.create_progress_key(), Some(entry))));
             }
-            let Some((attachment, version)) = current else { continue };
-            match self.find_deletion(&attachment.key.create_record_key())?.filter(|entry| entry.position > version) {
-                Some(deletion) => _ = publications.insert(attachment.create_progress_key(), Some(deletion)),
+            let Some((attachment, descriptor)) = current else { continue };
+            match self.find_deletion(&attachment.key.create_record_key())? {
+                Some(deletion) => {
+                    let removal = std::cmp::max_by_key(deletion, descriptor, |entry| entry.position);
+                    publications.insert(attachment.create_progress_key(), Some(removal));
+                }
                 None => current_uploads.push(attachment.create_progress_key()),
             }
         }

@@ -49,6 +49,21 @@ fn an_age_needs_the_later_writes_of_two_other_devices() {
     }
 }
 
+#[test]
+fn an_attachment_that_is_saved_after_the_deletion_of_its_record_is_deleted_from_then_on() {
+    let mut log = create_deletion(&["ben", "eva"]);
+    log.save_photo("late");
+    save_visits(&mut log, 100, &["ben", "eva"]);
+    assert!(!log.has_photo("late"));
+    assert_eq!(count_old_attachments(&log, log.get_age_context()), (0, 0));
+
+    save_visits(&mut log, 200, &["ana", "ben", "eva"]);
+    assert_eq!(count_old_attachments(&log, log.get_age_context()), (2, 0));
+    log.save_change("1", Operation::Put, "{}");
+    assert!(log.has_photo("late"));
+    assert_eq!(count_old_attachments(&log, log.get_age_context()), (1, 0));
+}
+
 /// Returns a log on day 40 with an unfinished upload of day 0. `get_next_id` identifies the next write of its author's name.
 fn create_upload(is_imported: bool, get_next_id: impl Fn(WriteId) -> WriteId) -> TestLog {
     let (mut log, [chunk, progress, _]) = (TestLog::default(), create_photo_changes("unfinished"));

@@ -152,7 +152,7 @@ fn read_record<S: QuerySource + ?Sized>(
     Ok(Some(Record { id: key.id.clone(), value: state.value, version: state.version }))
 }
 
-/// Returns whether the upload of `attachment` is erased, or its record was deleted or erased after `version`.
+/// Returns whether the upload of `attachment` is erased, or its record is deleted, or was erased after `version`.
 fn is_attachment_removed<S: QuerySource + ?Sized>(
     source: &S,
     attachment: &Attachment,
@@ -162,7 +162,7 @@ fn is_attachment_removed<S: QuerySource + ?Sized>(
     let (erasures, record_key) = (source.get_erasures(), attachment.key.create_record_key());
     Ok(erasures.find_erasure(&attachment.create_progress_key()).is_some()
         || erasures.is_erased(&record_key, version)
-        || source.read_key_state(&record_key, as_of)?.get_deletion_position() > Some(version))
+        || source.read_key_state(&record_key, as_of)?.get_deletion_position().is_some())
 }
 
 /// Returns `None` if `entry` is resolved, or is the marker of a resolution that failed.
