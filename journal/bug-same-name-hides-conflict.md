@@ -8,8 +8,7 @@ phone's writes over those of its namesake were `applied`, also under an outdated
 **Fix.** A producer id carries a tag of its store, so no entry needs a new field. Provenance tracks both names and
 stores, and `Authorization::PermittedForStore` (format level 4) selects the second, so logged outcomes stay. Snapshots
 of records get version 2; older ones are ignored until a merge replaces them, which slows the first read of a long chain
-of edits. After its upgrade, a device owns only the writes of its last earlier producer, so an unread older edit can be
-reported as a conflict.
+of edits. [Upgraded](bug-own-writes-conflict-after-upgrade.md) and [copied](bug-cloned-store-hides-conflict.md) stores needed further fixes.
 
 **Test.** `an_author_is_a_store_and_not_a_name`.
 

@@ -1,5 +1,6 @@
 //! The entries of a site's log.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -30,9 +31,22 @@ impl ProducerId {
         self.0.starts_with(&Self::STORE_MARKER)
     }
 
-    /// Returns the bytes that distinguish stores with one device name. A store adopts those of its last untagged id.
+    /// Returns the bytes that distinguish stores with one device name. A store adopts the first bytes of its last
+    /// untagged id.
     pub fn get_store_tag(self) -> [u8; 3] {
-        [self.0[2], self.0[3], self.0[4]]
+        let start = if self.has_store_tag() { Self::STORE_MARKER.len() } else { 0 };
+        [self.0[start], self.0[start + 1], self.0[start + 2]]
+    }
+
+    /// Returns whether a store whose last id is this untagged one adopts `store_tag`.
+    pub fn precedes_store_tag(self, store_tag: [u8; 3]) -> bool {
+        !self.has_store_tag() && self.get_store_tag() == store_tag
+    }
+
+    /// Returns the range that contains each id for which [`Self::precedes_store_tag`] holds.
+    pub fn get_untagged_range(store_tag: [u8; 3]) -> RangeInclusive<Self> {
+        let create_bound = |byte| Self(std::array::from_fn(|index| store_tag.get(index).copied().unwrap_or(byte)));
+        create_bound(0)..=create_bound(u8::MAX)
     }
 }
 

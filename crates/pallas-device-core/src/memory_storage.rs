@@ -18,6 +18,8 @@ pub struct MemoryStorage {
     pub cache_capacity_bytes: Option<u64>,
     /// The size of the receipts and idempotency keys above which [`Storage::has_excess_history`] holds.
     pub history_capacity_bytes: Option<u64>,
+    /// See [`Storage::get_directory_id`].
+    pub directory_id: u128,
 }
 
 impl MemoryStorage {
@@ -52,6 +54,10 @@ impl Storage for MemoryStorage {
         self.corrupt_keys.remove(&key);
         self.entries.remove(&key);
         Ok(())
+    }
+
+    fn get_directory_id(&self) -> u128 {
+        self.directory_id
     }
 
     fn has_excess_history(&self) -> bool {

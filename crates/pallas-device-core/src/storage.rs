@@ -113,6 +113,11 @@ pub trait Storage {
         true
     }
 
+    /// Returns a value that stays the same for a data directory, and differs for a copy of it.
+    fn get_directory_id(&self) -> u128 {
+        0
+    }
+
     /// Returns whether receipts and idempotency keys exceed their share, and take the reserves of other tables.
     fn has_excess_history(&self) -> bool {
         false

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::query::Record;
-use pallas_wire::record::{OperationConflict, apply_operations};
+use pallas_wire::record::{OperationConflict, apply_operations, are_records_equal};
 use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
@@ -293,8 +293,11 @@ impl CacheEntry {
     /// Returns the version to show under the pending `put`. Its value lacks the writes that its author had not seen.
     fn find_base_version(&self, put: &Change) -> Option<WritePosition> {
         let Some(seen_version) = put.if_version.or(put.read_version) else { return self.state.version() };
-        let version = match self.state {
+        // Without a read, a `put` misses nothing only if it equals the record.
+        let is_unread = put.if_version.is_none() && seen_version.0 == 0;
+        let version = match &self.state {
             CachedState::Unknown => Some(seen_version),
+            CachedState::Present { value, version } if is_unread && are_records_equal(value, &put.value) => *version,
             _ => self.state.version().min(Some(seen_version)),
         };
         version.filter(|version| version.0 > 0)

@@ -6,14 +6,16 @@ use pallas_wire::simulation::RareState;
 use rand::Rng;
 
 use super::{HEAD_KEY, Head, Origins, Outbox, RETAINED_RECEIPT_COUNT, is_possible_id, load_receipt_row, load_write};
-use crate::rows::load_row;
+use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
+
+const STORE_TAG_KEY: &[u8] = b"store tag";
 
 /// More entries than fit into a store of 1 GB.
 const MAX_ENTRY_COUNT: u64 = 1 << 24;
 
 impl Outbox {
-    /// Loads the outbox under a new, random producer id with the store tag of its last write (rule W1).
+    /// Loads the outbox under a new, random producer id with the tag of its store (rule W1).
     pub fn load(storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
         let stored_head = load_row(storage, Table::ClientState, HEAD_KEY)?.filter(is_possible_head);
         let mut head = stored_head.map_or_else(|| recover_head(storage), Ok)?;
@@ -34,12 +36,23 @@ impl Outbox {
         if let Some(last_index) = outbox.indexes().last() {
             outbox.head.last_write_id = Some(outbox.get_write_id(last_index));
         }
-        let previous_producer = outbox.head.last_write_id.map_or(outbox.producer, |id| id.producer);
-        outbox.producer = outbox.producer.with_store_tag(previous_producer.get_store_tag());
+        outbox.producer = outbox.producer.with_store_tag(outbox.load_store_tag(storage)?);
         if stored_head != Some(outbox.head) {
             outbox.store_head(storage)?;
         }
         Ok(outbox)
+    }
+
+    /// A copy of a data directory is another author, so it takes a new tag from the random `producer`.
+    fn load_store_tag(&self, storage: &mut dyn Storage) -> Result<[u8; 3], StorageError> {
+        let directory_id = storage.get_directory_id();
+        let producer = match load_row::<(u128, _)>(storage, Table::ClientState, STORE_TAG_KEY)? {
+            Some((stored_id, store_tag)) if stored_id == directory_id => return Ok(store_tag),
+            Some(_) => self.producer,
+            None => self.head.last_write_id.map_or(self.producer, |id| id.producer),
+        };
+        let store_tag = producer.get_store_tag();
+        store_row(storage, Table::ClientState, STORE_TAG_KEY, &(directory_id, store_tag)).map(|()| store_tag)
     }
 
     /// Walks backwards, because each write names the id of its predecessor, which may be unreadable.

@@ -9,6 +9,8 @@ use pallas_wire::write::Change;
 use serde_json::{Value, json};
 
 use super::fixture::{Fixture, create_change, create_key};
+use super::subscriptions::subscribe_to_prefix;
+use crate::memory_storage::MemoryStorage;
 use crate::{Consistency, ReadOutput, ReadValue};
 
 /// Returns a device that has read version 1 of a record of another device.
@@ -134,6 +136,41 @@ fn a_precondition_disregards_a_sealed_edit_that_the_read_included() {
     assert_eq!(read_version(&mut fixture), Some(1));
     submit_conditional_put(&mut fixture, 1);
     assert_eq!(save_outbox(&mut fixture), Applied);
+}
+
+#[test]
+fn a_pending_put_that_equals_an_unread_record_is_shown_under_its_version() {
+    for (value, expected_version, expected_outcome) in
+        [(r#"{"bed":2, "ward":1}"#, Some(1), Applied), (r#"{"ward":1}"#, None, Conflict)]
+    {
+        let mut fixture = Fixture::create_online();
+        fixture.server.save_change(Change::new(create_key("a"), Put, r#"{"ward":1,"bed":2}"#));
+        subscribe_to_prefix(&mut fixture, "");
+        fixture.exchange_messages();
+        fixture.disconnect();
+        fixture.submit_changes(vec![Change::new(create_key("a"), Put, value)]).unwrap();
+        assert_eq!(read_version(&mut fixture), expected_version);
+        submit_conditional_put(&mut fixture, expected_version.unwrap_or(0));
+        assert_eq!(save_outbox(&mut fixture), expected_outcome);
+    }
+}
+
+#[test]
+fn a_copy_of_a_store_is_another_author_across_restarts() {
+    for (directory_id, expected) in [(0, Applied), (1, Overwrote)] {
+        let mut fixture = create_reader();
+        fixture.submit_write("b", Put, json!({}));
+        let copy = MemoryStorage { directory_id, ..fixture.storage.clone() };
+        fixture.submit_write("a", Patch, json!({"allergy": 1}));
+        save_outbox(&mut fixture);
+
+        fixture.storage = copy;
+        for (allergy, expected) in [(2, expected), (3, Applied)] {
+            (0..2).for_each(|_| fixture.restart());
+            fixture.submit_write("a", Patch, json!({"allergy": allergy}));
+            assert_eq!(save_outbox(&mut fixture), expected, "directory {directory_id}");
+        }
+    }
 }
 
 #[test]

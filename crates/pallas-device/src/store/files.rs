@@ -1,12 +1,14 @@
 //! A store's directory, its key, its counters and the free space around it.
 
 use std::cell::Cell;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use pallas_codec::cipher::DataKey;
 use pallas_device_core::storage::{StorageError, Transaction};
+use pallas_net::files::FileError;
 
 use super::Store;
 use super::disk::DiskCounters;
@@ -30,6 +32,7 @@ struct FreeSpaceSample {
 /// What outlives a [`Store`], which is opened anew after every failure.
 pub struct StoreFiles {
     pub(super) directory: PathBuf,
+    pub(super) directory_id: u128,
     pub(super) key: StoreKey,
     pub(super) codec: RowCodec,
     pub(super) cap_bytes: u64,
@@ -44,6 +47,7 @@ impl StoreFiles {
         let key = StoreKey::load(directory, host_key)?;
         Ok(Rc::new(Self {
             directory: directory.to_owned(),
+            directory_id: read_directory_id(directory).map_err(FileError::wrap("read", directory))?,
             codec: RowCodec(key.key.clone()),
             key,
             cap_bytes,
@@ -85,4 +89,12 @@ impl StoreFiles {
         self.free_space.set(Some(sample));
         sample.free_bytes
     }
+}
+
+/// Returns the creation time, which no copy preserves. The inode number is only the fallback, because FAT and some
+/// other file systems change it at each mount.
+fn read_directory_id(directory: &Path) -> std::io::Result<u128> {
+    let metadata = std::fs::metadata(directory)?;
+    let creation_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(creation_time.filter(|time| !time.is_zero()).map_or(metadata.ino().into(), |time| time.as_nanos()))
 }

@@ -156,6 +156,10 @@ impl Storage for Store {
         quota.has_space_for_row(table, self.log.measure_stored_row(table, key), measure_row(table, key, encoded.len()))
     }
 
+    fn get_directory_id(&self) -> u128 {
+        self.files.directory_id
+    }
+
     fn has_excess_history(&self) -> bool {
         self.get_quota().has_excess_history()
     }

@@ -1,6 +1,8 @@
 //! The reads that a segment and the tail both support.
 
 use itertools::Either;
+use std::ops::RangeInclusive;
+
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_wire::query::{ChangeFilter, SortOrder};
 use pallas_wire::write::Receipt;
@@ -55,7 +57,7 @@ pub(super) trait Layer: Sync {
 
     fn get_last_sequence(&self, producer: ProducerId) -> Option<u64>;
 
-    fn list_producers(&self) -> Vec<ProducerId>;
+    fn list_producers(&self, range: RangeInclusive<ProducerId>) -> Vec<ProducerId>;
 
     fn overlaps_positions(&self, positions: &PositionRange) -> bool {
         let own_positions = self.get_positions();

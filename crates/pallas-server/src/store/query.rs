@@ -1,6 +1,6 @@
 //! The reads of one view that the evaluation of writes and the execution of queries need.
 
-use pallas_codec::entry::{LogEntry, RecordKey, WriteId, WritePosition};
+use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::execution::{self, QuerySource};
 use pallas_wire::index::{IndexCursor, IndexDefinition};
@@ -32,6 +32,13 @@ impl LogReader for View {
         let (filter, after) = (ChangeFilter::default(), WritePosition(position.0.saturating_sub(1)));
         let entry = self.scan_conflicts(&filter, after).next().transpose()?;
         Ok(entry.filter(|entry| entry.position == position))
+    }
+
+    fn find_last_untagged_write(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>> {
+        let last_writes = self.list_last_writes_of(ProducerId::get_untagged_range(store_tag));
+        let write_id = last_writes.into_iter().filter(|id| id.producer.precedes_store_tag(store_tag)).max();
+        let receipt = write_id.map(|write_id| View::find_receipt(self, write_id)).transpose()?.flatten();
+        Ok(receipt.map(|receipt| (receipt.write_id, receipt.position)))
     }
 }
 

@@ -1,6 +1,7 @@
 //! A contiguous range of the log, as blocks in key order.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -229,8 +230,8 @@ impl Layer for Segment {
         self.last_sequences.get(&producer).copied()
     }
 
-    fn list_producers(&self) -> Vec<ProducerId> {
-        self.last_sequences.keys().copied().collect()
+    fn list_producers(&self, range: RangeInclusive<ProducerId>) -> Vec<ProducerId> {
+        self.last_sequences.range(range).map(|(&producer, _)| producer).collect()
     }
 }
 

@@ -1,5 +1,6 @@
 //! The saved entries that no segment holds yet. They are kept in memory; the batch log makes them durable.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
@@ -112,8 +113,8 @@ impl Layer for Tail {
         self.last_sequences.get(&producer).copied()
     }
 
-    fn list_producers(&self) -> Vec<ProducerId> {
-        self.last_sequences.keys().copied().collect()
+    fn list_producers(&self, range: RangeInclusive<ProducerId>) -> Vec<ProducerId> {
+        self.last_sequences.keys().copied().filter(|producer| range.contains(producer)).collect()
     }
 }
 

@@ -288,3 +288,8 @@ impl<'a> Parser<'a> {
         self.remaining.trim_ascii_start().strip_prefix(&[byte]).map(|remaining| self.remaining = remaining).is_some()
     }
 }
+
+/// Returns whether two records have the same members, in any order.
+pub fn are_records_equal(left: &Bytes, right: &Bytes) -> bool {
+    Document::Text(left.clone()).equals(&mut Document::Text(right.clone()))
+}

@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
 
 use super::log_reader::LogReader;
 use super::open_record::OpenRecord;
+use super::provenance::Reader;
 use super::replay::KeyState;
 use super::{MAX_RECORD_BYTES, validate_change};
 use crate::attachment::{Attachment, is_progress_key};
 use crate::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection};
 use crate::panic_guard::catch_panic;
-use crate::write::{AdmittedWrite, Authorization, Change, Receipt};
+use crate::write::{AdmittedWrite, Authorization, Change, Receipt, Rules};
 
 /// The limit on the total size of the records that one write leaves behind. They are in memory at the same time.
 pub const MAX_RESULT_BYTES: usize = 128 << 20;
@@ -37,11 +38,22 @@ pub struct Evaluator<'a, L: ?Sized> {
     entries: Vec<LogEntry>,
     records: BTreeMap<RecordKey, OpenRecord>,
     open_bytes: usize,
+    /// The results of [`LogReader::find_last_untagged_write`] so far.
+    logged_untagged_writes: BTreeMap<[u8; 3], Option<(WriteId, WritePosition)>>,
+    /// The same for `entries`.
+    new_untagged_writes: BTreeMap<[u8; 3], Option<(WriteId, WritePosition)>>,
 }
 
 impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
     pub fn new(log: &'a L) -> Self {
-        Self { log, entries: Vec::new(), records: BTreeMap::new(), open_bytes: 0 }
+        Self {
+            log,
+            entries: Vec::new(),
+            records: BTreeMap::new(),
+            open_bytes: 0,
+            logged_untagged_writes: BTreeMap::new(),
+            new_untagged_writes: BTreeMap::new(),
+        }
     }
 
     /// Returns whether the caller should finish this evaluator and start another, to bound the memory.
@@ -69,6 +81,10 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         self.entries.append(&mut entries);
         self.open_bytes += admitted.write.size_bytes();
         let position = WritePosition(first_position.0 + admitted.write.position_count() - 1);
+        if !admitted.write.id.producer.has_store_tag() {
+            let last_write = self.new_untagged_writes.entry(admitted.write.id.producer.get_store_tag()).or_default();
+            *last_write = Some((admitted.write.id, position)).max(*last_write);
+        }
         Ok(Receipt { write_id: admitted.write.id, position, outcome })
     }
 
@@ -124,11 +140,12 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         for record_changes in changes.chunk_by_mut(|(left, _), (right, _)| left.key == right.key) {
             let key = &record_changes[0].0.key;
             let log = self.log;
+            let author = self.identify_author(admitted, record_changes)?;
             let record = self.open_record(admitted, record_changes)?;
-            is_effective = meets_preconditions(record, log, admitted, record_changes)?;
+            is_effective = meets_preconditions(record, log, admitted, author, record_changes)?;
             if is_effective {
                 keys.push(key);
-                is_effective = apply_record_changes(record, log, admitted, record_changes)?
+                is_effective = apply_record_changes(record, log, author, record_changes)?
                     && (admitted.has_legacy_rules() || sizes.add_last_record(&mut self.records, &keys));
             }
             if !is_effective {
@@ -147,6 +164,27 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
             true => Outcome::Applied,
             false => Outcome::Conflict,
         })
+    }
+
+    /// Looks up the author's last untagged write only if the outcome of `changes` can depend on it.
+    fn identify_author<'b>(
+        &mut self,
+        admitted: &'b AdmittedWrite,
+        changes: &RecordChanges<'_>,
+    ) -> Result<Reader<'b>, L::Error> {
+        let (producer, record) = (admitted.write.id.producer, self.open_record(admitted, changes)?);
+        let mut versions = changes.iter().filter_map(|(change, _)| change.if_version.or(change.read_version));
+        let is_needed = admitted.get_rules() >= Rules::V0_4
+            && producer.has_store_tag()
+            && versions.any(|version| record.may_have_untagged_write_after(version));
+        let store_tag = producer.get_store_tag();
+        let logged_write = match self.logged_untagged_writes.entry(store_tag) {
+            _ if !is_needed => return Ok(Reader::new(admitted, WritePosition(0))),
+            Entry::Occupied(occupied) => *occupied.get(),
+            Entry::Vacant(vacant) => *vacant.insert(self.log.find_last_untagged_write(store_tag)?),
+        };
+        let last_write = logged_write.max(self.new_untagged_writes.get(&store_tag).copied().flatten());
+        Ok(Reader::new(admitted, last_write.map(|(_, position)| position).unwrap_or_default()))
     }
 
     fn open_record(
@@ -179,10 +217,11 @@ fn meets_preconditions<L: LogReader + ?Sized>(
     record: &mut OpenRecord,
     log: &L,
     admitted: &AdmittedWrite,
+    author: Reader<'_>,
     changes: &RecordChanges<'_>,
 ) -> Result<bool, L::Error> {
     for &(change, _) in changes {
-        let mut check_change = |change: &Change| record.meets_precondition(log, change, admitted);
+        let mut check_change = |change: &Change| record.meets_precondition(log, change, author);
         let is_met = match is_resolution(admitted, change) {
             // A conflict is resolved once.
             true => check_change(&Change { if_version: Some(WritePosition(0)), read_version: None, ..change.clone() })?,
@@ -203,11 +242,11 @@ fn meets_preconditions<L: LogReader + ?Sized>(
 fn apply_record_changes<L: LogReader + ?Sized>(
     record: &mut OpenRecord,
     log: &L,
-    admitted: &AdmittedWrite,
+    author: Reader<'_>,
     changes: &mut RecordChanges<'_>,
 ) -> Result<bool, L::Error> {
     for (change, entry) in changes {
-        entry.outcome = record.apply_change(log, change, entry, admitted)?;
+        entry.outcome = record.apply_change(log, change, entry, author)?;
         if !entry.outcome.is_effective() {
             return Ok(false);
         }

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 
-use pallas_codec::entry::{LogEntry, Outcome, RecordKey, WritePosition};
+use pallas_codec::entry::{LogEntry, Outcome, RecordKey, WriteId, WritePosition};
 
 use super::replay::{KeyState, RecordReplay};
 
@@ -17,6 +17,10 @@ pub trait LogReader {
     /// Returns the entry at `position`, unless there is none or its outcome is `applied`. It may omit a chunk of an
     /// attachment, which is never listed as a conflict.
     fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>, Self::Error>;
+
+    /// Returns the last write that the store `store_tag` made before it had a tag: the highest id whose producer
+    /// precedes that tag.
+    fn find_last_untagged_write(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Self::Error>;
 }
 
 /// A log in memory, in commit order.
@@ -35,5 +39,10 @@ impl LogReader for [LogEntry] {
     fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>, Infallible> {
         let entry = self.binary_search_by_key(&position, |entry| entry.position).ok().map(|index| &self[index]);
         Ok(entry.filter(|entry| entry.outcome != Outcome::Applied).cloned())
+    }
+
+    fn find_last_untagged_write(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Infallible> {
+        let writes = self.iter().map(|entry| (entry.write_id, entry.position));
+        Ok(writes.filter(|(id, _)| id.producer.precedes_store_tag(store_tag)).max())
     }
 }

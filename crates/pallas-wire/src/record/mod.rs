@@ -12,7 +12,7 @@ mod validation;
 #[cfg(test)]
 mod tests;
 
-pub use document::{OperationConflict, apply_operation, apply_operations};
+pub use document::{OperationConflict, apply_operation, apply_operations, are_records_equal};
 pub use evaluation::{EvaluatedWrites, Evaluator, MAX_RESULT_BYTES, append_writes};
 pub use log_reader::LogReader;
 pub use replay::{KeyState, RecordReplay, RecordState};

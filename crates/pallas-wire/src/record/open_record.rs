@@ -10,7 +10,7 @@ use super::log_reader::LogReader;
 use super::provenance::{Authorship, Reader, has_changed_since};
 use super::replay::{KeyState, RecordReplay};
 use crate::panic_guard::catch_panic;
-use crate::write::{AdmittedWrite, Change, Rules};
+use crate::write::{Change, Rules};
 
 /// A `put` writes every member, even those that it leaves as they were. A patch looks behind this many unseen puts to
 /// find out whether they changed its members, and otherwise assumes that they did.
@@ -64,14 +64,20 @@ impl OpenRecord {
         self.replay.document.clone().map(Document::into_bytes)
     }
 
+    /// Returns whether a write without a store tag may follow `version`. A `put` or `delete` hides the authors before it.
+    pub fn may_have_untagged_write_after(&self, version: WritePosition) -> bool {
+        let provenance = &self.replay.provenance;
+        provenance.writes.untagged_position.max(provenance.origin.last_position) > version
+    }
+
     pub fn meets_precondition<L: LogReader + ?Sized>(
         &mut self,
         log: &L,
         change: &Change,
-        admitted: &AdmittedWrite,
+        author: Reader<'_>,
     ) -> Result<bool, L::Error> {
         let Some(expected) = change.if_version else { return Ok(true) };
-        let (writes, reader) = (&self.replay.provenance.writes, Reader::new(admitted, expected));
+        let (writes, reader) = (&self.replay.provenance.writes, Reader { read_version: expected, ..author });
         if expected == self.replay.document.as_ref().map_or(WritePosition(0), |_| writes.last_position) {
             return Ok(true);
         }
@@ -160,12 +166,12 @@ impl OpenRecord {
         log: &L,
         change: &Change,
         entry: &LogEntry,
-        admitted: &AdmittedWrite,
+        author: Reader<'_>,
     ) -> Result<Outcome, L::Error> {
-        let has_legacy_rules = admitted.has_legacy_rules();
+        let has_legacy_rules = author.rules == Rules::V0_1;
         let is_checked = change.if_version.is_none() && (!has_legacy_rules || change.operation == Operation::Put);
         let read_version = change.read_version.filter(|_| is_checked);
-        let reader = read_version.map(|read_version| Reader::new(admitted, read_version));
+        let reader = read_version.map(|read_version| Reader { read_version, ..author });
         let Some(Some((mut has_overwritten, diff))) = catch_panic(|| self.apply_entry(entry, reader, has_legacy_rules))
         else {
             return Ok(Outcome::Conflict);

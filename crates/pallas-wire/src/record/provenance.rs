@@ -21,15 +21,19 @@ pub(super) struct Reader<'a> {
     pub producer: ProducerId,
     pub rules: Rules,
     pub read_version: WritePosition,
+    /// The author's last write before its store had a tag, or 0.
+    pub last_untagged_position: WritePosition,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(admitted: &'a AdmittedWrite, read_version: WritePosition) -> Self {
+    /// Returns the author of `admitted` as a reader that has read no version.
+    pub fn new(admitted: &'a AdmittedWrite, last_untagged_position: WritePosition) -> Self {
         Self {
             device: &admitted.device,
             producer: admitted.write.id.producer,
             rules: admitted.get_rules(),
-            read_version,
+            read_version: WritePosition(0),
+            last_untagged_position,
         }
     }
 
@@ -43,56 +47,62 @@ impl<'a> Reader<'a> {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Authorship {
     last_device: Arc<str>,
-    last_store_tag: [u8; 3],
     pub last_position: WritePosition,
     /// The newest write under a name other than `last_device`, or 0.
     other_device_position: WritePosition,
-    /// The newest write that differs from the last in its name or its store tag, or 0.
-    other_store_position: WritePosition,
     /// The newest write whose id has a store tag, or 0.
     tagged_position: WritePosition,
+    /// The tag of that write.
+    store_tag: [u8; 3],
+    /// The newest write with another tag, or 0.
+    other_tag_position: WritePosition,
+    /// The newest write without a tag, or 0.
+    pub untagged_position: WritePosition,
 }
 
 impl Authorship {
-    pub fn new(entry: &LogEntry) -> Self {
-        let producer = entry.write_id.producer;
-        Self {
-            last_device: entry.device.clone(),
-            last_store_tag: producer.get_store_tag(),
-            last_position: entry.position,
-            tagged_position: if producer.has_store_tag() { entry.position } else { WritePosition(0) },
-            ..Self::default()
+    pub fn new(&LogEntry { ref device, position, write_id, .. }: &LogEntry) -> Self {
+        let writes = Self { last_device: device.clone(), last_position: position, ..Self::default() };
+        match write_id.producer.has_store_tag() {
+            true => Self { tagged_position: position, store_tag: write_id.producer.get_store_tag(), ..writes },
+            false => Self { untagged_position: position, ..writes },
         }
     }
 
-    pub fn has_unseen_write(&self, Reader { device, producer, rules, read_version }: Reader<'_>) -> bool {
-        let foreign_position = match rules {
-            Rules::V0_1 | Rules::V0_2 => self.get_other_device_position(device),
-            Rules::V0_4 if producer.has_store_tag() => self.get_other_store_position(device, producer.get_store_tag()),
-            // A store's untagged writes precede its tagged ones, so a tagged write belongs to another store.
-            Rules::V0_4 => self.get_other_device_position(device).max(self.tagged_position),
+    pub fn has_unseen_write(&self, reader: Reader<'_>) -> bool {
+        let Reader { device, producer, rules, read_version, last_untagged_position } = reader;
+        let is_namesake_unseen = match rules {
+            Rules::V0_1 | Rules::V0_2 => false,
+            // A store's untagged writes precede its tagged ones, and among them only the name identifies the author.
+            Rules::V0_4 if producer.has_store_tag() => {
+                self.get_other_tag_position(producer.get_store_tag()) > read_version
+                    || self.untagged_position > read_version.max(last_untagged_position)
+            }
+            Rules::V0_4 => self.tagged_position > read_version,
         };
-        read_version < foreign_position
+        is_namesake_unseen || self.get_other_device_position(device) > read_version
     }
 
     fn get_other_device_position(&self, device: &str) -> WritePosition {
         if *self.last_device == *device { self.other_device_position } else { self.last_position }
     }
 
-    fn get_other_store_position(&self, device: &str, store_tag: [u8; 3]) -> WritePosition {
-        let is_last_author = (&*self.last_device, self.last_store_tag) == (device, store_tag);
-        if is_last_author { self.other_store_position } else { self.last_position }
+    fn get_other_tag_position(&self, store_tag: [u8; 3]) -> WritePosition {
+        if self.store_tag == store_tag { self.other_tag_position } else { self.tagged_position }
     }
 
     pub fn add_writes(&mut self, other: &Self) {
-        let last = if other.last_position > self.last_position { other } else { &*self };
-        let (device, store_tag) = (&last.last_device, last.last_store_tag);
+        let last_device = if other.last_position > self.last_position { &other.last_device } else { &self.last_device };
+        let store_tag = if other.tagged_position > self.tagged_position { other.store_tag } else { self.store_tag };
         let find_newest = |get_position: &dyn Fn(&Self) -> WritePosition| get_position(self).max(get_position(other));
         *self = Self {
-            other_device_position: find_newest(&|writes| writes.get_other_device_position(device)),
-            other_store_position: find_newest(&|writes| writes.get_other_store_position(device, store_tag)),
-            tagged_position: self.tagged_position.max(other.tagged_position),
-            ..last.clone()
+            last_device: last_device.clone(),
+            last_position: find_newest(&|writes| writes.last_position),
+            other_device_position: find_newest(&|writes| writes.get_other_device_position(last_device)),
+            tagged_position: find_newest(&|writes| writes.tagged_position),
+            store_tag,
+            other_tag_position: find_newest(&|writes| writes.get_other_tag_position(store_tag)),
+            untagged_position: find_newest(&|writes| writes.untagged_position),
         };
     }
 }

@@ -41,6 +41,10 @@ impl LogReader for LogWithGaps<'_> {
     fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>, Self::Error> {
         self.0.find_conflict(position)
     }
+
+    fn find_last_untagged_write(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Self::Error> {
+        self.0.find_last_untagged_write(store_tag)
+    }
 }
 
 fn run_query(log: &[LogEntry], query: Query) -> Result<QueryResult, QueryFailure> {

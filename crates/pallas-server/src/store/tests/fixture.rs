@@ -55,6 +55,10 @@ impl LogReader for Fixture {
     fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>, Infallible> {
         self.log.find_conflict(position)
     }
+
+    fn find_last_untagged_write(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Self::Error> {
+        self.log.find_last_untagged_write(store_tag)
+    }
 }
 
 impl Fixture {

@@ -1,5 +1,6 @@
 //! Compares the store with a model that keeps the whole log in a vector.
 
+mod authors;
 mod bulk_load;
 mod compact_blocks;
 mod damage;

@@ -4,6 +4,7 @@ mod index;
 mod replay;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -142,7 +143,11 @@ impl View {
     }
 
     pub fn list_last_writes(&self) -> Vec<WriteId> {
-        let producers: BTreeSet<ProducerId> = self.list_layers().flat_map(Layer::list_producers).collect();
+        self.list_last_writes_of(ProducerId([0; 12])..=ProducerId([u8::MAX; 12]))
+    }
+
+    pub fn list_last_writes_of(&self, range: RangeInclusive<ProducerId>) -> Vec<WriteId> {
+        let producers = BTreeSet::from_iter(self.list_layers().flat_map(|layer| layer.list_producers(range.clone())));
         producers.into_iter().filter_map(|producer| self.find_last_write(producer)).collect()
     }
 

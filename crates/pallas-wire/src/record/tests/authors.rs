@@ -72,6 +72,25 @@ fn a_device_without_store_tags_owns_only_the_untagged_writes_of_its_name() {
 }
 
 #[test]
+fn an_upgraded_store_owns_the_untagged_writes_of_its_name_up_to_its_last_one() {
+    let create_edit = |producer| (producer, create_change("a", Patch, r#"{"a":1}"#));
+    let last_untagged_write = (ProducerId([1; 12]), create_change("b", Put, "{}"));
+    let own_tagged_edit = create_own_write(Patch, r#"{"b":1}"#);
+    for (writes, is_own) in [
+        ([create_edit(ProducerId([2; 12])), last_untagged_write.clone()], true),
+        ([last_untagged_write.clone(), create_edit(ProducerId([2; 12]))], false),
+        ([create_edit(create_producer(2, 2)), last_untagged_write.clone()], false),
+    ] {
+        for (last, rejection) in
+            [(create_own_write(Patch, r#"{"a":2}"#), Overwrote), (create_conditional_put(1), Conflict)]
+        {
+            let log = [&[create_foreign_write(Put, "{}")], &writes[..], &[own_tagged_edit.clone(), last]].concat();
+            assert_eq!(evaluate_last_write(&log), [Applied, if is_own { Applied } else { rejection }], "{writes:?}");
+        }
+    }
+}
+
+#[test]
 fn a_precondition_finds_a_foreign_write_behind_any_number_of_own_puts() {
     for (edit, expected) in [(create_own_write(Patch, "{}"), Applied), (create_foreign_write(Patch, "{}"), Conflict)] {
         let mut writes = vec![create_foreign_write(Put, "{}"), edit];
