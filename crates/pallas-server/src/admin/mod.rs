@@ -18,7 +18,7 @@ mod socket;
 pub use crate::store::SegmentLayout;
 pub use client::AdminClient;
 pub use error::AdminError;
-pub use pallas_server_core::archive::ErasureProgress;
+pub use pallas_server_core::archive::{AdminError as ArchiveError, ErasureProgress};
 pub use pallas_server_core::erasure::ErasureSummary;
 pub use reads::ExportSource;
 pub(crate) use service::AdminService;

@@ -18,6 +18,7 @@ use crate::import::comparison::{Comparison, ExistingRecords};
 use crate::import::generated_ids::adopt_existing_ids;
 use crate::import::input::{Input, open_file};
 use crate::import::loader::{Destination, Loader};
+use crate::import::resumption::wait_for_other_import;
 use crate::import::summary::ImportSummary;
 use crate::import::trace::TraceSource;
 use crate::import::{Row, RowOptions, Source};
@@ -93,6 +94,7 @@ impl ImportCommand {
             Source::open(Input::open(&path)?, format, &self.rows).with_context(|| path.display().to_string())
         };
         let mut sources: Vec<_> = self.list_files()?.into_iter().map(open_source).collect::<Result<_>>()?;
+        client.as_mut().filter(|_| !self.dry_run).map(wait_for_other_import).transpose()?;
         if let Some(client) = client.as_mut().filter(|_| self.rows.generate_ids) {
             adopt_existing_ids(client, &mut sources, &self.rows)?;
         }
@@ -121,6 +123,10 @@ impl ImportCommand {
         };
         let summary = ImportSummary::new(self.dry_run, bad_row_count);
         let mut loader = Loader::new(client, destination, plan, self.chunk_size.0 as usize, summary);
+        if self.rows.generate_ids && !self.dry_run {
+            // Every file then has its prefix in the site, so a resumed run takes none for an edition of another.
+            loader.add_early_rows(Source::read_first_rows(sources)?);
+        }
         let result = visit_sources("importing", sources, |source, checker, progress| {
             let is_skipped = |row: &Result<Result<_, _>>| self.skip_bad_rows && matches!(row, Ok(Err(_)));
             source

@@ -70,6 +70,10 @@ struct Histories {
 }
 
 impl RecordComparison {
+    fn ends_with_deletion(&self) -> bool {
+        self.last_deletion_number == self.last_row_number
+    }
+
     /// Returns the action, and the number of the record's first rows that the site already has.
     fn decide_action(&self, existing_records: ExistingRecords) -> (Action, usize) {
         let is_deleted = self.site_state == SiteState::Deleted;
@@ -217,19 +221,22 @@ impl<'a> Comparison<'a> {
         records.all(|record| record.last_deletion_number < self.records[&descriptor_hash].last_row_number)
     }
 
-    /// Refuses each attachment with a chunk that is neither in the files nor in the site.
+    /// Refuses each attachment with a chunk that is neither in the files nor in the site. Skips it if the exporting
+    /// site has erased the chunk or deleted the record, whose restoration would show the attachment again.
     fn check_attachment_chunks(&mut self, skips_bad_rows: bool) -> Result<()> {
         for (key, attachment) in &self.attachments {
-            if !self.plan.get_action(key).is_write() || !self.is_attachment_live(hash_key(key)) {
+            if !self.plan.get_action(key).is_write() || self.records[&hash_key(key)].ends_with_deletion() {
                 continue;
             }
             let offsets = (0..attachment.size.min(MAX_ATTACHMENT_BYTES + 1)).step_by(ATTACHMENT_CHUNK_BYTES);
             let chunk_keys = offsets.map(|offset| attachment.create_chunk_key(offset));
+            let mut chunks = chunk_keys.clone().filter_map(|key| self.records.get(&hash_key(&key)));
+            let is_erased = chunks.any(RecordComparison::ends_with_deletion);
             let absent_keys = chunk_keys.filter(|key| !self.records.contains_key(&hash_key(key)));
             let summaries = request_for_keys(absent_keys, |keys| self.client.summarize_records(keys))?;
-            if summaries.iter().any(|summary| summary.value_hash.is_none()) {
+            if is_erased || summaries.iter().any(|summary| summary.value_hash.is_none()) {
                 ensure!(
-                    skips_bad_rows,
+                    skips_bad_rows || is_erased || !self.is_attachment_live(hash_key(key)),
                     "nothing was imported: the files have attachment {:?} of id {:?} but lack its bytes; add its lines \
                      of collection \"_attachment_chunks\", or pass --skip-bad-rows to import the rest",
                     attachment.key.name,

@@ -44,9 +44,9 @@ impl IdGenerator {
 /// How the rows of the files with one name get their ids.
 #[derive(Default)]
 pub(super) struct IdAssignment {
-    name_hash: u64,
+    pub name_hash: u64,
     prefix: String,
-    /// The ids under which earlier releases imported rows, by the suffix that those rows have now.
+    /// The ids under which earlier releases or other options imported rows, by the suffix that those rows have now.
     former_ids: HashMap<String, String>,
 }
 
@@ -66,8 +66,8 @@ impl IdAssignment {
 struct RowIds {
     collection: String,
     suffix: String,
-    /// The ids that releases 0.1.0 and 0.2.0 generated.
-    former_ids: [String; 2],
+    /// The ids that releases 0.1.0 and 0.2.0 generated, and the id without `--serial-dates` if it differs.
+    former_ids: [Option<String>; 3],
 }
 
 /// Gives the rows of `sources` the ids under which the site already has them.
@@ -75,16 +75,13 @@ pub fn adopt_existing_ids(client: &mut AdminClient, sources: &mut [Source<'_>], 
     let mut groups = BTreeMap::<u64, Vec<&mut Source<'_>>>::new();
     sources.iter_mut().for_each(|source| groups.entry(source.ids.name_hash).or_default().push(source));
     ensure!(groups.len() == 1 || options.id_prefix.is_none(), "--id-prefix identifies one file; pass only that file");
-    // An interrupted run of this command may have imported some of its files, which are no editions of the others.
-    let command_prefixes = BTreeSet::from_iter(groups.values().map(|group| group[0].ids.prefix.clone()));
     for (name_hash, group) in groups {
         let (path, mut prefix) = (group[0].input.path.display().to_string(), group[0].ids.prefix.clone());
         let rows = read_row_ids(client, &group, name_hash).context(path.clone())?;
         let former_ids = find_former_ids(client, &rows)?;
         if options.id_prefix.is_none()
             && former_ids.is_empty()
-            && let Some(adopted) =
-                find_earlier_edition(client, &rows, &prefix, &command_prefixes).context(path.clone())?
+            && let Some(adopted) = find_earlier_edition(client, &rows, &prefix).context(path.clone())?
         {
             eprintln!(
                 "{path}: an edition of this file was imported under another name, and its rows are not imported again; \
@@ -101,6 +98,7 @@ pub fn adopt_existing_ids(client: &mut AdminClient, sources: &mut [Source<'_>], 
 /// Skips a table whose collection has no write in the site.
 fn read_row_ids(client: &mut AdminClient, sources: &[&mut Source<'_>], name_hash: u64) -> Result<Vec<RowIds>> {
     let (mut rows, mut generator, mut generator_0_2) = (Vec::new(), IdGenerator::default(), IdGenerator::default());
+    let mut unconverted_generator = IdGenerator::default();
     for source in sources {
         let mut generator_0_1 = IdGenerator::default();
         for row in source.read_rows(&mut Default::default(), &ProgressBar::hidden())? {
@@ -110,8 +108,12 @@ fn read_row_ids(client: &mut AdminClient, sources: &[&mut Source<'_>], name_hash
                 break;
             }
             let former_ids = [
-                generator_0_1.generate_suffix(0, xxh3_128(&change.value)),
-                generator_0_2.generate_suffix(0, xxh3_128_with_seed(&content_hash.former.to_le_bytes(), name_hash)),
+                Some(generator_0_1.generate_suffix(0, xxh3_128(&change.value))),
+                Some(
+                    generator_0_2.generate_suffix(0, xxh3_128_with_seed(&content_hash.former.to_le_bytes(), name_hash)),
+                ),
+                (content_hash.unconverted != content_hash.current)
+                    .then(|| source.ids.generate_id(&mut unconverted_generator, content_hash.unconverted)),
             ];
             let suffix = generator.generate_suffix(0, content_hash.current);
             rows.push(RowIds { collection: change.key.collection, suffix, former_ids });
@@ -128,13 +130,13 @@ fn has_collection(client: &mut AdminClient, collection: &String) -> Result<bool>
 fn find_former_ids(client: &mut AdminClient, rows: &[RowIds]) -> Result<HashMap<String, String>> {
     let mut former_ids = HashMap::new();
     // The ids of 0.1.0 do not depend on the file, so only a majority of them shows that it imported this one.
-    for (release_index, min_count) in [(0, rows.len() / 2 + 1), (1, 1)] {
-        let create_key =
-            |row: &RowIds| RecordKey { collection: row.collection.clone(), id: row.former_ids[release_index].clone() };
-        let summaries = request_for_keys(rows.iter().map(create_key), |keys| client.summarize_records(keys))?;
-        let existing = Vec::from_iter(rows.iter().zip(summaries).filter(|(_, summary)| summary.version.0 > 0));
+    for (index, min_count) in [rows.len() / 2 + 1, 1, 1].into_iter().enumerate() {
+        let candidates = rows.iter().filter_map(|row| Some((row, row.former_ids[index].clone()?)));
+        let keys = candidates.clone().map(|(row, id)| RecordKey { collection: row.collection.clone(), id });
+        let summaries = request_for_keys(keys, |keys| client.summarize_records(keys))?;
+        let existing = Vec::from_iter(candidates.zip(summaries).filter(|(_, summary)| summary.version.0 > 0));
         if existing.len() >= min_count {
-            former_ids.extend(existing.iter().map(|(row, _)| (row.suffix.clone(), create_key(row).id)));
+            former_ids.extend(existing.into_iter().map(|((row, id), _)| (row.suffix.clone(), id)));
         }
     }
     Ok(former_ids)
@@ -142,12 +144,7 @@ fn find_former_ids(client: &mut AdminClient, rows: &[RowIds]) -> Result<HashMap<
 
 /// Returns the prefix of an imported file all of whose records are among `rows`, and are most of them. Returns `None`
 /// if `own_prefix` is in use. Fails if `rows` only resemble an imported file.
-fn find_earlier_edition(
-    client: &mut AdminClient,
-    rows: &[RowIds],
-    own_prefix: &str,
-    excluded_prefixes: &BTreeSet<String>,
-) -> Result<Option<String>> {
+fn find_earlier_edition(client: &mut AdminClient, rows: &[RowIds], own_prefix: &str) -> Result<Option<String>> {
     let collections = BTreeSet::from_iter(rows.iter().map(|row| &row.collection));
     let suffixes: HashSet<_> = rows.iter().map(|row| row.suffix.as_str()).collect();
     // For each prefix, the number of its records that are among `rows`, and of all.
@@ -172,7 +169,6 @@ fn find_earlier_edition(
             }
         }
     }
-    counts.retain(|prefix, _| !excluded_prefixes.contains(prefix));
     let similar = counts.into_iter().filter(|(_, (shared_count, total_count))| 2 * shared_count > *total_count);
     let Some((prefix, (shared_count, total_count))) = similar.max_by_key(|(_, counts)| counts.0) else {
         return Ok(None);

@@ -43,6 +43,8 @@ pub struct Loader {
     /// An export has the descriptors of attachments before their records. They wait, because a device may still create
     /// another record under the same id.
     descriptors: Vec<Row>,
+    /// The hashes of the keys whose next row is already in a chunk.
+    early_key_hashes: HashSet<u128>,
     summary: ImportSummary,
 }
 
@@ -62,11 +64,22 @@ impl Loader {
             chunk: Vec::new(),
             queued_bytes: 0,
             descriptors: Vec::new(),
+            early_key_hashes: HashSet::new(),
             summary,
         }
     }
 
+    /// Moves those of `rows` that have generated ids into the first chunk.
+    pub fn add_early_rows(&mut self, rows: Vec<Row>) {
+        let is_early =
+            |row: &Row| row.content_hash.is_some() && self.early_key_hashes.insert(hash_key(&row.change.key));
+        self.chunk.extend(rows.into_iter().filter(is_early));
+    }
+
     pub fn add_row(&mut self, row: Row) -> Result<()> {
+        if !self.early_key_hashes.is_empty() && self.early_key_hashes.remove(&hash_key(&row.change.key)) {
+            return Ok(());
+        }
         if row.change.key.collection == ATTACHMENT_COLLECTION && row.origin.is_none() {
             self.descriptors.push(row);
             return Ok(());
@@ -103,9 +116,16 @@ impl Loader {
         match self.destination {
             Destination::Site if !key_hashes.is_empty() => {
                 let start = client.run_query(Query::Position)?.position;
-                stage_rows(client, &mut rows)?;
+                // Until its descriptor is committed, only this record lets an erasure find the chunks of an upload.
+                let created_rows =
+                    rows.iter().filter(|(action, row)| *action == Action::Create && row.origin.is_none());
+                let progress_changes = created_rows.filter_map(|(_, row)| plan.create_progress_change(&row.change.key));
+                let mut progress_rows =
+                    Vec::from_iter(progress_changes.map(|change| (Action::Create, Row::new(change))));
+                stage_rows(client, progress_rows.iter_mut().chain(&mut rows))?;
                 let position = client.commit_staged_writes(SegmentLayout::Single)?;
-                let write_count = rows.iter().filter(|(action, _)| action.is_write()).count() as u64;
+                let write_count =
+                    progress_rows.iter().chain(&rows).filter(|(action, _)| action.is_write()).count() as u64;
                 ensure!(
                     position.0 == start.0 + write_count,
                     "the server has sealed position {} instead of {write_count} writes after position {}",
@@ -146,11 +166,11 @@ fn convert_updates(client: &mut AdminClient, rows: &mut [(Action, Row)]) -> Resu
 }
 
 /// Stages the `rows` whose action is a write, and marks those that the server refuses as erased.
-fn stage_rows(client: &mut AdminClient, rows: &mut [(Action, Row)]) -> Result<()> {
+fn stage_rows<'a>(client: &mut AdminClient, rows: impl Iterator<Item = &'a mut (Action, Row)>) -> Result<()> {
     let default_origin = (Arc::from(IMPORT_DEVICE_NAME), jiff::Timestamp::now().as_millisecond());
     // With a store tag, no imported write counts as that of a local device with the same name.
     let producer = ProducerId(rand::random()).with_store_tag(rand::random());
-    let mut rows = rows.iter_mut().filter(|(action, _)| action.is_write()).zip(1..).peekable();
+    let mut rows = rows.filter(|(action, _)| action.is_write()).zip(1..).peekable();
     while rows.peek().is_some() {
         let (mut writes, mut actions, mut byte_count) = (Vec::new(), Vec::new(), 0);
         while let Some(((action, row), sequence)) = rows.next_if(|_| byte_count < MESSAGE_BYTES) {

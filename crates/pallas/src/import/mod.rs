@@ -11,13 +11,14 @@ mod json;
 pub mod loader;
 mod lookup;
 pub mod plan;
-mod resumption;
+pub mod resumption;
 pub mod summary;
 pub mod trace;
 
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
@@ -89,11 +90,13 @@ pub struct Row {
 }
 
 /// A hash of a row that depends on no other row.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 struct ContentHash {
     current: u128,
     /// As release 0.2.0 computed it.
     former: u128,
+    /// As `current`, but without the conversion of serial dates.
+    unconverted: u128,
 }
 
 impl Row {
@@ -157,6 +160,18 @@ impl<'a> Source<'a> {
         let format = format.map_or_else(|| input.detect_format(), Ok)?;
         let table = (format == Format::Csv).then(|| Table::analyze(&input, options)).transpose()?;
         Ok(Self { ids: IdAssignment::new(&input, options).into(), input, options, table })
+    }
+
+    /// Returns the first good row of each file name among `sources`.
+    pub fn read_first_rows(sources: &[Self]) -> Result<Vec<Row>> {
+        let (mut name_hashes, mut first_rows) = (HashSet::new(), Vec::new());
+        for source in sources.iter().filter(|source| name_hashes.insert(source.ids.name_hash)) {
+            let mut checker = RowChecker::default();
+            let progress = ProgressBar::hidden();
+            let mut rows = source.read_rows(&mut checker, &progress)?;
+            first_rows.extend(rows.find_map(|row| row.map(Result::ok).transpose()).transpose()?);
+        }
+        Ok(first_rows)
     }
 
     pub fn read_rows(

@@ -58,6 +58,8 @@ pub struct Plan {
     records: HashMap<u128, RecordPlan>,
     /// Maps an upload to its descriptor, and a descriptor to its record.
     owners: HashMap<u128, u128>,
+    /// By the hash of the key of their first chunk.
+    attachments: HashMap<u128, Attachment>,
     pub(super) updates_columns: bool,
 }
 
@@ -83,9 +85,16 @@ impl Plan {
     /// Returns the key of the attachment's record.
     pub(super) fn add_attachment(&mut self, descriptor_key: &RecordKey, attachment: Attachment) -> RecordKey {
         self.owners.insert(hash_key(&attachment.create_progress_key()), hash_key(descriptor_key));
-        let owner_key = RecordKey { collection: attachment.key.collection, id: attachment.key.id };
+        let owner_key = attachment.key.create_record_key();
+        self.attachments.insert(hash_key(&attachment.create_chunk_key(0)), attachment);
         self.owners.insert(hash_key(descriptor_key), hash_key(&owner_key));
         owner_key
+    }
+
+    /// Returns the progress record of the upload whose first chunk has `key`.
+    pub(super) fn create_progress_change(&self, key: &RecordKey) -> Option<Change> {
+        let attachment = (key.collection == CHUNK_COLLECTION).then(|| self.attachments.get(&hash_key(key)))??;
+        Some(attachment.create_change(attachment.create_progress_key()))
     }
 
     pub(super) fn find_owner(&self, key_hash: u128) -> Option<u128> {

@@ -1,8 +1,30 @@
 //! Recognizes the rows of a record that an interrupted run of the same import has committed.
 
+use std::time::Duration;
+
 use pallas_server::admin::record_history::{IMPORT_DEVICE_NAME, WriteSummary, compute_fingerprint};
+use pallas_server::admin::{AdminClient, AdminError, ArchiveError, SegmentLayout};
 
 use super::Row;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The server finishes the commit of an interrupted run. A comparison that began earlier would take its rows for the
+/// edits of devices.
+pub fn wait_for_other_import(client: &mut AdminClient) -> Result<(), AdminError> {
+    let mut has_waited = false;
+    loop {
+        match client.stage_writes(Vec::new()) {
+            Err(AdminError::Archive(ArchiveError::ImportInProgress)) => {
+                if !std::mem::replace(&mut has_waited, true) {
+                    eprintln!("waiting for another import to commit its rows");
+                }
+                std::thread::sleep(RETRY_INTERVAL);
+            }
+            result => return result.and_then(|_| client.commit_staged_writes(SegmentLayout::Single)).map(drop),
+        }
+    }
+}
 
 pub fn compute_row_fingerprint(row: &Row) -> u128 {
     let (device, time_ms) = row.origin.as_ref().map_or((IMPORT_DEVICE_NAME, 0), |(device, time_ms)| (device, *time_ms));

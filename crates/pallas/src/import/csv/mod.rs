@@ -192,7 +192,7 @@ impl Table {
             let collection = super::parse_collection(options.collection.as_ref().unwrap_or(&key.collection))?;
             return Ok(Row::create_put(RecordKey { collection, ..key }, value));
         };
-        let cells = convert_serial_dates(cells, serial_date_indexes, options);
+        let (unconverted_cells, cells) = (cells, convert_serial_dates(cells, serial_date_indexes, options));
         let read_id_part = |&index: &usize| {
             let (name, part) = (&columns[index].0, cells[index].trim());
             ensure!(!part.is_empty(), "the id in column {name:?} is empty");
@@ -204,21 +204,31 @@ impl Table {
         };
         let id = id_indexes.iter().map(read_id_part).collect::<Result<Vec<_>>>()?.join(ID_SEPARATOR);
         let filled_cells = columns.iter().zip(cells.iter().map(str::trim)).filter(|(_, cell)| !cell.is_empty());
-        // The sum depends neither on the order of the columns nor on their types, which other rows decide.
-        let add_cell = |sum: ContentHash, ((name, _), cell): (&(String, _), &str)| {
-            let hash_cell = |name: &str, cell: &str| {
-                xxh3_128_with_seed(normalize_cell(cell).as_bytes(), xxh3_64(name.to_lowercase().as_bytes()))
-            };
-            let (former, is_ascii) = (hash_cell(name, cell), name.is_ascii() && cell.is_ascii());
-            let current = if is_ascii { former } else { hash_cell(&normalize_text(name), &normalize_text(cell)) };
-            ContentHash { current: sum.current.wrapping_add(current), former: sum.former.wrapping_add(former) }
-        };
-        let content_hash = options.generate_ids.then(|| filled_cells.clone().fold(ContentHash::default(), add_cell));
+        let content_hash = options.generate_ids.then(|| {
+            let unconverted = hash_cells(columns, unconverted_cells);
+            let converted = if serial_date_indexes.is_empty() { unconverted } else { hash_cells(columns, &cells) };
+            ContentHash { current: converted.current, ..unconverted }
+        });
         let members = filled_cells.map(|((name, cell_type), cell)| Some((&**name, cell_type.convert_cell(cell)?)));
         let members: Vec<_> = members.collect::<Option<_>>().context("the file changed while it was read")?;
         let key = RecordKey { collection: collection.clone(), id };
         Ok(Row { content_hash, ..Row::create_put(key, join_members(members)) })
     }
+}
+
+/// The sums depend neither on the order of the `columns` nor on their types, which other rows decide.
+fn hash_cells(columns: &[(String, CellType)], cells: &csv::StringRecord) -> ContentHash {
+    let hash_cell = |name: &str, cell: &str| {
+        xxh3_128_with_seed(normalize_cell(cell).as_bytes(), xxh3_64(name.to_lowercase().as_bytes()))
+    };
+    let (mut current, mut former) = (0u128, 0u128);
+    for ((name, _), cell) in columns.iter().zip(cells.iter().map(str::trim)).filter(|(_, cell)| !cell.is_empty()) {
+        let (hash, is_ascii) = (hash_cell(name, cell), name.is_ascii() && cell.is_ascii());
+        current =
+            current.wrapping_add(if is_ascii { hash } else { hash_cell(&normalize_text(name), &normalize_text(cell)) });
+        former = former.wrapping_add(hash);
+    }
+    ContentHash { current, former, unconverted: current }
 }
 
 /// Replaces the serial numbers in the columns at `indexes` with their dates.

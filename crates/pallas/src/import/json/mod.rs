@@ -135,7 +135,7 @@ fn hash_object(text: &str, members: &Members<'_>) -> ContentHash {
         xxh3_128_with_seed(content.as_bytes(), xxh3_64(name.as_bytes()))
     };
     let current = members.iter().map(hash_member).fold(0, u128::wrapping_add);
-    ContentHash { current, former: xxh3_128(remove_white_space(text).as_bytes()) }
+    ContentHash { current, unconverted: current, former: xxh3_128(remove_white_space(text).as_bytes()) }
 }
 
 /// The parser sees one line at a time, so its own line number is always 1.

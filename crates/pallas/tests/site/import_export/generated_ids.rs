@@ -42,3 +42,23 @@ fn the_ids_of_earlier_releases_are_kept() {
     assert_eq!(run_import(&site, "--data-dir primary --generate-ids stock.csv"), [2, 1, 0]);
     assert_eq!(run_import(&site, "--data-dir primary --generate-ids stock.csv"), [0, 3, 0]);
 }
+
+#[test]
+fn an_edition_that_is_passed_beside_its_imported_predecessor_adds_only_its_new_rows() {
+    let (site, _primary, _devices) = Site::start(7);
+    write_file(&site, "editions.1.csv", "item\nors\nzinc\n");
+    write_file(&site, "editions.2.csv", "item\nors\nzinc\nsoap\n");
+    assert_eq!(run_import(&site, "--data-dir primary --generate-ids editions.1.csv"), [2, 0, 0]);
+    assert_eq!(run_import(&site, "--data-dir primary --generate-ids editions.1.csv editions.2.csv"), [1, 4, 0]);
+}
+
+#[test]
+fn a_row_keeps_its_id_once_its_serial_date_is_converted() {
+    let (site, _primary, _devices) = Site::start(7);
+    write_file(&site, "ledger.csv", "item,received\nsoap,46053\n");
+    assert_eq!(run_import(&site, "--data-dir primary --generate-ids ledger.csv"), [1, 0, 0]);
+    write_file(&site, "ledger.csv", "item,received\nsoap,46053\ngauze,46060\n");
+    let arguments = "--data-dir primary --generate-ids --serial-dates received ledger.csv";
+    assert_eq!(run_import(&site, arguments), [1, 0, 1]);
+    assert_eq!(run_import(&site, arguments), [0, 1, 1]);
+}

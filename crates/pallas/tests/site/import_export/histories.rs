@@ -62,3 +62,18 @@ fn an_undo_restores_no_attachment_of_a_record_that_was_not_deleted() {
     devices[0].save_write("DELETE", "patients/1/attachments/xray", &Value::Null);
     assert_eq!(run_import(&site, "--data-dir primary --only-missing before.ndjson")[0], 0);
 }
+
+#[test]
+fn a_history_publishes_no_attachment_whose_bytes_were_erased() {
+    let (site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    devices[0].save_attachment("patients/1/attachments/photo", b"image".to_vec());
+    devices[0].save_write("DELETE", "patients/1", &Value::Null);
+    site.run_command("erase --fleet-dir fleet --site north --data-dir primary --deleted-attachments --older-than 0s");
+    site.run_command("export --data-dir primary --history --output history");
+
+    run_import(&site, "--data-dir primary --collection copy history");
+    devices[0].save_write("PUT", "copy/1", &json!({}));
+
+    assert_eq!(devices[1].retry_get("/v1/records/copy/1/attachments").1["items"], json!([]));
+}

@@ -127,3 +127,21 @@ fn attachments_of_a_restored_record_resume() {
         assert_resumable(&site, "initial", arguments);
     }
 }
+
+#[test]
+fn an_erasure_finds_the_attachments_of_an_interrupted_import() {
+    let (site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    devices[0].save_write("PUT", "patients/2", &json!({}));
+    devices[0].save_attachment("patients/1/attachments/xray", b"image".to_vec());
+    site.run_command("export --data-dir primary --output records");
+    std::fs::create_dir(site.get_path("relay")).unwrap();
+    let listener = UnixListener::bind(site.get_path("relay/admin.socket")).unwrap();
+    let has_image = || site.run_command("export --data-dir primary --history --collection copy").contains("aW1hZ2U=");
+    assert!(!run_interrupted_import(&site, &listener, "--collection copy records", 2) && has_image());
+
+    site.run_command("erase --fleet-dir fleet --site north --data-dir primary copy 1");
+    run_import(&site, "--data-dir primary --collection copy records");
+
+    assert!(!has_image());
+}
