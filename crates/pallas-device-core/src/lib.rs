@@ -35,7 +35,7 @@ mod upload;
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_wire::client_message::SiteState;
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
-use pallas_wire::compatibility::Feature;
+use pallas_wire::compatibility::{Feature, Release};
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::{ConnectionId, StoreId};
@@ -99,13 +99,11 @@ impl Device {
         rng: &mut impl Rng,
     ) -> Result<Self, StorageError> {
         let acceptor = Acceptor::load(config, storage, StoreId(rng.random()))?;
-        Ok(Self {
-            acceptor,
-            client: Client::load(identity, storage, rng)?,
-            open_uploads: OpenUploads::default(),
-            is_charging: false,
-            reported_space: None,
-        })
+        let mut client = Client::load(identity, storage, rng)?;
+        if let Some(revocations) = acceptor.revocations() {
+            client.check_revocations(storage, revocations)?;
+        }
+        Ok(Self { acceptor, client, open_uploads: OpenUploads::default(), is_charging: false, reported_space: None })
     }
 
     pub fn acceptor(&self) -> &Acceptor {
@@ -139,6 +137,7 @@ impl Device {
         if server != previous_server {
             self.client.has_backlog_turns = self.acceptor.server_supports(Feature::BacklogTurns);
             self.client.has_shared_positions = self.acceptor.server_supports(Feature::SharedPositions);
+            self.client.server_release = self.acceptor.get_server_release().unwrap_or(Release::CURRENT);
             self.client.replace_session(storage, server.map(|server| server.epoch))?;
             self.reported_space = None;
         }

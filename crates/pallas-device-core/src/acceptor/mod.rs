@@ -153,8 +153,12 @@ impl Acceptor {
 
     /// Returns whether the connection to the certified server has negotiated `feature`.
     pub fn server_supports(&self, feature: Feature) -> bool {
-        let session = self.certified_server.and_then(|server| self.sessions.get(&server.connection));
-        session.is_some_and(|session| session.peer.supports(feature))
+        self.get_server_release().is_some_and(|release| release.supports(feature))
+    }
+
+    /// Returns the release of the connection to the certified server.
+    pub fn get_server_release(&self) -> Option<Release> {
+        Some(self.sessions.get(&self.certified_server?.connection)?.peer.release)
     }
 
     pub fn link_advice(&self) -> LinkAdvice {

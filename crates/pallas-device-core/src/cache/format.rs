@@ -28,7 +28,8 @@ pub(super) fn load_entry_row(
 
 pub(super) fn load_progress_row(storage: &dyn Storage, key: &[u8]) -> Result<Option<Progress>, StorageError> {
     load_row_with(storage, Table::Subscribed, key, |encoded| {
-        FORMAT.decode_migrating(encoded, &[migrate::<ProgressV1, _>, migrate::<ProgressV2, _>, migrate::<Progress, _>])
+        FORMAT
+            .decode_migrating(encoded, &[migrate::<ProgressV1, _>, migrate::<ProgressV2, _>, migrate::<ProgressV2, _>])
     })
 }
 
@@ -82,23 +83,27 @@ struct ProgressV1 {
     phase: Phase,
 }
 
-/// Text matching has changed. Without its `index_version`, an index subscription is loaded again at its next poll.
+/// Text matching has changed. Without its `server_release`, an index subscription is loaded again at its next poll.
 impl From<ProgressV1> for Progress {
     fn from(ProgressV1 { selector, phase, .. }: ProgressV1) -> Self {
         let selector = match selector {
             SelectorV1::Prefix { collection, prefix } => Selector::Prefix { collection, prefix },
             SelectorV1::Index { definition, terms } => Selector::Index { definition, matcher: terms.into() },
         };
-        Self { selector, index_version: None, phase }
+        Self { selector, server_release: None, phase }
     }
 }
 
+/// Versions 2 and 3.
 #[derive(Deserialize)]
-struct ProgressV2(Progress);
+struct ProgressV2 {
+    selector: Selector,
+    _index_version: Option<WritePosition>,
+    phase: Phase,
+}
 
-/// Text matching has changed again.
 impl From<ProgressV2> for Progress {
-    fn from(ProgressV2(progress): ProgressV2) -> Self {
-        Self { index_version: None, ..progress }
+    fn from(ProgressV2 { selector, phase, .. }: ProgressV2) -> Self {
+        Self { selector, server_release: None, phase }
     }
 }

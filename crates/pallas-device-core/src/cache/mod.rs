@@ -27,7 +27,9 @@ pub(super) use self::subscription::{Slot, Subscription};
 use super::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
 
-const ERASED_POSITION_KEY: &[u8] = b"erased position";
+const ERASED_POSITION_KEY: &[u8] = b"purged position";
+/// Releases before 0.4 have kept some erased records of index subscriptions, so their position is not taken over.
+const LEGACY_ERASED_POSITION_KEY: &[u8] = b"erased position";
 const SALT_KEY: &[u8] = b"cache salt";
 
 #[derive(Debug, Default)]
@@ -171,12 +173,18 @@ impl Cache {
         Ok(row_index)
     }
 
+    /// Returns the position of the newest marker that this or an earlier release has applied.
+    pub fn load_applied_position(&self, storage: &dyn Storage) -> Result<WritePosition, StorageError> {
+        Ok(load_row(storage, Table::ClientState, LEGACY_ERASED_POSITION_KEY)?.unwrap_or(self.erased_position))
+    }
+
     pub fn set_erased_position(
         &mut self,
         storage: &mut dyn Storage,
         position: WritePosition,
     ) -> Result<(), StorageError> {
         self.erased_position = position;
+        storage.delete(Table::ClientState, LEGACY_ERASED_POSITION_KEY)?;
         store_row(storage, Table::ClientState, ERASED_POSITION_KEY, &position)
     }
 

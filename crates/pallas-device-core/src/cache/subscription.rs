@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_wire::compatibility::Release;
 use pallas_wire::index::IndexCursor;
 use pallas_wire::query::{Query, Selection, SortOrder};
 use pallas_wire::time::Instant;
@@ -43,9 +44,29 @@ impl Slot {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub selector: Selector,
-    /// The version of the index definition in `selector`. `None` if an earlier release loaded the records.
-    pub index_version: Option<WritePosition>,
+    /// The release of the servers that have selected the records (rule U3). `None` if the device ran an earlier release.
+    pub server_release: Option<Release>,
     pub phase: Phase,
+}
+
+impl Progress {
+    /// Returns whether the records have to be loaded again from a server of `release`.
+    pub fn needs_reload(&self, release: Release) -> bool {
+        self.selector.index().is_some() && self.server_release != Some(release)
+    }
+
+    /// Returns whether the subscription reads the updates of its whole collection, because the server would omit some.
+    pub fn follows_collection(&self) -> bool {
+        matches!(self.phase, Phase::CatchingUp { .. } | Phase::Following { .. })
+            && self.server_release.is_some_and(|release| self.selector.has_other_terms_in(release))
+    }
+
+    /// Returns whether the server reports no update of `entry`, because it cannot read an indexed text of it.
+    fn lacks_updates_of(&self, entry: &CacheEntry) -> bool {
+        self.server_release.is_some_and(|release| release < Release::V0_4)
+            && (self.selector.index().zip(entry.state.value()))
+                .is_some_and(|(definition, value)| definition.has_unpaired_surrogate(value))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,7 +144,7 @@ impl Subscription {
 
     /// An entry that is older than the subscription's position cannot join it: no update would ever remove it.
     pub fn holds_entry(&self, slot: Slot, entry: &CacheEntry) -> bool {
-        let Some(Progress { selector, phase, .. }) = &self.progress else { return false };
+        let Some(progress @ Progress { selector, phase, .. }) = &self.progress else { return false };
         let position = match phase {
             Phase::Starting => return false,
             Phase::Loading { first_page, .. } => first_page.position,
@@ -131,6 +152,7 @@ impl Subscription {
         };
         (slot.is_in_mask(entry.subscription_mask) || entry.snapshot.position >= position)
             && selector.find_row(entry).is_some()
+            && !progress.lacks_updates_of(entry)
     }
 
     /// Adds what the subscription knows to an older `entry`. A record that it holds was current at its snapshot. Any other
@@ -166,9 +188,10 @@ impl Subscription {
     }
 
     /// Returns whether a read is due at [`Self::next_poll_time`].
-    pub fn needs_read(&self, saved_position: WritePosition) -> bool {
+    pub fn needs_read(&self, saved_position: WritePosition, server_release: Release) -> bool {
         self.read_id.is_none()
-            && self.get_complete_state().is_none_or(|(_, snapshot)| snapshot.position < saved_position)
+            && (self.get_complete_state().is_none_or(|(_, snapshot)| snapshot.position < saved_position)
+                || self.progress.as_ref().is_some_and(|progress| progress.needs_reload(server_release)))
     }
 
     /// Postpones the next read, and returns true, if the last one has found that the records do not fit.
@@ -187,7 +210,13 @@ impl Subscription {
             None | Some(Phase::Starting) => None,
             Some(Phase::Loading { after, .. }) => Some(after.clone()),
             Some(&Phase::CatchingUp { after, .. } | &Phase::Following { after, .. }) => {
-                return Query::Updates { selection: self.selection.clone(), after, limit };
+                let selection = match self.progress.as_ref().filter(|progress| progress.follows_collection()) {
+                    Some(Progress { selector, .. }) => {
+                        Selection::Prefix { collection: selector.collection().into(), prefix: String::new() }
+                    }
+                    None => self.selection.clone(),
+                };
+                return Query::Updates { selection, after, limit };
             }
         };
         match self.selection.clone() {

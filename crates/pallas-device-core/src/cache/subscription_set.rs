@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_wire::collection::{INDEX_COLLECTION, is_reserved_collection};
+use pallas_wire::compatibility::Release;
 use pallas_wire::query::{QueryResult, Selection};
 use pallas_wire::record::validate_collection;
 use pallas_wire::time::Instant;
@@ -134,23 +135,24 @@ impl Cache {
         self.subscriptions.iter().find(|(_, subscription)| subscription.name == name).map(|(&slot, _)| slot)
     }
 
-    /// Starts the subscription anew unless it already has this `selector`. Returns false if it cannot start yet.
+    /// Starts the subscription anew unless it already has this `selector` and `server_release`.
+    /// Returns false if it cannot start yet.
     pub fn set_selector(
         &mut self,
         storage: &mut dyn Storage,
         slot: Slot,
         selector: Selector,
-        index_version: Option<WritePosition>,
+        server_release: Release,
     ) -> Result<bool, StorageError> {
         if let Some(progress) = &self.subscriptions[&slot].progress {
-            if progress.selector == selector && progress.index_version.is_some() == index_version.is_some() {
+            if progress.selector == selector && !progress.needs_reload(server_release) {
                 return Ok(true);
             }
             self.release_entries(storage, slot)?;
         }
         let can_start = self.clear_slot_bits(storage, slot)?;
         self.get_subscription_mut(slot).progress =
-            can_start.then_some(Progress { selector, index_version, phase: Phase::Starting });
+            can_start.then_some(Progress { selector, server_release: Some(server_release), phase: Phase::Starting });
         Ok(can_start)
     }
 

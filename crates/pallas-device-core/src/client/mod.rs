@@ -5,6 +5,7 @@ mod app_reads;
 mod erasure;
 mod gaps;
 mod known_erasures;
+mod legacy_page;
 mod missing_writes;
 mod observation;
 mod output;
@@ -21,6 +22,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::client_message::{ClientReply, ClientRequest, NEXT_WRITE_PRODUCER, SiteState};
+use pallas_wire::compatibility::Release;
 use pallas_wire::identity::{Peer, RevocationList};
 use pallas_wire::ids::Epoch;
 use pallas_wire::message::measure_client_bytes;
@@ -69,6 +71,8 @@ pub struct Client {
     pub has_backlog_turns: bool,
     /// Whether it answers [`ClientRequest::FindSharedPosition`].
     pub has_shared_positions: bool,
+    /// Its release, which decides how it matches text.
+    pub server_release: Release,
     pub watched_position: WritePosition,
     pub events: VecDeque<Event>,
     /// Computed by [`Self::collect_requests`].
@@ -77,12 +81,14 @@ pub struct Client {
 
 impl Client {
     pub fn load(identity: Peer, storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
-        let outbox = Outbox::load(storage, rng)?;
+        let mut outbox = Outbox::load(storage, rng)?;
         let mut cache = Cache::load(storage, outbox.is_new, rng)?;
+        outbox.load_legacy_versions(storage, |storage, key| Ok(cache.load_entry(storage, key)?.marks.version))?;
+        let applied_position = cache.load_applied_position(storage)?;
         Ok(Self {
             access: ReadAccess::load(storage, &mut cache, &identity)?,
             identity,
-            known_erasures: KnownErasures::load(storage, &outbox, cache.erased_position)?,
+            known_erasures: KnownErasures::load(storage, &outbox, applied_position)?,
             cache,
             idempotency_keys: IdempotencyKeys::load(storage)?,
             offered_end_index: outbox.indexes().end,
@@ -98,6 +104,7 @@ impl Client {
             app_reads: BTreeMap::new(),
             has_backlog_turns: false,
             has_shared_positions: false,
+            server_release: Release::CURRENT,
             watched_position: WritePosition::default(),
             events: VecDeque::new(),
             next_deadline: None,

@@ -22,11 +22,10 @@ impl Client {
             return Ok(None);
         }
         loop {
-            let outdated = self
-                .cache
-                .subscriptions
-                .iter()
-                .filter(|(_, subscription)| subscription.needs_read(self.get_saved_position()));
+            let outdated =
+                self.cache.subscriptions.iter().filter(|(_, subscription)| {
+                    subscription.needs_read(self.get_saved_position(), self.server_release)
+                });
             match outdated.map(|(&slot, subscription)| (subscription.next_poll_time, slot)).min() {
                 Some((poll_time, slot)) if poll_time <= now => self.poll_subscription(now, storage, slot)?,
                 next_poll => return Ok(next_poll.map(|(poll_time, _)| poll_time)),
@@ -46,8 +45,8 @@ impl Client {
         }
         let selection = self.cache.subscriptions[&slot].selection.clone();
         match ClientError::split_storage_error(self.resolve_selection(storage, selection, false))? {
-            Ok((selector, index_version)) => {
-                if !self.cache.set_selector(storage, slot, selector, index_version)? {
+            Ok(selector) => {
+                if !self.cache.set_selector(storage, slot, selector, self.server_release)? {
                     return self.cache.record_failure(now, storage, slot, ClientError::StorageFull);
                 }
                 let read_id = self.send_read(self.cache.subscriptions[&slot].create_query(), Purpose::Subscription);
@@ -76,7 +75,7 @@ impl Client {
             return Ok(());
         };
         subscription.read_id = None;
-        let observation = match answer {
+        let mut observation = match answer {
             Err(error) => return self.cache.record_failure(now, storage, slot, error),
             Ok(None) => {
                 subscription.schedule_poll(now, false);
@@ -91,6 +90,14 @@ impl Client {
             // The subscription starts anew once the device has the new definition.
             subscription.schedule_poll(now, false);
             return Ok(());
+        }
+        if let Some(progress) = subscription.progress.clone().filter(|progress| progress.follows_collection()) {
+            // Of the other records, only those that the cache has need their update.
+            for (key, entry) in std::mem::take(&mut observation.entries) {
+                if progress.selector.find_row(&entry).is_some() || !self.cache.load_entry(storage, &key)?.is_empty() {
+                    observation.entries.insert(key, entry);
+                }
+            }
         }
         self.store_subscription_page(now, storage, slot, query, &observation)
     }

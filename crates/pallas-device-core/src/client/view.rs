@@ -68,11 +68,11 @@ impl PageBasis<'_> {
 
 /// The records of a collection that are fetched or have writes in the outbox.
 pub(super) struct OverlaidRecords {
-    entries: BTreeMap<RecordKey, CacheEntry>,
+    pub entries: BTreeMap<RecordKey, CacheEntry>,
     /// The records that an edit may move into the page, and of which the device has no copy.
     pub unknown_keys: Vec<RecordKey>,
     /// That of the page's snapshot, or of the oldest copy that an edit may move into the page.
-    position: WritePosition,
+    pub position: WritePosition,
 }
 
 impl Client {
@@ -126,21 +126,21 @@ impl Client {
         self.view_local_page(storage, &range, query.limit, Some(&scope), false)?.ok_or_else(report_incomplete)
     }
 
-    /// Looks up the index of `selection`, and returns its version too. `has_overlay` includes pending definitions.
+    /// Looks up the index of `selection`. `has_overlay` includes pending definitions.
     pub(super) fn resolve_selection(
         &mut self,
         storage: &mut dyn Storage,
         selection: Selection,
         has_overlay: bool,
-    ) -> Result<(Selector, Option<WritePosition>), ClientError> {
-        let Selection::Index { name, .. } = &selection else { return Ok((Selector::new(selection, None)?, None)) };
+    ) -> Result<Selector, ClientError> {
+        let Selection::Index { name, .. } = &selection else { return Ok(Selector::new(selection, None)?) };
         let key = RecordKey { collection: INDEX_COLLECTION.into(), id: name.clone() };
         let mut entry = self.cache.load_entry(storage, &key)?;
         if has_overlay {
             self.overlay.apply_outbox(storage, &self.outbox, &mut entry)?;
         }
         let definition = entry.state.value().map(|value| IndexDefinition::parse(value)).transpose()?;
-        Ok((Selector::new(selection, definition)?, entry.state.version()))
+        Ok(Selector::new(selection, definition)?)
     }
 
     /// Returns `None` if the record's state is unknown.
@@ -239,11 +239,11 @@ impl Client {
     }
 
     fn resolve_range(&mut self, storage: &mut dyn Storage, query: &PageQuery) -> Result<PageRange, ClientError> {
-        let (selector, _) = self.resolve_selection(storage, query.selection.clone(), true)?;
+        let selector = self.resolve_selection(storage, query.selection.clone(), true)?;
         Ok(PageRange { selector, order: query.order, after: query.after.clone(), last: None })
     }
 
-    fn load_newest_entry(
+    pub(super) fn load_newest_entry(
         &mut self,
         storage: &mut dyn Storage,
         key: &RecordKey,

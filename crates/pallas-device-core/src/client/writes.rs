@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pallas_codec::entry::{Operation, RecordKey, WriteId, WritePosition};
-use pallas_wire::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
+use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
 use pallas_wire::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page};
 use pallas_wire::record::validate_change;
 use pallas_wire::simulation::Mutation;
@@ -13,6 +12,7 @@ use super::Client;
 use super::overlay::read_record_writes;
 use crate::cache::{CacheEntry, RecordWrite, split_write};
 use crate::idempotency::RequestDigests;
+use crate::outbox::lacks_read_version;
 use crate::storage::{Storage, StorageError, Table};
 use crate::{ClientError, WriteFilter, WriteRequest, WriteState, WriteSummary};
 
@@ -56,11 +56,9 @@ impl Client {
         let first_pending_index = self.outbox.pending_indexes().start;
         let mut unread_changes = Vec::new();
         for change in changes {
-            let can_overwrite = change.operation != Operation::Increment
-                && !matches!(&*change.key.collection, CHUNK_COLLECTION | RESOLVED_CONFLICT_COLLECTION);
             if let Some(expected) = change.if_version {
                 change.read_version = self.follows_own_writes(storage, &change.key, expected)?.then_some(expected);
-            } else if change.read_version.is_none() && can_overwrite {
+            } else if lacks_read_version(change) {
                 change.read_version = Some(self.cache.load_entry(storage, &change.key)?.marks.version);
                 unread_changes.extend((change.read_version == Some(WritePosition(0))).then_some(change));
             }

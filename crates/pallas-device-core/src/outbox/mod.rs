@@ -4,6 +4,7 @@
 //! a long backlog costs storage but little memory.
 
 mod key_index;
+mod legacy_versions;
 mod origins;
 mod producers;
 mod recovery;
@@ -19,6 +20,8 @@ use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
 use self::key_index::KeyIndex;
+use self::legacy_versions::LegacyVersions;
+pub(super) use self::legacy_versions::lacks_read_version;
 use self::origins::Origins;
 use self::producers::Producers;
 use self::released::KeyDigests;
@@ -63,6 +66,7 @@ pub(super) struct Outbox {
     pub producers: Producers,
     pub keys: KeyIndex,
     pub origins: Origins,
+    legacy_versions: LegacyVersions,
     /// The results of the saved writes, which are a prefix of the outbox.
     saved_results: VecDeque<(WritePosition, Outcome)>,
     /// The sizes of the bulk writes, by index.
@@ -139,6 +143,7 @@ impl Outbox {
     /// Returns the write at `index`, or a placeholder under the same id if it is unreadable (rule W3).
     pub fn read_write(&self, storage: &dyn Storage, index: u64) -> Result<Write, StorageError> {
         let mut write = load_write(storage, index)?;
+        write.iter_mut().for_each(|write| self.legacy_versions.fill_versions(index, write));
         write.iter_mut().for_each(|write| self.origins.convert_versions(index, write));
         Ok(write.unwrap_or_else(|| {
             let id = self.get_write_id(index);
@@ -219,6 +224,7 @@ impl Outbox {
 
     fn index_write(&mut self, index: u64, write: &Write) {
         self.producers.insert(index, write.id);
+        self.legacy_versions.index_write(index, write);
         self.bulk_sizes.extend(write.is_bulk().then(|| (index, write.size_bytes() as u64)));
         write.changes.iter().for_each(|change| self.keys.insert(&change.key, index));
     }

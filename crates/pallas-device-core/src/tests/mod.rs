@@ -8,5 +8,6 @@ mod fixture;
 mod full_store;
 mod reads;
 mod subscriptions;
+mod upgrades;
 mod versions;
 mod writes;

@@ -16,6 +16,7 @@ use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::write::{AdmittedWrite, Authorization, Change, Receipt, Write};
 
 use super::Service;
+use super::first_backlogs::FirstBacklogs;
 use crate::archive::UNMATCHED_VERSION;
 use crate::effect::Source;
 
@@ -31,38 +32,50 @@ struct Author {
     is_legacy: bool,
     asked_write: Option<WriteId>,
     answer: Option<(WriteId, Option<Knowledge>)>,
-    /// The last of the writes that the device may have accepted before this session.
-    backlog_end: Option<WriteId>,
-    last_dequeued: Option<WriteId>,
-    is_backlog_admitted: bool,
     /// The newest marker that the device has confirmed for all its later writes.
     confirmed_position: WritePosition,
     is_confirmation_requested: bool,
 }
 
+/// What the decision about a write still needs.
+enum MissingInput {
+    Answer,
+    BacklogEvidence,
+}
+
 impl Author {
-    /// Returns whether the author knew of `erasure` when it made `change`, or `None` if it has to be asked.
-    fn knows_erasure(&self, write_id: WriteId, time_ms: i64, change: &Change, erasure: &Erasure) -> Option<bool> {
+    /// Returns whether the author knew of `erasure` when it made `change`. `is_in_old_backlog` is the result of
+    /// [`FirstBacklogs::precedes_marker`].
+    fn knows_erasure(
+        &self,
+        (write_id, time_ms): (WriteId, i64),
+        change: &Change,
+        erasure: &Erasure,
+        is_in_old_backlog: Option<bool>,
+    ) -> Result<bool, MissingInput> {
         let includes_marker = |(known, shared_position)| erasure.is_known(known, shared_position, time_ms);
         match self.answer {
-            Some((id, Some(knowledge))) if id == write_id => Some(includes_marker(knowledge)),
+            Some((id, Some(knowledge))) if id == write_id => Ok(includes_marker(knowledge)),
             Some((id, Some(knowledge))) if id.producer == write_id.producer && id < write_id => {
-                includes_marker(knowledge).then_some(true)
+                includes_marker(knowledge).then_some(true).ok_or(MissingInput::Answer)
             }
             answer if self.is_legacy || answer == Some((write_id, None)) => {
-                Some(self.infer_is_erasure_known(time_ms, change, erasure))
+                let [if_new, if_old] = [false, true].map(|assumed| {
+                    infer_is_erasure_known(time_ms, change, erasure, is_in_old_backlog.unwrap_or(assumed))
+                });
+                (if_new == if_old).then_some(if_new).ok_or(MissingInput::BacklogEvidence)
             }
-            _ => None,
+            _ => Err(MissingInput::Answer),
         }
     }
+}
 
-    /// Decides for a write of release 0.2. No one of the three indications is reliable, so it takes two.
-    fn infer_is_erasure_known(&self, time_ms: i64, change: &Change, erasure: &Erasure) -> bool {
-        let version = change.if_version.max(change.read_version).unwrap_or_default();
-        let indications = [version.0 > 0, !self.is_backlog_admitted, time_ms < erasure.time_ms];
-        erasure.position != UNAPPLIED_POSITION
-            && (version >= erasure.position || indications.into_iter().filter(|&is_met| is_met).count() < 2)
-    }
+/// Decides for a write of release 0.2. No one of the three indications is reliable, so it takes two.
+fn infer_is_erasure_known(time_ms: i64, change: &Change, erasure: &Erasure, is_in_old_backlog: bool) -> bool {
+    let version = change.if_version.max(change.read_version).unwrap_or_default();
+    let indications = [version.0 > 0, is_in_old_backlog, time_ms < erasure.time_ms];
+    erasure.position != UNAPPLIED_POSITION
+        && (version >= erasure.position || indications.into_iter().filter(|&is_met| is_met).count() < 2)
 }
 
 #[derive(Debug, Default)]
@@ -76,6 +89,7 @@ pub struct ErasureGate {
     /// The admitted writes to the collection of markers that have no receipt yet, in order.
     unapplied_writes: Vec<Write>,
     authors: BTreeMap<ConnectionId, Author>,
+    pub backlogs: FirstBacklogs,
     /// The writes whose authors have to be asked.
     pub pending_queries: Vec<(ConnectionId, WriteId)>,
 }
@@ -86,18 +100,14 @@ impl ErasureGate {
     }
 
     pub fn record_offer(&mut self, connection: ConnectionId, peer: &Peer, writes: &[Write], has_backlog: bool) {
-        let author = self.authors.entry(connection).or_default();
-        author.is_legacy = !peer.supports(Feature::ErasedWrites);
-        author.backlog_end = author.backlog_end.or(writes.last().filter(|_| !has_backlog).map(|write| write.id));
+        self.authors.entry(connection).or_default().is_legacy = !peer.supports(Feature::ErasedWrites);
+        self.backlogs.record_offer(connection, writes, has_backlog);
     }
 
     /// Records that `write_id` has left the queue of `source`, as a new write or as a duplicate.
     pub fn record_dequeued(&mut self, source: Source, write_id: WriteId) {
-        if let Source::Device(connection) = source
-            && let Some(author) = self.authors.get_mut(&connection)
-        {
-            author.is_backlog_admitted |= author.last_dequeued.is_some() && author.last_dequeued == author.backlog_end;
-            author.last_dequeued = Some(write_id);
+        if let Source::Device(connection) = source {
+            self.backlogs.record_dequeued(connection, write_id);
         }
     }
 
@@ -126,19 +136,25 @@ impl ErasureGate {
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.authors.remove(&connection);
+        self.backlogs.remove_connection(connection);
     }
 
-    /// Returns whether `write` has to wait for an answer of its author, and queues the question once.
+    /// Returns whether `write` has to wait for an answer of its author, which it asks once, or for its request of markers.
     pub fn await_answer(&mut self, source: Source, write: &Write) -> bool {
         let Source::Device(connection) = source else { return false };
         let mut erasures = write.changes.iter().filter_map(|change| Some((change, self.filter.find_erasure(change)?)));
         erasures.any(|(change, erasure)| {
             let author = self.authors.entry(connection).or_default();
-            let is_undecided = author.knows_erasure(write.id, write.time_ms, change, erasure).is_none();
-            if is_undecided && author.asked_write.is_none() {
-                self.pending_queries.push((connection, *author.asked_write.insert(write.id)));
+            let is_in_old_backlog = self.backlogs.precedes_marker(connection, write.id, erasure.position);
+            match author.knows_erasure((write.id, write.time_ms), change, erasure, is_in_old_backlog) {
+                Ok(_) => return false,
+                Err(MissingInput::BacklogEvidence) => self.backlogs.await_evidence(connection),
+                Err(MissingInput::Answer) if author.asked_write.is_some() => {}
+                Err(MissingInput::Answer) => {
+                    self.pending_queries.push((connection, *author.asked_write.insert(write.id)))
+                }
             }
-            is_undecided
+            true
         })
     }
 
@@ -157,10 +173,10 @@ impl ErasureGate {
         }
         let is_filtered = self.filter.filter_write(admitted, |change, erasure| match source {
             _ if Mutation::NoErasureFilter.is_enabled() => true,
-            Source::Device(connection) => {
-                self.authors.get(&connection).and_then(|author| author.knows_erasure(id, time_ms, change, erasure))
-                    == Some(true)
-            }
+            Source::Device(connection) => self.authors.get(&connection).is_some_and(|author| {
+                let is_in_old_backlog = self.backlogs.precedes_marker(connection, id, erasure.position);
+                author.knows_erasure((id, time_ms), change, erasure, is_in_old_backlog).unwrap_or(false)
+            }),
             _ => erasure.position <= self.planned_position,
         });
         let has_new_rules = self.format_level >= FormatLevel::V0_3;
@@ -212,8 +228,13 @@ fn insert_marker(index: &mut ErasureIndex, write: &Write, receipt: Option<&Recei
 #[cfg(test)]
 mod tests {
     use pallas_codec::entry::{Operation, Outcome, ProducerId, RecordKey};
+    use pallas_codec::signing::PublicKey;
+    use pallas_wire::client_message::{ClientRequest, ReadRequest};
+    use pallas_wire::collection::ERASURE_COLLECTION;
     use pallas_wire::erasure::ErasureReason;
+    use pallas_wire::query::{ChangeFilter, Query};
     use pallas_wire::record::append_writes;
+    use pallas_wire::time::Instant;
 
     use super::*;
 
@@ -260,7 +281,15 @@ mod tests {
             let mut log = Vec::new();
             append_writes(&mut log, &[create_write(0, 100, marker_changes.clone())]);
             let mut gate = ErasureGate { format_level: FormatLevel::V0_2, ..ErasureGate::new(log.iter().collect()) };
-            gate.authors.insert(ConnectionId(1), Author { is_legacy: true, is_backlog_admitted, ..Author::default() });
+            gate.authors.insert(ConnectionId(1), Author { is_legacy: true, ..Author::default() });
+            let earlier_write = create_write(2, 0, Vec::new()).write;
+            let filter = ChangeFilter { collection: Some(ERASURE_COLLECTION.into()), ..ChangeFilter::default() };
+            let query = Query::Changes { filter, after: WritePosition(0), limit: 8 };
+            let request = ReadRequest { read_id: 1, query, producers: Vec::new(), allow_stale: false };
+            let (now, device_key) = (Instant::default(), PublicKey([1; 32]));
+            gate.backlogs.record_request(now, ConnectionId(1), device_key, &ClientRequest::Read(request));
+            gate.backlogs.record_offer(ConnectionId(1), std::slice::from_ref(&earlier_write), !is_backlog_admitted);
+            gate.record_dequeued(Source::Device(ConnectionId(1)), earlier_write.id);
             let change = Change {
                 read_version: Some(WritePosition(read_version)),
                 ..Change::new(key.clone(), Operation::Put, "{}")

@@ -11,6 +11,7 @@ mod congestion;
 mod credit;
 mod enrolment;
 mod erasure_gate;
+mod first_backlogs;
 mod growth;
 mod offer_queue;
 mod producer_table;
@@ -191,6 +192,9 @@ impl Service {
         {
             roster.send_reply(context, connection, reply);
         }
+        if let Some(session) = context.sessions.get(&connection) {
+            self.admission.erasures.backlogs.record_request(context.now, connection, session.peer.key, &request);
+        }
         match request {
             ClientRequest::Inquire(write_ids) => {
                 find_receipts(context, roster, write_ids, LookupPurpose::Inquiry(connection))
@@ -317,6 +321,7 @@ impl Service {
         }
         self.salvage.admit_planned_writes(context, &mut self.admission);
         self.push_erasure_writes(context.archive.take_erasure_writes());
+        self.admission.resume_undecided_writes(context.now);
         self.reads.answer_confirmed(context, roster, replicator.rounds().last_confirmed());
         if self.get_next_round_time(context, replicator).is_some_and(|time| time <= context.now) {
             self.start_round(context, roster, replicator);
@@ -484,6 +489,7 @@ impl Service {
     ) {
         match lookup.purpose {
             LookupPurpose::Inquiry(connection) => {
+                self.admission.erasures.backlogs.record_inquiry(connection, &receipts);
                 roster.send_reply(context, connection, ClientReply::Logged { receipts })
             }
             LookupPurpose::Duplicates { source, mut writes } => {

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use serde::Deserialize;
-use serde::de::{Deserializer, IgnoredAny, MapAccess, Visitor};
+use serde::de::{Deserializer, Error, IgnoredAny, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 /// Returns the values at the dotted `path` of the object `json`. An array contributes each of its elements.
@@ -20,9 +20,37 @@ pub(super) fn find_field_values<'a>(json: &'a [u8], path: &str) -> Vec<&'a RawVa
     }
 }
 
-/// Borrows the name from the input unless it contains escapes.
-#[derive(Deserialize)]
-struct MemberName<'a>(#[serde(borrow)] Cow<'a, str>);
+/// Returns the text of `json` if it is a string, with replacement characters for an unpaired surrogate.
+pub(super) fn parse_text(json: &str) -> Option<String> {
+    Some(String::from_utf8_lossy(&serde_json::from_str::<StringBytes<'_>>(json).ok()?.0).into_owned())
+}
+
+/// A JSON string as WTF-8, which unlike `str` can hold an unpaired surrogate. It borrows unless there are escapes.
+struct StringBytes<'a>(Cow<'a, [u8]>);
+
+impl<'de> Deserialize<'de> for StringBytes<'de> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_bytes(StringVisitor)
+    }
+}
+
+struct StringVisitor;
+
+impl<'de> Visitor<'de> for StringVisitor {
+    type Value = StringBytes<'de>;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a JSON string")
+    }
+
+    fn visit_borrowed_bytes<E: Error>(self, bytes: &'de [u8]) -> Result<Self::Value, E> {
+        Ok(StringBytes(bytes.into()))
+    }
+
+    fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<Self::Value, E> {
+        Ok(StringBytes(bytes.to_vec().into()))
+    }
+}
 
 /// Yields the last member called `name`, which is the one that `patch` and `increment` keep.
 struct MemberFinder<'a> {
@@ -38,8 +66,8 @@ impl<'de> Visitor<'de> for MemberFinder<'_> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Self::Value, A::Error> {
         let mut found = None;
-        while let Some(MemberName(name)) = members.next_key()? {
-            if name == self.name {
+        while let Some(StringBytes(name)) = members.next_key()? {
+            if *name == *self.name.as_bytes() {
                 found = Some(members.next_value()?);
             } else {
                 members.next_value::<IgnoredAny>()?;

@@ -14,6 +14,7 @@ use pallas_codec::entry::Operation;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use crate::compatibility::Release;
 use crate::panic_guard::catch_panic;
 pub use matcher::TermMatcher;
 pub use term::IndexTerm;
@@ -117,7 +118,7 @@ impl IndexDefinition {
             if self.text == TextMatching::Words
                 && let Some(text) = term.as_text()
             {
-                let expanded = serde_json::from_str::<String>(scalar.get()).ok().and_then(|raw| fold_expanded(&raw));
+                let expanded = extraction::parse_text(scalar.get()).and_then(|raw| fold_expanded(&raw));
                 for spelling in [text].into_iter().chain(expanded.as_deref()) {
                     words::visit_words(spelling, |word| terms.push(IndexTerm::from_folded(word)));
                 }
@@ -127,6 +128,17 @@ impl IndexDefinition {
         terms.sort_unstable();
         terms.dedup();
         terms
+    }
+
+    /// Returns whether an indexed text of `record` has an unpaired surrogate. Releases before 0.4 skip such a text.
+    pub fn has_unpaired_surrogate(&self, record: &[u8]) -> bool {
+        let mut values = extraction::find_field_values(record, &self.field).into_iter().map(RawValue::get);
+        values.any(|json| json.starts_with('"') && serde_json::from_str::<String>(json).is_err())
+    }
+
+    /// Returns whether a server of `release` folds and splits the texts of this index differently.
+    pub fn has_other_terms_in(&self, release: Release) -> bool {
+        release == Release::V0_2 && self.text != TextMatching::Exact
     }
 
     /// Returns the one term under which a query lists `record`, or `None` if it does not match.
@@ -148,7 +160,7 @@ impl IndexDefinition {
         let raw_search = match condition {
             _ if self.text != TextMatching::Words => None,
             IndexCondition::Prefix(text) => Some(text.clone()),
-            IndexCondition::Equal(json) => serde_json::from_str(json).ok(),
+            IndexCondition::Equal(json) => extraction::parse_text(json),
             IndexCondition::Range { .. } => None,
         };
         let Some((raw_search, search)) = raw_search.zip(range.start.as_text()) else { return Ok(range.into()) };

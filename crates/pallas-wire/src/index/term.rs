@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::extraction::parse_text;
 use super::text::append_folded;
 use super::{TermRange, TextMatching};
 
@@ -21,7 +22,7 @@ impl IndexTerm {
     /// Encodes one valid JSON value. Null, objects and arrays have no term.
     pub(super) fn from_json(json: &str, matching: TextMatching) -> Option<Self> {
         match json.as_bytes().first()? {
-            b'"' => Some(Self::from_text(&serde_json::from_str::<String>(json).ok()?, matching)),
+            b'"' => Some(Self::from_text(&parse_text(json)?, matching)),
             b't' | b'f' => Some(Self(vec![BOOLEAN_TAG, u8::from(json == "true")])),
             _ => Self::from_number(json),
         }

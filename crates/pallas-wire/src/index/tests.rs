@@ -142,3 +142,18 @@ fn a_folded_index_ignores_invisible_characters() {
         assert_eq!(actual.as_text(), Some("mohammed ali"), "{invisible:?}");
     }
 }
+
+#[test]
+fn an_unpaired_surrogate_hides_no_text_and_no_member() {
+    let record = br#"{"note": {"\udc00": 1, "text": "penicillin allergy\ud83d"}}"#;
+    for (text, condition) in [
+        (TextMatching::Words, IndexCondition::Equal(r#""allergy""#.into())),
+        (TextMatching::Words, IndexCondition::Equal(r#""penicillin allergy\ud83d""#.into())),
+        (TextMatching::Folded, IndexCondition::Prefix("Penicillin".into())),
+        (TextMatching::Exact, IndexCondition::Equal(r#""penicillin allergy\ud83d""#.into())),
+    ] {
+        let definition = IndexDefinition { collection: "notes".into(), field: "note.text".into(), text };
+        let matcher = definition.resolve_condition(&condition).unwrap();
+        assert!(definition.find_matching_term(record, &matcher).is_some(), "{text:?} {condition:?}");
+    }
+}

@@ -18,7 +18,7 @@ fn add_first_server(cluster: &mut Cluster) -> usize {
     cluster.add_server(ServerDisk { genesis: GenesisState::Pending, ..ServerDisk::default() })
 }
 
-fn revoke_key(cluster: &mut Cluster, key: PublicKey) {
+pub(super) fn revoke_key(cluster: &mut Cluster, key: PublicKey) {
     cluster.servers[0].machine.revoke_key(Revocation::sign(&create_site(), key, None, &create_fleet_key())).unwrap();
     cluster.wait_until(|cluster| cluster.get_status(0).revoked_keys.contains(&key.to_string()));
     cluster.run_for_seconds(1);

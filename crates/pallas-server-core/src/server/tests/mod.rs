@@ -11,4 +11,5 @@ mod identity;
 mod server_node;
 mod succession;
 mod tail_recovery;
+mod upgrades;
 mod write_path;

@@ -12,6 +12,7 @@ use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::record::validate_key;
 use pallas_wire::simulation::{Mutation, RareState};
+use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
 
 use self::bulk_shares::BulkShares;
@@ -188,6 +189,13 @@ impl Admission {
     pub fn record_known_erasures(&mut self, connection: ConnectionId, write_id: WriteId, knowledge: Option<Knowledge>) {
         self.erasures.record_answer(connection, write_id, knowledge);
         self.queues.schedule_turn(Source::Device(connection));
+    }
+
+    /// Resumes the writes whose authors have had the time to request the markers that they lack.
+    pub fn resume_undecided_writes(&mut self, now: Instant) {
+        for connection in self.erasures.backlogs.take_resumed_connections(now) {
+            self.queues.schedule_turn(Source::Device(connection));
+        }
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {

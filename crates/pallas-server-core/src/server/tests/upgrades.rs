@@ -1,0 +1,135 @@
+//! Devices that run an earlier release, or whose store comes from one.
+
+use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_codec::signing::SigningKey;
+use pallas_device_core::Device;
+use pallas_device_core::acceptor::AcceptorConfig;
+use pallas_wire::client_message::{ClientRequest, ReadRequest};
+use pallas_wire::collection::ERASURE_COLLECTION;
+use pallas_wire::compatibility::Release;
+use pallas_wire::query::{ChangeFilter, Query};
+use pallas_wire::write::Write;
+use rand::SeedableRng;
+
+use super::cluster::{Cluster, create_site};
+use super::erasure::erase_records;
+use super::identity::revoke_key;
+
+/// Returns a site with an erased record at version 1, and its key. Device 0 runs 0.2, and is disconnected.
+fn create_site_after_erasure() -> (Cluster, RecordKey) {
+    let mut cluster = Cluster::start_site(12);
+    let key = cluster.save_write(1).changes.remove(0).key;
+    cluster.disconnect_devices(&[0]);
+    cluster.devices[0].peer.release = Release::V0_2;
+    erase_records(&mut cluster, 0, std::slice::from_ref(&key));
+    (cluster, key)
+}
+
+fn reconnect_device(cluster: &mut Cluster) {
+    cluster.disconnect_devices(&[0]);
+    cluster.connect_devices(0, &[0]);
+    cluster.run_for_seconds(1);
+}
+
+fn request_markers(cluster: &mut Cluster) {
+    let filter = ChangeFilter { collection: Some(ERASURE_COLLECTION.into()), ..ChangeFilter::default() };
+    let query = Query::Changes { filter, after: WritePosition(0), limit: 8 };
+    let request = ReadRequest { read_id: 1, query, producers: Vec::new(), allow_stale: false };
+    cluster.devices[0].send_request(ClientRequest::Read(request));
+}
+
+/// Offers a `put` that is dated after the erasure, by an app that has read the record before it.
+fn offer_put(cluster: &mut Cluster, key: &RecordKey) -> Write {
+    let mut write = Write { time_ms: 1, ..cluster.devices[0].create_write("{}") };
+    (write.changes[0].key, write.changes[0].read_version) = (key.clone(), Some(WritePosition(1)));
+    cluster.devices[0].offer_write(&write);
+    write
+}
+
+fn has_taken_effect(cluster: &mut Cluster, write: &Write) -> bool {
+    cluster.wait_until_saved(0, write);
+    cluster.devices[0].receipts[&write.id].outcome.is_effective()
+}
+
+#[test]
+fn a_backlog_of_release_0_2_knows_of_an_erasure_unless_the_device_requests_its_marker() {
+    for lacks_marker in [false, true] {
+        let (mut cluster, key) = create_site_after_erasure();
+        reconnect_device(&mut cluster);
+
+        let write = offer_put(&mut cluster, &key);
+        // The offer overtakes the read.
+        cluster.run_for_seconds(1);
+        if lacks_marker {
+            request_markers(&mut cluster);
+        }
+
+        assert_eq!(has_taken_effect(&mut cluster, &write), !lacks_marker);
+    }
+}
+
+#[test]
+fn a_late_first_write_of_release_0_2_is_no_backlog() {
+    for reconnects in [false, true] {
+        let (mut cluster, key) = create_site_after_erasure();
+        reconnect_device(&mut cluster);
+        request_markers(&mut cluster);
+        cluster.run_for_seconds(5);
+        if reconnects {
+            reconnect_device(&mut cluster);
+        }
+
+        let write = offer_put(&mut cluster, &key);
+
+        assert!(has_taken_effect(&mut cluster, &write));
+    }
+}
+
+#[test]
+fn an_interrupted_backlog_of_release_0_2_still_precedes_the_marker() {
+    let (mut cluster, key) = create_site_after_erasure();
+    reconnect_device(&mut cluster);
+    request_markers(&mut cluster);
+    let writes = vec![cluster.devices[0].create_write("{}")];
+    cluster.devices[0].send_request(ClientRequest::Offer { writes, is_outbox_start: true, has_backlog: true });
+    cluster.run_for_seconds(5);
+    reconnect_device(&mut cluster);
+
+    let (old_write, new_write) = (offer_put(&mut cluster, &key), offer_put(&mut cluster, &key));
+
+    assert!(!has_taken_effect(&mut cluster, &old_write));
+    assert!(has_taken_effect(&mut cluster, &new_write));
+}
+
+#[test]
+fn a_device_of_release_0_2_with_a_write_from_before_the_marker_has_not_applied_it() {
+    let mut cluster = Cluster::start_site(12);
+    cluster.devices[0].peer.release = Release::V0_2;
+    let mut saved = cluster.save_write(0);
+    let key = saved.changes.remove(0).key;
+    erase_records(&mut cluster, 0, std::slice::from_ref(&key));
+    reconnect_device(&mut cluster);
+    cluster.devices[0].send_request(ClientRequest::Inquire(vec![saved.id]));
+    cluster.run_for_seconds(1);
+
+    let write = offer_put(&mut cluster, &key);
+
+    assert!(!has_taken_effect(&mut cluster, &write));
+}
+
+#[test]
+fn a_store_in_which_only_the_register_has_the_revocation_opens_as_revoked() {
+    let mut cluster = Cluster::start_site(12);
+    let peer = cluster.devices[0].peer.clone();
+    revoke_key(&mut cluster, peer.key);
+    let config = AcceptorConfig {
+        signing_key: SigningKey::from_seed(&[0; 32]),
+        previous_signing_key: None,
+        site: create_site(),
+    };
+
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let device = Device::load(config, peer, &mut cluster.devices[0].storage, &mut rng).unwrap();
+
+    assert!(device.get_status().is_revoked);
+}
