@@ -1,6 +1,7 @@
 //! The table of all sites, worst first.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use pallas_wire::identity::Site;
@@ -10,10 +11,18 @@ use serde::Serialize;
 use crate::backup::MAX_MANUAL_AGE_SECONDS;
 use crate::finding::{Headline, Level, format_bytes, format_duration};
 use crate::report::{SiteReport, VerifiedReport, convert_to_unix_time};
+use crate::selection::select_report;
 
 const MISSING_REPORT_ADVICE: &str =
     "Call the site: ask whether work is being saved, and for the report on the server's status page.";
 const WRONG_CLOCK_ADVICE: &str = "Ask the site to correct the server's clock, and then for a new report.";
+const OLD_REPORT_ADVICE: &str = "The report arrived recently, so its server's clock may be behind.";
+const STANDBY_ADVICE: &str =
+    "The serving server has not reported. Ask the site to set its report_url, or for the report on its status page.";
+const DISPUTE_ADVICE: &str =
+    "The site's servers report each other as revoked. Revoke the one that is lost with the fleet key.";
+const UNKNOWN_SITE_ADVICE: &str =
+    "The fleet directory lacks this site, so it cannot issue its credentials or orders. Restore a newer backup of it.";
 
 pub const COLUMNS: [&str; 10] =
     ["Site", "Level", "Report age", "Server", "Epoch", "Devices", "Margin", "History", "Backup age", "Summary"];
@@ -21,7 +30,7 @@ pub const COLUMNS: [&str; 10] =
 #[derive(Debug, Serialize)]
 pub struct SiteRow {
     pub site: String,
-    /// At least `warning` if the report is missing, stale or of unknown age.
+    /// `ok` only with a recent report of the serving server.
     pub level: Level,
     pub summary: String,
     /// The cause and what to do, as whole sentences.
@@ -35,24 +44,41 @@ pub struct SiteRow {
     pub report: Option<SiteReport>,
 }
 
-/// Returns one row for each of `sites`, from its newest report. A report is stale after `max_age`.
+/// Returns one row for each of `sites`, and for each other site in `reports`. A report is stale after `max_age`.
 pub fn build_table(sites: &[Site], reports: &[VerifiedReport], now: SystemTime, max_age: Duration) -> Vec<SiteRow> {
+    let now = convert_to_unix_time(now);
     let build_row = |site: &Site| {
-        let reports = reports.iter().filter(|verified| verified.site.id == site.id);
+        let reports = Vec::from_iter(reports.iter().filter(|verified| verified.site.id == site.id));
         let sized = reports
-            .clone()
+            .iter()
             .filter(|VerifiedReport { report, .. }| report.stored_bytes > 0 || report.state == ServerState::Serving);
-        let stored_bytes = sized.max_by_key(|verified| verified.sort_time).map(|verified| verified.report.stored_bytes);
-        let backup_time = reports.clone().filter_map(get_backup_time).max();
-        let (selected, now) = (select_report(reports.clone()), convert_to_unix_time(now));
-        let backup_headline = selected.and_then(|selected| assess_backups(selected, reports));
-        SiteRow {
+        let stored_bytes =
+            sized.max_by_key(|verified| verified.estimate_time()).map(|verified| verified.report.stored_bytes);
+        let backup_time = reports.iter().copied().filter_map(get_backup_time).max();
+        let selected = select_report(&reports);
+        let backup_headline = selected.and_then(|selected| assess_backups(selected, reports.iter().copied()));
+        let mut row = SiteRow {
             stored_bytes,
             backup_age_seconds: backup_time.map(|time| now.saturating_sub(time)),
             ..SiteRow::new(site, selected, backup_headline, now, max_age)
+        };
+        let is_disputed = |verified: &&VerifiedReport| reports.iter().any(|other| other.lists_as_revoked(verified));
+        let is_standby = |report: &SiteReport| report.state == ServerState::Standby && report.level < Level::Critical;
+        for (applies, advice) in [
+            (row.report.as_ref().is_some_and(is_standby), STANDBY_ADVICE),
+            (reports.iter().any(is_disputed), DISPUTE_ADVICE),
+            (sites.iter().all(|known| known.id != site.id), UNKNOWN_SITE_ADVICE),
+        ] {
+            if applies {
+                row.level = row.level.max(Level::Warning);
+                row.advice.push(advice);
+            }
         }
+        row
     };
-    let mut rows: Vec<_> = sites.iter().map(build_row).collect();
+    let mut listed_ids = BTreeSet::new();
+    let all_sites = sites.iter().chain(reports.iter().map(|verified| &verified.site));
+    let mut rows: Vec<_> = all_sites.filter(|site| listed_ids.insert(site.id)).map(build_row).collect();
     rows.sort_by_key(|row| {
         let margin = row.report.as_ref().and_then(|report| report.margin);
         (Reverse(row.level), margin, Reverse(row.age_seconds.unwrap_or(u64::MAX)))
@@ -61,7 +87,7 @@ pub fn build_table(sites: &[Site], reports: &[VerifiedReport], now: SystemTime, 
 }
 
 fn get_backup_time(verified: &VerifiedReport) -> Option<u64> {
-    verified.sort_time.checked_sub(verified.backup_age_seconds?)
+    verified.estimate_time().checked_sub(verified.backup_age_seconds?)
 }
 
 /// Finds what the server of `selected` may not report itself, because it is of release 0.2 or its site has that format.
@@ -70,25 +96,12 @@ fn assess_backups<'a>(
     reports: impl Iterator<Item = &'a VerifiedReport>,
 ) -> Option<Headline> {
     let newest = reports.max_by_key(|verified| get_backup_time(verified))?;
-    let age_seconds = selected.sort_time.saturating_sub(get_backup_time(newest)?);
+    let age_seconds = selected.estimate_time().saturating_sub(get_backup_time(newest)?);
     let has_taken_over = selected.report.state == ServerState::Serving && selected.report.epoch > newest.report.epoch;
     if has_taken_over && selected.backup_age_seconds.is_none() {
         return Some(Headline::BackupStopped);
     }
     (age_seconds > MAX_MANUAL_AGE_SECONDS).then_some(Headline::BackupStale)
-}
-
-fn select_report<'a>(reports: impl Iterator<Item = &'a VerifiedReport> + Clone) -> Option<&'a VerifiedReport> {
-    // A standby knows little about the site, so it counts only if no other server of its epoch has reported.
-    let leading = reports.clone().max_by_key(|VerifiedReport { report, sort_time, .. }| {
-        (report.epoch, report.state != ServerState::Standby, *sort_time, Reverse(report.unix_time))
-    })?;
-    // Staff switch a spare on when the server has died, so its later report of trouble counts whatever its epoch.
-    let troubled = reports.filter(|VerifiedReport { report, sort_time, .. }| {
-        let is_unfit = report.state == ServerState::Standby && report.level == Level::Critical;
-        (report.is_isolated() || is_unfit) && *sort_time >= leading.sort_time
-    });
-    troubled.max_by_key(|verified| verified.sort_time).or(Some(leading))
 }
 
 impl SiteRow {
@@ -100,7 +113,9 @@ impl SiteRow {
         max_age: Duration,
     ) -> Self {
         let report = verified.map(|verified| verified.report.clone());
-        let age_seconds = report.as_ref().and_then(|report| report.get_age(now));
+        let get_arrival_age = |verified: &VerifiedReport| now.saturating_sub(verified.arrival_time.as_secs());
+        let age_seconds =
+            verified.and_then(|verified| Some(verified.report.get_age(now)?.max(get_arrival_age(verified))));
         let (mut level, mut summary, report_advice) = match (&report, age_seconds) {
             (None, _) => (Level::Warning, "No report.".to_owned(), Some(MISSING_REPORT_ADVICE)),
             (Some(report), Some(age)) if age <= max_age.as_secs() => (report.level, report.headline.clone(), None),
@@ -121,7 +136,10 @@ impl SiteRow {
         let server = verified.map(|verified| verified.server.name.to_string());
         let cause =
             report.as_ref().filter(|report| report.is_isolated()).map(|_| "The server finds no device of the site.");
-        let advice = report_advice.into_iter().chain(cause).chain(Headline::list_actions(&summary)).collect();
+        let is_clock_suspect = age_seconds > Some(max_age.as_secs())
+            && verified.is_some_and(|verified| verified.is_collected && get_arrival_age(verified) <= max_age.as_secs());
+        let causes = is_clock_suspect.then_some(OLD_REPORT_ADVICE).into_iter().chain(cause);
+        let advice = report_advice.into_iter().chain(causes).chain(Headline::list_actions(&summary)).collect();
         Self {
             site: site.name.clone(),
             level,
@@ -162,6 +180,8 @@ mod tests {
     use pallas_wire::status::archive::Shortage;
 
     use super::*;
+    use crate::report::{ReportContext, ReportId};
+    use crate::selection::find_revoked_reports;
     use crate::server::ServerOverview;
 
     const NOW: u64 = 1_000_000;
@@ -177,7 +197,7 @@ mod tests {
         let template = SiteReport::new(&ServerOverview::new("", "", Default::default(), None), now);
         let reports = [
             (0, 2, ServerState::Serving, Level::Ok, NOW - 60),
-            (0, 1, ServerState::Electing, Level::Critical, NOW),
+            (0, 1, ServerState::Electing, Level::Critical, NOW - 61),
             (1, 1, ServerState::Serving, Level::Ok, NOW - 7200),
             (3, 2, ServerState::Restoring, Level::Critical, NOW - 60),
             (3, 2, ServerState::Standby, Level::Ok, NOW),
@@ -186,7 +206,9 @@ mod tests {
         .map(|(site_index, epoch, state, level, unix_time): (usize, _, _, _, _)| VerifiedReport {
             site: sites[site_index].clone(),
             backup_age_seconds: None,
-            sort_time: unix_time,
+            context: None,
+            arrival_time: Duration::from_secs(unix_time.min(NOW)),
+            is_collected: false,
             server: Peer::new(PublicKey::default(), "server", Role::Server),
             report: SiteReport { epoch, state, level, unix_time, connected_device_count: 3, ..template.clone() },
         });
@@ -209,7 +231,9 @@ mod tests {
             server: Peer::new(PublicKey::default(), "server", Role::Server),
             report: SiteReport::new(&ServerOverview::new("", "", status, None), time),
             backup_age_seconds,
-            sort_time: unix_time,
+            context: None,
+            arrival_time: Duration::from_secs(unix_time.min(NOW)),
+            is_collected: false,
         }
     }
 
@@ -250,13 +274,89 @@ mod tests {
 
     #[test]
     fn a_report_from_a_corrected_clock_wins_but_a_replayed_one_does_not() {
-        let now = SystemTime::UNIX_EPOCH + Duration::from_secs(NOW);
-        let future =
-            create_report(create_serving_status(1), 2 * NOW, None).with_arrival_time(now - Duration::from_secs(9), now);
+        let arrival_time = Duration::from_secs(NOW - 9);
+        let future = VerifiedReport { arrival_time, ..create_report(create_serving_status(1), 2 * NOW, None) };
         let corrected =
             create_report(ServerStatus { epoch: 1, connected_device_count: 1, ..Default::default() }, NOW, None);
         assert!(corrected.replaces(&future));
         assert!(!create_report(create_serving_status(1), NOW - 1, None).replaces(&corrected));
         assert!(format_summary(&[corrected, future]).starts_with("Work is not being saved."));
+    }
+
+    /// Returns a collected report of process 0 of the server with the key `server_index`.
+    fn collect_report(server_index: u8, state: ServerState, epoch: u64, age_seconds: u64) -> VerifiedReport {
+        let mut verified = create_report(ServerStatus { state, epoch, ..Default::default() }, NOW - age_seconds, None);
+        verified.report.level = if state == ServerState::Electing { Level::Critical } else { Level::Ok };
+        verified.report.connected_device_count = 2;
+        verified.server.key = PublicKey([server_index; 32]);
+        let id = ReportId { process_id: 0, sequence: NOW - age_seconds };
+        let context = Some(ReportContext { id, revoked_keys: BTreeSet::new() });
+        VerifiedReport { context, is_collected: true, ..verified }
+    }
+
+    fn get_level(reports: &[&VerifiedReport]) -> Level {
+        let (reports, now) = (Vec::from_iter(reports.iter().copied().cloned()), Duration::from_secs(NOW));
+        build_table(&[reports[0].site.clone()], &reports, SystemTime::UNIX_EPOCH + now, Duration::from_secs(3600))[0]
+            .level
+    }
+
+    #[test]
+    fn a_blocked_spare_counts_with_any_epoch_and_clock_until_the_server_reports_again() {
+        let [before, after] = [60, 0].map(|age_seconds| collect_report(1, ServerState::Serving, 2, age_seconds));
+        for (epoch, unix_time, is_collected) in
+            [(1, NOW - 30, true), (2, 5, true), (2, NOW - 90, false), (0, 2 * NOW, false), (2, NOW + 300, true)]
+        {
+            let mut spare = VerifiedReport { is_collected, ..collect_report(2, ServerState::Electing, epoch, 30) };
+            spare.report.unix_time = unix_time;
+            assert_eq!([&before, &after].map(|server| get_level(&[server, &spare])), [Level::Critical, Level::Ok]);
+        }
+    }
+
+    #[test]
+    fn an_old_report_that_is_carried_in_late_hides_no_trouble() {
+        let (old, arrival_time) = (collect_report(1, ServerState::Serving, 2, 60), Duration::from_secs(NOW));
+        let carried = VerifiedReport { arrival_time, is_collected: false, ..old };
+        for server_index in [1, 2] {
+            let troubled = collect_report(server_index, ServerState::Electing, 2, 30);
+            assert!(!carried.replaces(&troubled));
+            assert_eq!(get_level(&[&carried, &troubled]), Level::Critical);
+        }
+    }
+
+    #[test]
+    fn a_standby_neither_makes_a_site_ok_nor_hides_its_server() {
+        let mut server = collect_report(1, ServerState::Serving, 2, 60);
+        let [current, newer] = [2, 3].map(|epoch| collect_report(2, ServerState::Standby, epoch, 0));
+        assert_eq!(get_level(&[&server, &current]), Level::Ok);
+        assert_eq!([get_level(&[&current]), get_level(&[&server, &newer])], [Level::Warning; 2]);
+
+        let mut namesake = collect_report(1, ServerState::Standby, 2, 0);
+        namesake.context.as_mut().unwrap().id.process_id = 1;
+        server.report.level = Level::Critical;
+        assert_eq!(get_level(&[&server, &namesake]), Level::Critical);
+    }
+
+    #[test]
+    fn a_site_that_the_fleet_directory_lacks_has_a_row() {
+        let (report, now) = (collect_report(1, ServerState::Serving, 1, 0), Duration::from_secs(NOW));
+        let rows = build_table(&[], &[report], SystemTime::UNIX_EPOCH + now, Duration::from_secs(3600));
+        assert_eq!((&*rows[0].site, rows[0].level), ("north", Level::Warning));
+    }
+
+    #[test]
+    fn a_revoked_server_is_skipped_and_cannot_silence_the_one_that_reports_it() {
+        let mut reports = [1, 2].map(|index| collect_report(index, ServerState::Serving, index.into(), 0));
+        let list_as_revoked = |verified: &mut VerifiedReport, server_index| {
+            verified.context.as_mut().unwrap().revoked_keys.insert(PublicKey([server_index; 32]).into());
+        };
+        list_as_revoked(&mut reports[0], 2);
+        assert_eq!(find_revoked_reports(&reports), [false, true]);
+
+        list_as_revoked(&mut reports[1], 1);
+        assert_eq!(find_revoked_reports(&reports), [false, false]);
+        assert_eq!(get_level(&[&reports[0], &reports[1]]), Level::Warning);
+
+        list_as_revoked(&mut reports[1], 2);
+        assert_eq!(find_revoked_reports(&reports), [false, true]);
     }
 }

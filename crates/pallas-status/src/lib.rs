@@ -8,4 +8,5 @@ pub mod metrics;
 pub mod page;
 pub mod privacy;
 pub mod report;
+pub mod selection;
 pub mod server;

@@ -1,14 +1,15 @@
 //! The signed report that a server sends to headquarters. It contains no record data and no device name.
 
 use std::cmp::Reverse;
-use std::time::SystemTime;
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
 
 use pallas_codec::signing::{PublicKey, Signature};
 use pallas_codec::versioned::{Format, Migration, migrate};
 use pallas_net::Credential;
 use pallas_net::document::Document;
 use pallas_wire::identity::{Certificate, CertificateError, Peer, Role, Site};
-use pallas_wire::status::ServerState;
+use pallas_wire::status::{ServerFault, ServerState, ServerStatus};
 use serde::{Deserialize, Serialize};
 
 use crate::finding::{Headline, Level};
@@ -77,6 +78,40 @@ pub fn convert_to_unix_time(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 
+/// Orders the reports of one server process without a clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportId {
+    /// Random at each start.
+    pub process_id: u64,
+    pub sequence: u64,
+}
+
+/// The first 8 bytes of a public key. A report lists every revoked key of its site, and may use a metered link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyPrefix([u8; 8]);
+
+impl From<PublicKey> for KeyPrefix {
+    fn from(key: PublicKey) -> Self {
+        Self(*key.0.first_chunk().expect("a key is longer than its prefix"))
+    }
+}
+
+/// The signed fields that version 3 adds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportContext {
+    pub id: ReportId,
+    pub revoked_keys: BTreeSet<KeyPrefix>,
+}
+
+impl ReportContext {
+    /// Devices tell a revoked server only that it is revoked, so `status` does not list its `own_key`.
+    pub fn new(id: ReportId, status: &ServerStatus, own_key: PublicKey) -> Self {
+        let parse_prefix = |key: &String| Some(KeyPrefix(u64::from_str_radix(key.get(..16)?, 16).ok()?.to_be_bytes()));
+        let own_prefix = (status.fault == Some(ServerFault::Revoked)).then(|| own_key.into());
+        Self { id, revoked_keys: status.revoked_keys.iter().filter_map(parse_prefix).chain(own_prefix).collect() }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignedReport {
     site: Site,
@@ -85,27 +120,46 @@ pub struct SignedReport {
     signature: Signature,
     /// The age of the server's last backup at the time of the report.
     backup_age_seconds: Option<u64>,
+    context: Option<ReportContext>,
+    /// The collector's clock when it received the report. Unlike a file's time, it survives a copy. It is not signed.
+    pub collection_time: Option<SystemTime>,
 }
 
 #[derive(Deserialize)]
 struct SignedReportV1(Site, Vec<Certificate>, SiteReport, Signature);
 
+#[derive(Deserialize)]
+struct SignedReportV2(SignedReportV1, Option<u64>);
+
 impl From<SignedReportV1> for SignedReport {
     fn from(SignedReportV1(site, chain, report, signature): SignedReportV1) -> Self {
-        Self { site, chain, report, signature, backup_age_seconds: None }
+        Self { site, chain, report, signature, backup_age_seconds: None, context: None, collection_time: None }
     }
 }
 
-/// Without a backup, these are the bytes that version 1 signs.
-fn encode_for_signature(report: &SiteReport, backup_age_seconds: Option<u64>) -> Vec<u8> {
+impl From<SignedReportV2> for SignedReport {
+    fn from(SignedReportV2(first_version, backup_age_seconds): SignedReportV2) -> Self {
+        Self { backup_age_seconds, ..first_version.into() }
+    }
+}
+
+/// Without a `context`, these are the bytes that version 2 signs, and without a backup too, those of version 1.
+fn encode_for_signature(
+    report: &SiteReport,
+    backup_age_seconds: Option<u64>,
+    context: Option<&ReportContext>,
+) -> Vec<u8> {
+    if let Some(context) = context {
+        return Format::new(SignedReport::FORMAT.name, 3).encode(&(report, backup_age_seconds, context));
+    }
     let mut bytes = Format::new(SignedReport::FORMAT.name, 1).encode(report);
     bytes.extend(backup_age_seconds.into_iter().flat_map(u64::to_le_bytes));
     bytes
 }
 
 impl Document for SignedReport {
-    const FORMAT: Format = Format::new("site report", 2);
-    const MIGRATIONS: &'static [Migration<Self>] = &[migrate::<SignedReportV1, _>];
+    const FORMAT: Format = Format::new("site report", 3);
+    const MIGRATIONS: &'static [Migration<Self>] = &[migrate::<SignedReportV1, _>, migrate::<SignedReportV2, _>];
 }
 
 #[derive(Clone, Debug)]
@@ -114,38 +168,81 @@ pub struct VerifiedReport {
     pub server: Peer,
     pub report: SiteReport,
     pub backup_age_seconds: Option<u64>,
-    /// Orders the reports of a site. It is `report.unix_time`, unless [`Self::with_arrival_time`] has disproved that.
-    pub sort_time: u64,
+    /// `None` from a server before release 0.4.
+    pub context: Option<ReportContext>,
+    /// When the report reached headquarters, since 1970.
+    pub arrival_time: Duration,
+    /// Whether a collector received the report as it was made. A carried file may arrive long after.
+    pub is_collected: bool,
 }
 
 impl VerifiedReport {
-    /// Orders a report that is dated in the future by its `arrival_time` at headquarters.
-    pub fn with_arrival_time(self, arrival_time: SystemTime, now: SystemTime) -> Self {
-        let is_plausible = self.report.get_age(convert_to_unix_time(now)).is_some();
-        if is_plausible { self } else { Self { sort_time: convert_to_unix_time(arrival_time.min(now)), ..self } }
+    /// Returns the report's Unix time, unless its arrival disproves that.
+    pub(crate) fn estimate_time(&self) -> u64 {
+        self.report.unix_time.min(self.arrival_time.as_secs())
     }
 
-    /// Returns whether this report replaces `stored` of the same server, whose clock or epoch may have been reset since.
+    pub fn get_process_id(&self) -> Option<u64> {
+        self.context.as_ref().map(|context| context.id.process_id)
+    }
+
+    /// Returns whether the server has won the report's epoch, and has a quorum or is still restoring.
+    pub fn is_from_leader(&self) -> bool {
+        matches!(self.report.state, ServerState::Serving | ServerState::Restoring)
+    }
+
+    /// Returns whether this report is later than `other`, or `None` if they are not from one process.
+    pub(crate) fn compare_sequences(&self, other: &Self) -> Option<bool> {
+        let (id, other_id) = (self.context.as_ref()?.id, other.context.as_ref()?.id);
+        (self.server.key == other.server.key && id.process_id == other_id.process_id)
+            .then_some(id.sequence > other_id.sequence)
+    }
+
+    /// Returns whether this report is certainly later than `other`. No server's clock can prove that by itself.
+    pub(crate) fn is_later(&self, other: &Self) -> bool {
+        self.compare_sequences(other).unwrap_or_else(|| {
+            self.arrival_time > other.arrival_time
+                && (self.is_collected && other.is_collected || self.estimate_time() >= other.estimate_time())
+        })
+    }
+
+    pub(crate) fn lists_as_revoked(&self, other: &Self) -> bool {
+        let is_listed = |context: &ReportContext| context.revoked_keys.contains(&other.server.key.into());
+        self.site.id == other.site.id && self.context.as_ref().is_some_and(is_listed)
+    }
+
+    /// Returns whether this report replaces `stored` of the same server, and so is no replay. Without a sequence number,
+    /// the server's clock or epoch may have been reset since.
     pub fn replaces(&self, stored: &Self) -> bool {
         let (new, old) = (&self.report, &stored.report);
         let has_advanced = (new.epoch, new.saved_position) > (old.epoch, old.saved_position);
-        self.sort_time >= stored.sort_time
-            || stored.sort_time != old.unix_time
-            || (new.epoch > old.epoch && old.epoch > 0)
-            || (has_advanced && old.state == ServerState::Serving)
+        self.compare_sequences(stored).unwrap_or_else(|| {
+            new != old
+                && (new.unix_time >= old.unix_time
+                    || old.get_age(stored.arrival_time.as_secs()).is_none()
+                    || (new.epoch > old.epoch && old.epoch > 0)
+                    || (has_advanced && old.state == ServerState::Serving)
+                    || (!self.is_from_leader() && new.level == Level::Critical))
+        })
     }
 }
 
 impl SignedReport {
-    pub fn sign(report: SiteReport, backup_age_seconds: Option<u64>, credential: &Credential) -> Self {
-        let signature =
-            credential.signing_key().sign(SIGNATURE_DOMAIN, &encode_for_signature(&report, backup_age_seconds));
+    pub fn sign(
+        report: SiteReport,
+        backup_age_seconds: Option<u64>,
+        context: ReportContext,
+        credential: &Credential,
+    ) -> Self {
+        let message = encode_for_signature(&report, backup_age_seconds, Some(&context));
         Self {
             site: credential.site().clone(),
             chain: credential.chain().to_vec(),
             report,
-            signature,
+            signature: credential.signing_key().sign(SIGNATURE_DOMAIN, &message),
             backup_age_seconds,
+            context: Some(context),
+            collection_time: None,
         }
     }
 
@@ -158,19 +255,23 @@ impl SignedReport {
         self.backup_age_seconds.is_some()
     }
 
-    /// Checks that a server of a site of the fleet signed the report.
-    pub fn verify(self, fleet_key: PublicKey) -> Result<VerifiedReport, CertificateError> {
-        let site = Site { fleet_key, ..self.site };
-        let server = site.verify_role(&self.chain, Role::Server)?;
-        if !server.key.verify(
-            SIGNATURE_DOMAIN,
-            &encode_for_signature(&self.report, self.backup_age_seconds),
-            &self.signature,
-        ) {
+    pub fn count_revoked_keys(&self) -> usize {
+        self.context.as_ref().map_or(0, |context| context.revoked_keys.len())
+    }
+
+    /// Checks that a server of a site of the fleet signed the report. `file_time` is the arrival of a carried one.
+    pub fn verify(self, fleet_key: PublicKey, file_time: SystemTime) -> Result<VerifiedReport, CertificateError> {
+        let Self { site, chain, report, signature, backup_age_seconds, context, collection_time } = self;
+        let site = Site { fleet_key, ..site };
+        let server = site.verify_role(&chain, Role::Server)?;
+        let message = encode_for_signature(&report, backup_age_seconds, context.as_ref());
+        if !server.key.verify(SIGNATURE_DOMAIN, &message, &signature) {
             return Err(CertificateError::InvalidSignature);
         }
-        let Self { report, backup_age_seconds, .. } = self;
-        Ok(VerifiedReport { site, server, sort_time: report.unix_time, report, backup_age_seconds })
+        let arrival_time =
+            collection_time.unwrap_or(file_time).duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let is_collected = collection_time.is_some();
+        Ok(VerifiedReport { site, server, report, backup_age_seconds, context, arrival_time, is_collected })
     }
 }
 
@@ -187,25 +288,29 @@ mod tests {
         let fleet = FleetDirectory::create(directory.path()).unwrap();
         let fleet_key = fleet.create_site("north").unwrap().fleet_key;
         let report = SiteReport::new(&ServerOverview::new("", "", Default::default(), None), SystemTime::UNIX_EPOCH);
+        let revoked_key = PublicKey(std::array::from_fn(|index| index as u8));
+        let status = ServerStatus { revoked_keys: vec![revoked_key.to_string()], ..ServerStatus::default() };
+        let context = ReportContext::new(ReportId { process_id: 1, sequence: 2 }, &status, fleet_key);
+        assert_eq!(context.revoked_keys, [revoked_key.into()].into());
+        let verify = |signed: SignedReport| signed.verify(fleet_key, SystemTime::UNIX_EPOCH);
         let sign_as = |role| {
             SignedReport::sign(
                 report.clone(),
                 Some(60),
+                context.clone(),
                 &fleet.issue_credential("north", role, "node", Access::default()).unwrap(),
             )
         };
-        assert!(sign_as(Role::Device).verify(fleet_key).is_err());
+        assert!(verify(sign_as(Role::Device)).is_err());
         let signed = sign_as(Role::Server);
-        let (encoded, expected) = (SignedReport::FORMAT.encode(&signed), signed.verify(fleet_key).unwrap());
+        let (encoded, expected) = (SignedReport::FORMAT.encode(&signed), verify(signed).unwrap());
 
         for bit_index in 0..8 * encoded.len() {
             let mut mutated = encoded.clone();
             mutated[bit_index / 8] ^= 1 << (bit_index % 8);
-            if let Ok(Ok(actual)) =
-                SignedReport::FORMAT.decode(&mutated).map(|signed: SignedReport| signed.verify(fleet_key))
-            {
+            if let Ok(Ok(actual)) = SignedReport::FORMAT.decode(&mutated).map(verify) {
                 assert_eq!((&actual.site, &actual.server, &actual.report), (&expected.site, &expected.server, &report));
-                assert_eq!(actual.backup_age_seconds, Some(60));
+                assert_eq!((actual.backup_age_seconds, &actual.context), (Some(60), &expected.context));
             }
         }
     }

@@ -10,7 +10,7 @@ use reqwest::{Client, Url};
 use super::StatusSource;
 use crate::handle::ServerStopped;
 
-/// A change of state, level, advice or clock is reported within this time.
+/// A change of state, level, advice, revocations or clock is reported within this time.
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// An unchanged site is reported this often. A request has about 1 kB, which a metered satellite link can afford.
 const REPORT_INTERVAL: Duration = Duration::from_secs(15 * 60);
@@ -38,6 +38,7 @@ async fn send_reports(source: StatusSource, client: Client, url: Url) -> Result<
             report.level,
             Headline::list_actions(&report.headline),
             signed.has_backup(),
+            signed.count_revoked_keys(),
         ));
         let start_time = report.unix_time.saturating_sub(started_at.elapsed().as_secs());
         if start_time.abs_diff(known_start_time) > MAX_CLOCK_STEP_SECONDS {

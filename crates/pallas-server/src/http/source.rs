@@ -1,12 +1,13 @@
 //! Collects the server's status for its pages, for its reports and for devices.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use pallas_net::{Credential, Endpoint};
 use pallas_status::privacy::redact_status;
-use pallas_status::report::{SignedReport, SiteReport};
+use pallas_status::report::{ReportContext, ReportId, SignedReport, SiteReport};
 use pallas_status::server::{DEFAULT_DEVICE_ROWS, ServerOverview, ServerSnapshot};
 
 use crate::copy::backup::schedule::BackupSchedule;
@@ -14,6 +15,9 @@ use crate::handle::{ServerHandle, ServerStopped};
 
 /// However many devices ask, the event loop builds one snapshot for them in this time.
 const SNAPSHOT_CACHE_DURATION: Duration = Duration::from_millis(500);
+
+static PROCESS_ID: LazyLock<u64> = LazyLock::new(rand::random);
+static REPORT_COUNT: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Clone)]
 pub(crate) struct StatusSource {
@@ -47,10 +51,12 @@ impl StatusSource {
     }
 
     pub async fn create_report(&self) -> Result<SignedReport, ServerStopped> {
+        let id = ReportId { process_id: *PROCESS_ID, sequence: REPORT_COUNT.fetch_add(1, Ordering::Relaxed) };
         let overview = self.get_overview().await?;
         Ok(SignedReport::sign(
             SiteReport::new(&overview, SystemTime::now()),
             overview.backup.age_seconds,
+            ReportContext::new(id, &overview.status, self.credential.peer().key),
             &self.credential,
         ))
     }

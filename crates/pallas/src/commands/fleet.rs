@@ -26,7 +26,7 @@ pub enum FleetCommand {
         /// The file fleet-public-key from the fleet directory; the collector needs no secret
         #[arg(long, value_name = "FILE")]
         public_key: PathBuf,
-        /// Directory in which to keep each server's newest report
+        /// Directory in which to keep the servers' newest reports
         #[arg(long, value_name = "DIR")]
         reports: PathBuf,
         /// TCP address on which to receive reports
