@@ -8,12 +8,13 @@ use pallas_codec::signing::{PublicKey, SigningKey};
 use pallas_codec::versioned::Format;
 use pallas_wire::erasure::{ErasureOrder, ErasureTarget};
 use pallas_wire::forced_recovery::{RecoveryOrder, RecoveryRequest};
-use pallas_wire::identity::{Access, Revocation, Role, Site, SiteId, Subject};
+use pallas_wire::identity::{Access, Revocation, Role, Site, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::credential::Issuer;
 use crate::document::{Document, DocumentError};
 use crate::files::{self, FileError};
+use crate::issued::IssuedSubjects;
 use crate::{Credential, CredentialError, validate_name};
 
 const FLEET_KEY_FILE: &str = "fleet-key";
@@ -45,6 +46,8 @@ pub enum FleetError {
     SiteNotFound(String),
     #[error("site name {0:?} must not start with a period or contain a slash or backslash")]
     InvalidSiteName(String),
+    #[error("the key belongs to site {0:?}; check --site")]
+    KeyOfOtherSite(String),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,10 +67,6 @@ struct SiteKeyFile {
 
 impl Document for SiteKeyFile {
     const FORMAT: Format = Format::new("site key", 1);
-}
-
-impl Document for Subject {
-    const FORMAT: Format = Format::new("issued subject", 1);
 }
 
 impl Document for Revocation {
@@ -152,7 +151,7 @@ impl FleetDirectory {
         let issuer = Issuer { site: &site, chain: &[], signing_key: &self.signing_key };
         let mut credential = issuer.issue_credential(role, name, access)?;
         let subject = &credential.chain()[0].subject;
-        subject.write_new(&directory.join(ISSUED_DIRECTORY).join(subject.key.to_string()))?;
+        self.open_issued(site_name)?.insert_subject(subject)?;
         if role == Role::Server {
             let is_first_server = is_created(subject.write_new(&directory.join(FIRST_SERVER_FILE)))?;
             credential.add_server_secrets(data_key, is_first_server);
@@ -160,20 +159,38 @@ impl FleetDirectory {
         Ok(credential)
     }
 
-    /// Returns the subjects of all credentials that this directory issued for a site.
-    pub fn list_issued(&self, site_name: &str) -> Result<Vec<Subject>, FleetError> {
-        self.get_site(site_name)?;
-        let paths = files::list_directory(&self.get_site_directory(site_name)?.join(ISSUED_DIRECTORY))?;
-        Ok(paths.iter().map(|path| Subject::read_from(path)).collect::<Result<_, _>>()?)
+    /// Undoes [`Self::issue_credential`] for a `credential` of which no copy exists.
+    pub fn withdraw_credential(&self, credential: &Credential) -> Result<(), FleetError> {
+        let site_name = &credential.site().name;
+        if credential.require_unused_first_server().is_ok() {
+            let path = self.get_site_directory(site_name)?.join(FIRST_SERVER_FILE);
+            std::fs::remove_file(&path)
+                .and_then(|()| files::sync_parent(&path))
+                .map_err(FileError::wrap("delete", &path))?;
+        }
+        Ok(self.open_issued(site_name)?.remove_subject(credential.peer().key)?)
     }
 
-    /// Signs and records the revocation of `key`. It has no effect until the site's server commits it.
+    /// Returns the record of all credentials that this directory issued for a site.
+    pub fn open_issued(&self, site_name: &str) -> Result<IssuedSubjects, FleetError> {
+        Ok(IssuedSubjects(self.get_site_directory(site_name)?.join(ISSUED_DIRECTORY)))
+    }
+
+    /// Signs the revocation of `key`. It has no effect until the site's server commits it.
     pub fn sign_revocation(&self, site: &Site, key: PublicKey) -> Result<Revocation, FleetError> {
-        let (revocation, directory) =
-            (Revocation::sign(site, key, None, &self.signing_key), self.path.join(REVOKED_DIRECTORY));
+        for other in self.list_sites()?.into_iter().filter(|other| other.id != site.id) {
+            if self.open_issued(&other.name)?.contains_key(key) {
+                return Err(FleetError::KeyOfOtherSite(other.name));
+            }
+        }
+        Ok(Revocation::sign(site, key, None, &self.signing_key))
+    }
+
+    /// Makes `fleet status` skip the reports of the revoked key, and later recovery orders carry `revocation`.
+    pub fn record_revocation(&self, revocation: &Revocation) -> Result<(), FleetError> {
+        let directory = self.path.join(REVOKED_DIRECTORY);
         files::create_private_directory(&directory)?;
-        revocation.write_to(&directory.join(key.to_string()))?;
-        Ok(revocation)
+        Ok(revocation.write_to(&directory.join(revocation.key.to_string()))?)
     }
 
     pub fn sign_erasure(&self, site: &Site, target: ErasureTarget) -> ErasureOrder {

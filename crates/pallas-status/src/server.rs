@@ -154,12 +154,20 @@ pub fn format_device_releases(releases: &ReleaseStatus) -> String {
 
 fn describe_state(status: &ServerStatus) -> Finding {
     let connected_devices = format_count(status.connected_device_count as u64, "device");
+    let full_space = status.archive.space.filter(|space| space.shortage == Some(Shortage::Records));
     match (&status.fault, status.state) {
         (Some(fault), _) => Finding::new(Headline::ServerFault)
             .with_details([format!("Cause: {fault}."), "Switch on a spare, and tell headquarters.".to_owned()]),
-        (None, ServerState::Serving)
-            if status.archive.space.and_then(|space| space.shortage) == Some(Shortage::Records) =>
-        {
+        (None, ServerState::Serving) if status.needed_devices.is_some() => {
+            Finding::describe_outage("Too few devices are connected to the server.")
+        }
+        (None, ServerState::Serving) if status.archive.is_importing => Finding::new(Headline::Importing)
+            .with_details(["Keep working: each device keeps its new work, and sends it after the import."]),
+        (None, ServerState::Serving) if full_space.is_some_and(|space| space.admits_small_writes) => {
+            Finding::new(Headline::SiteFull)
+                .with_details(["Only small changes still fit. Others wait on their devices."])
+        }
+        (None, ServerState::Serving) if full_space.is_some() => {
             Finding::describe_outage(Headline::SiteFull.get_definition().text)
         }
         (None, ServerState::Serving) => match status.write_stall_seconds {
@@ -214,7 +222,12 @@ fn request_devices(status: &ServerStatus) -> Option<Finding> {
         .as_ref()
         .filter(|_| status.state != ServerState::Standby && !status.are_devices_arriving)?;
     let mut finding = Finding::request_devices(needed.count, &needed.names)?;
-    if !needed.is_sufficient {
+    if !needed.is_sufficient && needed.names.len() < needed.count {
+        finding.details.retain(|_| !needed.names.is_empty());
+        let advice =
+            "It cannot name them all. Bring the site's devices that are off or away, starting with the last shift's.";
+        finding.details.insert(0, advice.into());
+    } else if !needed.is_sufficient {
         finding
             .details
             .insert(0, "It cannot tell yet whether these are enough, so bring any others that you find too.".into());
@@ -317,6 +330,35 @@ mod tests {
             let text = format_findings(status, None);
             assert!(text.starts_with("critical  Work is not being saved.") && text.contains(cause), "{text}");
         }
+    }
+
+    #[test]
+    fn a_server_that_needs_devices_does_not_say_that_work_is_saved() {
+        let needed_devices = NeededDevices::find_site_shortfall(2);
+        let status = ServerStatus { state: ServerState::Serving, needed_devices, ..ServerStatus::default() };
+        let text = format_findings(status, None);
+        assert!(text.starts_with("critical  Work is not being saved.") && text.contains("3 more devices"), "{text}");
+    }
+
+    #[test]
+    fn the_first_headline_names_an_import_or_a_shortage_that_only_some_writes_wait_for() {
+        let mut full =
+            ServerStatus { state: ServerState::Serving, write_stall_seconds: Some(12), ..Default::default() };
+        let mut importing = full.clone();
+        importing.archive.is_importing = true;
+        let space = full.archive.space.get_or_insert_default();
+        (space.shortage, space.admits_small_writes) = (Some(Shortage::Records), true);
+        for (status, expected) in [(importing, Headline::Importing), (full, Headline::SiteFull)] {
+            let findings = ServerOverview::new("north", "spare", status, None).findings;
+            assert_eq!(findings[0].headline, expected.get_definition().text);
+        }
+    }
+
+    #[test]
+    fn a_spare_that_cannot_name_its_holders_does_not_ask_for_new_devices() {
+        let needed_devices = Some(NeededDevices { count: 2, ..NeededDevices::default() });
+        let text = format_findings(ServerStatus { needed_devices, ..ServerStatus::default() }, None);
+        assert!(text.contains("off or away") && !text.contains("new ones"), "{text}");
     }
 
     #[test]

@@ -14,7 +14,7 @@ use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
 
 use super::records::Record;
-use super::{Acceptor, CertifiedServer};
+use super::{Acceptor, CertifiedServer, Session};
 use crate::storage::{Storage, StorageError};
 
 /// A candidate with the incumbent's own credential is almost always its restart, so one missed heartbeat suffices.
@@ -65,12 +65,22 @@ impl Acceptor {
         }
     }
 
+    /// A spare may have the credential of the server on `connection`. So has that server's previous process, whose dead
+    /// connection has used an epoch and was probed before the server's own.
+    fn iter_other_servers(&self, connection: ConnectionId) -> impl Iterator<Item = &Session> {
+        let server = &self.sessions[&connection];
+        self.sessions.values().filter(move |other| {
+            let is_live = other.claim.epoch == Epoch::default() || other.probed_at > server.probed_at;
+            other.peer.key != server.peer.key
+                || other.claim.candidate != server.claim.candidate && other.probed_at.is_some() && is_live
+        })
+    }
+
     /// A standby that is fit to take over probes each voter at least every 2 s.
     pub(super) fn report_standbys(&mut self, now: Instant, connection: ConnectionId, epoch: Epoch) {
-        let server_key = self.sessions[&connection].peer.key;
-        let standbys = self.sessions.values().filter(|session| {
-            session.peer.key != server_key && session.probed_at.is_some_and(|time| now - time < QUORUM_CONTACT_TIMEOUT)
-        });
+        let standbys = self
+            .iter_other_servers(connection)
+            .filter(|session| session.probed_at.is_some_and(|time| now - time < QUORUM_CONTACT_TIMEOUT));
         let names = Vec::from_iter(standbys.map(|session| session.peer.name.clone()));
         if let Some(session) = self.sessions.get_mut(&connection).filter(|session| session.reported_standbys != names) {
             session.reported_standbys.clone_from(&names);
@@ -85,9 +95,8 @@ impl Acceptor {
         if !server.supports(Feature::ServerReleases) {
             return;
         }
-        let others = self.sessions.values().map(|session| &session.peer).filter(|other| {
-            other.key != server.key && self.revocations().is_none_or(|revocations| !revocations.is_revoked(other))
-        });
+        let others = self.iter_other_servers(connection).map(|session| &session.peer);
+        let others = others.filter(|other| self.revocations().is_none_or(|revocations| !revocations.is_revoked(other)));
         let servers = Vec::from_iter(others.map(|other| (other.name.clone(), other.release.min(server.release))));
         if let Some(session) = self.sessions.get_mut(&connection).filter(|session| session.reported_servers != servers)
         {

@@ -14,7 +14,10 @@ use super::connection::ConnectionFailure;
 pub const MAX_CONCURRENT_QUERIES: u32 = 4;
 
 const MAX_STATUS_BYTES: usize = 1 << 20;
-const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A query ends once the server has sent nothing for this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// On a link that an import or a rebuild fills, the answer of a live server queues behind its other packets.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
 /// Limits the rate of one connection's answers.
 const MIN_ANSWER_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -27,7 +30,20 @@ pub async fn query_status(connection: Connection) -> Option<Vec<u8>> {
         request.finish().ok()?;
         answer.read_to_end(MAX_STATUS_BYTES).await.ok()
     };
-    tokio::time::timeout(QUERY_TIMEOUT, exchange).await.ok()?
+    tokio::select! {
+        answer = tokio::time::timeout(QUERY_TIMEOUT, exchange) => answer.ok()?,
+        () = wait_for_silence(&connection) => None,
+    }
+}
+
+async fn wait_for_silence(connection: &Connection) {
+    loop {
+        let datagram_count = connection.stats().udp_rx.datagrams;
+        tokio::time::sleep(SILENCE_TIMEOUT).await;
+        if connection.stats().udp_rx.datagrams == datagram_count {
+            return;
+        }
+    }
 }
 
 /// Answers the queries of `connection` until it ends. `get_handler` returns the channel of the runtime that answers.

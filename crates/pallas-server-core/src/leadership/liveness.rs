@@ -286,6 +286,10 @@ impl Leadership {
         }
         find_needed_voters(&self.proposer.newest_value().membership, |voter| self.is_online(voter))
             .or_else(|| self.find_needed_ensemble_members())
+            .or_else(|| {
+                NeededDevices::find_site_shortfall(context.presence.count_eligible_devices())
+                    .filter(|_| matches!(self.phase, Phase::Serving(_)))
+            })
     }
 
     pub(super) fn find_needed_ensemble_members(&self) -> Option<NeededDevices> {

@@ -356,6 +356,8 @@ impl Leadership {
         if is_revoked {
             context.archive.on_member_revoked(context.now, &mut context.presence, member);
             self.roster.send_reply(context, connection, ClientReply::Revoked);
+        } else if let Some(session) = context.sessions.get(&connection) {
+            context.presence.record_credential(member, &session.peer);
         }
         match (&mut self.phase, context.sessions.get(&connection)) {
             (Phase::Serving(service), _) if is_revoked => service.revoke_connection(connection),

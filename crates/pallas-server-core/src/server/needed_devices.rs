@@ -48,10 +48,11 @@ impl Server {
             );
         }
         let (count, holders) = plan_request(&shortfalls, select_needed_holders(presence, &shortfalls, usize::MAX));
-        let get_name =
-            |holder| absent_names.get(&holder).map_or_else(|| presence.get_name(holder).into(), |&name| name.clone());
-        let names = holders.into_iter().map(get_name).collect();
-        let is_sufficient = stripes.is_complete || value.archive.manifest.is_none();
+        let find_name =
+            |holder| absent_names.get(&holder).copied().or(presence.get_device(holder).map(|device| &device.name));
+        let names = Vec::from_iter(holders.iter().filter_map(|&holder| find_name(holder).cloned()));
+        // The names of other holders are in the manifest, which may be what is missing.
+        let is_sufficient = (stripes.is_complete || value.archive.manifest.is_none()) && names.len() >= count;
         let combined = (count > 0).then_some(NeededDevices { count, names, is_sufficient });
         // An order has given up some of the members.
         if self.recovery_order.is_some() { immediate.or(combined) } else { combined.or(immediate) }

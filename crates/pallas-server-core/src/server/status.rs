@@ -42,10 +42,14 @@ impl Server {
         let peers = self.list_device_peers();
         let has_epoch = self.leadership.is_some();
         let presence = if has_epoch { &self.context.presence } else { self.standby.prefetcher.presence() };
+        let devices = presence.iter().map(|(_, device)| device).filter(|device| !device.is_replaced());
+        let credential_keys = BTreeMap::from_iter(
+            devices.map(|device| (device.member.device_key.to_string(), device.get_credential_key())),
+        );
         let holders = self.context.archive.list_holders(presence).into_iter();
         let holders = holders.map(|holder| match peers.get(&holder.key) {
             Some(peer) => HolderStatus { key: peer.key.to_string(), release: Some(peer.release.to_string()), ..holder },
-            None => holder,
+            None => HolderStatus { key: credential_keys[&holder.key].to_string(), ..holder },
         });
         if has_epoch {
             return holders.collect();
@@ -103,6 +107,7 @@ impl Server {
         match &self.leadership {
             Some(leadership) => leadership.get_state(),
             None if self.bootstrap.is_some() => ServerState::Bootstrapping,
+            None if self.fault.is_none() && self.election.is_refusal_overdue(self.context.now) => ServerState::Electing,
             None if self.election.is_standby() => ServerState::Standby,
             None => ServerState::Electing,
         }

@@ -20,7 +20,8 @@ pub fn authorize_write(access: &Access, write: &Write) -> Authorization {
 /// Returns whether `access` covers the collection that `query` names, if it names one.
 pub fn is_query_permitted(access: &Access, query: &Query) -> bool {
     match query {
-        Query::Get { key } | Query::History { key, .. } => access.can_read_key(key),
+        Query::Get { key } => access.can_get_key(key),
+        Query::History { key, .. } => access.can_read_key(key),
         Query::List { collection, prefix, .. }
         | Query::Updates { selection: Selection::Prefix { collection, prefix }, .. }
         | Query::Changes { filter: ChangeFilter { collection: Some(collection), id_prefix: prefix }, .. }

@@ -8,6 +8,7 @@ use pallas_wire::client_message::SiteSpace;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::BatchPosition;
 use pallas_wire::message::ServerBody;
+use pallas_wire::quorum::MIN_ENSEMBLE_SIZE;
 use pallas_wire::time::Instant;
 use pallas_wire::write::MAX_WRITE_BYTES;
 
@@ -112,18 +113,21 @@ impl SpaceBudget {
         let tail_free_bytes = measure_tail_free_bytes(&context.presence, replicator);
         let lacks_tail_space = tail_free_bytes < unsaved_bytes;
         let mut records = waiting.iter().filter(|demand| !demand.is_bulk()).peekable();
-        let is_record_waiting = lacks_tail_space
-            || !context.archive.can_seal_admitted_writes(&context.presence, |_| 0)
-            || records.peek().is_some() && !records.any(|&demand| allowance.covers_demand(demand));
+        let are_all_waiting = lacks_tail_space || !context.archive.can_seal_admitted_writes(&context.presence, |_| 0);
+        let is_record_waiting =
+            are_all_waiting || records.peek().is_some() && !records.any(|&demand| allowance.covers_demand(demand));
         self.records_waiting_since = is_record_waiting.then(|| self.records_waiting_since.unwrap_or(context.now));
 
         let ensemble = &replicator.extent().ensemble;
-        let has_devices =
-            ensemble.members.iter().filter(|member| roster.is_online(member)).count() >= ensemble.write_quorum;
+        // A revoked device stays in the ensemble until another can replace it, but offers no space.
+        let has_devices = ensemble.members.iter().filter(|member| roster.is_online(member)).count()
+            >= ensemble.write_quorum
+            && context.presence.count_eligible_devices() >= MIN_ENSEMBLE_SIZE;
         let balances = context.archive.compute_balances(&context.presence);
         self.site_space = has_devices.then(|| self.compute_site_space(context, &balances, allowance));
         self.history_bytes = balances.stored_bytes() + self.unsealed_bytes;
-        let status = self.create_status(context.now, &balances, waiting);
+        let admits_small_writes = !are_all_waiting && allowance.covers_demand(TYPICAL_RECORD);
+        let status = SpaceStatus { admits_small_writes, ..self.create_status(context.now, &balances, waiting) };
         let needs_seal = self.needs_early_seal(context.archive.sum_unsealed_bytes(), &balances, allowance, waiting);
         context.archive.set_space_status(status);
         if !has_devices {
@@ -210,7 +214,10 @@ impl SpaceBudget {
             unsealed_bytes: self.unsealed_bytes,
             waiting_device_count: waiting.len(),
             growth_bytes_per_day,
-            days_until_full: free_bytes.checked_div(growth_bytes_per_day),
+            days_until_full: free_bytes
+                .checked_div(growth_bytes_per_day)
+                .filter(|_| free_bytes > 0 || self.site_space.is_some()),
+            ..SpaceStatus::default()
         }
     }
 

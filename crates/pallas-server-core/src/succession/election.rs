@@ -28,6 +28,9 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 /// A candidate skips the generation of an order only after the first refresh has found no value of that generation.
 const ABANDONED_ORDER_DELAY: Duration = Duration::from_secs(5);
 
+/// A server whose voters have not answered a pre-vote for this long no longer knows that another is in charge.
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// The result of a won election.
 pub(crate) struct ElectionResult {
     pub certificate: EpochCertificate,
@@ -71,6 +74,11 @@ impl Election {
             Self::PreVote { grants, is_retry, .. } => *is_retry && grants.is_empty(),
             Self::Idle | Self::Claiming { .. } => false,
         }
+    }
+
+    /// Returns whether the current pre-vote has had no refusal for [`STANDBY_TIMEOUT`].
+    pub fn is_refusal_overdue(&self, now: Instant) -> bool {
+        matches!(self, Self::PreVote { started_at, .. } if now - *started_at >= STANDBY_TIMEOUT)
     }
 
     pub fn claimed_epoch(&self) -> Option<Epoch> {

@@ -6,10 +6,11 @@ use pallas_wire::identity::Revocation;
 use super::error::{AdminError, Result};
 use crate::handle::ServerHandle;
 
-/// Ignores letter case, unless a device has exactly this `name`.
+/// Ignores letter case, unless a device has exactly this `name`. The key of a device stands for its name.
 pub(super) async fn find_devices(handle: &ServerHandle, name: &str) -> Result<Vec<HolderStatus>> {
     let revoked_keys = handle.get_status().await?.revoked_keys;
     let mut devices = handle.call(|server, _| server.list_holders()).await?;
+    let name = devices.iter().find(|device| device.key == name).map_or(name, |device| &device.name).to_owned();
     devices.retain(|device| device.name.to_lowercase() == name.to_lowercase());
     if devices.iter().any(|device| device.name == name) {
         devices.retain(|device| device.name == name);

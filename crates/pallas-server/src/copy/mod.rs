@@ -198,6 +198,13 @@ impl CopySnapshot {
     }
 }
 
+/// Returns whether `directory` has any value, stripe or batch, intact or not.
+pub(crate) fn has_history(directory: &Path) -> Result<bool, CopyError> {
+    let snapshot = CopySnapshot::read_directory(directory, None)?;
+    let has_values = !snapshot.values.is_empty() || !snapshot.damaged_values.is_empty();
+    Ok(has_values || !snapshot.batches.is_empty() || !list_stripes(directory)?.is_empty())
+}
+
 fn is_of_newest_branch(file: &ValueFile, values: &[ValueFile]) -> bool {
     values.last().is_some_and(|newest| newest.summary.has_same_branch(&file.summary))
 }

@@ -68,7 +68,7 @@ pub fn initialize_site(credential_path: &Path, data_directory: &Path) -> Result<
     let directory = DataDirectory::open(data_directory, &credential, DIRECTORY_FORMAT_VERSION)?;
     let genesis_file = GenesisFile::new(directory.path(), credential.data_key()?.clone());
     ensure!(
-        !matches!(genesis_file.load()?, GenesisState::Stored(_)),
+        !matches!(genesis_file.load()?, GenesisState::Stored(_)) && !crate::copy::has_history(directory.path())?,
         "data directory {} already holds the site's history; start the server with `pallas serve`",
         data_directory.display()
     );

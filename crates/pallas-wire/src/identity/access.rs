@@ -5,7 +5,11 @@ use std::collections::BTreeSet;
 use pallas_codec::entry::RecordKey;
 use serde::{Deserialize, Serialize};
 
+use crate::attachment::is_progress_key;
 use crate::collection::{ERASURE_COLLECTION, INDEX_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection};
+
+/// The hexadecimal digits of 128 random bits.
+const UPLOAD_ID_LENGTH: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -69,6 +73,13 @@ impl Access {
     pub fn can_read_key(&self, key: &RecordKey) -> bool {
         matches!(&*key.collection, "" | INDEX_COLLECTION | RESOLVED_CONFLICT_COLLECTION | ERASURE_COLLECTION)
             || self.can_read(get_owning_collection(key))
+    }
+
+    /// Returns whether the role may read the one record under `key`. A writer may thus resume an upload, whose random id
+    /// is in the key of its progress, but find no other.
+    pub fn can_get_key(&self, key: &RecordKey) -> bool {
+        let has_upload_id = key.id.split_once('\0').is_some_and(|(_, upload_id)| upload_id.len() == UPLOAD_ID_LENGTH);
+        self.can_read_key(key) || is_progress_key(key) && has_upload_id && self.can_write_key(key)
     }
 
     pub fn can_write_key(&self, key: &RecordKey) -> bool {

@@ -37,6 +37,9 @@ pub struct ArchiveStatus {
     pub is_spreading: bool,
     /// The bytes of fragments that each kind of job has sent in this epoch.
     pub traffic: BTreeMap<JobKind, u64>,
+    /// Whether the devices' writes wait for a bulk load.
+    #[serde(default)]
+    pub is_importing: bool,
     pub last_drill: Option<DrillReport>,
     pub last_error: Option<String>,
 }
@@ -71,6 +74,9 @@ pub struct SpaceStatus {
     pub growth_bytes_per_day: u64,
     /// `None` while the history does not grow.
     pub days_until_full: Option<u64>,
+    /// Whether a write of 1 kB is still saved, even if larger ones wait.
+    #[serde(default)]
+    pub admits_small_writes: bool,
 }
 
 impl SpaceStatus {

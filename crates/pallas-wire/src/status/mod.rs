@@ -97,7 +97,8 @@ pub enum ServerFault {
     TooOld { required: u32, supported: u32 },
 }
 
-/// The server needs at least `count` of the devices in `names`. If `names` is empty, any devices will do, also new ones.
+/// The server needs at least `count` of the devices in `names`. If `names` is empty and `is_sufficient`, any devices will
+/// do, also new ones. Otherwise it has fewer than `count` if the server cannot name them all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NeededDevices {
     pub count: usize,

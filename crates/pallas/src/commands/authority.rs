@@ -7,8 +7,9 @@ use clap::Args;
 use pallas_codec::signing::PublicKey;
 use pallas_net::Credential;
 use pallas_net::fleet::FleetDirectory;
+use pallas_net::issued::IssuedSubjects;
 use pallas_wire::erasure::{ErasureOrder, ErasureTarget};
-use pallas_wire::identity::{Access, Revocation, Role, Site};
+use pallas_wire::identity::{Access, Revocation, Role, Site, Subject};
 
 #[derive(Args, Debug)]
 pub struct AuthorityArguments {
@@ -25,13 +26,14 @@ pub struct AuthorityArguments {
 
 pub enum Authority {
     Fleet { fleet: FleetDirectory, site: Site },
-    Administrator(Box<Credential>),
+    Administrator { credential: Box<Credential>, issued: IssuedSubjects },
 }
 
 impl AuthorityArguments {
     pub fn load_authority(self) -> anyhow::Result<Authority> {
         if let Some(path) = self.credential {
-            return Ok(Authority::Administrator(Box::new(Credential::load(&path, Role::Administrator)?)));
+            let credential = Box::new(Credential::load(&path, Role::Administrator)?);
+            return Ok(Authority::Administrator { credential, issued: IssuedSubjects::for_administrator(&path) });
         }
         let (path, site_name) =
             self.fleet_dir.zip(self.site).context("pass an administrator's --credential, or --fleet-dir and --site")?;
@@ -44,28 +46,58 @@ impl Authority {
     pub fn site(&self) -> &Site {
         match self {
             Self::Fleet { site, .. } => site,
-            Self::Administrator(credential) => credential.site(),
+            Self::Administrator { credential, .. } => credential.site(),
         }
     }
 
     pub fn sign_revocation(&self, key: PublicKey) -> anyhow::Result<Revocation> {
         Ok(match self {
             Self::Fleet { fleet, site } => fleet.sign_revocation(site, key)?,
-            Self::Administrator(credential) => credential.sign_revocation(key)?,
+            Self::Administrator { credential, .. } => credential.sign_revocation(key)?,
         })
     }
 
     pub fn sign_erasure(&self, target: ErasureTarget) -> anyhow::Result<ErasureOrder> {
         Ok(match self {
             Self::Fleet { fleet, site } => fleet.sign_erasure(site, target),
-            Self::Administrator(credential) => credential.sign_erasure(target)?,
+            Self::Administrator { credential, .. } => credential.sign_erasure(target)?,
         })
     }
 
     pub fn create_invitation(&self, name: &str, access: Access) -> anyhow::Result<Credential> {
         Ok(match self {
             Self::Fleet { fleet, site } => fleet.issue_credential(&site.name, Role::Invitation, name, access)?,
-            Self::Administrator(credential) => credential.create_invitation(name, access)?,
+            Self::Administrator { credential, issued } => {
+                let invitation = credential.create_invitation(name, access)?;
+                let subject = &invitation.chain().last().expect("a verified chain has a certificate").subject;
+                // The credential may be on read-only media.
+                if let Err(error) = issued.insert_subject(subject) {
+                    eprintln!("warning: {error}; until it is used, revoke {name:?} by its key {}", subject.key);
+                }
+                invitation
+            }
         })
+    }
+
+    /// Undoes [`Self::create_invitation`] for an `invitation` of which no copy exists.
+    pub fn withdraw_invitation(&self, invitation: &Credential) -> anyhow::Result<()> {
+        match self {
+            Self::Fleet { fleet, .. } => Ok(fleet.withdraw_credential(invitation)?),
+            Self::Administrator { issued, .. } => Ok(issued.remove_subject(invitation.peer().key)?),
+        }
+    }
+
+    pub fn list_issued(&self) -> anyhow::Result<Vec<Subject>> {
+        Ok(match self {
+            Self::Fleet { fleet, site } => fleet.open_issued(&site.name)?.list_subjects()?,
+            Self::Administrator { issued, .. } => issued.list_subjects()?,
+        })
+    }
+
+    pub fn record_revocation(&self, revocation: &Revocation) -> anyhow::Result<()> {
+        match self {
+            Self::Fleet { fleet, .. } => Ok(fleet.record_revocation(revocation)?),
+            Self::Administrator { .. } => Ok(()),
+        }
     }
 }

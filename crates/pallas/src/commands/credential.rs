@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use clap::{Args, Subcommand, ValueEnum};
 use pallas_net::fleet::FleetDirectory;
 use pallas_net::{Credential, files};
@@ -95,7 +96,11 @@ fn issue_credential(arguments: IssueArguments) -> anyhow::Result<()> {
         "a server holds every collection; omit --read and --write"
     );
     let fleet = FleetDirectory::open(&fleet_dir)?;
-    let credential = create_credential_file(&output, || Ok(fleet.issue_credential(&site, role, &name, access)?))?;
+    let credential = create_credential_file(
+        &output,
+        || Ok(fleet.issue_credential(&site, role, &name, access)?),
+        |credential| Ok(fleet.withdraw_credential(credential)?),
+    )?;
     println!("Wrote the {role} credential {name:?} of site {site:?} to {}.", output.display());
     if credential.require_unused_first_server().is_ok() {
         println!("It is the site's first server credential: run `pallas site init` with it once, on that server.");
@@ -103,19 +108,22 @@ fn issue_credential(arguments: IssueArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Reserves `path` before calling `create_credential`, so that a wrong path cannot waste a site's only first server
-/// credential.
+/// Reserves `path` before calling `create_credential`, and calls `withdraw_credential` if the result cannot be saved. A
+/// wrong path or a full disk thus cannot waste a site's only first server credential.
 pub fn create_credential_file(
     path: &Path,
     create_credential: impl FnOnce() -> anyhow::Result<Credential>,
+    withdraw_credential: impl FnOnce(&Credential) -> anyhow::Result<()>,
 ) -> anyhow::Result<Credential> {
     files::create_new_file(path, b"").map_err(|error| anyhow::anyhow!("{error}; choose another --output"))?;
-    let result = create_credential();
-    match &result {
-        Ok(credential) => credential.save(path)?,
-        Err(_) => std::fs::remove_file(path)?,
+    let credential = create_credential().inspect_err(|_| drop(std::fs::remove_file(path)))?;
+    if let Err(error) = credential.save(path) {
+        // Only the final fsync may have failed, and a site must not get two first credentials.
+        files::remove_file_if_present(path).with_context(|| error.to_string())?;
+        withdraw_credential(&credential)?;
+        return Err(error.into());
     }
-    result
+    Ok(credential)
 }
 
 fn show_credential(path: &Path, json: bool) -> anyhow::Result<()> {

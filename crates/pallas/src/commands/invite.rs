@@ -38,11 +38,20 @@ impl InviteArguments {
         let authority = self.authority.load_authority()?;
         let roles = self.roles.as_deref().map(read_roles).transpose()?.unwrap_or_default();
         let read_devices = || read_device_list(File::open(&self.devices)?, &roles, &self.access.into());
+        let devices = read_devices().with_context(|| self.devices.display().to_string())?;
         let mut invitations = Vec::new();
-        for ListedDevice { name, role, access } in read_devices().with_context(|| self.devices.display().to_string())? {
-            invitations.push(Invitation { credential: authority.create_invitation(&name, access)?, role });
+        let write_sheet = || {
+            for ListedDevice { name, role, access } in devices {
+                invitations.push(Invitation { credential: authority.create_invitation(&name, access)?, role });
+            }
+            let sheet = render_sheet(&authority.site().name, &invitations)?;
+            anyhow::Ok(files::create_new_file(&self.output, sheet.as_bytes())?)
+        };
+        if let Err(error) = write_sheet() {
+            // An invitation that nobody has would make its name ambiguous for `pallas revoke`.
+            invitations.iter().try_for_each(|invitation| authority.withdraw_invitation(&invitation.credential))?;
+            return Err(error);
         }
-        files::create_new_file(&self.output, render_sheet(&authority.site().name, &invitations)?.as_bytes())?;
         if self.json {
             let entries = invitations.iter().map(|Invitation { credential, role }| {
                 let (name, key) = (credential.name(), credential.peer().key.to_string());
@@ -79,7 +88,7 @@ impl EnrolArguments {
         } else {
             Credential::load(&self.invitation, Role::Invitation)?
         };
-        let credential = create_credential_file(&self.output, || Ok(invitation.accept_invitation()?))?;
+        let credential = create_credential_file(&self.output, || Ok(invitation.accept_invitation()?), |_| Ok(()))?;
         let (name, site_name) = (credential.name(), &credential.site().name);
         println!("Wrote the device credential {name:?} of site {site_name:?} to {}.", self.output.display());
         Ok(())

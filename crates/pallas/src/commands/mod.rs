@@ -12,6 +12,7 @@ mod import;
 mod invite;
 mod network_options;
 mod restore;
+mod revocation_target;
 mod revoke;
 mod serve;
 mod site;

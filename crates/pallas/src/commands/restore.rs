@@ -142,7 +142,7 @@ fn describe_blockage(status: &ServerStatus) -> Option<String> {
         Some(status.fault.as_ref().map_or("another server is in charge".to_owned(), ToString::to_string))
     } else {
         let needed = status.needed_devices.as_ref()?;
-        Some(if needed.names.is_empty() {
+        Some(if needed.names.is_empty() && needed.is_sufficient {
             format!("{}; it then serves without a new order", format_enrolment_advice(needed))
         } else {
             format!("it needs {}; {REMEDY}", format_count(needed.count as u64, "more device"))

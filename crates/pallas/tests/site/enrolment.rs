@@ -20,7 +20,7 @@ pub fn invite_devices(site: &Site, arguments: &str, csv: &str) {
     }
 }
 
-fn start_invited_device(site: &mut Site, name: &str) -> Node {
+pub fn start_invited_device(site: &mut Site, name: &str) -> Node {
     let mut device = site.create_device(name, "");
     device.start();
     device
@@ -32,7 +32,7 @@ fn assert_owner_only(site: &Site, name: &str) {
 }
 
 #[track_caller]
-fn assert_blocked(device: &Node) {
+pub fn assert_blocked(device: &Node) {
     // The read also makes an idle device notice that its last server is gone.
     assert_eq!(device.retry_get("/v1/records/stock/ors?consistency=confirmed").0, 403);
     device.wait_for_page_text("This device is blocked");

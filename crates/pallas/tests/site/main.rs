@@ -1,5 +1,6 @@
 //! Tests that run whole sites of real `pallas` processes, through the command line and the HTTP APIs.
 
+mod administration;
 mod answers;
 mod backups;
 mod bad_input;

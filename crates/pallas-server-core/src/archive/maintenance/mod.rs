@@ -636,6 +636,7 @@ impl Maintenance {
     /// Returns the fields of the status that exist only while serving.
     pub fn get_status(&self, now: Instant, presence: &Presence) -> ArchiveStatus {
         ArchiveStatus {
+            is_importing: self.is_holding_admission(),
             seal_failure: self.sealer.get_failure(now),
             deferred_attachments: self.deferred.as_ref().map(|deferred| deferred.get_status(presence)),
             readiness: self.readiness.last_report.clone(),

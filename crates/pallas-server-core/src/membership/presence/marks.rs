@@ -1,18 +1,38 @@
-//! The marks of absent devices that attendance cannot tell: revoked, admitted again, or given up by a recovery order.
+//! The marks of absent devices that attendance cannot tell: revoked, with a new credential, or given up by a recovery order.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::signing::PublicKey;
+use pallas_wire::identity::Peer;
 use pallas_wire::ids::Member;
 use serde::{Deserialize, Serialize};
 
-use super::Presence;
+use super::{DeviceRecord, Presence};
+
+/// The keys whose revocation blocks a credential.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct CredentialKeys {
+    key: PublicKey,
+    invitation: Option<PublicKey>,
+}
+
+impl DeviceRecord {
+    /// Returns the key of the last valid credential with which the device has connected.
+    pub fn get_credential_key(&self) -> PublicKey {
+        self.later_credential.map_or(self.member.device_key, |credential| credential.key)
+    }
+
+    fn has_revoked_credential(&self, revoked_keys: &BTreeSet<PublicKey>) -> bool {
+        let invitation = self.later_credential.and_then(|credential| credential.invitation);
+        invitation.into_iter().chain([self.get_credential_key()]).any(|key| revoked_keys.contains(&key))
+    }
+}
 
 /// The marks that the next epoch cannot derive from the register.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct DeviceMarks {
-    /// The members with a revoked key that have since connected with a valid credential.
-    readmitted: BTreeSet<Member>,
+    /// The members whose last valid credential is not that of their member key.
+    later_credentials: BTreeMap<Member, CredentialKeys>,
     lost: BTreeSet<Member>,
 }
 
@@ -24,19 +44,22 @@ impl Presence {
     }
 
     pub(super) fn mark_revoked_devices(&mut self) {
-        for device in self.devices.values_mut().filter(|device| self.revoked_keys.contains(&device.member.device_key)) {
-            let session = &mut device.session;
-            session.is_readmitted |= session.is_online && !session.is_revoked;
-            session.is_revoked |= !session.is_readmitted;
+        for device in self.devices.values_mut().filter(|device| !device.is_online()) {
+            device.session.is_revoked |= device.has_revoked_credential(&self.revoked_keys);
         }
     }
 
     /// Clears the revocation of `member`. The caller must then verify the credential of its new connection.
     pub fn clear_revocation(&mut self, member: Member) {
+        self.devices.entry(self.get_holder_id(member)).and_modify(|device| device.session.is_revoked = false);
+    }
+
+    /// Records that `member` is connected with the valid credential of `peer`.
+    pub fn record_credential(&mut self, member: Member, peer: &Peer) {
         let Some(device) = self.devices.get_mut(&self.get_holder_id(member)) else { return };
-        device.session.is_revoked = false;
-        if self.revoked_keys.contains(&member.device_key) && !std::mem::replace(&mut device.session.is_readmitted, true)
-        {
+        let credential =
+            (peer.key != member.device_key).then_some(CredentialKeys { key: peer.key, invitation: peer.invitation });
+        if std::mem::replace(&mut device.later_credential, credential) != credential {
             self.snapshot_slot = None;
         }
     }
@@ -48,7 +71,7 @@ impl Presence {
     pub(super) fn list_marks(&self) -> DeviceMarks {
         let mut marks = DeviceMarks::default();
         for device in self.devices.values() {
-            marks.readmitted.extend(device.session.is_readmitted.then_some(device.member));
+            marks.later_credentials.extend(device.later_credential.map(|credential| (device.member, credential)));
             marks.lost.extend(device.session.is_marked_lost.then_some(device.member));
         }
         marks
@@ -57,8 +80,9 @@ impl Presence {
     pub(super) fn restore_marks(&mut self, marks: &DeviceMarks) {
         for device in self.devices.values_mut().filter(|device| !device.session.sleep.has_connected) {
             device.session.is_marked_lost |= marks.lost.contains(&device.member);
-            if marks.readmitted.contains(&device.member) {
-                (device.session.is_readmitted, device.session.is_revoked) = (true, false);
+            if let Some(&credential) = marks.later_credentials.get(&device.member) {
+                device.later_credential = Some(credential);
+                device.session.is_revoked = device.has_revoked_credential(&self.revoked_keys);
             }
         }
     }
@@ -69,6 +93,7 @@ mod tests {
     use std::time::Duration;
 
     use pallas_wire::compatibility::FormatLevel;
+    use pallas_wire::identity::Role;
     use pallas_wire::time::Instant;
 
     use super::super::tests::create_member;
@@ -102,6 +127,7 @@ mod tests {
         first.mark_offline_devices_lost();
         visit_site(&mut first, readmitted);
         first.clear_revocation(readmitted);
+        first.record_credential(readmitted, &Peer::new(PublicKey([99; 32]), "device", Role::Device));
 
         second.restore_page(&first.encode_changed_page(FormatLevel::V0_4).unwrap()).unwrap();
 

@@ -60,6 +60,9 @@ pub struct DeviceRecord {
     first_seen_second: u64,
     last_seen_second: u64,
     history: AttendanceHistory,
+    /// Present if the last valid credential is not that of the member key. The page stores it among the marks.
+    #[serde(skip)]
+    later_credential: Option<marks::CredentialKeys>,
     #[serde(skip)]
     pub(super) session: SessionState,
 }
@@ -70,8 +73,6 @@ pub(super) struct SessionState {
     is_online: bool,
     pub is_charging: bool,
     is_revoked: bool,
-    /// Whether the key of the member is revoked, but its last credential was valid.
-    is_readmitted: bool,
     pub is_in_background: bool,
     sleep: sleep::SleepHistory,
     /// The space for fragments of new batches that the device last reported.
@@ -252,6 +253,7 @@ impl Presence {
                 first_seen_second: self.site_second,
                 last_seen_second: self.site_second,
                 history: AttendanceHistory::default(),
+                later_credential: None,
                 session: SessionState::default(),
             }
         });
@@ -326,9 +328,7 @@ impl Presence {
     }
 
     pub fn record_revocation(&mut self, holder: HolderId) {
-        self.devices
-            .entry(holder)
-            .and_modify(|device| (device.session.is_revoked, device.session.is_readmitted) = (true, false));
+        self.devices.entry(holder).and_modify(|device| device.session.is_revoked = true);
     }
 
     pub fn record_failure(&mut self, now: Instant, holder: HolderId) {

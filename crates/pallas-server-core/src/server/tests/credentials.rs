@@ -1,9 +1,17 @@
 //! A store outlives its credential (rule I2).
 
+use pallas_codec::signing::PublicKey;
 use pallas_wire::compatibility::Release;
+use pallas_wire::identity::Revocation;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, create_fleet_key, create_site};
 use crate::ServerState::{Electing, Serving};
+
+fn revoke_key(cluster: &mut Cluster, server: usize, key: PublicKey) {
+    let revocation = Revocation::sign(&create_site(), key, None, &create_fleet_key());
+    cluster.servers[server].machine.revoke_key(revocation).unwrap();
+    cluster.run_for_seconds(5);
+}
 
 fn replace_credentials(cluster: &mut Cluster, devices: &[usize]) {
     cluster.disconnect_devices(devices);
@@ -60,4 +68,50 @@ fn members_that_an_older_server_has_recorded_under_new_credentials_vote_for_a_ne
 
     cluster.wait_for_state(spare, Serving);
     assert_eq!(cluster.get_log(spare), [write.id]);
+}
+
+#[test]
+fn a_site_with_too_few_unrevoked_devices_needs_devices_and_no_space() {
+    let mut cluster = Cluster::start_site(7);
+    cluster.save_write(6);
+    cluster.wait_until_sealed(0);
+
+    for device in 0..3 {
+        let key = cluster.devices[device].peer.key;
+        revoke_key(&mut cluster, 0, key);
+    }
+
+    let status = cluster.get_status(0);
+    assert_eq!(status.archive.space.unwrap().shortage, None);
+    assert_eq!(status.needed_devices.map(|needed| needed.count), Some(1));
+}
+
+#[test]
+fn an_absent_device_is_listed_and_revoked_by_its_last_credential() {
+    for (is_rebuilt, revokes_invitation) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = Cluster::start_site(12);
+        let (first_key, invitation) = (cluster.devices[0].peer.key, PublicKey([7; 32]));
+        cluster.disconnect_devices(&[0]);
+        cluster.devices[0].replace_credential();
+        cluster.devices[0].peer.invitation = Some(invitation);
+        cluster.connect_devices(0, &[0]);
+        cluster.run_for_seconds(120);
+        cluster.disconnect_devices(&[0]);
+        let mut server = 0;
+        if is_rebuilt {
+            cluster.isolate_server(0);
+            server = cluster.start_spare(&cluster.list_devices_except(&[0]));
+            cluster.wait_for_state(server, Serving);
+        }
+        let key = cluster.devices[0].peer.key;
+        let is_lost = |cluster: &Cluster| {
+            let holders = cluster.servers[server].machine.list_holders();
+            holders.iter().find(|holder| holder.key == key.to_string()).map(|holder| holder.is_lost)
+        };
+
+        revoke_key(&mut cluster, server, first_key);
+        assert_eq!(is_lost(&cluster), Some(false));
+        revoke_key(&mut cluster, server, if revokes_invitation { invitation } else { key });
+        assert_eq!(is_lost(&cluster), Some(true));
+    }
 }

@@ -206,3 +206,30 @@ fn a_blocked_restore_yields_to_a_server_that_has_the_stripes() {
     cluster.wait_until(|cluster| cluster.get_state(0) == Serving && cluster.get_status(0).epoch > epochs[0]);
     assert_eq!(cluster.get_log(0), [write.id]);
 }
+
+#[test]
+fn a_standby_that_no_voter_answers_is_electing_until_one_refuses_again() {
+    let mut cluster = Cluster::start_site(7);
+    let standby = cluster.start_spare(&cluster.list_devices_except(&[]));
+    cluster.wait_for_state(standby, Standby);
+
+    cluster.isolate_server(standby);
+    cluster.run_for_seconds(15);
+
+    assert_eq!(cluster.get_state(standby), Electing);
+    cluster.connect_all(standby);
+    cluster.wait_for_state(standby, Standby);
+}
+
+#[test]
+fn a_standby_with_the_credential_of_the_server_is_listed() {
+    let mut cluster = Cluster::start_site(7);
+    let standby = cluster.start_spare(&[]);
+    cluster.servers[standby].peer = cluster.servers[0].peer.clone();
+
+    cluster.connect_all(standby);
+    cluster.run_for_seconds(10);
+
+    let status = cluster.get_status(0);
+    assert_eq!((status.standbys.len(), status.releases.other_servers.len()), (1, 1));
+}

@@ -1,0 +1,132 @@
+//! Commands that must do exactly what the operator meant, or fail and change nothing.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::enrolment::{assert_blocked, invite_devices, start_invited_device};
+use crate::harness::{Site, wait_until};
+use crate::status::read_fleet_table;
+
+const FLEET: &str = "--fleet-dir fleet --site north";
+const ADMINISTRATOR: &str = "--credential admin.credential";
+
+fn get_key(site: &Site, name: &str) -> String {
+    let fields: Value = site.run_command(&format!("credential show {name}.credential --json")).parse().unwrap();
+    fields["key"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn a_refused_revocation_leaves_no_record_and_no_file() {
+    let (site, _primary, _devices) = Site::start(7);
+    site.run_command("status --data-dir primary --report report.txt");
+    site.run_command("site create south --fleet-dir fleet");
+    fs::write(site.get_path("existing.txt"), "").unwrap();
+
+    for (arguments, expected) in [
+        (format!("primary {FLEET} --data-dir primary"), "itself"),
+        (format!("primary {FLEET} --data-dir primary --output revocation.txt"), "itself"),
+        (format!("primary {FLEET} --output existing.txt"), "exists"),
+        (format!("{} --fleet-dir fleet --site south --output revocation.txt", get_key(&site, "primary")), "north"),
+    ] {
+        site.assert_command_fails(&format!("revoke {arguments}"), expected);
+        assert!(read_fleet_table(&site, "report.txt").to_string().contains("primary"), "{arguments}");
+        assert!(!site.get_path("revocation.txt").exists(), "{arguments}");
+    }
+}
+
+#[test]
+fn an_administrator_revokes_an_unused_invitation_by_name_and_never_its_namesake() {
+    let (mut site, _primary, _devices) = Site::start(7);
+    site.issue_credential("administrator", "admin");
+    invite_devices(&site, ADMINISTRATOR, "name\nphone\ndevice-1\n");
+
+    site.assert_command_fails(&format!("revoke device-1 {ADMINISTRATOR} --data-dir primary"), "several keys");
+    site.run_command(&format!("revoke phone {ADMINISTRATOR} --data-dir primary"));
+
+    assert_blocked(&start_invited_device(&mut site, "phone"));
+}
+
+#[test]
+fn a_device_whose_invitation_is_revoked_is_no_candidate_for_its_name() {
+    let (mut site, _primary, _devices) = Site::start(7);
+    invite_devices(&site, FLEET, "name\nphone\n");
+    let mut phone = start_invited_device(&mut site, "phone");
+    phone.save_write("PUT", "stock/ors", &json!({}));
+    phone.kill();
+    site.run_command(&format!("revoke {} {FLEET} --data-dir primary", get_key(&site, "phone")));
+    let command_line = format!("revoke phone {FLEET} --data-dir primary");
+    site.assert_command_fails(&command_line, "revoked already");
+
+    invite_devices(&site, FLEET, "name\nphone\n");
+    site.run_command(&command_line);
+
+    phone.start();
+    assert_blocked(&phone);
+}
+
+#[test]
+fn an_administrator_revokes_the_reissued_credential_of_an_absent_device() {
+    let (site, primary, mut devices) = Site::start(8);
+    site.issue_credential("administrator", "admin");
+    devices[0].kill();
+    fs::remove_file(site.get_path("device-0.credential")).unwrap();
+    site.issue_credential("device", "device-0");
+    devices[0].start();
+    devices[0].save_write("PUT", "stock/ors", &json!({}));
+    devices[0].send_request("POST", "/v1/host", &json!({"suspended": true}));
+    devices[0].kill();
+    wait_until("device-0 is absent", || primary.get_status()["connected_device_count"] == 7);
+
+    site.run_command(&format!("revoke device-0 {ADMINISTRATOR} --data-dir primary"));
+
+    assert_eq!(primary.get_status()["revoked_keys"], json!([get_key(&site, "device-0")]));
+}
+
+#[test]
+fn a_failed_invite_leaves_no_invitation_that_makes_a_name_ambiguous() {
+    let site = Site::create();
+    fs::write(site.get_path("devices.csv"), "name\nphone\n").unwrap();
+    site.assert_command_fails(&format!("invite devices.csv {FLEET} --output devices.csv"), "exists");
+    invite_devices(&site, FLEET, "name\nphone\n");
+
+    assert!(site.run_command(&format!("revoke phone {FLEET} --output revocation")).contains(&get_key(&site, "phone")));
+}
+
+#[test]
+fn a_credential_that_cannot_be_saved_does_not_become_the_first_server_credential() {
+    let site = Site::create();
+    // The limit on file sizes admits the fleet directory's records, but no credential.
+    let script = format!(
+        "trap '' XFSZ; exec prlimit --fsize=200 \"$0\" credential issue {FLEET} --role server --name primary \
+         --output primary.credential"
+    );
+    let mut command = Command::new("sh");
+    let output = command.args(["-c", &script]).arg(&site.program).current_dir(site.get_path("")).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot write primary.credential"), "{output:?}");
+
+    site.issue_credential("server", "primary");
+    site.run_command("site init --credential primary.credential --data-dir primary");
+}
+
+#[test]
+fn site_init_refuses_the_directory_of_a_former_spare() {
+    let mut site = Site::create();
+    let mut primary = site.create_server("primary", "");
+    fs::copy(site.get_path("primary.credential"), site.get_path("leftover.credential")).unwrap();
+    site.run_command("site init --credential primary.credential --data-dir primary");
+    primary.start();
+    let devices = Vec::from_iter((0..7).map(|_| site.start_device("")));
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    primary.kill();
+    let mut spare = site.start_spare("spare");
+    devices[0].save_write("PUT", "patients/2", &json!({}));
+    spare.kill();
+    fs::remove_file(site.get_path("primary/genesis")).unwrap();
+
+    for directory in ["spare", "primary"] {
+        let command_line = format!("site init --credential leftover.credential --data-dir {directory}");
+        site.assert_command_fails(&command_line, "already holds the site's history");
+    }
+}
