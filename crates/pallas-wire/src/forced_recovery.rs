@@ -10,7 +10,7 @@ use pallas_codec::versioned::Format;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::Revocation;
-use crate::ids::{BranchId, CandidateId, Member};
+use crate::ids::{BranchId, CandidateId, Member, find_generation};
 use crate::register::Version;
 use crate::register::branch::LostStripes;
 
@@ -45,11 +45,20 @@ impl RecoveryRequest {
     }
 
     /// Raises `generation` above each of `signed_generations`, to one whose branch id is unused (rule F1).
-    pub fn select_unused_generation(mut self, signed_generations: &[u16]) -> Option<Self> {
-        self.generation = (self.generation..=u16::MAX).find(|&generation| {
-            let mut used = signed_generations.iter().chain(&[0]);
-            used.all(|&signed| signed < generation && signed as BranchId != generation as BranchId)
-        })?;
+    ///
+    /// A hash of the request selects that id, because another copy of the fleet directory may have signed more orders.
+    pub fn select_unused_generation(self, signed_generations: &[u16]) -> Option<Self> {
+        let hash = u64::from_le_bytes(*Hash::compute(&FORMAT.encode(&self)).0.first_chunk()?);
+        self.select_generation_at(signed_generations, hash)
+    }
+
+    /// Selects the unused branch id at `index`, modulo their number.
+    pub fn select_generation_at(mut self, signed_generations: &[u16], index: u64) -> Option<Self> {
+        let known_generations = signed_generations.iter().copied().chain([self.generation.checked_sub(1)?]);
+        let mut branches = Vec::from_iter(1..=BranchId::MAX);
+        branches.retain(|&branch| known_generations.clone().all(|known| known as BranchId != branch));
+        let branch = branches[index.checked_rem(branches.len() as u64)? as usize];
+        self.generation = find_generation(branch, known_generations.max()?.checked_add(1)?)?;
         Some(self)
     }
 

@@ -51,7 +51,8 @@ impl Archive {
         lost
     }
 
-    /// Lets this epoch's restore finish without those of `hashes` that stay blocked.
+    /// Lets this epoch's restore finish without those of `hashes` that stay blocked. No write is admitted before the next
+    /// commit of a manifest, because until then a successor may give them up too.
     pub fn permit_losses(&mut self, hashes: BTreeSet<Hash>) {
         self.permitted_losses = hashes;
     }
@@ -65,6 +66,12 @@ impl Archive {
         if self.list_stripe_margins(presence).into_iter().any(|margin| margin < 0) {
             presence.mark_offline_devices_lost();
         }
+    }
+
+    /// Returns whether no online device has a fragment of some stripe.
+    pub fn has_stripe_without_holder(&self, presence: &Presence) -> bool {
+        let mut stripes = self.manifest().into_iter().flat_map(Manifest::iter_required_stripes);
+        stripes.any(|stripe| !stripe.locations.iter().any(|location| presence.is_online(location.holder)))
     }
 
     fn list_blocked_hashes(&self, presence: &Presence) -> BTreeSet<Hash> {

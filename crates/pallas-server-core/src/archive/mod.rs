@@ -84,7 +84,7 @@ pub struct Archive {
     epoch: Epoch,
     /// The root of the value that this epoch adopted.
     adopted_root: ArchiveRoot,
-    /// The stripes that this epoch's recovery order gives up.
+    /// The stripes that a recovery order gives up, until a manifest is committed.
     permitted_losses: BTreeSet<Hash>,
     phase: Phase,
     /// The bytes of fragments that the last complete restore pulled.
@@ -181,6 +181,9 @@ impl Archive {
                 other => other,
             };
         });
+        if !self.permitted_losses.is_empty() {
+            self.request_publication(now, presence);
+        }
     }
 
     /// Adds a device that has accepted this epoch's certificate.
@@ -415,6 +418,7 @@ impl Archive {
 
     /// Records that the root from [`Self::take_proposal`] is committed.
     pub fn on_committed(&mut self, now: Instant, presence: &mut Presence) {
+        self.permitted_losses.clear();
         self.handle_input(now, presence, |context, phase| {
             if let Phase::Serving(maintenance) = phase {
                 maintenance.on_committed(context);
@@ -441,9 +445,9 @@ impl Archive {
         self.state.outdated_servers = names;
     }
 
-    /// Returns whether a bulk load needs the log to itself, or the committed manifest still lists lost stripes.
+    /// Returns whether a bulk load needs the log to itself, or the committed manifest predates the loss of stripes.
     pub fn is_holding_admission(&self) -> bool {
-        matches!(&self.phase, Phase::Serving(maintenance) if maintenance.is_holding_admission() || maintenance.manifest.has_unpublished_losses())
+        matches!(&self.phase, Phase::Serving(maintenance) if maintenance.is_holding_admission() || !self.permitted_losses.is_empty())
     }
 
     /// Records that admission is held and every admitted write has been passed to [`Self::on_saved`].

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use pallas_wire::acceptor_message::Probe;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::ServerMessage;
+use pallas_wire::register::branch::SalvageCounts;
 use pallas_wire::register::{RegisterValue, Version};
 use pallas_wire::simulation::Mutation;
 
@@ -96,14 +97,29 @@ impl Leadership {
         versions.any(|version| version.epoch.branch() == previous_branch) && !service.salvage.is_stalled(context)
     }
 
-    pub(super) fn has_branch_changes(&self, context: &Context) -> bool {
+    /// Lists the sources whose salvaged writes are sealed again, and requests that seal for the others. Until then only
+    /// the ensemble has the writes, so the register must keep the manifest of their source.
+    fn list_finished_sources(&mut self, context: &mut Context) -> Vec<(Version, SalvageCounts)> {
+        let (saved_position, sealed_position) = (self.get_positions().0, self.value().archive.sealed.write);
+        let mut finished = Vec::from_iter(context.archive.salvager().iter_finished());
+        finished.retain(|(version, _)| {
+            let end_position = self.salvage_end_positions.entry(*version).or_insert_with(|| {
+                context.archive.request_seal(context.now, &mut context.presence);
+                saved_position
+            });
+            *end_position <= sealed_position
+        });
+        finished
+    }
+
+    pub(super) fn has_branch_changes(&mut self, context: &mut Context) -> bool {
         !self.proposer.unproposed_branches.is_empty()
             || !self.proposer.unproposed_ancestors.is_empty()
-            || context.archive.salvager().iter_finished().next().is_some()
+            || !self.list_finished_sources(context).is_empty()
     }
 
     pub(super) fn propose_branches(&mut self, context: &mut Context) {
-        let finished = Vec::from_iter(context.archive.salvager().iter_finished());
+        let finished = self.list_finished_sources(context);
         self.proposer.propose(context, &self.roster, Change::Branches, |value| {
             finished.into_iter().for_each(|(version, counts)| value.finish_branch(version, counts));
         });

@@ -28,7 +28,7 @@ use pallas_wire::erasure::BranchPosition;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::{BranchId, ConnectionId, Epoch, Member};
 use pallas_wire::message::{DeviceBody, ServerBody};
-use pallas_wire::register::{LossReport, RegisterValue};
+use pallas_wire::register::{LossReport, RegisterValue, Version};
 use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 use pallas_wire::write::AdmittedWrite;
@@ -85,6 +85,8 @@ pub(crate) struct Leadership {
     value_requests: BTreeMap<ConnectionId, bool>,
     /// For each connection of a device that has rejoined from another branch, that branch.
     previous_branches: BTreeMap<ConnectionId, BranchId>,
+    /// For each source of salvage whose writes are all in the log, a position that covers them.
+    salvage_end_positions: BTreeMap<Version, WritePosition>,
     /// Measures all traffic of the rebuild.
     link_meter: ProgressMeter,
     /// When the heartbeats that are due will be sent.
@@ -106,8 +108,9 @@ impl Leadership {
             RareState::JointValueAdopted.record();
         }
         context.archive.start_epoch(context.now, &mut context.presence, epoch, adopted_value.archive.clone());
-        if let Some(order) = &certificate.order {
-            context.archive.permit_losses(order.request.lost_stripes.hashes.clone());
+        let ordered_losses = certificate.order.as_ref().map(|order| &order.request.lost_stripes.hashes);
+        if let Some(hashes) = ordered_losses.or(adopted_value.find_unpublished_losses()) {
+            context.archive.permit_losses(hashes.clone());
         }
         let excluded = certificate.order.as_ref().map(|order| order.request.get_excluded_members());
         let mut leadership = Self {
@@ -127,6 +130,7 @@ impl Leadership {
             retry_times: BTreeMap::new(),
             value_requests: BTreeMap::new(),
             previous_branches: BTreeMap::new(),
+            salvage_end_positions: BTreeMap::new(),
             link_meter: ProgressMeter::default(),
             heartbeat_time: None,
             started_at: context.now,

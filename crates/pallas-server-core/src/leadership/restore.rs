@@ -186,7 +186,10 @@ impl Leadership {
         let Phase::ApplyingTail { ref mut tail, raw_bytes } = self.phase else { return };
         let tail = take(tail);
         tracing::info!(epoch = u64::from(self.epoch()), "serving");
-        if self.certificate.order.is_some() {
+        // The next manifest stores the marks, unless the format level is below 0.4.
+        if self.value().has_archive_of_base()
+            || !self.value().loss_reports.is_empty() && context.archive.has_stripe_without_holder(&context.presence)
+        {
             context.archive.mark_absent_holders_lost(&mut context.presence);
         }
         context.archive.on_serving(context.now, &mut context.presence);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::forced_recovery::{OrderWithRevocations, RecoveryRequest};
 use pallas_wire::identity::{CertificateError, Revocation};
-use pallas_wire::ids::Member;
+use pallas_wire::ids::{BranchId, Member};
 use pallas_wire::register::branch::LostStripes;
 use pallas_wire::register::{RegisterValue, Version};
 
@@ -41,6 +41,11 @@ pub enum AdministrationError {
     OutdatedOrder,
     #[error("headquarters has revoked this server's credential; recover with another one")]
     RevokedByOrder,
+    #[error(
+        "an earlier order has used the branch of this one, so headquarters' fleet directory is an old copy; sign the \
+         request again"
+    )]
+    UsedBranch,
 }
 
 /// A command only changes state. Its effects follow with the next event, at the latest with the next timer.
@@ -153,6 +158,11 @@ impl Server {
             || request.generation <= self.discovery.epochs.highest.generation
         {
             return Err(AdministrationError::OutdatedOrder);
+        }
+        let branch = request.generation as BranchId;
+        let mut values = self.discovery.branch_values.values().map(AsRef::as_ref).chain(self.get_newest_value());
+        if values.any(|value| value.knows_branch(branch)) {
+            return Err(AdministrationError::UsedBranch);
         }
         for revocation in &revocations {
             revocation.verify(&self.context.config.site)?;

@@ -156,6 +156,24 @@ impl RegisterValue {
         }
     }
 
+    /// Returns whether no manifest has been committed since the last forced recovery.
+    pub fn has_archive_of_base(&self) -> bool {
+        self.loss_reports.last().is_some_and(|report| self.archive.deletion_floor.epoch < report.epoch)
+    }
+
+    /// Returns the stripes that the last recovery order gave up, until a manifest is committed.
+    pub fn find_unpublished_losses(&self) -> Option<&BTreeSet<Hash>> {
+        let report = self.loss_reports.last().filter(|_| self.has_archive_of_base())?;
+        let mut bases = self.branches.iter().filter(|base| base.archive == self.archive);
+        bases.rfind(|base| base.is_base() && base.missing_ranges == report.incomplete_ranges)?.lost_stripes.as_ref()
+    }
+
+    /// Returns whether this value names `branch` as its own, as that of an order or as a source of salvage.
+    pub fn knows_branch(&self, branch: BranchId) -> bool {
+        let states = self.branches.iter().map(|state| state.version.epoch).chain([self.version().epoch]);
+        self.loss_reports.iter().map(|report| report.epoch).chain(states).any(|epoch| epoch.branch() == branch)
+    }
+
     /// Returns the position up to which the log of `branch` equals the log of this value.
     pub fn find_shared_position(&self, branch: BranchId) -> WritePosition {
         let states = || self.branches.iter().filter(|state| state.version.epoch.branch() == branch);

@@ -1,6 +1,8 @@
 //! `pallas restore`: recovery under a signed order, after devices that the spare needs are destroyed.
 
 use pallas_device_core::storage::{Storage, Table};
+use pallas_net::document::Document;
+use pallas_wire::forced_recovery::RecoveryOrder;
 use serde_json::{Value, json};
 
 use crate::device_damage::edit_store;
@@ -113,7 +115,10 @@ fn flood_loses_no_sealed_write_and_no_write_of_a_surviving_author() {
     site.assert_command_fails("restore force other-order --data-dir spare", "not signed by this fleet's key");
     site.run_command("restore sign request --fleet-dir fleet --output second-order --accept-loss");
     let report = read_last_report(&site, "force second-order");
-    assert_eq!(report["epoch"].as_u64().unwrap() >> 32, 2, "no generation is signed twice");
+    let [first, second] = ["order", "second-order"]
+        .map(|name| RecoveryOrder::read_from(&site.get_path(name)).unwrap().request.generation);
+    assert!(first < second && first as u8 != second as u8, "no generation or branch is signed twice");
+    assert_eq!(report["epoch"].as_u64().unwrap() >> 32, u64::from(second));
     assert_eq!(report["restore_point"], sealed_position);
     assert_eq!(report["salvage_devices"], json!(tablet_names));
 

@@ -1,5 +1,8 @@
 //! A flood destroys the server together with every voter and every ensemble member.
 
+mod interruptions;
+mod orders;
+
 use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
@@ -31,10 +34,14 @@ fn start_blocked_spare(cluster: &mut Cluster, survivors: &[usize]) -> usize {
 
 fn force_recovery(cluster: &mut Cluster, survivors: &[usize]) -> usize {
     let spare = start_blocked_spare(cluster, survivors);
-    let server = &mut cluster.servers[spare].machine;
-    server.force_recovery(server.create_recovery_request().unwrap().sign(&create_fleet_key())).unwrap();
+    apply_new_order(cluster, spare);
     cluster.wait_for_state(spare, Serving);
     spare
+}
+
+fn apply_new_order(cluster: &mut Cluster, spare: usize) {
+    let server = &mut cluster.servers[spare].machine;
+    server.force_recovery(server.create_recovery_request().unwrap().sign(&create_fleet_key())).unwrap();
 }
 
 #[test]

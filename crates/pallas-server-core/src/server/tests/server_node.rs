@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::LogEntry;
 use pallas_codec::signing::SigningKey;
-use pallas_wire::execution::QuerySource;
+use pallas_wire::execution::{QuerySource, answer_from_log};
 use pallas_wire::identity::{Peer, Role};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::ServerMessage;
@@ -16,7 +16,7 @@ use pallas_wire::time::Instant;
 use super::cluster::create_site;
 use crate::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
 use crate::archive::worker::run_work;
-use crate::archive::{ArchiveConfig, ArchiveEffect, ArchiveEvent};
+use crate::archive::{ArchiveConfig, ArchiveEffect, ArchiveEvent, Work, WorkOutput, Workspace};
 use crate::{Effect, Event, GenesisState, Server, ServerConfig, StopReason, run_store_effect};
 
 pub const DATA_KEY: DataKey = DataKey([7; 32]);
@@ -35,8 +35,15 @@ pub struct ServerNode {
     pub disk: ServerDisk,
     /// Its log has one entry for each write, because the scenarios' writes have one change each.
     pub workspace: MemoryWorkspace<LogEntry>,
+    salvage_workspace: MemoryWorkspace<LogEntry>,
     pub stop_reason: Option<StopReason>,
     pub closed_connections: Vec<ConnectionId>,
+}
+
+fn create_salvage_workspace() -> MemoryWorkspace<LogEntry> {
+    let mut workspace = MemoryWorkspace::<LogEntry>::new(MemoryFiles::default(), ENTRIES_PER_STRIPE);
+    workspace.run_query = |log, query| Ok(answer_from_log(log, &query, &[], &Default::default()).result.unwrap());
+    workspace
 }
 
 impl ServerNode {
@@ -65,6 +72,7 @@ impl ServerNode {
             peer,
             disk,
             workspace,
+            salvage_workspace: create_salvage_workspace(),
             stop_reason: None,
             closed_connections: Vec::new(),
         }
@@ -100,6 +108,15 @@ impl ServerNode {
             Effect::LoadBatches => Some(Event::BatchesLoaded(self.disk.batches.clone())),
             Effect::Store { epoch, effect } => {
                 Some(Event::Store { epoch, event: run_store_effect(&mut self.workspace.log, effect).unwrap() })
+            }
+            Effect::Archive(ArchiveEffect::Run { job, workspace: Workspace::Salvage, work }) => {
+                let result = if matches!(work, Work::DiscardScratch) {
+                    self.salvage_workspace = create_salvage_workspace();
+                    Ok(WorkOutput::Done)
+                } else {
+                    run_work(&mut self.salvage_workspace, &DATA_KEY, work)
+                };
+                Some(Event::Archive(ArchiveEvent::Finished { job, result }))
             }
             Effect::Archive(ArchiveEffect::Run { job, work, .. }) => Some(Event::Archive(ArchiveEvent::Finished {
                 job,

@@ -1,0 +1,100 @@
+//! A second failure follows a forced recovery before its work is complete.
+
+use std::sync::Arc;
+
+use pallas_device_core::storage::Table;
+use pallas_wire::register::RegisterValue;
+
+use super::{apply_new_order, force_recovery, split_devices, start_blocked_spare};
+use crate::ServerState::{Restoring, Serving};
+use crate::local_copy::LocalValue;
+use crate::server::tests::cluster::Cluster;
+use crate::server::tests::device_node::DeviceNode;
+
+#[test]
+fn a_source_of_salvage_stays_listed_until_its_writes_are_sealed_again() {
+    let mut cluster = Cluster::start_site(30);
+    let (flooded, survivors) = split_devices(&cluster);
+    cluster.disconnect_devices(&survivors);
+    let write = cluster.save_write(flooded[0]);
+    cluster.wait_until_sealed(0);
+    let spare = force_recovery(&mut cluster, &survivors);
+
+    cluster.connect_devices(spare, &flooded);
+    cluster.wait_until(|cluster| cluster.get_log(spare) == [write.id]);
+    let is_finished = |value: &RegisterValue| value.branches.iter().all(|branch| branch.missing_ranges.is_empty());
+    let delay = cluster.wait_until(|cluster| is_finished(cluster.get_value(spare)));
+
+    assert_eq!(cluster.get_value(spare).archive.sealed.write.0, 1);
+    assert!(delay.as_secs() < 5, "the seal waited for its interval: {delay:?}");
+}
+
+#[test]
+fn a_successor_gives_up_the_stripes_that_a_committed_order_names() {
+    let mut cluster = Cluster::start_site(30);
+    let (flooded, survivors) = split_devices(&cluster);
+    cluster.save_write(flooded[0]);
+    cluster.wait_until_sealed(0);
+    cluster.run_for_seconds(5);
+    let lost_stripe = cluster.servers[0].machine.context.archive.manifest().unwrap().segments[0].stripes[0];
+    for device in &mut cluster.devices {
+        device.storage.entries.retain(|(table, key), _| {
+            !matches!(table, Table::Fragments | Table::FragmentStamps) || !key.starts_with(&lost_stripe.0)
+        });
+    }
+    let spare = start_blocked_spare(&mut cluster, &survivors);
+    apply_new_order(&mut cluster, spare);
+    cluster.run_for_seconds(30);
+    assert_eq!(cluster.get_state(spare), Restoring);
+    apply_new_order(&mut cluster, spare);
+    cluster.wait_until(|cluster| {
+        cluster.get_value(spare).loss_reports.last().is_some_and(|report| !report.incomplete_ranges.is_empty())
+    });
+    assert_eq!(cluster.get_state(spare), Restoring);
+
+    cluster.isolate_server(spare);
+    let successor = cluster.start_spare(&survivors);
+    // The log in memory cannot have gaps, so it needs an entry at the lost position.
+    for server in [spare, successor] {
+        cluster.servers[server].workspace.log = cluster.servers[0].workspace.log.clone();
+    }
+
+    cluster.wait_for_state(successor, Serving);
+    cluster.save_write(survivors[0]);
+}
+
+/// Starts a server with the stripes and the value of `previous`, which only `devices` find.
+fn start_from_disk(cluster: &mut Cluster, previous: usize, devices: &[usize]) -> usize {
+    cluster.isolate_server(previous);
+    let server = cluster.add_server(Default::default());
+    cluster.servers[server].workspace.files = cluster.servers[previous].workspace.files.clone();
+    let local = LocalValue::new(Arc::new(cluster.get_value(previous).clone()), Some(Default::default()));
+    cluster.servers[server].machine.add_local_value(local);
+    cluster.connect_devices(server, devices);
+    server
+}
+
+#[test]
+fn new_devices_receive_the_history_although_the_server_restarts_before_its_first_repair() {
+    let mut cluster = Cluster::start_site(7);
+    let write = cluster.save_write(0);
+    cluster.wait_until_sealed(0);
+    cluster.devices.extend((7..14).map(DeviceNode::new));
+    let new_devices = Vec::from_iter(7..14);
+    let spare = start_from_disk(&mut cluster, 0, &new_devices);
+    cluster.run_for_seconds(30);
+    apply_new_order(&mut cluster, spare);
+    cluster.wait_for_state(spare, Serving);
+
+    let restarted = start_from_disk(&mut cluster, spare, &new_devices);
+    cluster.wait_for_state(restarted, Serving);
+    cluster.run_for_seconds(120);
+
+    let machine = &cluster.servers[restarted].machine;
+    let holders = machine.context.archive.list_holders(&machine.context.presence);
+    assert_eq!(holders.iter().filter(|holder| holder.is_lost).count(), 7);
+    cluster.isolate_server(restarted);
+    let successor = cluster.start_spare(&new_devices);
+    cluster.wait_for_state(successor, Serving);
+    assert_eq!(cluster.get_log(successor), [write.id]);
+}
