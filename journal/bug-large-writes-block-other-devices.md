@@ -10,5 +10,8 @@ of 80 MB, a write of 70 kB from another device waited for 40 s.
 
 **Test.** `a_large_write_is_saved_while_those_of_a_busier_device_wait_for_a_seal`.
 
-**Not changed.** The limit on the uncompressed size of the tail is still shared by all devices, and so are the 48 MiB of
-grants for uploads over 512 KiB.
+**Slow uploads.** A model found by reading that three slow uploads of 16 MiB took all 48 MiB of grants. After 15 s a grant now
+counts only by an eighth, so uploads may take up to 384 MiB of memory. The test is
+`three_slow_uploads_delay_another_for_a_bounded_time_and_memory_stays_bounded`.
+
+**Not changed.** The limit on the uncompressed size of the tail is still shared by all devices.

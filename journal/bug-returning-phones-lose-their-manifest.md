@@ -7,6 +7,8 @@ flood within 30 s of a restart lost the whole history, although the phones held 
 drain.
 
 **Fix.** The root and the pages are repaired during that period too. Until then, a returning device that has a value
-gets no newer one. A voter still does, and so does a device that connects before a spare has read the statistics.
+gets no newer one. That includes a voter, and any device with an older value while a spare lacks the statistics.
+A voter gets a proposal only if the others are no quorum, or have not committed it within 1 s: repair itself needs commits.
+If a flood follows within seconds, such a voter's older value is gone, and the rollback needs that of any other device.
 
-**Test.** `returning_devices_keep_their_value_until_they_hold_the_newer_manifest`.
+**Test.** `returning_devices_keep_their_value_until_they_hold_the_newer_manifest`, and `server/tests/returns.rs` for voters.

@@ -10,4 +10,7 @@ is that such a seal takes longer to fail if a holder never answers.
 
 **Test.** `a_write_is_sealed_although_each_device_takes_seconds_to_store_a_fragment`.
 
-**Still open.** With this change the case still sees no seal within 120 s on real processes. The remaining cause is not known.
+**Second cause.** That alone did not cure the case. The slow devices also missed their pings, so the server took them for
+offline every few seconds, and forgot the fragments that it had sent. While at most 7 members are online, one that has
+answered late in the last minute now has 15 s for a ping. The cost is that its real departure is noticed that much later.
+The test is `writes_are_sealed_although_three_of_seven_devices_answer_only_every_few_seconds`.

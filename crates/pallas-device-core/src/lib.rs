@@ -93,11 +93,14 @@ impl Device {
     /// Loads a store, or initializes an empty one. The transaction must commit before the device is used.
     /// `identity` is what the device's own credential certifies.
     pub fn load(
-        config: AcceptorConfig,
+        mut config: AcceptorConfig,
         identity: Peer,
         storage: &mut dyn Storage,
         rng: &mut impl Rng,
     ) -> Result<Self, StorageError> {
+        if identity.invitation.is_none() {
+            config.discard_unconfirmed_key(storage)?;
+        }
         let acceptor = Acceptor::load(config, storage, StoreId(rng.random()))?;
         let mut client = Client::load(identity, storage, rng)?;
         if let Some(revocations) = acceptor.revocations() {

@@ -8,4 +8,5 @@ mod disk_watchdog;
 mod handle;
 mod http;
 pub mod runtime;
+mod seed_reads;
 mod timing;

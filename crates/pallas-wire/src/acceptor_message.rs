@@ -168,6 +168,8 @@ pub enum AcceptorRequest {
     AdviseLink(LinkAdvice),
     /// Deletes the fragments of these extents, which are then *unknown*. It has no response.
     DeleteExtents(UnlistedExtents),
+    /// Another device has the store's member key. Only a store that has sent a `MemberReport` gets it, and has no response.
+    ReleaseMemberKey,
 }
 
 /// A member's answer for every position of one extent (rule S5).

@@ -3,11 +3,13 @@
 use pallas_codec::signing::SigningKey;
 use pallas_wire::acceptor_message::{AcceptorRequest, DeviceReport};
 use pallas_wire::compatibility::Feature;
+use pallas_wire::epoch_certificate::Claim;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::MemberKeyProof;
 use pallas_wire::ids::{ConnectionId, Member};
 use pallas_wire::message::{DeviceMessage, ServerBody};
 
+use super::records::{MembershipRecord, PromiseRecord, Record};
 use super::{Acceptor, AcceptorConfig};
 use crate::rows::{load_row, try_store_row};
 use crate::storage::{Storage, StorageError, Table};
@@ -15,12 +17,31 @@ use crate::storage::{Storage, StorageError, Table};
 /// A row of [`Table::ClientState`], which is mirrored and encrypted.
 const ROW_KEY: &[u8] = b"member key";
 
-pub(super) fn load_member_key(config: &AcceptorConfig, storage: &mut dyn Storage) -> Result<SigningKey, StorageError> {
-    if let Some(seed) = load_row(storage, Table::ClientState, ROW_KEY)? {
-        return Ok(SigningKey::from_seed(&seed));
+impl AcceptorConfig {
+    /// Forgets the previous key, unless the store is a voter under it. An issued credential leaves the key of an earlier
+    /// invitation in the directory, so that key need not be the one of the last start.
+    pub(crate) fn discard_unconfirmed_key(&mut self, storage: &dyn Storage) -> Result<(), StorageError> {
+        let store_id = PromiseRecord::load_if_intact(storage)?.unwrap_or_default().store_id;
+        let membership = MembershipRecord::load_if_intact(storage)?.flatten();
+        let is_voter = |key: &SigningKey| {
+            let member = Member { device_key: key.public_key(), store_id };
+            membership.as_ref().is_some_and(|membership| membership.is_voter(&member))
+        };
+        self.previous_signing_key.take_if(|key| !is_voter(key) || is_voter(&self.signing_key));
+        Ok(())
     }
-    let member_key = config.previous_signing_key.as_ref().unwrap_or(&config.signing_key);
-    try_store_row(storage, Table::ClientState, ROW_KEY, member_key.get_seed())?;
+}
+
+/// A store follows its credential until a site relies on it, so a first start with a wrong one has no lasting effect.
+pub(super) fn load_member_key(config: &AcceptorConfig, storage: &mut dyn Storage) -> Result<SigningKey, StorageError> {
+    let stored_key = load_row(storage, Table::ClientState, ROW_KEY)?.map(|seed| SigningKey::from_seed(&seed));
+    let has_joined =
+        PromiseRecord::load(storage)?.promised != Claim::default() || MembershipRecord::load(storage)?.is_some();
+    let earlier_key = stored_key.as_ref().or(config.previous_signing_key.as_ref());
+    let member_key = earlier_key.filter(|_| has_joined).unwrap_or(&config.signing_key);
+    if stored_key.as_ref().map(SigningKey::public_key) != Some(member_key.public_key()) {
+        try_store_row(storage, Table::ClientState, ROW_KEY, member_key.get_seed())?;
+    }
     Ok(member_key.clone())
 }
 
@@ -46,13 +67,15 @@ impl Acceptor {
     }
 
     /// Takes the credential's key as the member key once a server of an older release relies on that one, as a voter or
-    /// for the data in `body`. A member key that is still a voter stays, because the quorum may need it.
+    /// for the data in `body`, or once another device has the member key. A member key that is still a voter stays,
+    /// because the quorum may need it.
     pub(super) fn update_member_key(
         &mut self,
         storage: &mut dyn Storage,
         connection: ConnectionId,
         body: &ServerBody,
     ) -> Result<(), StorageError> {
+        self.is_member_key_shared |= matches!(body, ServerBody::Acceptor(AcceptorRequest::ReleaseMemberKey));
         if self.member() == self.get_credential_member() || self.has_voter(self.member()) {
             return Ok(());
         }
@@ -60,14 +83,16 @@ impl Acceptor {
             body,
             ServerBody::Acceptor(AcceptorRequest::Append { .. }) | ServerBody::Holder(HolderRequest::Store { .. })
         );
-        if !self.sessions[&connection].peer.supports(Feature::MemberKeys)
-            && (has_data || self.has_voter(self.get_credential_member()))
+        let is_credential_relied_on = !self.sessions[&connection].peer.supports(Feature::MemberKeys)
+            && (has_data || self.has_voter(self.get_credential_member()));
+        if (is_credential_relied_on || self.is_member_key_shared)
             && try_store_row(storage, Table::ClientState, ROW_KEY, self.config.signing_key.get_seed())?
         {
             self.member_key = self.config.signing_key.clone();
             // A connection belongs to one member.
             let outdated = self.sessions.extract_if(.., |_, session| session.peer.supports(Feature::MemberKeys));
             self.closed_connections.extend(outdated.map(|(other, _)| other));
+            self.certified_server.take_if(|server| !self.sessions.contains_key(&server.connection));
         }
         Ok(())
     }

@@ -71,6 +71,8 @@ struct Session {
 pub struct Acceptor {
     config: AcceptorConfig,
     member_key: SigningKey,
+    /// Whether a server has found another device with `member_key`.
+    is_member_key_shared: bool,
     record: PromiseRecord,
     original_store_id: Option<StoreId>,
     pub(crate) is_in_background: bool,
@@ -109,6 +111,7 @@ impl Acceptor {
     fn load_records(config: AcceptorConfig, storage: &mut dyn Storage) -> Result<Self, StorageError> {
         Ok(Self {
             member_key: member_key::load_member_key(&config, storage)?,
+            is_member_key_shared: false,
             config,
             record: Record::load(storage)?,
             original_store_id: OriginalStoreId::load_if_intact(storage)?.map(|original| original.0),
@@ -264,6 +267,9 @@ impl Acceptor {
         }
         if claim == self.record.certified {
             self.update_member_key(storage, connection, &body)?;
+            if !self.sessions.contains_key(&connection) {
+                return Ok(None);
+            }
         }
         let response = match body {
             ServerBody::Acceptor(AcceptorRequest::Claim { genesis }) => {
@@ -301,6 +307,8 @@ impl Acceptor {
         request: AcceptorRequest,
     ) -> Result<Option<AcceptorResponse>, StorageError> {
         Ok(match request {
+            // `update_member_key` has handled it.
+            AcceptorRequest::ReleaseMemberKey => None,
             AcceptorRequest::AdviseLink(advice) => {
                 self.link_advice = advice;
                 None

@@ -27,6 +27,9 @@ const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Slow voters get a value one at a time, unless it is still uncommitted after this long.
 const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// A voter that must keep its older value gets a proposal that the others have not committed after this long.
+const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// What a proposal changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -66,22 +69,15 @@ pub struct Proposer {
     deferred_voters: VecDeque<Member>,
     /// Each is sent once its member has accepted the version.
     pending_trims: BTreeMap<Member, (Version, TailTrim)>,
-    /// The members with a pending trim that must keep their older value for now.
+    /// The voters, and the members with a pending trim, that must keep their older value for now.
     withheld_members: BTreeSet<Member>,
-}
-
-/// Returns whether `member` has a value that no newer one may replace yet (rule D3).
-fn must_keep_value(context: &Context, roster: &Roster, member: Member) -> bool {
-    context.archive.must_keep_value(&context.presence, member)
-        && roster.iter_connections().filter(|&(_, other)| other == member).any(|(connection, _)| {
-            let report = context.sessions.get(&connection).and_then(|session| session.report.as_ref());
-            report.is_some_and(|report| report.value_version != Version::default())
-        })
+    adopted_version: Version,
 }
 
 impl Proposer {
     pub fn new(adopted_value: Arc<RegisterValue>) -> Self {
         Self {
+            adopted_version: adopted_value.version(),
             value: adopted_value,
             proposal: None,
             proposal_count: 0,
@@ -160,9 +156,43 @@ impl Proposer {
         }
     }
 
+    /// Returns whether `member` has a value that no newer one may replace yet (rule D3).
+    fn must_keep_value(&self, context: &Context, roster: &Roster, member: Member) -> bool {
+        // Only the statistics tell which devices are stable.
+        let missed_version = match context.archive.has_statistics() {
+            true if context.archive.must_keep_value(&context.presence, member) => self.value.version(),
+            true => return false,
+            false => self.adopted_version,
+        };
+        roster.iter_connections().filter(|&(_, other)| other == member).any(|(connection, _)| {
+            let report = context.sessions.get(&connection).and_then(|session| session.report.as_ref());
+            let version = report.map(|report| report.value_version.max(self.get_accepted_version(&member)));
+            version.is_some_and(|version| Version::default() < version && version < missed_version)
+        })
+    }
+
+    /// Returns whether the newest value is committed, or can be, without the voters that must keep theirs.
+    fn can_withhold_from_voters(&self, context: &Context, roster: &Roster) -> bool {
+        self.proposal.as_ref().is_none_or(|Proposal { value, proposed_at, .. }| {
+            let can_accept = |voter: &Member| roster.is_online(voter) && !self.must_keep_value(context, roster, *voter);
+            let has_accepted = |voter: &Member| self.get_accepted_version(voter) == value.version();
+            value.membership.has_quorum(has_accepted)
+                || (context.now - *proposed_at < WITHHOLDING_TIMEOUT && value.membership.has_quorum(can_accept))
+        })
+    }
+
+    fn is_withheld(&self, context: &Context, roster: &Roster, member: Member) -> bool {
+        self.must_keep_value(context, roster, member)
+            && (!self.newest_value().membership.is_voter(&member) || self.can_withhold_from_voters(context, roster))
+    }
+
     /// Sends this epoch's newest value to `member`, if it lacks it and is a voter or witness or has a pending trim.
-    pub fn send_value(&self, context: &mut Context, roster: &Roster, member: Member) {
-        let value = self.newest_value();
+    pub fn send_value(&mut self, context: &mut Context, roster: &Roster, member: Member) {
+        let value = self.newest_value().clone();
+        if value.membership.is_voter(&member) && self.is_withheld(context, roster, member) {
+            self.withheld_members.insert(member);
+            return;
+        }
         // A witness may hold the only copy of an unproposed branch.
         let is_witness = (self.witnesses.contains(&member) || self.pending_trims.contains_key(&member))
             && !self.withheld_members.contains(&member)
@@ -177,7 +207,9 @@ impl Proposer {
     /// only survivor of a fire, and only the value leads to the stripes that replace its batches.
     pub fn request_trim(&mut self, context: &mut Context, roster: &Roster, member: Member, trim: TailTrim) {
         self.pending_trims.insert(member, (self.value.version(), trim));
-        self.withheld_members.extend(must_keep_value(context, roster, member).then_some(member));
+        if self.is_withheld(context, roster, member) {
+            self.withheld_members.insert(member);
+        }
         self.send_due_trim(context, roster, member);
         if !self.newest_value().membership.is_voter(&member) && !self.witnesses.contains(&member) {
             self.send_value(context, roster, member);
@@ -221,8 +253,11 @@ impl Proposer {
 
     /// Replaces the witnesses that have left or become voters with random online devices, fast ones first.
     pub fn replace_witnesses(&mut self, context: &mut Context, roster: &Roster) {
-        let released = self.withheld_members.extract_if(.., |&member| !must_keep_value(context, roster, member));
-        Vec::from_iter(released).into_iter().for_each(|member| self.send_value(context, roster, member));
+        let released = self.withheld_members.iter().filter(|&&member| !self.is_withheld(context, roster, member));
+        for member in Vec::from_iter(released.copied()) {
+            self.withheld_members.remove(&member);
+            self.send_value(context, roster, member);
+        }
         let value = self.newest_value().clone();
         self.witnesses.retain(|witness| roster.is_online(witness) && !value.membership.is_voter(witness));
         let missing_count = WITNESS_COUNT - self.witnesses.len();
@@ -232,7 +267,7 @@ impl Proposer {
         let mut eligible = roster.list_online_members();
         eligible.retain(|member| !value.membership.is_voter(member) && !self.witnesses.contains(member));
         context.shuffle_fast_first(&mut eligible);
-        let eligible = eligible.into_iter().filter(|&member| !must_keep_value(context, roster, member));
+        let eligible = eligible.into_iter().filter(|&member| !self.must_keep_value(context, roster, member));
         for witness in Vec::from_iter(eligible.take(missing_count)) {
             self.witnesses.insert(witness);
             self.send_value(context, roster, witness);

@@ -11,6 +11,7 @@ use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::{ConnectionId, Epoch, Member};
 use pallas_wire::message::ServerBody;
+use pallas_wire::quorum::GENESIS_VOTER_COUNT;
 use pallas_wire::quorum::QUORUM_CONTACT_TIMEOUT;
 use pallas_wire::stripe::FragmentId;
 use pallas_wire::time::Instant;
@@ -26,6 +27,10 @@ const HEARTBEAT_BURST: Duration = Duration::from_millis(32);
 /// An urgent ping times out after this many smoothed round trips, but no sooner than [`MIN_PING_TIMEOUT`].
 const PING_TIMEOUT_ROUND_TRIPS: u32 = 6;
 const MIN_PING_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// While too few members are online to replace one, a member that has recently answered late gets this timeout.
+const LATE_MEMBER_TIMEOUT: Duration = Duration::from_secs(15);
+const LATE_ANSWER_RETENTION: Duration = Duration::from_secs(60);
 
 /// The part of the server's state that a [`Roster`] reads and notifies.
 pub trait RosterContext {
@@ -56,6 +61,8 @@ struct Contact {
     ping: Option<Ping>,
     /// The send time of the oldest heartbeat whose own response is outstanding.
     heartbeat_sent_at: Option<Instant>,
+    /// When it last answered after the deadline of a ping, but within [`LATE_MEMBER_TIMEOUT`], as with a slow disk.
+    late_answer_at: Option<Instant>,
     /// False from a missed deadline until the next message.
     is_online: bool,
 }
@@ -196,6 +203,9 @@ impl Roster {
         if contact.connection == connection {
             contact.last_heard_at = context.now();
             if let Some(ping) = contact.ping.take() {
+                if (ping.deadline..ping.sent_at + LATE_MEMBER_TIMEOUT).contains(&context.now()) {
+                    contact.late_answer_at = Some(context.now());
+                }
                 let round_trip = (context.now() - ping.sent_at).min(HEARTBEAT_TIMEOUT);
                 self.smoothed_round_trip = (self.smoothed_round_trip * 31 + round_trip) / 32;
             }
@@ -214,6 +224,7 @@ impl Roster {
     fn activate_connection(&mut self, context: &mut impl RosterContext, connection: ConnectionId, member: Member) {
         let Some(name) = context.get_peer(connection).map(|peer| peer.name.clone()) else { return };
         let now = context.now();
+        let late_answer_at = self.contacts.get(&member).and_then(|contact| contact.late_answer_at);
         self.remove_contact(context, member);
         context.set_online(connection, member);
         let contact = Contact {
@@ -223,6 +234,7 @@ impl Roster {
             next_heartbeat_at: now,
             ping: None,
             heartbeat_sent_at: None,
+            late_answer_at,
             is_online: true,
         };
         self.contacts.insert(member, contact);
@@ -237,8 +249,15 @@ impl Roster {
 
     /// Marks the members that have missed a deadline as offline. Their late answer brings them back.
     pub fn expire_pings(&mut self, context: &mut impl RosterContext) {
+        let now = context.now();
+        let has_few_members =
+            self.contacts.values().filter(|contact| contact.is_online).nth(GENESIS_VOTER_COUNT).is_none();
         for (&member, contact) in &mut self.contacts {
-            if contact.is_online && contact.ping.is_some_and(|ping| ping.deadline <= context.now()) {
+            let is_late_member =
+                has_few_members && contact.late_answer_at.is_some_and(|time| now - time < LATE_ANSWER_RETENTION);
+            let get_deadline =
+                |ping: Ping| if is_late_member { ping.sent_at + LATE_MEMBER_TIMEOUT } else { ping.deadline };
+            if contact.is_online && contact.ping.is_some_and(|ping| get_deadline(ping) <= now) {
                 contact.is_online = false;
                 context.set_offline(member);
                 // The archive has dropped its requests, and their responses may be what delays the answer.

@@ -4,6 +4,7 @@ mod administration;
 mod erasure;
 mod handover;
 mod local_values;
+mod member_keys;
 mod needed_devices;
 mod status;
 #[cfg(test)]
@@ -57,6 +58,8 @@ pub struct Server {
     /// The revocations that came with orders. Each epoch of this server commits those that its value lacks.
     ordered_revocations: RevocationList,
     fault: Option<ServerFault>,
+    /// When `fault` last occurred.
+    fault_time: Instant,
     challenges: Challenges,
     next_tick: Instant,
 }
@@ -77,6 +80,7 @@ impl Server {
             order_refused_since: None,
             ordered_revocations: RevocationList::default(),
             fault: None,
+            fault_time: Instant::default(),
             challenges: Challenges::default(),
             next_tick: now + TICK_INTERVAL,
         };
@@ -220,7 +224,11 @@ impl Server {
             }
             DeviceMessage::Fenced { epoch, body } => {
                 if let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.epoch() == epoch) {
+                    let is_arrival = matches!(body, DeviceBody::Acceptor(AcceptorResponse::Certified));
                     leadership.handle_message(&mut self.context, connection, body);
+                    if is_arrival {
+                        self.separate_shared_key(connection, epoch);
+                    }
                 }
             }
         }
@@ -334,6 +342,9 @@ impl Server {
     }
 
     fn advance_standby(&mut self) {
+        // A standby wins no election that would end its fault. A disk that still fails causes another.
+        let has_expired = self.context.now - self.fault_time > 2 * FAULT_BACKOFF;
+        self.fault.take_if(|fault| has_expired && matches!(fault, ServerFault::Disk(_)));
         // A pass outlasts the grants of single voters that cannot reach the serving server.
         let is_standby = self.election.is_standby()
             || (self.standby.prefetcher.is_active() && self.election.claimed_epoch().is_none());
@@ -356,7 +367,7 @@ impl Server {
         if self.fault.as_ref() != Some(&fault) {
             tracing::error!(%fault, "this server is unfit to serve");
         }
-        self.fault = Some(fault);
+        (self.fault, self.fault_time) = (Some(fault), self.context.now);
         self.update_leadership(Leadership::release_voters);
         self.end_leadership();
         self.election = Election::start_backoff(&mut self.context, FAULT_BACKOFF);

@@ -328,7 +328,9 @@ impl Service {
         }
         self.next_round_time = self.get_next_round_time(context, replicator);
         self.advance_uploads(context, roster, replicator);
-        while let Some((connection, bytes)) = self.admission.grants.pop_grant(|other| roster.is_in_use(other)) {
+        while let Some((connection, bytes)) =
+            self.admission.grants.pop_grant(context.now, |other| roster.is_in_use(other))
+        {
             roster.send_reply(context, connection, ClientReply::Credit { bytes });
         }
         for (connection, write_id) in self.admission.erasures.pending_queries.drain(..) {

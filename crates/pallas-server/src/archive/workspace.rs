@@ -14,6 +14,7 @@ use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, StripeContent};
 
 use super::stripe_files::{FileId, StripeFiles};
+use crate::seed_reads::{STRIPE_TIMEOUT, read_with_timeout};
 use crate::store::{BuiltSegment, BuiltStripe, PositionRange, RecordStore, StoreError, StripeSink};
 
 #[derive(Clone)]
@@ -47,7 +48,9 @@ impl WorkspaceIo for DiskWorkspace {
     fn list_inventory(&self) -> WorkResult<LocalInventory> {
         let mut inventory = self.files.list_inventory().map_err(WorkError::from_cause)?;
         for directory in &self.seed_directories {
-            match StripeFiles::open_seed(directory).list_inventory() {
+            let list_seed = |directory: &Path| StripeFiles::open_seed(directory).list_inventory();
+            let result = read_with_timeout(directory, STRIPE_TIMEOUT, list_seed);
+            match result.unwrap_or_else(|| Err(std::io::ErrorKind::TimedOut.into())) {
                 Ok(seed) => {
                     let stripe_count = seed.stripes.len();
                     tracing::info!(path = %directory.display(), stripe_count, "listed the seed directory");
@@ -64,7 +67,8 @@ impl WorkspaceIo for DiskWorkspace {
     }
 
     fn read_seed_stripe(&self, hash: Hash) -> Option<Bytes> {
-        self.seed_directories.iter().find_map(|directory| StripeFiles::open_seed(directory).read_verified_stripe(hash))
+        let read_seed = move |directory: &Path| StripeFiles::open_seed(directory).read_verified_stripe(hash);
+        self.seed_directories.iter().find_map(|directory| read_with_timeout(directory, STRIPE_TIMEOUT, read_seed)?)
     }
 
     fn write_stripe(&mut self, hash: Hash, stripe: Bytes) -> WorkResult<()> {

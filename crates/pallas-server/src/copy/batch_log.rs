@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::batch_link::LogRow;
 use super::{CopyError, sync_directory};
+use crate::disk_watchdog::watch_blocking_operation;
 
 const DIRECTORY_NAME: &str = "batches";
 const FILE_NAME: &str = "log.sqlite";
@@ -67,7 +68,7 @@ impl BatchLog {
         result?;
         if let Some(connection) = self.connection.as_ref().filter(|_| self.has_deleted_rows) {
             // A failure leaves the connection usable, and the next checkpoint writes the same pages again.
-            truncate_write_ahead_log(connection)?;
+            watch_blocking_operation(&self.directory, || truncate_write_ahead_log(connection))?;
             self.has_deleted_rows = false;
         }
         Ok(())
@@ -125,11 +126,15 @@ impl BatchLog {
     }
 
     fn try_transaction(&mut self, run: &mut dyn FnMut(&Connection) -> rusqlite::Result<()>) -> Result<(), CopyError> {
-        let mut connection = self.connection.take().map_or_else(|| self.open_connection(), Ok)?;
-        let transaction = connection.transaction()?;
-        run(&transaction)?;
-        transaction.commit()?;
-        self.connection = Some(connection);
+        let connection = self.connection.take();
+        let run_to_commit = || {
+            let mut connection = connection.map_or_else(|| self.open_connection(), Ok)?;
+            let transaction = connection.transaction()?;
+            run(&transaction)?;
+            transaction.commit()?;
+            Ok::<_, CopyError>(connection)
+        };
+        self.connection = Some(watch_blocking_operation(&self.directory, run_to_commit)?);
         Ok(())
     }
 

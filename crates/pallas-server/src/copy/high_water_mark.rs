@@ -18,6 +18,8 @@ use super::sync_directory;
 use super::value_file::ValueFile;
 
 pub(super) const FILE_NAME: &str = "high-water-mark";
+use crate::disk_watchdog::watch_blocking_operation;
+
 const FORMAT: Format = Format::new("the high-water mark", 1);
 /// The file has a constant size below one sector, so that it can be overwritten in place.
 const PADDED_BYTES: usize = 63;
@@ -129,9 +131,8 @@ impl MarkWriter {
                 File::options().write(true).open(&path).map_err(FileError::wrap("open", &path))?
             }
         };
-        file.write_all_at(&mark.encode(), 0)
-            .and_then(|()| file.sync_data())
-            .map_err(FileError::wrap("write", &path))?;
+        let write_mark = || file.write_all_at(&mark.encode(), 0).and_then(|()| file.sync_data());
+        watch_blocking_operation(&self.directory, write_mark).map_err(FileError::wrap("write", &path))?;
         (self.file, self.mark) = (Some(file), Some(mark));
         Ok(())
     }

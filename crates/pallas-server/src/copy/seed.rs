@@ -10,10 +10,16 @@ use super::list_stripes;
 use super::transfer::{exclude_truncated_stripes, is_transferred_backup};
 use super::value_directory::ValueDirectory;
 use super::value_file::ValueFile;
+use crate::seed_reads::{STATE_TIMEOUT, read_with_timeout};
 
 /// Returns the values of `directory` that an election may adopt. The partial states of a transfer are only salvaged, which
 /// saves a round of the forced recovery.
 pub(super) fn read_seed_bases(directory: &Path, data_key: &DataKey) -> Vec<ValueFile> {
+    let data_key = data_key.clone();
+    read_with_timeout(directory, STATE_TIMEOUT, move |directory| read_bases(directory, &data_key)).unwrap_or_default()
+}
+
+fn read_bases(directory: &Path, data_key: &DataKey) -> Vec<ValueFile> {
     let mut values = ValueDirectory::read(directory);
     match values.require_readable().and_then(|()| list_stripes(directory)) {
         Ok(mut present_stripes) if is_transferred_backup(directory) => {
@@ -29,6 +35,10 @@ pub(super) fn read_seed_bases(directory: &Path, data_key: &DataKey) -> Vec<Value
 /// Returns the values of `directory` with their batches, oldest first. Its checkpoints are included, because any stripe
 /// may be damaged. A batch log without values is returned as a quarantine.
 pub(super) fn read_seed_states(directory: &Path) -> Vec<ValueFile> {
+    read_with_timeout(directory, STATE_TIMEOUT, read_states).unwrap_or_default()
+}
+
+fn read_states(directory: &Path) -> Vec<ValueFile> {
     let mut values = ValueDirectory::read(directory);
     values.values.retain(|file| !file.is_quarantine());
     match read_without_changes(directory) {

@@ -12,6 +12,7 @@ use pallas_server_core::local_copy::list_retained_stripes;
 use super::checked_file::ReadError;
 use super::sync_directory;
 use super::value_file::{ValueFile, ValueName};
+use crate::disk_watchdog::watch_blocking_operation;
 
 const DIRECTORY_NAME: &str = "values";
 const EXTENSION: &str = "value";
@@ -101,7 +102,7 @@ impl ValueDirectory {
             return self.sync_names().map(|()| 0);
         }
         let (name, contents) = (file.get_name(), file.encode());
-        files::replace_file(&self.get_path(name, EXTENSION), &contents)?;
+        watch_blocking_operation(&self.path, || files::replace_file(&self.get_path(name, EXTENSION), &contents))?;
         if is_mirrored {
             // The mirror covers later damage, not a power loss, so it needs no fsync.
             let path = self.get_path(name, MIRROR_EXTENSION);

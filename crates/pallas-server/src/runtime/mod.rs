@@ -93,7 +93,7 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
     let data_key = credential.data_key()?;
     let directory = DataDirectory::open(&data_directory, &credential, DIRECTORY_FORMAT_VERSION)?;
     let genesis_file = GenesisFile::new(directory.path(), data_key.clone());
-    let disk_watchdog = DiskWatchdog::new(directory.path(), seed_directory.as_deref());
+    let disk_watchdog = DiskWatchdog::new(directory.path());
     let merge_policy = archive_config.merge_policy;
     let config = ServerConfig {
         site: credential.site().clone(),

@@ -8,6 +8,7 @@ mod device_node;
 mod erasure;
 mod forced_recovery;
 mod identity;
+mod returns;
 mod server_node;
 mod succession;
 mod tail_recovery;

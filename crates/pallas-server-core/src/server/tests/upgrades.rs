@@ -4,6 +4,7 @@ use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::signing::SigningKey;
 use pallas_device_core::Device;
 use pallas_device_core::acceptor::AcceptorConfig;
+use pallas_device_core::storage::{Storage, Table};
 use pallas_wire::client_message::{ClientRequest, ReadRequest};
 use pallas_wire::collection::ERASURE_COLLECTION;
 use pallas_wire::compatibility::Release;
@@ -12,6 +13,7 @@ use pallas_wire::write::Write;
 use rand::SeedableRng;
 
 use super::cluster::{Cluster, create_site};
+use super::device_node::DeviceNode;
 use super::erasure::erase_records;
 use super::identity::revoke_key;
 
@@ -132,4 +134,60 @@ fn a_store_in_which_only_the_register_has_the_revocation_opens_as_revoked() {
     let device = Device::load(config, peer, &mut cluster.devices[0].storage, &mut rng).unwrap();
 
     assert!(device.get_status().is_revoked);
+}
+
+#[test]
+fn a_store_without_a_member_key_takes_that_of_an_earlier_invitation_only_if_it_has_used_it_last() {
+    let mut cluster = Cluster::start_site(7);
+    let [used_key, other_key, new_key] = [0, 100, 101].map(|byte| SigningKey::from_seed(&[byte; 32]));
+    cluster.devices[0].storage.delete(Table::ClientState, b"member key").unwrap();
+    for (current, previous, is_invited, expected) in [
+        (&used_key, &other_key, false, &used_key),
+        (&new_key, &used_key, false, &used_key),
+        (&new_key, &other_key, true, &other_key),
+    ] {
+        let (signing_key, previous_signing_key) = (current.clone(), Some(previous.clone()));
+        let config = AcceptorConfig { signing_key, previous_signing_key, site: create_site() };
+        let mut peer = cluster.devices[0].peer.clone();
+        (peer.key, peer.invitation) = (current.public_key(), is_invited.then(|| create_site().fleet_key));
+
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let device = Device::load(config, peer, &mut cluster.devices[0].storage.clone(), &mut rng).unwrap();
+
+        assert_eq!(device.acceptor().member().device_key, expected.public_key());
+    }
+}
+
+#[test]
+fn a_store_follows_its_credential_until_it_has_joined_a_site() {
+    let mut device = DeviceNode::new(0);
+
+    device.replace_credential();
+
+    assert_eq!(device.acceptor.member().device_key, device.peer.key);
+}
+
+#[test]
+fn a_store_releases_its_member_key_to_another_that_has_the_credential() {
+    for arrivals in [[0, 12], [12, 0]] {
+        let mut cluster = Cluster::start_site(12);
+        cluster.disconnect_devices(&[0]);
+        cluster.devices[0].replace_credential();
+        cluster.devices.push(DeviceNode::new(0));
+        cluster.devices[12].restart_with(Default::default());
+
+        for device in arrivals {
+            cluster.connect_devices(0, &[device]);
+            cluster.run_for_seconds(10);
+        }
+        // A device dials again after its connection has closed.
+        for device in [0, 12, 0] {
+            cluster.disconnect_devices(&[device]);
+            cluster.connect_devices(0, &[device]);
+            cluster.run_for_seconds(10);
+        }
+
+        let holders = cluster.servers[0].machine.list_holders();
+        assert_eq!(holders.iter().filter(|holder| holder.is_online).count(), 13);
+    }
 }

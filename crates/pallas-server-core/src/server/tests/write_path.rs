@@ -234,3 +234,17 @@ fn a_write_is_sealed_although_each_device_takes_seconds_to_store_a_fragment() {
         assert_eq!(cluster.get_status(0).sealed_position.0, 1, "{seconds} s");
     }
 }
+
+#[test]
+fn writes_are_sealed_although_three_of_seven_devices_answer_only_every_few_seconds() {
+    let mut cluster = Cluster::start_site(7);
+    cluster.store_delay = Some(Duration::from_secs(6));
+    for _ in 0..60 {
+        cluster.delay_requests(|link, _| link.device < 3);
+        cluster.offer_new_write(6);
+        cluster.run_for_seconds(7);
+        cluster.release_requests();
+        cluster.run_step();
+    }
+    assert!(cluster.get_status(0).sealed_position.0 > 0);
+}
