@@ -576,6 +576,7 @@ components:
         id: {type: string}
         value: {$ref: "#/components/schemas/Object"}
         version: {type: [integer, "null"], format: int64}
+        edit_position: {type: integer, format: int64, description: "The newest saved edit of this device that `value` includes beyond `version`"}
         pending: {type: boolean}
     SourcedRecord:
       type: object
@@ -584,6 +585,7 @@ components:
         id: {type: string}
         value: {$ref: "#/components/schemas/Object"}
         version: {type: [integer, "null"], format: int64}
+        edit_position: {type: integer, format: int64, description: "The newest saved edit of this device that `value` includes beyond `version`"}
         pending: {type: boolean}
         source: {$ref: "#/components/schemas/Source"}
         position: {type: integer, format: int64}

@@ -1,6 +1,7 @@
 # Answers after a power loss
 
-This design is not in the product. It is part of [a patch of 0.3.0](../experiments/timed-bursts/run), which also has the scripts named here.
+The counts are those of [a patch of 0.3.0](../experiments/timed-bursts/run). The product has its design, except that a receipt takes an fsync too,
+and that an unchanged record is still rewritten.
 
 Changes to the cache took no fsync, so after a power loss an offline read could return a value older than one already shown.
 While the older value can still be served, at least one bit must be durable before the newer one is shown.

@@ -137,6 +137,15 @@ impl Device {
         Ok(self.client.load_overlaid_entry(storage, key)?.is_deleted)
     }
 
+    /// Returns the pending write that creates the deleted record under `key` again. No server lists its attachments yet.
+    pub fn find_pending_recreation(
+        &mut self,
+        storage: &mut dyn Storage,
+        key: &RecordKey,
+    ) -> Result<Option<WriteId>, StorageError> {
+        self.client.find_pending_recreation(storage, key)
+    }
+
     /// Returns whether an attachment that the device knows as missing may have returned with its record since.
     pub fn may_have_restored_attachment(
         &mut self,

@@ -20,9 +20,17 @@ pub struct MemoryStorage {
     pub history_capacity_bytes: Option<u64>,
     /// See [`Storage::get_directory_id`].
     pub directory_id: u128,
+    pub needs_fsync: bool,
+    pub has_superseding_change: bool,
 }
 
 impl MemoryStorage {
+    /// Returns whether a real store would take an fsync now. A power loss may undo the transactions after the last one.
+    pub fn finish_transaction(&mut self) -> bool {
+        self.has_superseding_change &= !self.needs_fsync;
+        std::mem::take(&mut self.needs_fsync)
+    }
+
     pub fn sum_value_bytes(&self, table: Table) -> u64 {
         self.entries.iter().filter(|(key, _)| key.0 == table).map(|(_, value)| value.len() as u64).sum()
     }
@@ -45,6 +53,7 @@ impl Storage for MemoryStorage {
         }
         let key = (table, key.to_vec());
         self.corrupt_keys.remove(&key);
+        self.needs_fsync |= !table.is_recomputable();
         self.entries.insert(key, Bytes::copy_from_slice(value));
         Ok(())
     }
@@ -52,8 +61,16 @@ impl Storage for MemoryStorage {
     fn delete(&mut self, table: Table, key: &[u8]) -> Result<(), StorageError> {
         let key = (table, key.to_vec());
         self.corrupt_keys.remove(&key);
-        self.entries.remove(&key);
+        self.needs_fsync |= self.entries.remove(&key).is_some() && !table.is_recomputable();
         Ok(())
+    }
+
+    fn mark_superseding_change(&mut self) {
+        self.has_superseding_change = true;
+    }
+
+    fn sync_superseding_changes(&mut self) {
+        self.needs_fsync |= self.has_superseding_change;
     }
 
     fn get_directory_id(&self) -> u128 {

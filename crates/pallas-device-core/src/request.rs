@@ -144,11 +144,13 @@ pub struct RecordView {
     pub value: Bytes,
     /// The newest version that `value` fully includes. `None` if only pending writes created the record.
     pub version: Option<WritePosition>,
+    /// Set if `value` also includes saved edits of this device after `version`: the position of the newest.
+    pub edit_position: Option<WritePosition>,
     pub has_pending_writes: bool,
 }
 
 impl From<Record> for RecordView {
     fn from(Record { id, value, version }: Record) -> Self {
-        Self { id, value, version: Some(version), has_pending_writes: false }
+        Self { id, value, version: Some(version), edit_position: None, has_pending_writes: false }
     }
 }

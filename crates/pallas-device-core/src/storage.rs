@@ -108,6 +108,12 @@ pub trait Storage {
     /// How much of the available bytes of [`Table::Tail`] only recovered batches may use (rule B1).
     fn recovery_reserve_bytes(&self) -> u64;
 
+    /// Notes that a recomputable change of this transaction outdates an answer that the durable rows would give.
+    fn mark_superseding_change(&mut self);
+
+    /// Makes the commit take an fsync, unless each change of [`Self::mark_superseding_change`] is durable already.
+    fn sync_superseding_changes(&mut self);
+
     /// Returns false if [`Storage::put`] would refuse this row even after the deletion of all of [`Table::Cache`].
     fn may_fit_after_eviction(&self, _table: Table, _key: &[u8], _value: &[u8]) -> bool {
         true
@@ -125,7 +131,8 @@ pub trait Storage {
 }
 
 pub trait Transaction {
-    /// Commits the open transaction and starts the next. It takes an fsync unless all changes are recomputable.
+    /// Commits the open transaction and starts the next. It takes an fsync if a change is not recomputable, or for
+    /// [`Storage::sync_superseding_changes`].
     ///
     /// After [`StorageError::Full`], nothing has taken effect.
     ///

@@ -20,6 +20,9 @@ pub struct LogStorage<D> {
     transaction_bytes: u64,
     /// Indexed by [`Table`]. It includes the open transaction.
     table_bytes: [u64; Table::ALL.len()],
+    /// Whether a change of [`Storage::mark_superseding_change`] may not be durable.
+    has_superseding_change: bool,
+    is_fsync_requested: bool,
 }
 
 pub fn convert_io_error(error: io::Error) -> StorageError {
@@ -48,7 +51,14 @@ impl<D: Disk> LogStorage<D> {
             let rows = log.index.iter_rows(table, &[]);
             rows.map(|(row_key, entry)| measure_row(table, &row_key[1..], entry.value_length as usize)).sum()
         });
-        Self { log, changes: Changes::new(), transaction_bytes: 0, table_bytes }
+        Self {
+            log,
+            changes: Changes::new(),
+            transaction_bytes: 0,
+            table_bytes,
+            has_superseding_change: false,
+            is_fsync_requested: false,
+        }
     }
 
     pub fn disk(&self) -> &D {
@@ -56,7 +66,7 @@ impl<D: Disk> LogStorage<D> {
     }
 
     pub fn needs_fsync(&self) -> bool {
-        needs_fsync(&self.changes)
+        self.is_fsync_requested || needs_fsync(&self.changes)
     }
 
     /// The bytes of the rows that the open transaction has written.
@@ -137,10 +147,19 @@ impl LogStorage<crate::MemoryDisk> {
 impl<D: Disk> Transaction for LogStorage<D> {
     fn commit(&mut self) -> Result<(), StorageError> {
         let (changes, byte_count) = (std::mem::take(&mut self.changes), std::mem::take(&mut self.transaction_bytes));
-        if changes.is_empty() {
-            return Ok(());
+        if !changes.is_empty() {
+            self.log
+                .reclaim_space(byte_count)
+                .and_then(|()| self.log.commit_changes(changes))
+                .map_err(convert_io_error)?;
         }
-        self.log.reclaim_space(byte_count).and_then(|()| self.log.commit_changes(changes)).map_err(convert_io_error)
+        if std::mem::take(&mut self.is_fsync_requested) && self.log.has_unsynced_commits {
+            // The commit may have taken effect, so no failure may pass for a refusal for lack of space.
+            let result = self.log.sync_main_log().and_then(|()| self.log.write_marker());
+            result.map_err(|error| StorageError::Io(error.to_string()))?;
+        }
+        self.has_superseding_change &= self.log.has_unsynced_commits;
+        Ok(())
     }
 }
 
@@ -174,6 +193,14 @@ impl<D: Disk> Storage for LogStorage<D> {
 
     fn available_bytes(&self, _: Table) -> u64 {
         u64::MAX
+    }
+
+    fn mark_superseding_change(&mut self) {
+        self.has_superseding_change = true;
+    }
+
+    fn sync_superseding_changes(&mut self) {
+        self.is_fsync_requested |= self.has_superseding_change;
     }
 
     fn recovery_reserve_bytes(&self) -> u64 {

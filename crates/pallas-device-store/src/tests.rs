@@ -463,3 +463,22 @@ fn writes_that_both_logs_lose_from_their_ends_are_reported_once_even_after_a_pow
         }
     }
 }
+
+#[test]
+fn a_superseding_change_survives_a_power_loss_once_it_is_synced_and_takes_one_fsync() {
+    for seed in 0..20 {
+        let (mut rng, disk) = (StdRng::seed_from_u64(seed), MemoryDisk::default());
+        let mut store = open_store(&disk);
+        store.put(Table::Cache, b"record", b"newer").unwrap();
+        store.mark_superseding_change();
+        assert!(!store.needs_fsync());
+        store.commit().unwrap();
+        for needs_fsync in [true, false] {
+            store.sync_superseding_changes();
+            assert_eq!(store.needs_fsync(), needs_fsync);
+            store.commit().unwrap();
+        }
+        disk.cut_power(&mut rng);
+        assert_eq!(open_store(&disk).get(Table::Cache, b"record"), Ok(Some("newer".into())), "seed {seed}");
+    }
+}

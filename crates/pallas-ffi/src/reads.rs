@@ -35,6 +35,7 @@ struct RecordView {
     id: String,
     value: JsonText,
     version: Option<WritePosition>,
+    edit_position: Option<WritePosition>,
     has_pending_writes: bool,
 }
 

@@ -66,6 +66,8 @@ pub struct ReadMarks {
     /// The versions that the app has read with the device's own later writes on top, oldest first. It has 0 only if the
     /// latest read showed the record without a version.
     pub overlaid_versions: Vec<WritePosition>,
+    /// The position at which the latest read showed the record deleted, or 0. It supersedes the app's puts up to there.
+    pub deleted_position: WritePosition,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,8 +75,8 @@ pub struct ReadMarks {
 struct FixedWidthPosition(#[serde(with = "postcard::fixint::le")] u64);
 
 impl ReadMarks {
-    pub fn record_read(&mut self, &ShownVersion { version, is_overlaid, .. }: &ShownVersion) {
-        self.version = version;
+    pub fn record_read(&mut self, &ShownVersion { version, is_overlaid, deleted_position, .. }: &ShownVersion) {
+        (self.version, self.deleted_position) = (version, deleted_position);
         self.overlaid_versions.retain(|version| version.0 > 0);
         if is_overlaid && !self.overlaid_versions.contains(&version) {
             self.overlaid_versions.push(version);
@@ -89,6 +91,7 @@ pub struct ShownVersion {
     pub key: RecordKey,
     version: WritePosition,
     is_overlaid: bool,
+    deleted_position: WritePosition,
 }
 
 /// What the overlay has done to an entry.
@@ -108,8 +111,8 @@ pub struct CacheEntry {
     pub marks: ReadMarks,
     /// One bit for the slot of each subscription that holds the record.
     pub subscription_mask: u64,
-    /// The value has own writes that its version does not name.
-    pub is_past_version: bool,
+    /// The position of the newest saved own edit that the value includes, and that its version does not name.
+    pub edit_position: Option<WritePosition>,
     /// The record is missing because of a deletion, rather than never written.
     pub is_deleted: bool,
     #[serde(skip)]
@@ -120,6 +123,8 @@ pub struct CacheEntry {
 pub struct RecordWrite {
     outbox_index: u64,
     pub receipt: Option<Receipt>,
+    /// The position of the last entry before the write, if that is saved.
+    preceding_position: Option<WritePosition>,
     /// Each change with its position, if the write is saved.
     changes: Vec<(Change, Option<WritePosition>)>,
 }
@@ -156,12 +161,16 @@ impl RecordWrite {
 
 /// Splits the write at `outbox_index` by record.
 pub fn split_write(outbox_index: u64, write: &Write, receipt: Option<Receipt>) -> BTreeMap<RecordKey, RecordWrite> {
-    let mut parts = BTreeMap::new();
+    let find_position =
+        |later_count| receipt.map(|receipt| WritePosition(receipt.position.0.saturating_sub(later_count)));
+    let (mut parts, preceding_position) = (BTreeMap::new(), find_position(write.position_count()));
     for (change, later_count) in write.changes.iter().zip((0..write.position_count()).rev()) {
-        let position = receipt.map(|receipt| WritePosition(receipt.position.0.saturating_sub(later_count)));
-        let part =
-            parts.entry(change.key.clone()).or_insert(RecordWrite { outbox_index, receipt, changes: Vec::new() });
-        part.changes.push((change.clone(), position));
+        let empty_part = RecordWrite { outbox_index, receipt, preceding_position, changes: Vec::new() };
+        parts
+            .entry(change.key.clone())
+            .or_insert(empty_part)
+            .changes
+            .push((change.clone(), find_position(later_count)));
     }
     parts
 }
@@ -191,10 +200,10 @@ impl CacheEntry {
 
     pub fn adopt_state(&mut self, other: &Self) {
         // A server also omits the descriptor of an attachment while its record is deleted.
-        let has_existed = self.state.version().is_some() && self.key.collection != ATTACHMENT_COLLECTION;
+        let has_existed = (other.is_deleted || self.state.version().is_some() || self.marks.version.0 > 0)
+            && self.key.collection != ATTACHMENT_COLLECTION;
         self.is_deleted = other.state == CachedState::Missing && (self.is_deleted || has_existed);
-        (self.state, self.snapshot, self.is_past_version) =
-            (other.state.clone(), other.snapshot, other.is_past_version);
+        (self.state, self.snapshot, self.edit_position) = (other.state.clone(), other.snapshot, other.edit_position);
     }
 
     /// Drops the value, and keeps only how new it was.
@@ -207,7 +216,9 @@ impl CacheEntry {
         let shown = ShownVersion {
             key: self.key.clone(),
             version: self.state.version().unwrap_or_default(),
-            is_overlaid: self.is_past_version && self.state.value().is_some(),
+            is_overlaid: (self.overlay.has_pending_writes || self.edit_position.is_some())
+                && self.state.value().is_some(),
+            deleted_position: if self.is_deleted { self.snapshot.position } else { WritePosition(0) },
         };
         let mut updated_marks = marks.clone();
         updated_marks.record_read(&shown);
@@ -237,8 +248,8 @@ impl CacheEntry {
         match self.clone().apply_writes(writes) {
             Ok(entry) => *self = entry,
             Err(_) if writes.len() == 1 => {
-                // An edit that took effect proves that another device has created the record.
-                if self.state == CachedState::Missing && last.has_taken_effect() {
+                // An edit that took effect proves that another device has created or changed the record.
+                if last.has_taken_effect() {
                     (self.state, self.is_deleted) = (CachedState::Unknown, false);
                 }
             }
@@ -258,8 +269,7 @@ impl CacheEntry {
             for (change, position) in
                 write.changes.iter().filter(|(_, position)| is_effective && *position >= replacement_position)
             {
-                // An edit keeps the version, because other devices may have written in between.
-                (self.overlay.has_pending_writes, self.is_past_version) = (position.is_none(), true);
+                self.overlay.has_pending_writes = position.is_none();
                 match (change.operation, &self.state) {
                     (Operation::Put | Operation::Delete, _) => {
                         edits.clear();
@@ -267,7 +277,10 @@ impl CacheEntry {
                     }
                     (_, CachedState::Unknown) => {}
                     (_, CachedState::Missing) => return Err(OperationConflict::MissingRecord),
-                    (_, CachedState::Present { .. }) => edits.push((change.operation, &change.value)),
+                    (_, CachedState::Present { .. }) => {
+                        edits.push((change.operation, &change.value));
+                        position.inspect(|&position| self.record_saved_edit(write, position));
+                    }
                 }
             }
         }
@@ -275,6 +288,19 @@ impl CacheEntry {
             *value = apply_operations(Some(value), edits)?.unwrap_or_default();
         }
         Ok(self)
+    }
+
+    /// The edit at `position` leaves the version as it is if another device may have written before its `write`.
+    fn record_saved_edit(&mut self, write: &RecordWrite, position: WritePosition) {
+        let is_next = self.edit_position.is_none()
+            && write.preceding_position <= Some(self.snapshot.position)
+            && self.snapshot.position < position;
+        match &mut self.state {
+            CachedState::Present { version, .. } if is_next => {
+                (*version, self.snapshot.position) = (Some(position), position)
+            }
+            _ => self.edit_position = self.edit_position.max(Some(position)),
+        }
     }
 
     fn replace_state(&mut self, change: &Change, position: Option<WritePosition>) {
@@ -287,7 +313,7 @@ impl CacheEntry {
         };
         self.is_deleted = change.operation == Operation::Delete;
         self.snapshot.position = position.unwrap_or(self.snapshot.position);
-        (self.overlay.is_replaced, self.is_past_version) = (position.is_none(), position.is_none());
+        (self.overlay.is_replaced, self.edit_position) = (position.is_none(), None);
     }
 
     /// Returns the version to show under the pending `put`. Its value lacks the writes that its author had not seen.
@@ -320,6 +346,7 @@ impl CacheEntry {
 
     pub fn into_view(self) -> Option<RecordView> {
         let CachedState::Present { value, version } = self.state else { return None };
-        Some(RecordView { id: self.key.id, value, version, has_pending_writes: self.overlay.has_pending_writes })
+        let (edit_position, has_pending_writes) = (self.edit_position, self.overlay.has_pending_writes);
+        Some(RecordView { id: self.key.id, value, version, edit_position, has_pending_writes })
     }
 }

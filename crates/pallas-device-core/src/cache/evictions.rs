@@ -21,7 +21,9 @@ pub struct Evictions {
     recent: VecDeque<(RecordKey, Snapshot)>,
     /// The highest position of an eviction that has left `recent`.
     dropped_position: WritePosition,
-    /// The evicted entries that were newer than a write in the outbox.
+    /// Entries that are still cached, and that [`Self::store_needed`] has not seen.
+    superseding: BTreeMap<RecordKey, Snapshot>,
+    /// The entries that were newer than a write in the outbox.
     stored: BTreeMap<RecordKey, Snapshot>,
     /// An upper bound of the snapshots for which `stored` had no space.
     floor: Snapshot,
@@ -43,6 +45,16 @@ impl Evictions {
 
     pub(super) fn record_eviction(&mut self, entry: &CacheEntry) {
         self.new.insert(entry.key.clone(), entry.snapshot);
+    }
+
+    /// Stores how new `entry` is, so that the loss of its row does not bring back a `put` or `delete` that it supersedes.
+    pub fn record_superseding_entry(&mut self, mut entry: CacheEntry) {
+        entry.forget_state();
+        self.superseding.insert(entry.key, entry.snapshot);
+    }
+
+    pub fn get_stored_snapshot(&self, key: &RecordKey) -> Snapshot {
+        self.stored.get(key).copied().unwrap_or_default()
     }
 
     pub(super) fn find_snapshot(&self, key: &RecordKey) -> Option<Snapshot> {
@@ -81,7 +93,8 @@ impl Evictions {
         storage: &mut dyn Storage,
         supersedes_own_write: impl Fn(&RecordKey, Snapshot) -> bool,
     ) -> Result<(), StorageError> {
-        let mut needed = self.new.clone();
+        let mut needed = std::mem::take(&mut self.superseding);
+        needed.extend(self.new.clone());
         needed.retain(|key, snapshot| supersedes_own_write(key, *snapshot));
         self.recent.extend(std::mem::take(&mut self.new));
         let dropped = self.recent.drain(..self.recent.len().saturating_sub(MAX_KEY_COUNT));

@@ -44,7 +44,7 @@ struct CacheEntryV1 {
 
 impl From<CacheEntryV1> for CacheEntry {
     fn from(CacheEntryV1 { key, state, snapshot, read_version, subscription_mask }: CacheEntryV1) -> Self {
-        let marks = ReadMarks { version: read_version.unwrap_or_default(), overlaid_versions: Vec::new() };
+        let marks = ReadMarks { version: read_version.unwrap_or_default(), ..ReadMarks::default() };
         Self { marks, subscription_mask, ..Self::new(key, state, snapshot) }
     }
 }
@@ -65,7 +65,11 @@ impl From<CacheEntryV2> for CacheEntry {
         CacheEntryV2 { key, state, snapshot, read_version, overlaid_version, subscription_mask }: CacheEntryV2,
     ) -> Self {
         let overlaid_version = overlaid_version.filter(|version| version.0 > 0 || read_version.0 == 0);
-        let marks = ReadMarks { version: read_version, overlaid_versions: Vec::from_iter(overlaid_version) };
+        let marks = ReadMarks {
+            version: read_version,
+            overlaid_versions: Vec::from_iter(overlaid_version),
+            ..ReadMarks::default()
+        };
         Self { marks, subscription_mask, ..Self::new(key, state, snapshot) }
     }
 }

@@ -8,6 +8,7 @@ mod evictions;
 mod format;
 mod row_index;
 mod selector;
+mod size_check;
 mod subscription;
 mod subscription_set;
 mod tables;
@@ -109,12 +110,22 @@ impl Cache {
         update: impl FnOnce(&mut CacheEntry),
     ) -> Result<CacheEntry, StorageError> {
         let previous = self.load_own_entry(storage, key)?;
+        self.update_loaded_entry(storage, &previous, update)
+    }
+
+    /// As [`Self::update_entry`], where `previous` is the result of [`Self::load_own_entry`].
+    pub fn update_loaded_entry(
+        &mut self,
+        storage: &mut dyn Storage,
+        previous: &CacheEntry,
+        update: impl FnOnce(&mut CacheEntry),
+    ) -> Result<CacheEntry, StorageError> {
         let mut entry = self.infer_state(previous.clone());
         update(&mut entry);
         let holders = self.subscriptions.iter().filter(|&(&slot, subscription)| subscription.holds_entry(slot, &entry));
         entry.subscription_mask = holders.map(|(slot, _)| slot.mask()).sum();
-        if entry != previous {
-            self.store_entry(storage, &previous, entry.clone())?;
+        if entry != *previous {
+            self.store_entry(storage, previous, entry.clone())?;
         }
         Ok(entry)
     }
@@ -141,8 +152,21 @@ impl Cache {
         Ok(self.row_index.insert(row_index).find_next_row(range, previous))
     }
 
+    /// Returns the key of each row of `range`, as [`Self::find_next_row`] yields them.
+    pub fn list_row_keys(
+        &mut self,
+        storage: &mut dyn Storage,
+        range: &PageRange,
+    ) -> Result<Vec<RecordKey>, StorageError> {
+        let (mut keys, mut previous_row) = (Vec::new(), None);
+        while let Some(row) = self.find_next_row(storage, range, previous_row.as_ref())? {
+            keys.push(range.selector.create_key(&previous_row.insert(row).id));
+        }
+        Ok(keys)
+    }
+
     /// Returns what remains known of `key` without any subscription.
-    fn load_own_entry(&mut self, storage: &mut dyn Storage, key: &RecordKey) -> Result<CacheEntry, StorageError> {
+    pub fn load_own_entry(&mut self, storage: &mut dyn Storage, key: &RecordKey) -> Result<CacheEntry, StorageError> {
         let mut entry = self.load_stored_entry(storage, key)?.unwrap_or_else(|| {
             CacheEntry::new(key.clone(), CachedState::Unknown, self.evictions.find_snapshot(key).unwrap_or_default())
         });
@@ -211,5 +235,6 @@ impl Cache {
 }
 
 fn clear_table(storage: &mut dyn Storage, table: Table) -> Result<(), StorageError> {
+    storage.mark_superseding_change();
     storage.list_keys(table, &[], usize::MAX)?.iter().try_for_each(|row_key| storage.delete(table, row_key))
 }

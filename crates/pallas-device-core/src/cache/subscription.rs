@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::{CacheEntry, CachedState, Snapshot};
 use super::selector::Selector;
+use super::size_check::SizeCheck;
 use crate::{ClientError, ReadId};
 
 const PAGE_ITEM_COUNT: u32 = 256;
@@ -102,6 +103,8 @@ pub struct Subscription {
     pub(super) needs_backoff: bool,
     /// The number of consecutive loads that did not fit.
     pub(super) failed_load_count: u32,
+    /// Set from a load that did not fit until the next one may start.
+    pub size_check: Option<SizeCheck>,
     /// The copies that the current page has omitted: the version of each, and the snapshot of that answer.
     pub(super) omitted_copies: BTreeMap<RecordKey, (Option<WritePosition>, Snapshot)>,
 }
@@ -118,6 +121,7 @@ impl Subscription {
             poll_interval: Duration::ZERO,
             needs_backoff: false,
             failed_load_count: 0,
+            size_check: None,
             omitted_copies: BTreeMap::new(),
         }
     }
@@ -194,6 +198,13 @@ impl Subscription {
                 || self.progress.as_ref().is_some_and(|progress| progress.needs_reload(server_release)))
     }
 
+    /// Stops the subscription after its load number `failed_load_count` did not fit. It must hold no record.
+    pub(super) fn record_overflow(&mut self, failed_load_count: u32) {
+        self.reset_progress();
+        (self.failed_load_count, self.needs_backoff) = (failed_load_count, true);
+        (self.size_check, self.error) = (Some(SizeCheck::default()), Some(ClientError::StorageFull));
+    }
+
     /// Postpones the next read, and returns true, if the last one has found that the records do not fit.
     pub fn postpone_while_full(&mut self, now: Instant) -> bool {
         // A new session resets `next_poll_time`.
@@ -207,7 +218,7 @@ impl Subscription {
     pub fn create_query(&self) -> Query {
         let (limit, order) = (PAGE_ITEM_COUNT, SortOrder::Ascending);
         let after = match self.progress.as_ref().map(|progress| &progress.phase) {
-            None | Some(Phase::Starting) => None,
+            None | Some(Phase::Starting) => self.size_check.as_ref().and_then(|check| check.after.clone()),
             Some(Phase::Loading { after, .. }) => Some(after.clone()),
             Some(&Phase::CatchingUp { after, .. } | &Phase::Following { after, .. }) => {
                 let selection = match self.progress.as_ref().filter(|progress| progress.follows_collection()) {
@@ -225,6 +236,10 @@ impl Subscription {
             }
             Selection::Index { name, condition } => Query::Index { name, condition, after, limit, order },
         }
+    }
+
+    pub fn request_poll(&mut self, now: Instant) {
+        (self.next_poll_time, self.poll_interval) = (self.next_poll_time.min(now), Duration::ZERO);
     }
 
     pub fn schedule_poll(&mut self, now: Instant, has_found_updates: bool) {

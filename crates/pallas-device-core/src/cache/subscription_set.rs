@@ -224,9 +224,7 @@ impl Cache {
         let (slot, _) = candidates.into_iter().max_by_key(|&(_, rank)| rank).expect("`mask` names a subscription");
         let failed_load_count = self.subscriptions[&slot].failed_load_count + 1;
         self.release_entries(storage, slot)?;
-        let subscription = self.get_subscription_mut(slot);
-        (subscription.failed_load_count, subscription.needs_backoff) = (failed_load_count, true);
-        subscription.error = Some(ClientError::StorageFull);
+        self.get_subscription_mut(slot).record_overflow(failed_load_count);
         Ok(slot)
     }
 
@@ -290,6 +288,7 @@ impl Cache {
             }
         })?;
         self.get_subscription_mut(slot).reset_progress();
+        storage.mark_superseding_change();
         storage.delete(Table::Subscribed, &[slot.0])
     }
 }

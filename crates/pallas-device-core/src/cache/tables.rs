@@ -187,6 +187,7 @@ impl Cache {
             entry.forget_state();
             self.evictions.record_eviction(entry);
             storage.delete(Table::Cache, row_key)?;
+            storage.mark_superseding_change();
         }
         Ok(())
     }
@@ -214,6 +215,8 @@ impl Cache {
         let eviction_count = sample.len().div_ceil(2);
         for (entry, row_key) in sample.into_iter().take(eviction_count) {
             storage.delete(Table::Cache, &row_key)?;
+            // No later answer is compared with this row, so it must not return.
+            storage.mark_superseding_change();
             if let Some(mut entry) = entry {
                 self.row_index.iter_mut().for_each(|row_index| row_index.remove_entry(&entry));
                 entry.forget_state();

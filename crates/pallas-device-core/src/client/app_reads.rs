@@ -17,7 +17,7 @@ use crate::storage::{Storage, StorageError};
 use crate::{ClientError, Consistency, Event, PartialPages, Read, ReadId, ReadOutput, ReadValue};
 
 /// How long a read that the cache can answer waits for the server.
-const FALLBACK_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const FALLBACK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The first unusable answer is requested again at once. Each further one doubles the delay within these bounds.
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
@@ -86,15 +86,8 @@ impl AppRead {
 impl Client {
     pub fn start_read(&mut self, now: Instant, storage: &mut dyn Storage, read: Read) -> Result<ReadId, StorageError> {
         let read_id = self.reads.allocate_id();
-        if let Some(name) = &read.subscription {
-            let result = match read.consistency {
-                Consistency::Confirmed => Err(ClientError::InvalidRequest(
-                    "`subscription` is answered on the device; omit it or `consistency=confirmed`".into(),
-                )),
-                _ => ClientError::split_storage_error(self.query_subscription(storage, name, &read.query))?,
-            };
-            self.events.push_back(Event::ReadFinished { read_id, result });
-            return Ok(read_id);
+        if let Some(name) = read.subscription.clone() {
+            return self.start_subscription_read(now, storage, read_id, name, read).map(|()| read_id);
         }
         let (query, consistency, deadline) = (read.query.clone(), read.consistency, now + read.timeout);
         let fallback_time = (consistency != Consistency::Confirmed).then(|| now + FALLBACK_TIMEOUT.min(read.timeout));

@@ -2,6 +2,7 @@
 
 mod access;
 mod app_reads;
+mod deletions;
 mod erasure;
 mod gaps;
 mod known_erasures;
@@ -15,6 +16,7 @@ mod reads;
 mod reconciliation;
 mod site_space;
 mod subscriber;
+mod subscription_reads;
 mod view;
 mod writes;
 
@@ -38,6 +40,7 @@ use self::missing_writes::MissingWrites;
 use self::overlay::Overlay;
 use self::progress::UploadProgress;
 use self::reads::Reads;
+use self::subscription_reads::SubscriptionRead;
 use super::cache::Cache;
 use super::idempotency::IdempotencyKeys;
 use super::outbox::Outbox;
@@ -61,6 +64,7 @@ pub struct Client {
     offered_end_index: u64,
     reads: Reads,
     app_reads: BTreeMap<ReadId, AppRead>,
+    subscription_reads: Vec<SubscriptionRead>,
     progress: UploadProgress,
     /// The first index of the outbox when the last write was refused for lack of space.
     full_outbox_start: Option<u64>,
@@ -102,6 +106,7 @@ impl Client {
             erasure_poll: ErasurePoll::default(),
             reads: Reads::default(),
             app_reads: BTreeMap::new(),
+            subscription_reads: Vec::new(),
             has_backlog_turns: false,
             has_shared_positions: false,
             server_release: Release::CURRENT,
@@ -248,6 +253,7 @@ impl Client {
         storage: &mut dyn Storage,
     ) -> Result<Vec<ClientRequest>, StorageError> {
         let read_deadline = self.expire_reads(now, storage)?;
+        let subscription_read_deadline = self.finish_subscription_reads(now, storage)?;
         let release_deadline = self.release_sealed_writes(storage)?.then_some(now);
         let poll_deadline = self.poll_subscriptions(now, storage)?;
         let inquiry_deadline = self.missing_writes.poll_inquiry(now, storage, &mut self.session)?;
@@ -258,11 +264,16 @@ impl Client {
             .into_iter()
             .flatten()
             .chain(inquiry_deadline)
+            .chain(subscription_read_deadline)
             .min();
 
         self.cache.evictions.store_needed(storage, |key, snapshot| {
             self.outbox.keys.find_by_key(key, 0).next().is_some_and(|index| index < snapshot.outbox_end_index)
         })?;
+        // No power loss may bring back a state that is older than an answer (rule W5).
+        if self.events.iter().any(|event| matches!(event, Event::ReadFinished { result: Ok(_), .. })) {
+            storage.sync_superseding_changes();
+        }
         let is_watching = self.watched_position > self.get_saved_position() || self.has_current_subscription();
         let Some(session) = &mut self.session else { return Ok(Vec::new()) };
         let is_upload_due = session.gate.get_next_exchange_time() <= now || session.upload.has_grant();

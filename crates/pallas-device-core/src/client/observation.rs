@@ -82,7 +82,11 @@ impl Observation {
     pub fn new(query: &Query, result: QueryResult, snapshot: Snapshot, source: Source) -> Result<Self, QueryError> {
         let mut entries = FetchedEntries::new();
         let mut add_entry = |key: RecordKey, record: Option<&Record>| {
-            entries.insert(key.clone(), CacheEntry::new(key, record.cloned().into(), snapshot));
+            let is_deleted = record.is_none() && matches!(query, Query::Updates { .. });
+            entries.insert(
+                key.clone(),
+                CacheEntry { is_deleted, ..CacheEntry::new(key, record.cloned().into(), snapshot) },
+            );
         };
         let mut add_page = |records: &[Record], definition, last| {
             let Some(PageQuery { selection, order, after, .. }) = PageQuery::from_query(query) else { return Ok(None) };

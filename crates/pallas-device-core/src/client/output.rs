@@ -25,12 +25,14 @@ impl Client {
             return Ok(output);
         }
         let mut versions = Vec::new();
-        for shown in entries.into_values().filter(|entry| match &evidence {
+        for mut shown in entries.into_values().filter(|entry| match &evidence {
             Some(Evidence::Page { ids, .. }) => ids.contains(&entry.key.id),
             Some(Evidence::Entries(_)) => false,
             None => true,
         }) {
-            versions.extend(shown.find_shown_version(&self.cache.load_entry(storage, &shown.key)?.marks));
+            let cached = self.cache.load_entry(storage, &shown.key)?;
+            shown.is_deleted = cached.is_deleted && shown.state == cached.state;
+            versions.extend(shown.find_shown_version(&cached.marks));
         }
         let (value, shown_versions) = (convert_result(result), self.collect_shown_versions(versions));
         Ok(ReadOutput { value, source, position: snapshot.position, is_complete: true, shown_versions })

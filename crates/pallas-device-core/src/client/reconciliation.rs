@@ -9,10 +9,12 @@ use pallas_wire::index::IndexDefinition;
 use pallas_wire::query::{Conflict, Page, Query, QueryResult};
 use pallas_wire::record::apply_operations;
 use pallas_wire::simulation::Mutation;
+use pallas_wire::write::Change;
 
 use super::Client;
+use super::deletions::is_record_deletion;
 use super::observation::{Evidence, Observation};
-use super::overlay::read_collection_writes;
+use super::overlay::{read_collection_writes, read_record_writes};
 use crate::cache::{CacheEntry, CachedState, PageRange};
 use crate::outbox::KeyFilter;
 use crate::storage::{Storage, StorageError};
@@ -101,7 +103,9 @@ impl Client {
             }
             (_, QueryResult::Entries(Page { items, next })) => {
                 let is_to_end = next.is_none();
-                self.reconcile_entries(storage, items.iter(), is_to_end.then_some(query), observation)
+                let unresolved =
+                    self.reconcile_entries(storage, items.iter(), is_to_end.then_some(query), observation)?;
+                self.record_logged_deletions(storage, items).map(|()| unresolved)
             }
             (_, QueryResult::Conflicts(page)) => {
                 // The record before a conflict is shown like a `put` of it.
@@ -123,8 +127,48 @@ impl Client {
         }
     }
 
+    /// The change supersedes no answer if the device had none, or if the outbox leads to the same value.
     fn store_state(&mut self, storage: &mut dyn Storage, newer: &CacheEntry) -> Result<(), StorageError> {
-        self.cache.update_entry(storage, &newer.key, |entry| entry.adopt_newer_state(newer)).map(drop)
+        let key = &newer.key;
+        let mut predicted = self.cache.load_own_entry(storage, key)?;
+        let entry = self.cache.update_loaded_entry(storage, &predicted, |entry| entry.adopt_newer_state(newer))?;
+        let was_deleted = predicted.is_deleted;
+        let indexes = self.outbox.keys.find_by_key(key, predicted.get_first_needed_index());
+        let included_indexes = indexes.take_while(|&index| index < entry.snapshot.outbox_end_index);
+        for writes in read_record_writes(storage, &self.outbox, included_indexes, |other| other == key)?.values() {
+            predicted.overlay_writes(writes);
+        }
+        let has_existed = entry.is_deleted || predicted.is_deleted || predicted.state.version().is_some();
+        if entry.state == CachedState::Missing && has_existed && !was_deleted {
+            self.record_deletion(storage, &entry)?;
+        }
+        let is_known = predicted.state != CachedState::Unknown;
+        if is_known && predicted.state.value() == entry.state.value() {
+            return Ok(());
+        }
+        if self.may_rebuild_older_state(storage, &entry)? {
+            self.cache.evictions.record_superseding_entry(entry);
+        } else if is_known || entry.subscription_mask != 0 {
+            storage.mark_superseding_change();
+        }
+        Ok(())
+    }
+
+    /// Returns whether a `put` or `delete` that `entry` includes could answer a read if the row of `entry` were lost.
+    fn may_rebuild_older_state(&self, storage: &dyn Storage, entry: &CacheEntry) -> Result<bool, StorageError> {
+        let floor = self.cache.evictions.get_stored_snapshot(&entry.key);
+        let indexes = self.outbox.keys.find_by_key(&entry.key, 0);
+        for index in indexes.take_while(|&index| index < entry.snapshot.outbox_end_index) {
+            let is_superseded = index < floor.outbox_end_index
+                && self.outbox.get_receipt(index).is_some_and(|receipt| receipt.position < floor.position);
+            let is_replacement = |change: &Change| {
+                change.key == entry.key && matches!(change.operation, Operation::Put | Operation::Delete)
+            };
+            if !is_superseded && self.outbox.read_write(storage, index)?.changes.iter().any(is_replacement) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Examines the records that the device would list in `range`, but the server did not.
@@ -136,10 +180,8 @@ impl Client {
         evidence: &Evidence,
     ) -> Result<UnresolvedKeys, StorageError> {
         let own_writes = read_collection_writes(storage, &self.outbox, range.selector.collection())?;
-        let (mut keys, mut previous_row) = (BTreeSet::from_iter(own_writes.keys().cloned()), None);
-        while let Some(row) = self.cache.find_next_row(storage, range, previous_row.as_ref())? {
-            keys.insert(range.selector.create_key(&previous_row.insert(row).id));
-        }
+        let mut keys = BTreeSet::from_iter(own_writes.keys().cloned());
+        keys.extend(self.cache.list_row_keys(storage, range)?);
         let mut unresolved = UnresolvedKeys::default();
         for key in keys.into_iter().filter(|key| !entries.contains_key(key) && !evidence.lists_id(&key.id)) {
             let (included_writes, later_writes) =
@@ -147,12 +189,14 @@ impl Client {
             let mut entry = self.cache.load_entry(storage, &key)?;
             let is_current = entry.snapshot.position >= snapshot.position && entry.state != CachedState::Unknown;
             let mut is_outdated = evidence.is_outdated(&entry);
+            let may_match = entry.state == CachedState::Unknown || range.selector.may_select_by_writes(included_writes);
             entry.overlay_writes(included_writes);
-            // Until its receipt arrives, the overlay only predicts what a write did.
+            // Until its receipt arrives, the overlay only predicts what a write did. It may have left the record as it was.
             let lacks_receipt = included_writes.last().is_some_and(|write| write.receipt.is_none());
-            is_outdated |= evidence.is_outdated(&entry)
-                || (!is_current && lacks_receipt && range.selector.may_select_by_writes(included_writes));
-            if is_outdated && range.covers_key(&key) {
+            is_outdated |= evidence.is_outdated(&entry) || (!is_current && lacks_receipt && may_match);
+            // A subscription shows the record missing only as of its first page, which an own edit may follow.
+            let has_included_edit = !included_writes.is_empty() && !entry.is_deleted;
+            if (is_outdated || has_included_edit) && range.covers_key(&key) {
                 self.store_state(storage, &CacheEntry::new(key, CachedState::Missing, snapshot))?;
             } else if is_outdated && range.selector.index().is_some() {
                 unresolved.outdated.push(key);
@@ -189,13 +233,16 @@ impl Client {
                 || self.outbox.keys.find_by_key(&entry.key, 0).next().is_some()
                 || record_entries
                     .iter()
-                    .any(|log_entry| self.cache.may_hold_after(log_entry, has_whole_write(log_entry)));
+                    .any(|log_entry| self.cache.may_hold_after(log_entry, has_whole_write(log_entry)))
+                || (record_entries.iter().any(|log_entry| is_record_deletion(log_entry))
+                    && self.may_have_attachments(storage, &entry.key)?);
             if !has_local_answer || record_entries.iter().all(|log_entry| log_entry.position <= entry.snapshot.position)
             {
                 continue;
             }
             if self.missing_writes.affects_records(snapshot.position, || Some(KeyFilter::from_key(&entry.key))) {
                 self.cache.update_entry(storage, &entry.key, CacheEntry::forget_state)?;
+                storage.mark_superseding_change();
                 continue;
             }
             if self.may_lack_write_to(&entry.key, snapshot) {

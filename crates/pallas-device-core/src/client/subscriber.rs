@@ -91,6 +91,9 @@ impl Client {
             subscription.schedule_poll(now, false);
             return Ok(());
         }
+        if let (Some(_), Some(Evidence::Page { range, .. })) = (&subscription.size_check, &observation.evidence) {
+            return self.cache.measure_page(storage, slot, observation.entries.values(), range.last.clone());
+        }
         if let Some(progress) = subscription.progress.clone().filter(|progress| progress.follows_collection()) {
             // Of the other records, only those that the cache has need their update.
             for (key, entry) in std::mem::take(&mut observation.entries) {

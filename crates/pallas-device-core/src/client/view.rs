@@ -273,6 +273,7 @@ impl Client {
         for key in own_writes.keys().merge(basis.fetched.keys()).dedup() {
             let writes = own_writes.get(key).map_or(&[][..], Vec::as_slice);
             let mut entry = self.load_newest_entry(storage, key, basis.fetched)?;
+            let was_in_page = basis.find_row(&entry).is_some();
             entry.overlay_writes(writes);
             let (selector, (included_writes, later_writes)) =
                 (basis.scope.unwrap_or(&basis.range.selector), snapshot.split_writes(writes));
@@ -284,7 +285,7 @@ impl Client {
                 let is_in_page = basis.range.covers_key(key)
                     && selector.covers_key(key)
                     && later_writes.iter().any(RecordWrite::has_taken_effect);
-                records.unknown_keys.extend((may_enter_page || is_in_page).then(|| key.clone()));
+                records.unknown_keys.extend((may_enter_page || is_in_page || was_in_page).then(|| key.clone()));
             } else if !entry.overlay.is_replaced && selector.may_select_by_edits(later_writes) {
                 records.position = records.position.min(entry.snapshot.position);
             }

@@ -53,25 +53,30 @@ impl Client {
 
     /// Tells the server what the app has seen of each record, which decides whether a change is a conflict.
     fn fill_read_versions(&mut self, storage: &mut dyn Storage, changes: &mut [Change]) -> Result<(), StorageError> {
-        let first_pending_index = self.outbox.pending_indexes().start;
         let mut unread_changes = Vec::new();
         for change in changes {
             if let Some(expected) = change.if_version {
                 change.read_version = self.follows_own_writes(storage, &change.key, expected)?.then_some(expected);
             } else if lacks_read_version(change) {
-                change.read_version = Some(self.cache.load_entry(storage, &change.key)?.marks.version);
-                unread_changes.extend((change.read_version == Some(WritePosition(0))).then_some(change));
+                let marks = self.cache.load_entry(storage, &change.key)?.marks;
+                change.read_version = Some(marks.version);
+                unread_changes.extend((marks.version.0 == 0).then_some((change, marks.deleted_position)));
             }
         }
         // An app that put a record has seen that version, although the cache learns of it only at its release.
-        let first_indexes =
-            unread_changes.iter().filter_map(|change| self.outbox.keys.find_by_key(&change.key, 0).next());
-        let saved_indexes = BTreeSet::from_iter(first_indexes.filter(|&index| index < first_pending_index));
+        let first_pending_index = self.outbox.pending_indexes().start;
+        let saved_indexes = BTreeSet::from_iter(unread_changes.iter().filter_map(|(change, deleted_position)| {
+            let mut indexes =
+                self.outbox.keys.find_by_key(&change.key, 0).take_while(|&index| index < first_pending_index);
+            indexes.find(|&index| {
+                self.outbox.get_receipt(index).is_some_and(|receipt| receipt.position > *deleted_position)
+            })
+        }));
         let own_writes = read_record_writes(storage, &self.outbox, saved_indexes, |_| true)?;
-        for change in unread_changes {
-            let put_position =
-                own_writes.get(&change.key).into_iter().flatten().find_map(RecordWrite::find_replacement_position);
-            change.read_version = put_position.or(change.read_version);
+        for (change, deleted_position) in unread_changes {
+            let writes = own_writes.get(&change.key).into_iter().flatten();
+            let mut put_positions = writes.filter_map(RecordWrite::find_replacement_position);
+            change.read_version = put_positions.find(|&position| position > deleted_position).or(change.read_version);
         }
         Ok(())
     }
@@ -207,8 +212,10 @@ impl Client {
                     continue;
                 }
                 let entry = self.cache.update_entry(storage, &key, |entry| {
-                    entry.marks.version =
-                        entry.marks.version.max(record_write.find_replacement_position().unwrap_or_default());
+                    let put_position = record_write
+                        .find_replacement_position()
+                        .filter(|&position| position > entry.marks.deleted_position);
+                    entry.marks.version = entry.marks.version.max(put_position.unwrap_or_default());
                     entry.overlay_writes(&[record_write]);
                 })?;
                 change_count += entry.state.value().map_or(0, |value| value.len() as u64 / RELEASED_BYTES_PER_CHANGE);

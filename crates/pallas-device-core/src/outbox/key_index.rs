@@ -25,8 +25,16 @@ impl KeyIndex {
     }
 
     pub fn find_by_collection(&self, collection: &str) -> BTreeSet<u64> {
+        self.iter_collection(collection).collect()
+    }
+
+    pub fn has_collection(&self, collection: &str) -> bool {
+        self.iter_collection(collection).next().is_some()
+    }
+
+    fn iter_collection(&self, collection: &str) -> impl Iterator<Item = u64> {
         let hash = hash_text(collection);
-        self.0.range((hash, 0, 0)..=(hash, u32::MAX, u64::MAX)).map(|&(_, _, index)| index).collect()
+        self.0.range((hash, 0, 0)..=(hash, u32::MAX, u64::MAX)).map(|&(_, _, index)| index)
     }
 }
 

@@ -185,6 +185,8 @@ impl Outbox {
         }
         self.saved_results.truncate((index - self.head.first_index) as usize);
         self.saved_results.push_back((receipt.position, receipt.outcome));
+        // Without the receipt, the overlay may predict another outcome.
+        storage.mark_superseding_change();
         store_receipt_row(storage, index, &ReceiptRow { generation: self.head.generation, receipt, key_digests: None })
     }
 

@@ -10,7 +10,7 @@ use pallas_wire::execution::answer_from_log;
 use pallas_wire::identity::{Peer, Role};
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::Query;
-use pallas_wire::record::append_writes;
+use pallas_wire::record::{Evaluator, append_writes};
 use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, Change, Receipt, Write};
 use rand::SeedableRng;
@@ -50,6 +50,8 @@ pub fn convert_to_json(output: ReadOutput) -> Value {
 pub struct Server {
     pub log: Vec<LogEntry>,
     pub shared_position: WritePosition,
+    /// Unless this is set, each write must have the same outcome by the rules below format level 4.
+    pub needs_level_4: bool,
     receipts: BTreeMap<WriteId, Receipt>,
     next_grant: Option<ClientReply>,
 }
@@ -107,8 +109,11 @@ impl Server {
             return receipt;
         }
         let mut admitted = AdmittedWrite::new(write, device.into());
+        let first_position = WritePosition(self.get_position().0 + 1);
+        let Ok(earlier_receipt) = Evaluator::new(&self.log[..]).evaluate_write(&admitted, first_position);
         admitted.authorization = admitted.authorization.upgrade_rules(FormatLevel::CURRENT);
         let receipt = append_writes(&mut self.log, &[admitted])[0];
+        assert!(self.needs_level_4 || receipt == earlier_receipt, "{receipt:?} is {earlier_receipt:?} below level 4");
         *self.receipts.entry(receipt.write_id).or_insert(receipt)
     }
 }

@@ -3,9 +3,11 @@
 mod backlogs;
 mod branches;
 mod damage;
+mod deletions;
 mod erasure;
 mod fixture;
 mod full_store;
+mod power_loss;
 mod reads;
 mod subscriptions;
 mod upgrades;

@@ -127,6 +127,23 @@ fn a_released_increment_with_a_damaged_receipt_counts_once() {
 }
 
 #[test]
+fn a_copy_to_which_an_own_saved_increment_does_not_apply_is_no_answer() {
+    for is_sealed in [false, true] {
+        let mut fixture = Fixture::create_online();
+        fixture.server.save_change(create_change("a", Put, json!({"n": null})));
+        fixture.read_record("a").unwrap();
+        fixture.server.save_change(create_change("a", Patch, json!({"n": 5})));
+        fixture.submit_write("a", Increment, json!({"n": 1}));
+        fixture.exchange_messages();
+        if is_sealed {
+            fixture.seal_log();
+        }
+        fixture.restart();
+        assert_eq!(fixture.read_record("a"), Err(ClientError::Offline));
+    }
+}
+
+#[test]
 fn a_full_cache_evicts_old_records() {
     let mut fixture = Fixture::create_online();
     fixture.storage.capacity_bytes = Some(10_000);

@@ -344,3 +344,20 @@ fn a_record_that_an_own_saved_patch_applied_to_is_not_missing() {
         assert_eq!(fixture.read_record("a"), Err(ClientError::Offline), "{is_subscribed} {is_sealed}");
     }
 }
+
+#[test]
+fn a_record_that_a_later_page_omits_is_missing_despite_an_own_saved_patch() {
+    let mut fixture = Fixture::create_online();
+    let ids = (0..300).map(|index| index.to_string()).chain(["z".into()]);
+    ids.for_each(|id| fixture.server.save_change(create_change(&id, Put, json!({}))));
+    subscribe_to_prefix(&mut fixture, "");
+    let first_page = fixture.take_replies();
+    fixture.submit_write("z", Patch, json!({"weight": 50}));
+    fixture.run_round_trip();
+    fixture.server.save_change(create_change("z", Delete, Value::Null));
+    first_page.into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    fixture.run_round_trip();
+    fixture.restart();
+    assert!(fixture.client.list_subscriptions()[0].position.is_some());
+    assert_eq!(fixture.read_record("z"), Ok(Value::Null));
+}

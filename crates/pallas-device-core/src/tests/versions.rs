@@ -1,6 +1,6 @@
 //! The versions that a device shows, and the own writes that `if_version` disregards.
 
-use pallas_codec::entry::Operation::{Patch, Put};
+use pallas_codec::entry::Operation::{Increment, Patch, Put};
 use pallas_codec::entry::Outcome::{Applied, Conflict, Overwrote};
 use pallas_codec::entry::{Outcome, WritePosition};
 use pallas_wire::client_message::ClientRequest;
@@ -8,10 +8,10 @@ use pallas_wire::query::Query;
 use pallas_wire::write::Change;
 use serde_json::{Value, json};
 
-use super::fixture::{Fixture, create_change, create_key};
+use super::fixture::{COLLECTION, Fixture, create_change, create_key};
 use super::subscriptions::subscribe_to_prefix;
 use crate::memory_storage::MemoryStorage;
-use crate::{Consistency, ReadOutput, ReadValue};
+use crate::{Consistency, Read, ReadOutput, ReadValue, RecordView};
 
 /// Returns a device that has read version 1 of a record of another device.
 fn create_reader() -> Fixture {
@@ -129,6 +129,7 @@ fn a_precondition_disregards_saved_writes_only_if_a_read_of_its_version_included
 #[test]
 fn a_precondition_disregards_a_sealed_edit_that_the_read_included() {
     let mut fixture = create_reader();
+    fixture.server.save_change(create_change("b", Put, json!({})));
     fixture.submit_write("a", Patch, json!({"weight": 50}));
     save_outbox(&mut fixture);
     fixture.seal_log();
@@ -145,6 +146,7 @@ fn a_pending_put_that_equals_an_unread_record_is_shown_under_its_version() {
     {
         let mut fixture = Fixture::create_online();
         fixture.server.save_change(Change::new(create_key("a"), Put, r#"{"ward":1,"bed":2}"#));
+        fixture.server.needs_level_4 = expected_version.is_none();
         subscribe_to_prefix(&mut fixture, "");
         fixture.exchange_messages();
         fixture.disconnect();
@@ -152,6 +154,35 @@ fn a_pending_put_that_equals_an_unread_record_is_shown_under_its_version() {
         assert_eq!(read_version(&mut fixture), expected_version);
         submit_conditional_put(&mut fixture, expected_version.unwrap_or(0));
         assert_eq!(save_outbox(&mut fixture), expected_outcome);
+    }
+}
+
+#[test]
+fn a_listed_record_names_the_saved_increment_that_it_includes() {
+    for (has_foreign_write, is_online, expected) in
+        [(false, false, (2, None)), (true, false, (1, Some(3))), (true, true, (3, None))]
+    {
+        let mut fixture = create_reader();
+        subscribe_to_prefix(&mut fixture, "");
+        fixture.exchange_messages();
+        if has_foreign_write {
+            fixture.server.save_change(create_change("b", Put, json!({})));
+        }
+        fixture.submit_write("a", Increment, json!({"n": 1}));
+        fixture.run_round_trip();
+        if !is_online {
+            fixture.disconnect();
+        }
+        let (collection, prefix, order) = (COLLECTION.into(), String::new(), Default::default());
+        let query = Query::List { collection, prefix, after: None, limit: 1, order, as_of: None };
+        let read = Read { subscription: Some("ward".into()), ..Read::new(query, Consistency::Available) };
+        let read_id = fixture.client.start_read(fixture.now, &mut fixture.storage, read).unwrap();
+        (0..2).for_each(|_| fixture.run_round_trip());
+
+        let ReadValue::Records(page) = fixture.find_result(read_id).unwrap().unwrap().value else { unreachable!() };
+        let RecordView { value, version, edit_position, has_pending_writes, .. } = &page.items[0];
+        assert_eq!((&value[..], has_pending_writes), (&br#"{"n":1}"#[..], &false));
+        assert_eq!((version.unwrap().0, edit_position.map(|position| position.0)), expected);
     }
 }
 
@@ -164,7 +195,7 @@ fn a_copy_of_a_store_is_another_author_across_restarts() {
         fixture.submit_write("a", Patch, json!({"allergy": 1}));
         save_outbox(&mut fixture);
 
-        fixture.storage = copy;
+        (fixture.storage, fixture.server.needs_level_4) = (copy, true);
         for (allergy, expected) in [(2, expected), (3, Applied)] {
             (0..2).for_each(|_| fixture.restart());
             fixture.submit_write("a", Patch, json!({"allergy": allergy}));

@@ -34,7 +34,7 @@ impl<D: Disk> Log<D> {
         decode_synced_commits(&self.scan_block(FileName::Marker, 0, 0, size_of::<SyncedCommits>())?)
     }
 
-    pub(super) fn write_marker(&self) -> io::Result<()> {
+    pub fn write_marker(&self) -> io::Result<()> {
         self.write_marker_block(0, &encode_synced_commits(self.synced_commits))
     }
 

@@ -59,7 +59,7 @@ pub struct Log<D> {
     commit_number: u64,
     synced_commits: SyncedCommits,
     /// Whether the main log ends with commits that needed no fsync.
-    has_unsynced_commits: bool,
+    pub has_unsynced_commits: bool,
     /// The files in which a damaged block was rewritten, but not yet synced.
     rewritten_files: RefCell<BTreeSet<FileName>>,
     unreadable_sectors: RefCell<UnreadableSectors>,

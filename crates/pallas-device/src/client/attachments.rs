@@ -3,6 +3,8 @@
 //! An attachment is a run of immutable chunks and a descriptor, all ordinary writes. The descriptor comes last, so by
 //! rule W2 it is saved and visible only after every chunk, and an interrupted transfer repeats at most one chunk.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WriteId};
 use pallas_device_core::{ClientError, Consistency, Read, RecordView, Source, UploadPart, UploadState, UploadStep};
@@ -16,6 +18,9 @@ use pallas_wire::write::{Change, MAX_SMALL_ATTACHMENT_BYTES};
 use super::writes::{get_time_ms, refuse_reserved_collection};
 use super::{Answer, Device, ListOptions, create_key};
 use crate::runtime::{Command, Engine};
+
+/// How long a read of attachments waits for a pending write that creates their deleted record again.
+const RECREATION_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// An attachment that is being written. Other readers see nothing of it before [`Self::finish`].
 #[derive(Clone)]
@@ -196,7 +201,9 @@ impl Device {
         key: &AttachmentKey,
         consistency: Consistency,
     ) -> Result<Answer<Option<Attachment>>, ClientError> {
-        let mut answer = self.get(ATTACHMENT_COLLECTION, &create_valid_descriptor_key(key)?.id, consistency).await?;
+        let descriptor_key = create_valid_descriptor_key(key)?;
+        let is_recreation_pending = self.wait_for_recreation(key.create_record_key(), consistency).await?;
+        let mut answer = self.get(ATTACHMENT_COLLECTION, &descriptor_key.id, consistency).await?;
         if answer.value.is_some() && self.is_record_deleted(key.create_record_key(), consistency, answer.source).await?
         {
             answer.value = None;
@@ -208,6 +215,8 @@ impl Device {
             {
                 return Err(ClientError::Offline);
             }
+        } else if answer.value.is_none() && is_recreation_pending {
+            return Err(ClientError::Timeout);
         }
         answer.try_map(|record| record.map(parse_descriptor).transpose())
     }
@@ -221,15 +230,29 @@ impl Device {
     ) -> Result<Answer<Page<Attachment, String>>, ClientError> {
         validate_record_key(collection, id)?;
         let consistency = options.consistency;
+        let is_recreation_pending = self.wait_for_recreation(create_key(collection, id), consistency).await?;
         let mut answer = self.list(ATTACHMENT_COLLECTION, &create_descriptor_prefix(collection, id), options).await?;
         if !answer.value.items.is_empty()
             && self.is_record_deleted(create_key(collection, id), consistency, answer.source).await?
         {
             answer.value = Page { items: Vec::new(), next: None };
         }
+        answer.is_complete &= !is_recreation_pending;
         answer.try_map(|Page { items, next }| {
             Ok(Page { items: items.into_iter().map(parse_descriptor).collect::<Result<_, _>>()?, next })
         })
+    }
+
+    /// A server hides the attachments of a deleted record until it has saved the write that creates it again. Returns
+    /// whether such a write is still pending.
+    async fn wait_for_recreation(&self, key: RecordKey, consistency: Consistency) -> Result<bool, ClientError> {
+        if consistency == Consistency::Confirmed {
+            return Ok(false);
+        }
+        let find_write =
+            move |engine: &mut Engine| Ok(engine.machine.find_pending_recreation(&mut engine.store, &key)?);
+        let Some(write_id) = self.call_engine(find_write).await? else { return Ok(false) };
+        Ok(!self.get_status().has_quorum || self.wait_saved(write_id, RECREATION_TIMEOUT).await?.is_none())
     }
 
     /// Returns whether the record under `key` has a deletion that an answer from `source` may lack.

@@ -146,6 +146,14 @@ impl Storage for Store {
         self.get_quota().get_available_bytes(table)
     }
 
+    fn mark_superseding_change(&mut self) {
+        self.log.mark_superseding_change();
+    }
+
+    fn sync_superseding_changes(&mut self) {
+        self.log.sync_superseding_changes();
+    }
+
     fn recovery_reserve_bytes(&self) -> u64 {
         self.get_quota().get_usage().recovery_reserve_bytes()
     }

@@ -1,7 +1,8 @@
 //! Checks one device's answers against a model (rules W4 and W5).
 //!
 //! The production client runs against a log in memory that another device edits too. Messages are delayed and
-//! reordered, and the device disconnects, restarts and evicts. Its app writes, subscribes and makes every kind of read.
+//! reordered, and the device disconnects, restarts, loses power and evicts. Its app writes, subscribes and makes every kind
+//! of read.
 
 mod oracle;
 mod workload;
@@ -12,15 +13,18 @@ use std::time::Duration;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 use pallas_codec::signing::SigningKey;
 use pallas_device_core::memory_storage::MemoryStorage;
-use pallas_device_core::{Client, ClientError, Event, Read, ReadId, ReadOutput, ReadValue, Source, WriteRequest};
+use pallas_device_core::{
+    Client, ClientError, Event, Read, ReadId, ReadOutput, ReadValue, Source, WriteRequest, WriteState,
+};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRefusal, SiteNotice, SiteState};
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::execution::{QuerySource, answer_from_log};
 use pallas_wire::identity::{Access, Peer, Role};
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::{Page, Query};
 use pallas_wire::record::{LogReader, append_writes};
 use pallas_wire::time::Instant;
-use pallas_wire::write::{AdmittedWrite, Change, Receipt, Write};
+use pallas_wire::write::{AdmittedWrite, Authorization, Change, Receipt, Write};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -41,6 +45,9 @@ struct Simulation {
     max_page_items: u32,
     client: Client,
     storage: MemoryStorage,
+    /// The store as of its last fsync. `None` in a run without power losses.
+    synced_storage: Option<MemoryStorage>,
+    format_level: FormatLevel,
     oracle: Oracle,
     sealed_position: WritePosition,
     notice_count: u64,
@@ -50,13 +57,15 @@ struct Simulation {
     reads: BTreeMap<ReadId, (Read, BTreeMap<String, usize>)>,
 }
 
-/// Runs `seed` twice. In the second run the server's pages are short, so that a subscription loads in several steps.
+/// Runs `seed` three times. In the second run the server's pages are short, so that a subscription loads in several steps.
+/// In the third, each restart is a power loss, and the rules of format level 4 apply.
 pub(crate) fn check_answers(seed: u64, is_tracing: bool) -> Result<(), Violation> {
-    run_simulation(seed, u32::MAX, is_tracing)?;
-    run_simulation(seed, 1 + (seed % 3) as u32, is_tracing)
+    run_simulation(seed, u32::MAX, false, is_tracing)?;
+    run_simulation(seed, 1 + (seed % 3) as u32, false, is_tracing)?;
+    run_simulation(seed, 1 << (seed % 4), true, is_tracing)
 }
 
-fn run_simulation(seed: u64, max_page_items: u32, is_tracing: bool) -> Result<(), Violation> {
+fn run_simulation(seed: u64, max_page_items: u32, has_power_losses: bool, is_tracing: bool) -> Result<(), Violation> {
     let (mut rng, mut storage) = (ChaCha8Rng::seed_from_u64(seed), MemoryStorage::default());
     storage.cache_capacity_bytes = choose_value(&mut rng, &[None, None, Some(150), Some(300)]);
     let mut simulation = Simulation {
@@ -65,6 +74,8 @@ fn run_simulation(seed: u64, max_page_items: u32, is_tracing: bool) -> Result<()
         now: Instant::default(),
         is_tracing,
         max_page_items,
+        synced_storage: has_power_losses.then(|| storage.clone()),
+        format_level: if has_power_losses { FormatLevel::V0_4 } else { FormatLevel::V0_3 },
         storage,
         oracle: Oracle::default(),
         sealed_position: WritePosition(0),
@@ -116,12 +127,20 @@ impl Simulation {
                 self.client.handle_reply(self.now, &mut self.storage, reply)?;
             }
         }
-        self.requests.extend(self.client.collect_requests(self.now, &mut self.storage)?);
+        self.finish_transaction()?;
         while let Some(event) = self.client.events.pop_front() {
             match event {
                 Event::Saved(receipt) => _ = self.oracle.known_receipts.insert(receipt.write_id),
                 Event::ReadFinished { read_id, result } => self.finish_read(read_id, result)?,
             }
+        }
+        Ok(())
+    }
+
+    fn finish_transaction(&mut self) -> Result<(), Failure> {
+        self.requests.extend(self.client.collect_requests(self.now, &mut self.storage)?);
+        if self.storage.finish_transaction() && self.synced_storage.is_some() {
+            self.synced_storage = Some(self.storage.clone());
         }
         Ok(())
     }
@@ -148,7 +167,8 @@ impl Simulation {
                 write.id,
                 write.changes
             ));
-            append_writes(&mut self.oracle.log, &[AdmittedWrite::new(write, device.into())])[0]
+            let authorization = Authorization::Permitted.upgrade_rules(self.format_level);
+            append_writes(&mut self.oracle.log, &[AdmittedWrite { write, device: device.into(), authorization }])[0]
         })
     }
 
@@ -169,7 +189,7 @@ impl Simulation {
         self.print_trace(format_args!("the app gets {result:?} for {read:?}"));
         let Ok(output) = result else {
             let is_covered = workload::is_covered(&read, &self.client.list_subscriptions());
-            return if is_covered && !self.has_edited_uncached_record(&read) {
+            return if is_covered && self.has_right_answer(&read) {
                 Err(format!("{read:?} fails within a complete subscription").into())
             } else {
                 Ok(())
@@ -180,18 +200,22 @@ impl Simulation {
             return Err(format!("{read:?} finds no record, although the device has the receipt of its edit").into());
         }
         if matches!(output.value, ReadValue::Records(_)) {
-            // This ends the transaction, without which the store may lack its latest evictions.
-            self.requests.extend(self.client.collect_requests(self.now, &mut self.storage)?);
+            // Until then, the store may lack its latest evictions.
+            self.finish_transaction()?;
             self.oracle.local_keys = self.list_local_keys()?;
         }
         self.oracle
             .check_answer(&read, &start_lengths, &output)
             .map_err(|reason| format!("{reason}: {output:?} for {read:?}"))?;
         self.print_trace(format_args!("the answers so far need positions {:?}", self.oracle.min_lengths));
-        match output.value {
-            ReadValue::Records(Page { next: Some(next), .. }) => self.start_read(workload::continue_read(read, next)?),
-            _ => Ok(()),
+        self.client.record_read(&mut self.storage, &output.shown_versions)?;
+        if let ReadValue::Records(Page { next: Some(next), .. }) = output.value {
+            self.start_read(workload::continue_read(read, next)?)?;
+            if self.synced_storage.is_some() {
+                self.finish_transaction()?;
+            }
         }
+        Ok(())
     }
 
     /// Lists the effective entries of the record that `read` gets.
@@ -205,19 +229,31 @@ impl Simulation {
             && self.oracle.known_receipts.contains(&entry.write_id)
     }
 
-    /// Returns whether the device has edited a record that another created after the position of a subscription. It
-    /// then knows that the record exists, but not its value, so an error is the only right answer.
-    fn has_edited_uncached_record(&self, read: &Read) -> bool {
-        let position = self.client.list_subscriptions().iter().filter_map(|status| status.position).min();
-        let (mut exists, mut is_uncached) = (false, false);
-        self.list_record_entries(read).into_iter().any(|entry| {
-            is_uncached |= !exists
-                && entry.operation == Operation::Put
-                && &*entry.device != "own"
-                && Some(entry.position) > position;
+    /// Returns false only if no answer to `read` would be right: the device has the receipt of its edit of a record that
+    /// another created after all that the device knows of it, and has not replaced that record.
+    fn has_right_answer(&self, read: &Read) -> bool {
+        let Query::Get { key } = &read.query else { return true };
+        let covering = self
+            .client
+            .list_subscriptions()
+            .into_iter()
+            .filter(|status| workload::is_covered(read, std::slice::from_ref(status)));
+        let known_lengths = covering.filter_map(|status| Some(status.position?.0 as usize));
+        let known_length = known_lengths.chain(self.oracle.known_lengths.get(&key.id).copied()).max().unwrap_or(0);
+        let is_replacement = |operation| matches!(operation, Operation::Put | Operation::Delete);
+        let (mut exists, mut is_uncached, mut is_edited) = (false, false, false);
+        for entry in self.list_record_entries(read) {
+            if is_replacement(entry.operation) && self.oracle.known_receipts.contains(&entry.write_id) {
+                (is_uncached, is_edited) = (false, false);
+            } else {
+                is_uncached |= !exists && entry.operation == Operation::Put && entry.position.0 as usize > known_length;
+                is_edited |= is_uncached && self.is_acknowledged_edit(entry);
+            }
             exists = entry.operation != Operation::Delete;
-            is_uncached && self.is_acknowledged_edit(entry)
-        })
+        }
+        let pending_writes = self.oracle.own_writes.iter().filter(|(id, _)| !self.oracle.known_receipts.contains(id));
+        let mut pending_changes = pending_writes.flat_map(|(_, changes)| changes);
+        !is_edited || pending_changes.any(|change| change.key == *key && is_replacement(change.operation))
     }
 
     /// Returns whether an acknowledged edit is both the last entry of the record and the device's last write to it.
@@ -252,7 +288,12 @@ impl Simulation {
         self.print_trace(format_args!("the session ends; restart: {is_restart}, next session: {is_online}"));
         (self.requests, self.replies) = Default::default();
         if is_restart {
+            self.synced_storage.iter().for_each(|synced| self.storage = synced.clone());
             self.client = load_client(&mut self.storage, &mut self.rng);
+            if self.synced_storage.is_some() {
+                self.oracle
+                    .record_power_loss(|id| self.client.find_write(&self.storage, id) == Ok(Some(WriteState::Pending)));
+            }
             self.reads.clear();
         }
         self.client.replace_session(&mut self.storage, is_online.then(Epoch::default))?;

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use pallas_codec::entry::{LogEntry, RecordKey, WriteId};
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId};
 use pallas_device_core::{Consistency, PartialPages, Read, ReadOutput, ReadValue, RecordView, Source};
 use pallas_wire::index::{IndexCondition, IndexCursor};
 use pallas_wire::query::{Page, Query, Selection, SortOrder};
@@ -35,7 +35,7 @@ pub struct Oracle {
     pub has_evictions: bool,
     /// The records that the device has shown, and cannot have evicted.
     cached_ids: BTreeSet<String>,
-    /// The records that it has shown with a version. A pending `put` needs no copy, and may still be rejected.
+    /// The records that it has shown, except only as a pending `put`, which needs no copy and may still be rejected.
     versioned_ids: BTreeSet<String>,
     /// Whether a server has answered an index query, whose definition the device cannot have evicted.
     has_cached_definition: bool,
@@ -56,8 +56,12 @@ impl Oracle {
             ReadValue::Records(page) => &page.items,
             _ => &[],
         };
-        self.versioned_ids
-            .extend(records.iter().filter(|record| record.version.is_some()).map(|record| record.id.clone()));
+        let pending = self.own_writes.iter().filter(|(id, _)| !self.known_receipts.contains(id));
+        let pending_puts = pending.flat_map(|(_, changes)| changes).filter(|change| change.operation == Operation::Put);
+        let has_pending_put = |id: &str| pending_puts.clone().any(|change| change.key.id == id);
+        let versioned = records.iter().filter(|record| record.version.is_some() || !has_pending_put(&record.id));
+        self.versioned_ids.extend(versioned.map(|record| record.id.clone()));
+        records.iter().try_for_each(|record| self.check_version(record))?;
         match (&read.query, &output.value) {
             (Query::Get { key }, ReadValue::Record(record)) => {
                 self.check_record(read, output, &key.id, None, |value| {
@@ -77,6 +81,26 @@ impl Oracle {
             _ => return Err("the answer is of the wrong kind".into()),
         }
         Ok(())
+    }
+
+    /// A power loss may take receipts, and like an eviction the only copy of a record.
+    pub fn record_power_loss(&mut self, is_pending: impl Fn(WriteId) -> bool) {
+        self.known_receipts.retain(|&id| !is_pending(id));
+        (self.cached_ids, self.has_cached_definition) = Default::default();
+    }
+
+    /// Requires that a record which names no later write has exactly the value of its version.
+    fn check_version(&self, record: &RecordView) -> Result<(), String> {
+        if record.has_pending_writes || record.edit_position.is_some() {
+            return Ok(());
+        }
+        let mut entries = self.log.iter().filter(|entry| {
+            entry.key.id == record.id && entry.outcome.is_effective() && Some(entry.position) <= record.version
+        });
+        match entries.try_fold(None, apply_entry) {
+            Ok(Some(value)) if value == record.value => Ok(()),
+            _ => Err(format!("{} has another value at version {:?}", record.id, record.version)),
+        }
     }
 
     fn record_entry(&mut self, entry: &LogEntry) {

@@ -168,6 +168,7 @@ impl World {
         } else if let (Event::ReadFinished { read_id, result }, Some(process)) = (event, &mut node.process) {
             let read = process.pending_reads.remove(&read_id).expect("each read finishes once");
             node.app.log_read_count += u64::from(matches!(read.query, Query::Changes { .. }) && result.is_ok());
+            process.shown_versions.extend(result.iter().map(|output| output.shown_versions.clone()));
             self.history.check_read(&mut self.environment, epoch, &read, result);
         }
     }

@@ -26,6 +26,8 @@ pub struct RecordBody {
     id: String,
     value: JsonText,
     version: Option<WritePosition>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    edit_position: Option<WritePosition>,
     pending: bool,
 }
 
@@ -35,6 +37,7 @@ impl From<RecordView> for RecordBody {
             id: record.id,
             value: JsonText(record.value),
             version: record.version,
+            edit_position: record.edit_position,
             pending: record.has_pending_writes,
         }
     }

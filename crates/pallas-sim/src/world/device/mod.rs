@@ -6,7 +6,7 @@ use std::time::Duration;
 use pallas_codec::entry::WriteId;
 use pallas_device_core::acceptor::AcceptorConfig;
 use pallas_device_core::storage::{StorageError, Transaction};
-use pallas_device_core::{Device, DeviceStatus, Input, ReadId, Ready};
+use pallas_device_core::{Device, DeviceStatus, Input, ReadId, Ready, ShownVersions};
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::identity::Role;
 use pallas_wire::ids::{ConnectionId, Epoch, Member, StoreId};
@@ -76,6 +76,8 @@ pub(crate) struct DeviceProcess {
     pub clock: ProcessClock,
     pub(super) outputs: Vec<Output>,
     pub(super) pending_reads: BTreeMap<ReadId, PendingRead>,
+    /// What the app has received. As in the real driver, the next transaction records it.
+    pub(super) shown_versions: Vec<ShownVersions>,
     is_syncing: bool,
 }
 
@@ -168,6 +170,7 @@ impl World {
             clock,
             outputs: Vec::new(),
             pending_reads: BTreeMap::new(),
+            shown_versions: Vec::new(),
             is_syncing: false,
         });
     }
@@ -223,7 +226,9 @@ impl World {
         let (now, process_id) = (process.clock.get_local_time(environment.now), process.clock.process_id);
         storage.is_disk_full = environment.now < node.disk_full_end;
         storage.set_unreadable(environment.now < node.read_failure_end);
-        let result = operation(process, now, storage).and_then(|value| {
+        let recorded =
+            process.shown_versions.drain(..).try_for_each(|shown| process.machine.record_read(storage, &shown));
+        let result = recorded.and_then(|()| operation(process, now, storage)).and_then(|value| {
             let ready = process.machine.finish_transaction(now, storage)?;
             process.outputs.push(Output::Ready(process.machine.acceptor().known_epochs().certified, ready));
             Ok(value)
