@@ -8,6 +8,7 @@ use pallas_wire::attachment::{Attachment, AttachmentKey};
 use pallas_wire::write::Change;
 use serde::{Deserialize, Serialize};
 
+use crate::recent_uploads::{delete_upload_state, load_upload_state, store_upload_state};
 use crate::storage::{Storage, StorageError};
 use crate::{ClientError, Device, WriteRequest};
 
@@ -96,8 +97,11 @@ impl Device {
     ) -> Result<Option<WriteId>, ClientError> {
         let (progress_key, size) = (attachment.create_progress_key(), attachment.size);
         let progress = self.client.load_overlaid_entry(storage, &progress_key)?;
-        if let Some(stored) = progress.state.value().and_then(|value| serde_json::from_slice::<UploadState>(value).ok())
-        {
+        let stored = match progress.state.value() {
+            Some(value) => serde_json::from_slice::<UploadState>(value).ok(),
+            None => load_upload_state(storage, &attachment.key, &attachment.upload_id)?,
+        };
+        if let Some(stored) = stored {
             if step == UploadStep::Append && size <= stored.attachment.size {
                 return Ok(None);
             }
@@ -111,6 +115,7 @@ impl Device {
             && self.open_uploads.0.iter().any(|upload| is_own_upload(upload) && upload.is_superseded);
         let is_last_part = !matches!(step, UploadStep::Begin | UploadStep::Append);
         let final_write = is_last_part.then(|| self.client.get_next_write_id());
+        let state = UploadState { attachment: attachment.clone(), final_write };
         let changes = if step == UploadStep::Abort || is_superseded {
             let deletion = Change::new(progress_key, Operation::Delete, "");
             self.client.discard_unsent_parts(storage, &deletion)?;
@@ -118,12 +123,17 @@ impl Device {
         } else {
             let chunk_key = attachment.create_chunk_key(size - chunk.len());
             let chunk_change = (!chunk.is_empty()).then(|| Change::new(chunk_key, Operation::Put, chunk));
-            let state = serde_json::to_vec(&UploadState { attachment: attachment.clone(), final_write });
-            let progress = Change::new(progress_key, Operation::Put, state.expect("JSON supports every field"));
+            let value = serde_json::to_vec(&state).expect("JSON supports every field");
+            let progress = Change::new(progress_key, Operation::Put, value);
             let descriptor = is_last_part.then(|| attachment.create_change(attachment.key.create_descriptor_key()));
             chunk_change.into_iter().chain([progress]).chain(descriptor).collect()
         };
         self.submit_write(storage, WriteRequest { changes, time_ms, idempotency_key: None })?;
+        match step {
+            // Nobody resumes these.
+            UploadStep::FinishUnlessSuperseded | UploadStep::Abort => delete_upload_state(storage, &attachment)?,
+            _ => store_upload_state(storage, state, time_ms)?,
+        }
         match step {
             UploadStep::Begin => self.open_uploads.insert_upload(&attachment),
             UploadStep::Append => {}

@@ -72,10 +72,18 @@ impl IdempotencyKeys {
         }
     }
 
-    pub fn remove_oldest_key(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+    /// Removes the oldest key if `is_expired` accepts its write.
+    pub fn remove_oldest_key(
+        &mut self,
+        storage: &mut dyn Storage,
+        is_expired: impl FnOnce(WriteId) -> bool,
+    ) -> Result<(), StorageError> {
         let oldest =
             self.numbers.iter().min_by_key(|(_, number)| *number).filter(|_| self.numbers.len() > MIN_KEY_COUNT);
         let Some((&key, &number)) = oldest else { return Ok(()) };
+        if load_slot(storage, number)?.is_some_and(|row| !is_expired(row.write_id)) {
+            return Ok(());
+        }
         self.numbers.remove(&key);
         storage.delete(Table::IdempotencyKeys, &encode_slot(number))
     }

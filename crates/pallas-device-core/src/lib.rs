@@ -21,6 +21,7 @@ pub mod memory_storage;
 mod outbox;
 pub mod power;
 mod ready;
+pub mod recent_uploads;
 mod request;
 mod request_gate;
 mod rows;

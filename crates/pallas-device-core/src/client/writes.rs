@@ -142,7 +142,12 @@ impl Client {
             .iter()
             .filter(|key| key[..] < first_key[..])
             .try_for_each(|key| storage.delete(Table::Receipts, key))?;
-        (0..TRIMMED_ROWS_PER_WRITE).try_for_each(|_| self.idempotency_keys.remove_oldest_key(storage))
+        // A key outlives the receipts of all earlier writes, and its own write's time in the outbox.
+        let oldest_receipt_key = storage.list_keys(Table::Receipts, &[], 1)?.pop();
+        let end_key = oldest_receipt_key.as_deref().map_or(&first_key[..], |key| key.min(&first_key));
+        let is_expired =
+            |id| self.outbox.producers.find_index(id).is_none_or(|index| index.to_be_bytes()[..] < *end_key);
+        (0..TRIMMED_ROWS_PER_WRITE).try_for_each(|_| self.idempotency_keys.remove_oldest_key(storage, is_expired))
     }
 
     pub fn find_write(&self, storage: &dyn Storage, write_id: WriteId) -> Result<Option<WriteState>, StorageError> {

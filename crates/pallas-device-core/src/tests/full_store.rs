@@ -157,3 +157,20 @@ fn receipts_and_idempotency_keys_do_not_fill_a_small_store() {
         assert_eq!(fixture.client.submit_write(&mut fixture.storage, request), Ok(write_id));
     }
 }
+
+#[test]
+fn a_full_store_drops_older_receipts_before_the_keys_of_later_writes() {
+    let mut fixture = Fixture::create_online();
+    (0..2000).for_each(|_| _ = fixture.submit_write("a", Put, json!({})));
+    fixture.exchange_messages();
+    fixture.seal_log();
+    fixture.disconnect();
+    fixture.storage.history_capacity_bytes = Some(fixture.storage.sum_value_bytes(Table::Receipts) / 2);
+    let mut submit_write = |index: u32| {
+        let changes = vec![create_change("a", Put, json!({}))];
+        let request = WriteRequest { changes, time_ms: 0, idempotency_key: Some(index.to_string()) };
+        fixture.client.submit_write(&mut fixture.storage, request).unwrap()
+    };
+    let write_ids = Vec::from_iter((0..300).map(&mut submit_write));
+    assert_eq!(submit_write(0), write_ids[0]);
+}

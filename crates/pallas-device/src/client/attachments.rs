@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WriteId};
+use pallas_device_core::recent_uploads::load_upload_state;
 use pallas_device_core::{ClientError, Consistency, Read, RecordView, Source, UploadPart, UploadState, UploadStep};
 pub use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey, MAX_ATTACHMENT_BYTES};
 use pallas_wire::attachment::{MAX_NAME_BYTES, create_descriptor_prefix};
@@ -179,14 +180,17 @@ impl Device {
         key: AttachmentKey,
         upload_id: &str,
     ) -> Result<AttachmentUpload, ClientError> {
-        let progress =
-            self.get(CHUNK_COLLECTION, &key.create_progress_key(upload_id).id, Consistency::Available).await?;
-        let stored = progress
-            .value
-            .map(parse_descriptor)
-            .transpose()?
-            .filter(|stored: &UploadState| stored.attachment.key == key);
+        let progress = self.get(CHUNK_COLLECTION, &key.create_progress_key(upload_id).id, Consistency::Available).await;
+        let stored = match progress {
+            Err(error) if error.is_transient() => {
+                let (key, upload_id) = (key.clone(), upload_id.to_owned());
+                let load_state = move |engine: &mut Engine| Ok(load_upload_state(&engine.store, &key, &upload_id)?);
+                Some(self.call_engine(load_state).await?.ok_or(error)?)
+            }
+            progress => progress?.value.map(parse_descriptor).transpose()?,
+        };
         let stored = stored
+            .filter(|stored: &UploadState| stored.attachment.key == key)
             .ok_or_else(|| ClientError::NotFound(format!("attachment {:?} has no upload {upload_id:?}", key.name)))?;
         Ok(AttachmentUpload { device: self.clone(), stored, buffer: Vec::new(), declared_bytes: 0 })
     }

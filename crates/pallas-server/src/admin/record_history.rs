@@ -42,6 +42,7 @@ pub struct RecordSummary {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct WriteSummary {
+    pub position: WritePosition,
     pub fingerprint: u128,
     /// The fingerprint with a `time_ms` of 0. It identifies a row that got the time of its import.
     pub untimed_fingerprint: u128,
@@ -114,6 +115,7 @@ pub(super) fn list_fingerprints(store: &RecordStore, keys: &[RecordKey]) -> Stor
         visit_history(store, key, |entry| {
             let compute_for_time = |time_ms| compute_fingerprint(&entry.device, time_ms, entry.operation, &entry.value);
             fingerprints.push(WriteSummary {
+                position: entry.position,
                 fingerprint: compute_for_time(entry.time_ms),
                 untimed_fingerprint: compute_for_time(0),
                 is_deletion: entry.operation == Operation::Delete,

@@ -166,6 +166,7 @@ impl<'a> Comparison<'a> {
             self.plan.add_record(hash_key(key), Action::Keep, 0, self.start_position);
         }
         let may_restore = matches!(self.existing_records, ExistingRecords::RestoreDeleted | ExistingRecords::Replace);
+        let restoration_positions = self.read_restoration_positions()?;
         for (&key_hash, record) in &self.records {
             let owner = self.plan.find_owner(key_hash).and_then(|owner_hash| self.records.get(&owner_hash));
             let owner_decision = owner.map(|owner| owner.decide_action(self.existing_records));
@@ -182,12 +183,12 @@ impl<'a> Comparison<'a> {
                 {
                     (Action::Replace, 0)
                 }
-                // The attachment was deleted by itself, and not with its record.
+                // The attachment was deleted by itself, and no interrupted run has restored its record since.
                 (Action::Replace, 0)
                     if self.existing_records == ExistingRecords::RestoreDeleted
-                        && owner.is_some_and(|owner| {
-                            owner.site_state == SiteState::Present && owner.site_version < record.site_version
-                        }) =>
+                        && restoration_positions
+                            .get(&key_hash)
+                            .is_some_and(|&position| position < record.site_version) =>
                 {
                     (Action::Keep, 0)
                 }
@@ -212,6 +213,24 @@ impl<'a> Comparison<'a> {
         self.check_attachment_chunks(skips_bad_rows)?;
         self.plan.updates_columns = self.existing_records == ExistingRecords::UpdateColumns;
         Ok(self.plan)
+    }
+
+    /// Returns for each deleted attachment of an existing record, by the hash of its key, the position at which that
+    /// record was last restored, or 0.
+    fn read_restoration_positions(&mut self) -> Result<HashMap<u128, WritePosition>> {
+        let has_state = |key_hash, state| self.records.get(&key_hash).is_some_and(|record| record.site_state == state);
+        let owners =
+            self.attachments.iter().map(|(key, attachment)| (hash_key(key), attachment.key.create_record_key()));
+        let (key_hashes, owner_keys): (Vec<_>, Vec<_>) = owners
+            .filter(|(key_hash, owner)| {
+                has_state(*key_hash, SiteState::Deleted) && has_state(hash_key(owner), SiteState::Present)
+            })
+            .unzip();
+        let histories = request_for_keys(owner_keys, |keys| self.client.list_fingerprints(keys))?;
+        let positions = histories.iter().map(|history| {
+            history.windows(2).rfind(|pair| pair[0].is_deletion).map(|pair| pair[1].position).unwrap_or_default()
+        });
+        Ok(key_hashes.into_iter().zip(positions).collect())
     }
 
     /// Returns whether no deletion of the attachment or of its record follows its last version in the files.

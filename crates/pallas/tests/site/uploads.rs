@@ -1,5 +1,8 @@
 //! Uploads whose calls fail, overlap or are repeated, and attachments of deleted records.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
 use futures_util::FutureExt;
 use pallas_device::{ATTACHMENT_CHUNK_BYTES, AttachmentKey, ClientError, Consistency, Device, DeviceOptions};
 use pallas_net::fleet::FleetDirectory;
@@ -9,7 +12,7 @@ use rand::{RngCore, SeedableRng};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::harness::Site;
+use crate::harness::{Site, wait_until};
 
 const CAP_BYTES: usize = 16 << 20;
 
@@ -144,4 +147,42 @@ fn a_request_is_refused_rather_than_changed() {
     devices[0].build_request("PUT", path).header("Content-Type", content_type.as_bytes()).body("scan").send().unwrap();
     let response = devices[0].build_request("GET", path).send().unwrap();
     assert_eq!(response.headers()["Content-Type"].as_bytes(), content_type.as_bytes());
+}
+
+#[test]
+fn an_upload_continues_offline_and_finishes_once_although_the_cache_has_no_space() {
+    let (mut site, _primary, devices) = Site::start_with_server_arguments(7, "--seal-interval 1s");
+    let mut device = site.start_device("--storage-cap 16MB");
+    let notes = Vec::from_iter(generate_photo(50_000).into_iter().map(u64::from));
+    for index in 0..16 {
+        devices[0].save_write("PUT", &format!("register/{index}"), &json!({"notes": notes}));
+    }
+    device.send_request("PUT", "/v1/subscriptions/register", &json!({"collection": "register"}));
+    wait_until("the subscription is complete", || device.send_get("/v1/subscriptions/register").1["complete"] == true);
+    let path = "/v1/records/patients/1/attachments/photo/uploads";
+    let path = format!("{path}/{}", device.send_request("POST", path, &Value::Null).1["upload_id"].as_str().unwrap());
+    let first_part = device.build_request("PUT", &format!("{path}?offset=0&more=true"));
+    assert!(first_part.body(vec![0; ATTACHMENT_CHUNK_BYTES]).send().unwrap().status().is_success());
+    wait_until("the outbox is empty", || device.get_status()["outbox_writes"] == 0);
+    device.kill();
+    device.start();
+    device.send_request("POST", "/v1/host", &json!({"suspended": true}));
+
+    // The interim response shows that the device has read the upload's progress, and waits for the body.
+    let path = format!("{path}?offset={ATTACHMENT_CHUNK_BYTES}");
+    let token = std::fs::read_to_string(device.data_directory.join("http-token")).unwrap();
+    let headers = "Host: localhost\r\nContent-Length: 1\r\nExpect: 100-continue\r\nConnection: close";
+    let mut stalled = TcpStream::connect(device.http_address).unwrap();
+    write!(stalled, "PUT {path} HTTP/1.1\r\nAuthorization: Bearer {}\r\n{headers}\r\n\r\n", token.trim()).unwrap();
+    stalled.peek(&mut [0]).unwrap();
+    let (code, receipt) = device.send_request("PUT", &path, &json!(1));
+    assert_eq!(code, 202, "{receipt}");
+    device.send_request("POST", "/v1/host", &json!({"suspended": false}));
+    device.save_attachment("patients/1/attachments/photo", b"later".to_vec());
+    wait_until("the outbox is empty", || device.get_status()["outbox_writes"] == 0);
+
+    // On a busy machine, the device may have closed the stalled request by now.
+    _ = stalled.write_all(b"1").and_then(|()| stalled.read_to_end(&mut Vec::new()));
+    device.save_write("PUT", "barrier/1", &json!({}));
+    assert_eq!(devices[0].read_attachment("patients/1/attachments/photo"), Some(b"later".to_vec()));
 }

@@ -61,6 +61,8 @@ fn an_undo_restores_no_attachment_of_a_record_that_was_not_deleted() {
     site.run_command("export --data-dir primary --output before.ndjson");
     devices[0].save_write("DELETE", "patients/1/attachments/xray", &Value::Null);
     assert_eq!(run_import(&site, "--data-dir primary --only-missing before.ndjson")[0], 0);
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    assert_eq!(run_import(&site, "--data-dir primary --only-missing before.ndjson")[0], 0);
 }
 
 #[test]
