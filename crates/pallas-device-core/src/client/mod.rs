@@ -12,6 +12,7 @@ mod observation;
 mod output;
 mod overlay;
 mod progress;
+mod read_queue;
 mod reads;
 mod reconciliation;
 mod site_space;
@@ -290,9 +291,10 @@ impl Client {
                 session.watch_next_saved_write();
             }
         }
-        self.reads.update_requests(&mut session.requests);
+        self.reads.queue.update_requests(&mut session.requests);
         let has_unoffered_writes = session.upload.next_index() < self.outbox.indexes().end;
         let (requests, deadline) = session.take_due_requests(now, !is_upload_due && has_unoffered_writes);
+        self.reads.queue.record_transmission(now, &requests);
         self.next_deadline = self.next_deadline.into_iter().chain(deadline).min();
         Ok(requests)
     }

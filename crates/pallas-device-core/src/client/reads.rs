@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use pallas_wire::client_message::{ClientRequest, ReadAnswer, ReadRefusal, ReadRequest};
+use pallas_wire::client_message::{ReadAnswer, ReadRefusal, ReadRequest};
+use pallas_wire::message::measure_client_bytes;
 use pallas_wire::query::Query;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
 
 use super::Client;
 use super::observation::{Evidence, Observation};
+use super::read_queue::ReadQueue;
 use crate::cache::Snapshot;
 use crate::storage::{Storage, StorageError};
 use crate::{ClientError, ReadId, Source};
@@ -22,10 +24,7 @@ const MAX_CONCURRENT_FETCHES: usize = 64;
 #[derive(Debug, Default)]
 pub(super) struct Reads {
     sent: BTreeMap<ReadId, SentRead>,
-    /// The transmitted reads that have timed out, until their replies arrive.
-    overdue: BTreeMap<ReadId, Query>,
-    /// The requests that repeat an `overdue` query. Each would queue another answer on a link that is too slow for one.
-    deferred: Vec<ReadRequest>,
+    pub queue: ReadQueue,
     last_id: ReadId,
     /// The evidence of the answers that overtook an unfinished read, each with `last_id` at its arrival.
     recent_evidence: VecDeque<(ReadId, Evidence)>,
@@ -70,22 +69,7 @@ impl Reads {
     pub fn cancel_app_read(&mut self, read_id: ReadId) {
         let purposes = [Purpose::App(read_id), Purpose::Fetch(read_id)];
         let cancelled = self.sent.extract_if(.., |_, sent| purposes.contains(&sent.purpose));
-        self.overdue.extend(cancelled.map(|(id, sent)| (id, sent.query)));
-        while self.overdue.len() > MAX_SENT_READS {
-            self.overdue.pop_first();
-        }
-    }
-
-    /// Removes the reads that have timed out from the untransmitted `requests`, and adds those that wait no longer.
-    pub fn update_requests(&mut self, requests: &mut Vec<ClientRequest>) {
-        let mut retain_request = |read: &ReadRequest| {
-            self.overdue.remove(&ReadId(read.read_id));
-            self.sent.contains_key(&ReadId(read.read_id))
-        };
-        requests.retain(|request| !matches!(request, ClientRequest::Read(read) if !retain_request(read)));
-        self.deferred.retain(retain_request);
-        let released = self.deferred.extract_if(.., |read| self.overdue.values().all(|query| *query != read.query));
-        requests.extend(released.map(ClientRequest::Read));
+        cancelled.for_each(|(id, sent)| self.queue.cancel_read(id, sent.query));
     }
 
     pub fn allocate_id(&mut self) -> ReadId {
@@ -101,14 +85,10 @@ impl Client {
             Purpose::App(id) | Purpose::Fetch(id) => self.app_reads[&id].allows_stale(),
             Purpose::Subscription | Purpose::Erasures => false,
         };
-        if let Some(session) = &mut self.session {
+        if self.session.is_some() {
             let (query, producers) = (query.clone(), self.outbox.list_unreleased_producers());
             let request = ReadRequest { read_id: read_id.0, query, producers, allow_stale };
-            if self.reads.overdue.values().any(|query| *query == request.query) {
-                self.reads.deferred.push(request);
-            } else {
-                session.requests.push(ClientRequest::Read(request));
-            }
+            self.reads.queue.push_request(request, matches!(purpose, Purpose::App(_)));
         }
         self.reads.sent.insert(read_id, SentRead { query, released_end_index: self.outbox.indexes().start, purpose });
         read_id
@@ -128,7 +108,7 @@ impl Client {
         sent_id: ReadId,
         reply: Result<ReadAnswer, ReadRefusal>,
     ) -> Result<(), StorageError> {
-        self.reads.overdue.remove(&sent_id);
+        self.reads.queue.record_reply(now, sent_id, || measure_client_bytes(&reply));
         let Some(sent) = self.reads.sent.remove(&sent_id) else { return Ok(()) };
         let observation =
             reply.map_err(ClientError::from).and_then(|answer| self.observe_answer(storage, &sent, answer));

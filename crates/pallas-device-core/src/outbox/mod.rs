@@ -135,6 +135,9 @@ impl Outbox {
         if !(try_store_row(storage, Table::Outbox, &index.to_be_bytes(), write)? && store_related_rows(storage)?) {
             return storage.delete(Table::Outbox, &index.to_be_bytes()).map(|()| false);
         }
+        if write.id.sequence == 1 {
+            self.producers.store_runs(storage, self.receipt_indexes().start)?;
+        }
         self.index_write(index, write);
         self.head = Head { end_index: index + 1, last_write_id: Some(write.id), ..self.head };
         self.store_head(storage).map(|()| true)
@@ -214,8 +217,9 @@ impl Outbox {
             storage.delete(Table::Receipts, &expired_index.to_be_bytes())?;
         }
         if let Some(receipt) = self.get_receipt(index) {
-            let (generation, key_digests) = (self.head.generation, Some(KeyDigests::compute(write)));
-            store_receipt_row(storage, index, &ReceiptRow { generation, receipt, key_digests })?;
+            // A write that has become unreadable may have changed any record.
+            let key_digests = (!write.changes.is_empty()).then(|| KeyDigests::compute(write));
+            store_receipt_row(storage, index, &ReceiptRow { generation: self.head.generation, receipt, key_digests })?;
         }
         write.changes.iter().for_each(|change| self.keys.remove(&change.key, index));
         self.saved_results.pop_front();

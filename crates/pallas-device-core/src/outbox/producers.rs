@@ -4,6 +4,14 @@ use std::collections::BTreeMap;
 
 use pallas_codec::entry::{ProducerId, WriteId};
 
+use crate::rows::{load_row, store_row};
+use crate::storage::{Storage, StorageError, Table};
+
+const ROW_KEY: &[u8] = b"producers";
+
+/// The table is exempt from the storage cap, so its rows must be bounded.
+const MAX_STORED_RUN_COUNT: usize = 256;
+
 /// Each producer has a run of consecutive indexes. The map holds the id of its last write under the index of its first.
 #[derive(Debug, Default)]
 pub struct Producers(BTreeMap<u64, WriteId>);
@@ -12,6 +20,21 @@ impl Producers {
     pub fn insert(&mut self, index: u64, id: WriteId) {
         let last = self.0.entry(index + 1 - id.sequence).or_insert(id);
         last.sequence = last.sequence.max(id.sequence);
+    }
+
+    /// Stores the newest runs that reach `start_index`. Receipts name the released writes too, but may be lost (rule F6).
+    pub fn store_runs(&self, storage: &mut dyn Storage, start_index: u64) -> Result<(), StorageError> {
+        let runs = self.0.iter().rev().map(|(first_index, &last)| (first_index + last.sequence - 1, last));
+        let runs = runs.take_while(|&(last_index, _)| last_index >= start_index).take(MAX_STORED_RUN_COUNT);
+        store_row(storage, Table::ClientState, ROW_KEY, &Vec::from_iter(runs))
+    }
+
+    /// Adds the stored runs that end before `end_index`.
+    pub fn load_runs(&mut self, storage: &dyn Storage, end_index: u64) -> Result<(), StorageError> {
+        let runs: Vec<(u64, WriteId)> = load_row(storage, Table::ClientState, ROW_KEY)?.unwrap_or_default();
+        let is_released = |&(last_index, last): &_| last_index < end_index && super::is_possible_id(last_index, last);
+        runs.into_iter().filter(is_released).for_each(|(last_index, last)| self.insert(last_index, last));
+        Ok(())
     }
 
     pub fn find_write_id(&self, index: u64) -> Option<WriteId> {

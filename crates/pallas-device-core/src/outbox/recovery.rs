@@ -32,6 +32,7 @@ impl Outbox {
             Self { head, producer: ProducerId(rng.random()), is_new: stored_head.is_none(), ..Self::default() };
         outbox.origins = Origins::load(storage)?;
         outbox.index_entries(storage, rng)?;
+        outbox.load_released_ids(storage)?;
         outbox.load_receipts(storage)?;
         if let Some(last_index) = outbox.indexes().last() {
             outbox.head.last_write_id = Some(outbox.get_write_id(last_index));
@@ -86,6 +87,14 @@ impl Outbox {
             producer.0 = *hash.0.first_chunk().expect("a hash is longer than a producer id");
         }
         Ok(WriteId { producer, sequence: 1 })
+    }
+
+    fn load_released_ids(&mut self, storage: &dyn Storage) -> Result<(), StorageError> {
+        let Head { first_index, end_index, last_write_id, .. } = self.head;
+        if let Some(last_write_id) = last_write_id.filter(|_| first_index == end_index) {
+            self.producers.insert(end_index - 1, last_write_id);
+        }
+        self.producers.load_runs(storage, first_index)
     }
 
     fn load_receipts(&mut self, storage: &dyn Storage) -> Result<(), StorageError> {

@@ -1,16 +1,19 @@
 use itertools::Itertools;
 use pallas_codec::entry::Operation::{Delete, Put};
 use pallas_codec::entry::{Outcome, WriteId, WritePosition};
-use pallas_wire::write::Change;
+use pallas_wire::client_message::ReadRefusal;
+use pallas_wire::ids::Epoch;
+use pallas_wire::query::Query;
+use pallas_wire::write::{Change, Write};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde_json::json;
 
-use super::fixture::{Fixture, create_change, create_identity};
+use super::fixture::{Fixture, Server, create_change, create_identity, create_key};
 use super::subscriptions::{list_records, subscribe_to_prefix};
 use crate::client::Client;
 use crate::storage::Table;
-use crate::{WriteFilter, WriteRequest};
+use crate::{Consistency, WriteFilter, WriteRequest};
 
 /// Returns a device with two released writes, and the ids of its five pending writes from three producers.
 fn create_backlog() -> (Fixture, Vec<WriteId>) {
@@ -131,5 +134,34 @@ fn an_unreadable_entry_keeps_its_id_across_restarts() {
                 "saved {is_saved_before_damage}, receipts lost {are_receipts_lost}"
             );
         }
+    }
+}
+
+#[test]
+fn a_released_write_whose_entry_or_receipt_is_lost_is_still_awaited_in_another_branch() {
+    for damaged_table in [Table::Outbox, Table::Receipts] {
+        let mut fixture = Fixture::create_online();
+        let mut last_write = None;
+        for (index, id) in (0_u64..).zip(["lost", "salvaged"]) {
+            let write_id = fixture.submit_write(id, Put, json!({}));
+            fixture.exchange_messages();
+            let damaged_row = (damaged_table, index.to_be_bytes().to_vec());
+            fixture.storage.corrupt_keys.insert(damaged_row.clone());
+            fixture.seal_log();
+            fixture.storage.entries.remove(&damaged_row);
+            fixture.restart();
+            fixture.connect();
+            let changes = vec![create_change(id, Put, json!({}))];
+            last_write = Some(Write { id: write_id, previous_producer_write: None, time_ms: 0, changes });
+        }
+
+        fixture.server = Server::default();
+        fixture.server.save_write(last_write.unwrap(), "own");
+        fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
+        fixture.send_notice();
+        (0..3).for_each(|_| fixture.run_round_trip());
+        let read_id = fixture.start_read(Query::Get { key: create_key("lost") }, Consistency::Confirmed);
+        fixture.run_round_trip();
+        assert_eq!(fixture.find_result(read_id), Some(Err(ReadRefusal::Restoring.into())), "{damaged_table:?}");
     }
 }

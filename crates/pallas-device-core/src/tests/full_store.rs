@@ -1,6 +1,6 @@
 //! A store that is short of space degrades: it deletes nothing for a read, and never returns an older state.
 
-use pallas_codec::entry::Operation::{Patch, Put};
+use pallas_codec::entry::Operation::{Delete, Patch, Put};
 use pallas_codec::entry::{Outcome, RecordKey};
 use pallas_wire::query::{Query, Selection};
 use serde_json::{Value, json};
@@ -109,6 +109,27 @@ fn removing_a_subscription_without_free_space_leaves_the_other_complete() {
     set_subscription(&mut fixture, "all", None);
     assert!(fixture.client.list_subscriptions()[0].position.is_some());
     assert!(fixture.storage.sum_value_bytes(Table::Subscribed) < 100);
+}
+
+#[test]
+fn a_subscription_that_did_not_fit_evicts_nothing_until_it_fits() {
+    let mut fixture = Fixture::create_online();
+    [("a", 1000), ("b", 1)].into_iter().for_each(|(prefix, count)| save_records(&mut fixture, prefix, count));
+    set_free_bytes(&mut fixture, 80_000);
+    set_subscription(&mut fixture, "ward", Some("a"));
+    let cached = fixture.read_record("b0");
+    fixture.exchange_messages();
+    assert_eq!(fixture.client.list_subscriptions()[0].error, Some(ClientError::StorageFull));
+    fixture.disconnect();
+    assert_eq!(fixture.read_record("b0"), cached);
+
+    (260..1000).for_each(|index| fixture.server.save_change(create_change(&format!("a{index}"), Delete, Value::Null)));
+    fixture.connect();
+    fixture.take_requests();
+    fixture.now = fixture.client.next_deadline.unwrap();
+    fixture.exchange_messages();
+    fixture.disconnect();
+    assert_eq!(count_records(&mut fixture, "a"), Ok(260));
 }
 
 #[test]

@@ -270,3 +270,22 @@ fn a_delayed_server_page_is_complete_after_a_newer_state_is_evicted() {
     assert_eq!((output.source, output.is_complete), (Source::Confirmed, true));
     assert_eq!(convert_to_json(output), json!([["b", {"ward": "x"}]]));
 }
+
+#[test]
+fn reads_that_exceed_the_capacity_of_the_link_keep_succeeding() {
+    const STEPS_PER_ANSWER: usize = 6;
+    let mut fixture = Fixture::create_online();
+    let photo = String::from_iter((0..60_000).map(|_| fixture.rng.random_range('a'..='z')));
+    fixture.server.save_change(create_change("a", Put, json!({"photo": photo})));
+    fixture.exchange_messages();
+    let mut link = std::collections::VecDeque::new();
+    for step in 1..=100 * STEPS_PER_ANSWER {
+        let query = Query::History { key: create_key("a"), after: WritePosition(0), limit: step as u32 };
+        fixture.start_read(query, Consistency::Confirmed);
+        link.extend(fixture.take_replies());
+        fixture.now = fixture.now + Duration::from_millis(500);
+        link.pop_front_if(|_| step % STEPS_PER_ANSWER == 0).into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    }
+    let is_success = |event: &&crate::Event| matches!(event, crate::Event::ReadFinished { result: Ok(_), .. });
+    assert_eq!(fixture.client.events.iter().filter(is_success).count(), 100);
+}
