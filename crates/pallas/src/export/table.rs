@@ -46,7 +46,7 @@ impl Cells {
         let mut cells = Self { by_member: IndexMap::new(), text_members: Vec::new() };
         for (name, json) in serde_json::from_slice::<IndexMap<String, &RawValue>>(&record.value)? {
             let text = json.get().starts_with('"').then(|| serde_json::from_str::<String>(json.get()).ok()).flatten();
-            if text.as_ref().is_some_and(|text| text.is_empty() || is_json(text)) {
+            if text.as_ref().is_some_and(|text| text.is_empty() || is_json(text) || is_spreadsheet_boolean(text)) {
                 cells.text_members.push(name.clone());
             }
             cells.by_member.insert(name, text.map_or_else(|| json.get().to_owned(), |text| guard_text(&text)));
@@ -117,12 +117,8 @@ pub fn is_export_header(header: &[String]) -> bool {
 
 /// The inverse of [`Columns::format_row`]. Returns the key and the JSON text.
 pub fn parse_export_row(header: &[String], cells: &StringRecord) -> Result<(RecordKey, String)> {
-    let named_cells = || header.iter().zip(cells).skip(KEY_COLUMNS.len());
-    let text_members: IndexSet<String> = match named_cells().find(|(name, _)| *name == TEXT_COLUMN) {
-        None | Some((_, "")) => IndexSet::new(),
-        Some((_, cell)) => serde_json::from_str(cell).context("column \"_text\" is not a JSON array of names")?,
-    };
-    let member_cells = named_cells().filter(|(name, _)| *name != TEXT_COLUMN);
+    let text_members = parse_text_members(header, cells)?;
+    let member_cells = header.iter().zip(cells).skip(KEY_COLUMNS.len()).filter(|(name, _)| *name != TEXT_COLUMN);
     let member_cells = Vec::from_iter(member_cells.map(|(name, cell)| (parse_column_name(name), cell)));
     let members = member_cells.iter().filter_map(|(name, cell)| {
         let (name, cell) = (&**name, *cell);
@@ -136,6 +132,18 @@ pub fn parse_export_row(header: &[String], cells: &StringRecord) -> Result<(Reco
     Ok((key, join_members(members)))
 }
 
+/// Returns the names in the [`TEXT_COLUMN`] of `cells`.
+pub fn parse_text_members(header: &[String], cells: &StringRecord) -> Result<IndexSet<String>> {
+    match header.iter().zip(cells).find(|(name, _)| *name == TEXT_COLUMN) {
+        None | Some((_, "")) => Ok(IndexSet::new()),
+        Some((_, cell)) => serde_json::from_str(cell).context("column \"_text\" is not a JSON array of names"),
+    }
+}
+
+pub fn is_spreadsheet_boolean(text: &str) -> bool {
+    matches!(text, "TRUE" | "FALSE")
+}
+
 /// A reader trims the header, so a name that is empty or has white space around it is written as JSON.
 fn format_column_name(name: &str) -> String {
     match name {
@@ -145,7 +153,7 @@ fn format_column_name(name: &str) -> String {
     }
 }
 
-fn parse_column_name(cell: &str) -> Cow<'_, str> {
+pub fn parse_column_name(cell: &str) -> Cow<'_, str> {
     match cell {
         _ if is_own_column(cell) => cell[1..].into(),
         _ if cell.starts_with('"') => serde_json::from_str::<String>(cell).map_or(cell.into(), Cow::from),

@@ -464,3 +464,32 @@ fn an_export_with_other_line_ends_keeps_three_decimals() {
     assert_refused("t.csv", "_collection,_id,a\r\nt,7,\"3,125\"\r\n", "", "spreadsheet");
     assert_refused("t.csv", "_collection;_id;a\r\nt;7;3.125\r\n", "", "spreadsheet");
 }
+
+#[test]
+fn a_repeated_header_may_have_another_case_but_no_other_order() {
+    let first = "id,allergy,dose\n1,latex,5\n";
+    let expected = read_records("t.csv", format!("{first}2,nuts,6\n"), "");
+    assert_eq!(read_records("t.csv", format!("{first}ID,Allergy,Dose\n2,nuts,6\n"), ""), expected);
+    for header in ["id,dose,allergy", "Dose,ID,bed", "id,dose", "id,allergy,bed,dose"] {
+        assert_refused("t.csv", &format!("{first}{header}\n2,6,nuts\n"), "", "line 3 looks like a header with other");
+    }
+}
+
+#[test]
+fn a_year_is_no_serial_date() {
+    assert_refused("t.csv", "id,born\n1,30000\n2,1985\n", "--serial-dates born", "line 3: \"1985\" in column \"born\"");
+}
+
+#[test]
+fn a_spreadsheets_spelling_in_an_export_needs_the_text_column() {
+    for row in ["7,FALSE", "1.23457E+17,x"] {
+        assert_refused("t.csv", &format!("_collection,_id,a\nt,{row}\n"), "", "spreadsheet");
+    }
+    let record = create_record("7", br#"{"a":"FALSE"}"#);
+    let mut columns = Columns::default();
+    columns.add_record(&record).unwrap();
+    let mut writer = ::csv::Writer::from_writer(Vec::new());
+    writer.write_record(columns.format_header()).unwrap();
+    writer.write_record(columns.format_row("t", &record).unwrap()).unwrap();
+    assert_eq!(read_records("t.csv", writer.into_inner().unwrap(), ""), [r#"t/7 {"a":"FALSE"}"#]);
+}

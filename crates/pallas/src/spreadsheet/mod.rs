@@ -53,6 +53,8 @@ pub enum SpreadsheetError {
     MixedLineEnds { line: u64 },
     #[error("line {line} could be data or the title of another table; delete it, or the header below it")]
     AmbiguousTitle { line: u64 },
+    #[error("line {line} looks like a header with other columns; save each table as a file of its own")]
+    DifferentHeader { line: u64 },
 }
 
 /// A data row, with one cell for each column.
@@ -169,6 +171,16 @@ impl<'a> SpreadsheetReader<'a> {
         row.cells.iter().map(str::trim).eq(&self.columns)
     }
 
+    /// Returns the column that each filled cell of `row` names, if most do and one names the first column.
+    fn match_header(&self, row: &Row) -> Option<Vec<(usize, Option<usize>)>> {
+        let first_name = self.columns.iter().find(|name| !name.is_empty())?;
+        row.cells.iter().find(|cell| cell.trim().eq_ignore_ascii_case(first_name))?;
+        let filled_cells = row.cells.iter().enumerate().filter(|(_, cell)| !is_blank(cell));
+        let matches = Vec::from_iter(filled_cells.map(|(index, cell)| (index, self.find_column(&[cell.trim()]))));
+        let column_count = HashSet::<usize>::from_iter(matches.iter().filter_map(|(_, column)| *column)).len();
+        (column_count > 1 && 2 * column_count > matches.len()).then_some(matches)
+    }
+
     fn read_any_row(&mut self) -> Result<Option<Row>, SpreadsheetError> {
         let mut record = ByteRecord::new();
         if !self.reader.read_byte_record(&mut record).map_err(io::Error::from)? || record == [END_MARKER][..] {
@@ -205,7 +217,11 @@ impl<'a> SpreadsheetReader<'a> {
                 continue;
             }
             let previous_title_line = self.possible_title_line.take();
-            if self.is_header(&row) {
+            let header_matches = self.match_header(&row);
+            if header_matches.iter().flatten().any(|(index, column)| Some(*index) != *column) {
+                return Err(SpreadsheetError::DifferentHeader { line: row.line });
+            }
+            if header_matches.is_some() || self.is_header(&row) {
                 self.is_first_row = true;
                 previous_title_line.map_or(Ok(()), |line| Err(SpreadsheetError::AmbiguousTitle { line }))?;
                 continue;

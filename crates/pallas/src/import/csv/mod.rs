@@ -17,12 +17,13 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 use self::cell_type::{CellType, DateOrder, DecimalSeparator, is_scientific_notation, normalize_cell, normalize_text};
 use self::footer::FooterDetector;
 use self::inference::TypeInference;
-use self::serial_dates::DateSystem;
+use self::serial_dates::{DateSystem, refuse_year};
 use super::exported::convert_export_line;
 use super::input::{Input, Text};
 use super::{BadRow, ContentHash, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions};
 use crate::export::table::{
-    HISTORY_COLUMNS, KEY_COLUMNS, is_export_header, is_json, join_members, parse_export_row, parse_history_row,
+    HISTORY_COLUMNS, KEY_COLUMNS, is_export_header, is_json, is_spreadsheet_boolean, join_members, parse_column_name,
+    parse_export_row, parse_history_row, parse_text_members,
 };
 use crate::spreadsheet::{SpreadsheetError, SpreadsheetReader};
 
@@ -173,10 +174,12 @@ impl Table {
                 Some(Ok(result.map(|converted| (row.line, converted)).map_err(|error| BadRow::new(row.line, error))))
             }
             // An unclosed quotation mark swallows all later rows, so skipping its row would lose them too.
+            // Another header changes the meaning of all later rows.
             // An ambiguous title has already been yielded as a row.
             Err(
                 error @ (SpreadsheetError::Io(_)
                 | SpreadsheetError::UnclosedQuote { .. }
+                | SpreadsheetError::DifferentHeader { .. }
                 | SpreadsheetError::AmbiguousTitle { .. }),
             ) => Some(Err(error.into())),
             Err(error) => Some(Ok(Err(BadRow(error.to_string())))),
@@ -185,13 +188,14 @@ impl Table {
 
     fn convert_row(&self, header: &[String], cells: &csv::StringRecord, options: &RowOptions) -> Result<Row> {
         let Self::Spreadsheet { collection, id_indexes, serial_date_indexes, columns } = self else {
-            if let Self::Export { is_resaved: true, may_have_decimal_commas } = self {
-                check_saved_export_row(header, cells, *may_have_decimal_commas, options)?;
+            if let Self::Export { is_resaved, may_have_decimal_commas } = *self {
+                check_export_row(header, cells, is_resaved, may_have_decimal_commas, options)?;
             }
             let (key, value) = parse_export_row(header, cells)?;
             let collection = super::parse_collection(options.collection.as_ref().unwrap_or(&key.collection))?;
             return Ok(Row::create_put(RecordKey { collection, ..key }, value));
         };
+        serial_date_indexes.iter().try_for_each(|&index| refuse_year(&columns[index].0, &cells[index]))?;
         let (unconverted_cells, cells) = (cells, convert_serial_dates(cells, serial_date_indexes, options));
         let read_id_part = |&index: &usize| {
             let (name, part) = (&columns[index].0, cells[index].trim());
@@ -248,10 +252,12 @@ fn convert_serial_dates<'a>(
     }
 }
 
-/// Fails if a cell of an export that another program has saved may be a spreadsheet's spelling of another value.
-fn check_saved_export_row(
+/// Fails if a cell of an export may be a spreadsheet's spelling of another value. Unless the file `is_resaved`, only
+/// a rounded id and a boolean count.
+fn check_export_row(
     header: &[String],
     cells: &csv::StringRecord,
+    is_resaved: bool,
     may_have_decimal_commas: bool,
     options: &RowOptions,
 ) -> Result<()> {
@@ -266,9 +272,17 @@ fn check_saved_export_row(
         ];
         let mut values = types.into_iter().filter_map(|cell_type| cell_type.convert_cell(cell));
         let is_exact = index < KEY_COLUMNS.len() || (!may_have_decimal_commas && is_json(cell));
-        let is_respelled = !is_exact && values.any(|json| json.trim_matches('"') != cell.trim());
+        let is_respelled = match index {
+            _ if is_resaved => {
+                is_scientific_notation(cell) || !is_exact && values.any(|json| json.trim_matches('"') != cell.trim())
+            }
+            0 | 1 => is_scientific_notation(cell),
+            _ => {
+                is_spreadsheet_boolean(cell) && !parse_text_members(header, cells)?.contains(&*parse_column_name(name))
+            }
+        };
         ensure!(
-            !is_respelled && !is_scientific_notation(cell),
+            !is_respelled,
             "a spreadsheet may have changed {cell:?} in column {name:?}; have it read the export's columns as text, or \
              pass --text {name:?} to import the cell as it is"
         );

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use heck::ToSnakeCase;
 use jiff::SignedDuration;
@@ -43,6 +43,15 @@ impl DateSystem {
         let time = origin.at(0, 0, 0, 0) + SignedDuration::from_secs((parse_serial(cell)? * 86_400.0).round() as i64);
         Some(if time.time() == Time::midnight() { time.date().to_string() } else { time.to_string() })
     }
+}
+
+/// Fails if `cell` of the column `name` may be a year, which as a serial number is a date of 1905.
+pub fn refuse_year(name: &str, cell: &str) -> Result<()> {
+    ensure!(
+        !cell.trim().parse().is_ok_and(|year| (1900..2100).contains(&year)),
+        "{cell:?} in column {name:?} may be a year rather than a serial date; write it as a full date"
+    );
+    Ok(())
 }
 
 fn parse_serial(cell: &str) -> Option<f64> {
