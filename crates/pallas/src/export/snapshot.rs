@@ -142,17 +142,20 @@ impl Snapshot {
         let mut cursors = Vec::from_iter(attachment_filters.iter().map(create_cursor));
         let mut read_page = self.source.scan_history(filter.clone(), start, self.position)?;
         let mut visited_keys = HashSet::new();
+        let mut visit_entry = |snapshot: &mut Self, entry: &LogEntry| {
+            let is_first = start.0 > 0 && entry.outcome.is_effective() && visited_keys.insert(entry.key.clone());
+            visit(entry, if is_first { snapshot.read_version(&entry.key, start)? } else { None })
+        };
         while let page @ [_, ..] = &read_page(&mut self.source)?[..] {
             for entry in page.iter().filter(|entry| entry.key.collection != ENROLMENT_COLLECTION) {
                 while let Some(earlier) = self.pop_earliest_entry(&mut cursors, entry.position)? {
-                    visit(&earlier, None)?;
+                    visit_entry(self, &earlier)?;
                 }
-                let is_first = start.0 > 0 && entry.outcome.is_effective() && visited_keys.insert(entry.key.clone());
-                visit(entry, if is_first { self.read_version(&entry.key, start)? } else { None })?;
+                visit_entry(self, entry)?;
             }
         }
         while let Some(entry) = self.pop_earliest_entry(&mut cursors, self.position)? {
-            visit(&entry, None)?;
+            visit_entry(self, &entry)?;
         }
         Ok(())
     }

@@ -79,3 +79,20 @@ fn a_history_publishes_no_attachment_whose_bytes_were_erased() {
 
     assert_eq!(devices[1].retry_get("/v1/records/copy/1/attachments").1["items"], json!([]));
 }
+
+#[test]
+fn a_history_continues_the_attachments_of_an_export_of_records() {
+    let (site, primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    devices[0].save_attachment("patients/1/attachments/photo", b"first".to_vec());
+    let position = primary.get_status()["saved_position"].take();
+    devices[1].save_attachment("patients/1/attachments/photo", b"second".to_vec());
+    site.run_command(&format!("export --data-dir primary --collection patients --as-of {position} --output records"));
+    site.run_command(&format!(
+        "export --data-dir primary --collection patients --history --after {position} --output history"
+    ));
+
+    run_import(&site, "--data-dir primary --collection copy records history");
+
+    assert_eq!(devices[2].read_attachment("copy/1/attachments/photo"), Some(b"second".to_vec()));
+}
