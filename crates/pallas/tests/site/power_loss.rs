@@ -63,3 +63,18 @@ fn the_disk_of_a_spare_has_every_saved_write_after_a_power_loss() {
     site.run_command("backup --data-dir spare --output backup --verify");
     assert_eq!(site.run_command(&format_offline_export("backup")), expected);
 }
+
+#[test]
+fn a_finished_export_survives_a_power_loss() {
+    let (site, _primary, _devices) = start_site("");
+    let (shim, disk) = (Shim::new(site.get_path("shim-state")), site.get_path("usb"));
+    fs::create_dir(&disk).unwrap();
+    fs::write(disk.join("export"), "previous").unwrap();
+    let mut command = site.create_command("export --data-dir primary --output usb/export");
+    shim.configure_command(&mut command, 0).and_then(|()| shim.track_names()).unwrap();
+    assert!(command.current_dir(site.get_path("")).env("LD_PRELOAD", "./shim.so").output().unwrap().status.success());
+
+    shim.discard_unsynced_names(&disk).and_then(|()| shim.discard_unsynced_writes(&disk)).unwrap();
+
+    assert_eq!(fs::read_to_string(disk.join("export")).unwrap(), site.run_command("export --data-dir primary"));
+}
