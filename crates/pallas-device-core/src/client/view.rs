@@ -84,7 +84,7 @@ impl Client {
         allows_partial: bool,
     ) -> Result<Option<ReadOutput>, ClientError> {
         if let Query::Get { key } = query {
-            self.access.check(|access| access.can_read_key(key))?;
+            self.access.check(|access| access.can_get_key(key))?;
             return Ok(self.view_record(storage, key, &FetchedEntries::new(), Source::Local)?);
         }
         self.access.check(|_| true)?;

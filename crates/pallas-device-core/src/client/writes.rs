@@ -213,7 +213,7 @@ impl Client {
                 }
             }
             for (key, record_write) in record_writes {
-                if self.access.check(|access| access.can_read_key(&key)).is_err() {
+                if self.access.check(|access| access.can_get_key(&key)).is_err() {
                     continue;
                 }
                 let entry = self.cache.update_entry(storage, &key, |entry| {

@@ -130,3 +130,24 @@ fn site_init_refuses_the_directory_of_a_former_spare() {
         site.assert_command_fails(&command_line, "already holds the site's history");
     }
 }
+
+#[test]
+fn a_role_that_only_writes_resumes_an_upload_and_reads_nothing_of_it() {
+    let (mut site, _primary, _devices) = Site::start(7);
+    site.run_command(&format!(
+        "credential issue {FLEET} --role device --name phone --read stock --write surveys --output phone.credential"
+    ));
+    let mut phone = start_invited_device(&mut site, "phone");
+    let path = "/v1/records/surveys/1/attachments/photo";
+    let upload = phone.send_request("POST", &format!("{path}/uploads"), &Value::Null).1;
+    phone.save_write("PUT", "surveys/1", &json!({}));
+    phone.kill();
+    phone.start();
+
+    let part_path = format!("{path}/uploads/{}?offset=0&wait=saved", upload["upload_id"].as_str().unwrap());
+    let answer: Value = phone.build_request("PUT", &part_path).body("photo").send().unwrap().json().unwrap();
+
+    assert_eq!(answer["outcome"], "applied", "{answer}");
+    assert_eq!(phone.retry_get(path).0, 403);
+    assert!(!phone.retry_get("/v1/changes").1.to_string().contains("surveys"));
+}
