@@ -152,6 +152,11 @@ impl Device {
         Ok(())
     }
 
+    /// Sets the addresses of the site's servers that are too old for a connection. A voter reports them to its server.
+    pub fn set_incompatible_servers(&mut self, addresses: Vec<std::sync::Arc<str>>) {
+        self.acceptor.incompatible_servers = addresses;
+    }
+
     /// Appends a write to the outbox (rule W1). It is accepted once the transaction has committed.
     pub fn submit_write(&mut self, storage: &mut dyn Storage, request: WriteRequest) -> Result<WriteId, ClientError> {
         let descriptor_changes = Vec::from_iter(

@@ -18,6 +18,7 @@ use crate::discovery::dns_sd::Browser;
 use crate::discovery::socket::{BoundEndpoint, bind_beacon_socket, create_endpoint};
 use crate::discovery::subnet::list_subnets;
 use crate::discovery_packet::{Packet, PacketKind};
+use crate::incompatible_servers::IncompatibleServers;
 use crate::transport::{ConnectionTable, quic};
 use crate::{BEACON_PORT, Credential, DEFAULT_SERVER_PORT, Endpoint, Event, NetworkError, PROTOCOL_VERSIONS, Refusal};
 
@@ -81,9 +82,15 @@ pub struct Discovery {
     mode: watch::Sender<DiscoveryMode>,
     network_change: Arc<Notify>,
     socket: Arc<DeviceSocket>,
+    incompatible_servers: Arc<IncompatibleServers>,
 }
 
 impl Discovery {
+    /// Returns the addresses of the site's running servers whose protocol version is too old for a connection.
+    pub fn list_incompatible_servers(&self) -> Vec<SocketAddr> {
+        self.incompatible_servers.list_addresses(Instant::now())
+    }
+
     /// Does nothing if `mode` is unchanged, so it may be called after every event.
     pub fn set_mode(&self, mode: DiscoveryMode) {
         self.mode.send_if_modified(|current| std::mem::replace(current, mode) != mode);
@@ -110,8 +117,12 @@ pub fn start_device(
     let bound = create_endpoint(socket.clone(), credential, None).map_err(wrap_error)?;
     let client_config = quic::build_client_config(credential, PROTOCOL_VERSIONS, options.listen.is_ipv4());
     let (table, events) = ConnectionTable::new(credential.site().clone(), bound.socket.clone());
-    let discovery =
-        Discovery { mode: watch::Sender::default(), network_change: Arc::default(), socket: socket.clone() };
+    let discovery = Discovery {
+        mode: watch::Sender::default(),
+        network_change: Arc::default(),
+        socket: socket.clone(),
+        incompatible_servers: Arc::default(),
+    };
     let quic = bound.quic.clone();
     let dialer = Dialer {
         bound,
@@ -123,6 +134,7 @@ pub fn start_device(
         connections: BTreeMap::new(),
         grants: BTreeMap::new(),
         last_beacon: None,
+        incompatible_servers: discovery.incompatible_servers.clone(),
         silent_address: None,
         rebind_time: Instant::now(),
         wake_time: Instant::now(),
@@ -160,6 +172,7 @@ enum Progress {
 }
 
 struct Dialer {
+    incompatible_servers: Arc<IncompatibleServers>,
     options: DeviceNetworkOptions,
     bound: BoundEndpoint,
     socket: Arc<DeviceSocket>,
@@ -351,6 +364,7 @@ impl Dialer {
             return;
         }
         let address = canonicalize_address(source);
+        self.incompatible_servers.record_beacon(Instant::now(), address, &packet.versions);
         let is_silent = self.silent_address.take_if(|silent| *silent == address).is_some();
         let action = match self.schedule.handle_beacon(Instant::now(), address, packet.instance_id) {
             BeaconAction::Ignore if is_silent => BeaconAction::SendKeepAlive,

@@ -11,6 +11,7 @@ mod discovery_packet;
 pub mod document;
 pub mod files;
 pub mod fleet;
+mod incompatible_servers;
 pub mod issued;
 pub mod rate_limit;
 mod server;

@@ -48,6 +48,10 @@ pub(crate) struct Session {
     pub standbys: Vec<Arc<str>>,
     /// The names and releases of all other servers that the device is connected to.
     pub other_servers: Vec<(Arc<str>, Release)>,
+    /// The addresses of the servers that are too old for the device to connect to.
+    pub incompatible_servers: Vec<Arc<str>>,
+    /// The number of reports that the device has sent on this connection.
+    pub report_count: u64,
 }
 
 impl Session {
@@ -61,6 +65,8 @@ impl Session {
             certified_epoch: Epoch::default(),
             standbys: Vec::new(),
             other_servers: Vec::new(),
+            incompatible_servers: Vec::new(),
+            report_count: 0,
         }
     }
 

@@ -169,7 +169,10 @@ pub enum AcceptorRequest {
     /// Deletes the fragments of these extents, which are then *unknown*. It has no response.
     DeleteExtents(UnlistedExtents),
     /// Another device has the store's member key. Only a store that has sent a `MemberReport` gets it, and has no response.
-    ReleaseMemberKey,
+    ReleaseMemberKey {
+        /// Whether that device has the store id too, and so keeps the member's vote.
+        is_copy: bool,
+    },
 }
 
 /// A member's answer for every position of one extent (rule S5).
@@ -219,6 +222,8 @@ pub enum AcceptorResponse {
     Standbys(Vec<Arc<str>>),
     /// Like [`Self::Standbys`], but with every other connected server and its release, at most the receiver's.
     OtherServers(Vec<(Arc<str>, Release)>),
+    /// Like [`Self::Standbys`], but with the addresses of the site's servers that are too old for a connection.
+    IncompatibleServers(Vec<Arc<str>>),
 }
 
 impl AcceptorRequest {

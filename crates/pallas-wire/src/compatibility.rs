@@ -51,6 +51,8 @@ pub enum Feature {
     ErasedWrites,
     /// `AcceptorRequest::DeleteExtents`.
     ExtentDeletion,
+    /// `AcceptorResponse::IncompatibleServers`.
+    IncompatibleServers,
     /// `DeviceMessage::MemberReport`.
     MemberKeys,
     /// `ClientRequest::FindSharedPosition` with its answer.
@@ -66,7 +68,7 @@ impl Feature {
             | Self::BacklogTurns
             | Self::ErasedWrites
             | Self::ExtentDeletion => Release::V0_3,
-            Self::MemberKeys | Self::SharedPositions => Release::V0_4,
+            Self::IncompatibleServers | Self::MemberKeys | Self::SharedPositions => Release::V0_4,
         }
     }
 }

@@ -68,15 +68,16 @@ impl Acceptor {
 
     /// Takes the credential's key as the member key once a server of an older release relies on that one, as a voter or
     /// for the data in `body`, or once another device has the member key. A member key that is still a voter stays,
-    /// because the quorum may need it.
+    /// because the quorum may need it, unless the original of this store goes on voting.
     pub(super) fn update_member_key(
         &mut self,
         storage: &mut dyn Storage,
         connection: ConnectionId,
         body: &ServerBody,
     ) -> Result<(), StorageError> {
-        self.is_member_key_shared |= matches!(body, ServerBody::Acceptor(AcceptorRequest::ReleaseMemberKey));
-        if self.member() == self.get_credential_member() || self.has_voter(self.member()) {
+        self.is_member_key_shared |= matches!(body, ServerBody::Acceptor(AcceptorRequest::ReleaseMemberKey { .. }));
+        let is_copy = matches!(body, ServerBody::Acceptor(AcceptorRequest::ReleaseMemberKey { is_copy: true }));
+        if self.member() == self.get_credential_member() || self.has_voter(self.member()) && !is_copy {
             return Ok(());
         }
         let has_data = matches!(

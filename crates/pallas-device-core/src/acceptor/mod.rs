@@ -65,6 +65,8 @@ struct Session {
     reported_standbys: Vec<Arc<str>>,
     /// The same for [`AcceptorResponse::OtherServers`].
     reported_servers: Vec<(Arc<str>, Release)>,
+    /// The same for [`AcceptorResponse::IncompatibleServers`].
+    reported_incompatible_servers: Vec<Arc<str>>,
 }
 
 #[derive(Debug)]
@@ -76,6 +78,7 @@ pub struct Acceptor {
     record: PromiseRecord,
     original_store_id: Option<StoreId>,
     pub(crate) is_in_background: bool,
+    pub incompatible_servers: Vec<Arc<str>>,
     /// Whether the newest certificate has a recovery order, if it was verified since the start.
     pub(crate) has_recovery_order: bool,
     value: ValueRecord,
@@ -119,6 +122,7 @@ impl Acceptor {
             membership: Record::load(storage)?,
             tail: Record::load(storage)?,
             is_in_background: false,
+            incompatible_servers: Vec::new(),
             has_recovery_order: false,
             sessions: BTreeMap::new(),
             certified_server: None,
@@ -186,6 +190,7 @@ impl Acceptor {
                 probed_at: None,
                 reported_standbys: Vec::new(),
                 reported_servers: Vec::new(),
+                reported_incompatible_servers: Vec::new(),
             },
         );
     }
@@ -308,7 +313,7 @@ impl Acceptor {
     ) -> Result<Option<AcceptorResponse>, StorageError> {
         Ok(match request {
             // `update_member_key` has handled it.
-            AcceptorRequest::ReleaseMemberKey => None,
+            AcceptorRequest::ReleaseMemberKey { .. } => None,
             AcceptorRequest::AdviseLink(advice) => {
                 self.link_advice = advice;
                 None
@@ -323,6 +328,7 @@ impl Acceptor {
                     is_restore_blocked,
                 });
                 self.report_other_servers(connection, claim.epoch);
+                self.report_incompatible_servers(connection, claim.epoch);
                 self.report_standbys(now, connection, claim.epoch);
                 Some(AcceptorResponse::Heartbeat)
             }

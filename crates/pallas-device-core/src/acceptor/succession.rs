@@ -106,6 +106,17 @@ impl Acceptor {
         }
     }
 
+    pub(super) fn report_incompatible_servers(&mut self, connection: ConnectionId, epoch: Epoch) {
+        if let Some(session) = self.sessions.get_mut(&connection)
+            && session.peer.supports(Feature::IncompatibleServers)
+            && session.reported_incompatible_servers != self.incompatible_servers
+        {
+            session.reported_incompatible_servers.clone_from(&self.incompatible_servers);
+            let body = DeviceBody::Acceptor(AcceptorResponse::IncompatibleServers(self.incompatible_servers.clone()));
+            self.messages.push_back((connection, DeviceMessage::Fenced { epoch, body }));
+        }
+    }
+
     /// Promises each epoch to one candidate only (rule S3). The caller has refused lower epochs.
     pub(super) fn promise_epoch(
         &mut self,

@@ -290,6 +290,9 @@ impl<'a> Driver<'a> {
     }
 
     fn handle_event(&mut self, event: pallas_net::Event) -> Result<(), StorageError> {
+        if let Ok(engine) = &mut self.engine {
+            engine.machine.set_incompatible_servers(self.network.list_incompatible_servers());
+        }
         self.network.decode_event(event).map_or(Ok(()), |input| self.handle_input(input))
     }
 

@@ -155,6 +155,11 @@ impl Network {
         self.active.iter().for_each(|active| active.discovery.set_mode(mode));
     }
 
+    pub fn list_incompatible_servers(&self) -> Vec<Arc<str>> {
+        let addresses = self.active.iter().flat_map(|active| active.discovery.list_incompatible_servers());
+        addresses.map(|address| address.to_string().into()).collect()
+    }
+
     pub fn set_link_advice(&self, advice: LinkAdvice) {
         self.active.iter().for_each(|active| active.endpoint.set_link_advice(advice));
     }

@@ -245,6 +245,10 @@ impl Leadership {
                 context.sessions.entry(connection).and_modify(|session| session.other_servers = servers);
                 context.archive.set_outdated_servers(self.list_outdated_servers(context));
             }
+            DeviceBody::Acceptor(AcceptorResponse::IncompatibleServers(addresses)) => {
+                context.sessions.entry(connection).and_modify(|session| session.incompatible_servers = addresses);
+                context.archive.set_outdated_servers(self.list_outdated_servers(context));
+            }
             DeviceBody::Acceptor(response) => self.handle_response(context, member, response),
             DeviceBody::Holder(HolderResponse::Padding(_)) => self.link_prober.finish_probe(context, member),
             DeviceBody::Holder(HolderResponse::Data { request_id, .. })
@@ -268,6 +272,7 @@ impl Leadership {
             AcceptorResponse::Promised(_)
             | AcceptorResponse::Standbys(_)
             | AcceptorResponse::OtherServers(_)
+            | AcceptorResponse::IncompatibleServers(_)
             | AcceptorResponse::Certified => {}
             AcceptorResponse::Heartbeat => self.roster.record_heartbeat_response(context, member),
             AcceptorResponse::Accepted(version) => self.proposer.on_accepted(context, &self.roster, member, version),

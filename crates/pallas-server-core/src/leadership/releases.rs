@@ -48,10 +48,16 @@ impl Leadership {
         names.map(|name| (name.clone(), None)).chain(releases).collect()
     }
 
+    /// Lists the addresses of the running servers of release 0.1, to which no device of a later one connects.
+    pub fn list_incompatible_servers(&self, context: &Context) -> BTreeSet<Arc<str>> {
+        self.iter_voter_sessions(context).flat_map(|session| &session.incompatible_servers).cloned().collect()
+    }
+
     /// Lists the running servers that are too old for the site's format level.
     pub(super) fn list_outdated_servers(&self, context: &Context) -> Vec<Arc<str>> {
         let is_outdated = |release: Release| release.get_format_level() < self.value().membership.format_level;
         let servers = self.list_other_servers(context).into_iter();
-        servers.filter(|(_, release)| release.is_some_and(is_outdated)).map(|(name, _)| name).collect()
+        let names = servers.filter(|(_, release)| release.is_some_and(is_outdated)).map(|(name, _)| name);
+        names.chain(self.list_incompatible_servers(context)).collect()
     }
 }

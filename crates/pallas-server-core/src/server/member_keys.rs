@@ -24,7 +24,11 @@ impl Server {
             false => Vec::from_iter(others.next().map(|_| connection)),
         };
         for connection in releasing {
-            self.context.send_fenced(connection, epoch, ServerBody::Acceptor(AcceptorRequest::ReleaseMemberKey));
+            self.context.send_fenced(
+                connection,
+                epoch,
+                ServerBody::Acceptor(AcceptorRequest::ReleaseMemberKey { is_copy: false }),
+            );
         }
     }
 }

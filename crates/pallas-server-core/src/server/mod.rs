@@ -7,6 +7,7 @@ mod local_values;
 mod member_keys;
 mod needed_devices;
 mod status;
+mod store_copies;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +28,7 @@ use pallas_wire::time::Instant;
 
 pub use self::administration::AdministrationError;
 use self::handover::Challenges;
+use self::store_copies::CopyProbes;
 use crate::archive::{ArchiveEvent, Prefetcher};
 use crate::config::{GenesisState, ServerConfig};
 use crate::context::{Context, Session};
@@ -61,6 +63,7 @@ pub struct Server {
     /// When `fault` last occurred.
     fault_time: Instant,
     challenges: Challenges,
+    copy_probes: CopyProbes,
     next_tick: Instant,
 }
 
@@ -82,6 +85,7 @@ impl Server {
             fault: None,
             fault_time: Instant::default(),
             challenges: Challenges::default(),
+            copy_probes: CopyProbes::default(),
             next_tick: now + TICK_INTERVAL,
         };
         if let GenesisState::Stored(genesis) = genesis {
@@ -98,6 +102,7 @@ impl Server {
             self.next_tick = now + TICK_INTERVAL;
             self.update_leadership(Leadership::on_tick);
             self.check_restore_progress();
+            self.separate_store_copies();
         }
         if self.context.archive.next_deadline().is_some_and(|deadline| deadline <= now) {
             self.context.archive.on_timer(now, &mut self.context.presence);
@@ -235,6 +240,7 @@ impl Server {
     }
 
     fn handle_report(&mut self, connection: ConnectionId, report: DeviceReport) {
+        self.context.sessions.entry(connection).and_modify(|session| session.report_count += 1);
         let (round, is_granted) = (report.round, report.is_pre_vote_granted);
         let value = report.value.clone();
         let slow_cost = report.link_advice.slow_cost;

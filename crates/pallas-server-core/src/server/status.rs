@@ -69,12 +69,15 @@ impl Server {
         let mut device_counts = BTreeMap::new();
         BTreeMap::from_iter(peers).into_values().for_each(|release| *device_counts.entry(release).or_default() += 1);
         let servers = self.leadership.iter().flat_map(|leadership| leadership.list_other_servers(&self.context));
+        let servers = servers.map(|(name, release)| (name, release.map(|release| release.to_string())));
+        let addresses =
+            self.leadership.iter().flat_map(|leadership| leadership.list_incompatible_servers(&self.context));
         ReleaseStatus {
             server: Release::CURRENT.to_string(),
             format_level: self.get_newest_value().map_or(0, |value| value.membership.format_level.0),
             max_format_level: self.context.config.archive.max_format_level.0,
             device_counts: device_counts.into_iter().map(|(release, count)| (release.to_string(), count)).collect(),
-            other_servers: servers.map(|(name, release)| (name, release.map(|release| release.to_string()))).collect(),
+            other_servers: servers.chain(addresses.map(|address| (address, Some("0.1".to_owned())))).collect(),
         }
     }
 

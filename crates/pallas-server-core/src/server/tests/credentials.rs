@@ -52,6 +52,36 @@ fn a_copied_store_gains_no_vote_under_another_credential() {
 }
 
 #[test]
+fn copies_of_a_store_with_their_own_credentials_become_members_of_their_own() {
+    let mut cluster = Cluster::start_site(12);
+    let original = cluster.devices[0].acceptor.member();
+    for copy in 1..3 {
+        cluster.restart_device(copy, cluster.devices[0].storage.clone());
+    }
+
+    for _ in 0..2 {
+        cluster.connect_devices(0, &[1, 2]);
+        cluster.run_for_seconds(10);
+    }
+
+    assert_eq!(cluster.get_status(0).connected_device_count, 12);
+    assert_eq!(cluster.devices[0].acceptor.member(), original);
+    cluster.save_write(1);
+}
+
+#[test]
+fn a_voter_reports_a_spare_that_is_too_old_for_a_connection() {
+    let mut cluster = Cluster::start_site(7);
+    for addresses in [vec!["192.0.2.1:7420".into()], vec![]] {
+        cluster.devices[0].acceptor.incompatible_servers.clone_from(&addresses);
+        cluster.run_for_seconds(30);
+        let status = cluster.get_status(0);
+        assert_eq!(status.archive.readiness.unwrap().advice.len(), addresses.len());
+        assert_eq!(Vec::from_iter(status.releases.other_servers.into_keys()), addresses);
+    }
+}
+
+#[test]
 fn members_that_an_older_server_has_recorded_under_new_credentials_vote_for_a_newer_one() {
     let mut cluster = Cluster::start_site(9);
     cluster.servers[0].peer.release = Release::V0_3;
