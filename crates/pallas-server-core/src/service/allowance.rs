@@ -45,6 +45,18 @@ impl Allowance {
         Self { tail_bytes, erasure_segment_bytes, record_segment_bytes, bulk_segment_bytes, ..Self::default() }
     }
 
+    #[cfg(test)]
+    pub fn create_unlimited() -> Self {
+        Self {
+            tail_bytes: u64::MAX,
+            erasure_segment_bytes: u64::MAX,
+            record_segment_bytes: u64::MAX,
+            bulk_segment_bytes: u64::MAX,
+            bulk_share_bytes: u64::MAX,
+            ..Self::default()
+        }
+    }
+
     pub fn covers_demand(&self, demand: Demand) -> bool {
         let segment_bytes = match demand.space_use {
             SpaceUse::Erasure => self.erasure_segment_bytes,

@@ -334,9 +334,12 @@ impl Admission {
         if self.erasures.filter_write(source, &mut offered.admitted)
             && let Some(granted_bytes) = granted_bytes
         {
-            offered.chunk_data = Some(encode_large_write(&offered.admitted));
+            // The checks that keep two chunked writes apart go by size, also if this one is queued again.
+            let write = &offered.admitted.write;
+            let chunked_bytes = write.needs_credit_request().then(|| write.size_bytes());
+            offered.chunk_data = chunked_bytes.map(|_| encode_large_write(&offered.admitted));
             if let Source::Device(connection) = source {
-                self.grants.release_grant(connection, granted_bytes - offered.admitted.write.size_bytes());
+                self.grants.release_grant(connection, granted_bytes - chunked_bytes.unwrap_or(0));
             }
         }
     }
@@ -369,10 +372,40 @@ fn is_within_limits(write: &Write) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use pallas_codec::entry::{Operation, RecordKey};
+    use pallas_codec::entry::{Operation, ProducerId, RecordKey};
+    use pallas_wire::erasure::{ErasureMarker, ErasureReason};
     use pallas_wire::write::Change;
 
     use super::*;
+
+    fn create_write(producer: u8, changes: Vec<Change>) -> AdmittedWrite {
+        let id = WriteId { producer: ProducerId([producer; 12]), sequence: 1 };
+        AdmittedWrite::new(Write { id, previous_producer_write: None, time_ms: 0, changes }, "ana".into())
+    }
+
+    #[test]
+    fn a_large_write_that_an_erasure_has_shrunk_displaces_no_other_after_a_lack_of_space() {
+        let create_key = |id: &str| RecordKey { collection: "patients".into(), id: id.into() };
+        let create_put = |(id, size)| Change::new(create_key(id), Operation::Put, vec![1; size]);
+        let create_large_write =
+            |producer, id| create_write(producer, [(id, 100_000), ("other", 20_000)].map(create_put).into());
+        let marker = ErasureMarker::create_changes("marker".into(), ErasureReason::Record, &[create_key("erased")]);
+        let writes = [create_write(0, marker), create_large_write(1, "erased"), create_large_write(2, "kept")];
+        let (mut admission, mut logged_ids) = (Admission::new(&[], ErasureIndex::default(), false), Vec::new());
+        let mut select_batch = |admission: &mut Admission| {
+            let selection = admission.select_batch(10_000, true, Allowance::create_unlimited());
+            logged_ids.extend(selection.chunked_writes.iter().chain(&selection.writes).map(|logged| logged.write.id));
+        };
+        for (source, write) in [Source::Erasure, Source::Salvage].into_iter().zip(&writes) {
+            admission.push_recovered(source, vec![write.clone()]);
+            select_batch(&mut admission);
+        }
+        admission.push_recovered(Source::Erasure, vec![writes[2].clone()]);
+        admission.requeue_oversized_chunks(10_000, Allowance::default());
+        (0..30).for_each(|_| select_batch(&mut admission));
+        logged_ids.sort();
+        assert_eq!(logged_ids, writes.map(|admitted| admitted.write.id));
+    }
 
     #[test]
     fn the_limits_of_a_write_are_exact() {
