@@ -12,10 +12,13 @@ use crate::airtime::Urgency;
 use crate::archive::context::Context;
 use crate::archive::effect::{AdminError, AdminReply, RequestId};
 use crate::archive::manifest::Manifest;
-use crate::archive::status::JobKind;
+use crate::archive::status::{JobKind, SealFailure};
 
 /// The longest time that `pallas import` is expected to take between two chunks.
 const IMPORT_CHUNK_GAP: Duration = Duration::from_secs(10);
+
+/// An import stops waiting for a seal that has been failing for this long.
+const SEAL_FAILURE_TIMEOUT: Duration = Duration::from_secs(20);
 
 struct ImportSession {
     id: RequestId,
@@ -116,6 +119,14 @@ impl Importer {
             Purpose::Import { positions: positions.clone(), sealed },
             positions,
         );
+    }
+
+    /// The refused client ends its session, so that live writes are admitted again.
+    pub fn on_seal_failed(&mut self, context: &mut Context, SealFailure { seconds, cause }: &SealFailure) {
+        if *seconds >= SEAL_FAILURE_TIMEOUT.as_secs() {
+            let message = format!("the server cannot seal the writes before the import, for {seconds} s now: {cause}");
+            self.answer_request(context, Err(AdminError::Failed(message)));
+        }
     }
 
     pub fn answer_request(&mut self, context: &mut Context, result: Result<AdminReply, AdminError>) {

@@ -404,6 +404,7 @@ impl Maintenance {
         context.record_error(&format!("{kind:?} job"), &reason);
         if kind == JobKind::Seal || kind == JobKind::Manifest && self.jobs.has_unfinished(JobKind::Seal) {
             self.sealer.record_failure(context.now, reason.to_string());
+            self.sealer.get_failure(context.now).inspect(|failure| self.importer.on_seal_failed(context, failure));
         }
         match kind {
             JobKind::Manifest => {

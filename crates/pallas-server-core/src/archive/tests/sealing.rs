@@ -80,6 +80,21 @@ fn a_failed_check_of_any_step_fails_the_seal_before_its_commit() {
 }
 
 #[test]
+fn an_import_does_not_hold_admission_for_a_seal_that_keeps_failing() {
+    let mut site = Site::start(12);
+    site.is_failing = |work| matches!(work, Work::BuildSegment { .. });
+    site.save_entries(1);
+    let start = site.now;
+    let error = site.send_admin_request(AdminRequest::BeginImport).unwrap_err();
+    assert!(error.to_string().contains("cannot seal") && site.now - start < MINUTE, "{error}");
+    site.is_failing = |_| false;
+    let body = AdminRequest::EndImport { session: RequestId(0) };
+    site.archive.on_event(site.now, &mut site.presence, ArchiveEvent::Requested { request: RequestId(1), body });
+    assert!(!site.archive.is_holding_admission());
+    site.send_admin_request(AdminRequest::BeginImport).unwrap();
+}
+
+#[test]
 fn merges_bound_the_number_of_segments() {
     let mut site = Site::start(12);
     for _ in 0..40 {
