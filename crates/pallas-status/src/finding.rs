@@ -44,6 +44,11 @@ impl Finding {
         self
     }
 
+    pub fn describe_server_fault(cause: impl fmt::Display) -> Self {
+        Self::new(Headline::ServerFault)
+            .with_details([&format!("Cause: {cause}."), "Switch on a spare, and tell headquarters."])
+    }
+
     pub fn describe_outage(cause: &str) -> Self {
         Self::new(Headline::NotSaving).with_details([cause, OUTBOX_ADVICE])
     }

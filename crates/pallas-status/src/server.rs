@@ -156,8 +156,7 @@ fn describe_state(status: &ServerStatus) -> Finding {
     let connected_devices = format_count(status.connected_device_count as u64, "device");
     let full_space = status.archive.space.filter(|space| space.shortage == Some(Shortage::Records));
     match (&status.fault, status.state) {
-        (Some(fault), _) => Finding::new(Headline::ServerFault)
-            .with_details([format!("Cause: {fault}."), "Switch on a spare, and tell headquarters.".to_owned()]),
+        (Some(fault), _) => Finding::describe_server_fault(fault),
         (None, ServerState::Serving) if status.needed_devices.is_some() => {
             Finding::describe_outage("Too few devices are connected to the server.")
         }

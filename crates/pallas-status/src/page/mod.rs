@@ -37,6 +37,11 @@ pub fn render_device_page(
     render_live_page(title, content)
 }
 
+/// The page of a node that has no status but `finding`.
+pub fn render_finding_page(title: &str, finding: &Finding) -> String {
+    render_live_page(title, finding.render())
+}
+
 /// `time` is shown because the ages in a saved page do not advance.
 pub fn render_fleet_page(rows: &[SiteRow], time: &str) -> String {
     render_page(&format!("All sites at {time}"), html! { @for row in rows { (row) } })
