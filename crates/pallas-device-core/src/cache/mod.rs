@@ -29,7 +29,8 @@ use super::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
 
 const ERASED_POSITION_KEY: &[u8] = b"purged position";
-/// Releases before 0.4 have kept some erased records of index subscriptions, so their position is not taken over.
+/// Releases before 0.4 have kept some erased records of index subscriptions, so their position counts only until
+/// [`Cache::start_purge`].
 const LEGACY_ERASED_POSITION_KEY: &[u8] = b"erased position";
 const SALT_KEY: &[u8] = b"cache salt";
 
@@ -38,6 +39,8 @@ pub(super) struct Cache {
     salt: [u8; 16],
     /// No entry holds a value that a marker up to this position erases (rule E5).
     pub erased_position: WritePosition,
+    /// Whether an earlier release has applied some of those markers.
+    pub needs_purge: bool,
     pub subscriptions: BTreeMap<Slot, Subscription>,
     pub evictions: Evictions,
     /// `None` until the first list.
@@ -55,7 +58,10 @@ impl Cache {
             evictions: Evictions::load(storage)?,
             ..Self::default()
         };
-        cache.erased_position = load_row(storage, Table::ClientState, ERASED_POSITION_KEY)?.unwrap_or_default();
+        let legacy_position = load_row(storage, Table::ClientState, LEGACY_ERASED_POSITION_KEY)?;
+        cache.needs_purge = legacy_position.is_some();
+        cache.erased_position =
+            legacy_position.or(load_row(storage, Table::ClientState, ERASED_POSITION_KEY)?).unwrap_or_default();
         let has_progress = cache.load_subscriptions(storage)?;
         if salt.is_none() {
             store_row(storage, Table::ClientState, SALT_KEY, &cache.salt)?;
@@ -197,9 +203,11 @@ impl Cache {
         Ok(row_index)
     }
 
-    /// Returns the position of the newest marker that this or an earlier release has applied.
-    pub fn load_applied_position(&self, storage: &dyn Storage) -> Result<WritePosition, StorageError> {
-        Ok(load_row(storage, Table::ClientState, LEGACY_ERASED_POSITION_KEY)?.unwrap_or(self.erased_position))
+    /// Has all markers applied again.
+    pub fn start_purge(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        self.needs_purge = false;
+        storage.delete(Table::ClientState, LEGACY_ERASED_POSITION_KEY)?;
+        self.set_erased_position(storage, WritePosition::default())
     }
 
     pub fn set_erased_position(
@@ -208,8 +216,8 @@ impl Cache {
         position: WritePosition,
     ) -> Result<(), StorageError> {
         self.erased_position = position;
-        storage.delete(Table::ClientState, LEGACY_ERASED_POSITION_KEY)?;
-        store_row(storage, Table::ClientState, ERASED_POSITION_KEY, &position)
+        let key = if self.needs_purge { LEGACY_ERASED_POSITION_KEY } else { ERASED_POSITION_KEY };
+        store_row(storage, Table::ClientState, key, &position)
     }
 
     /// Reads every entry, and returns the keys of those that `is_included` accepts.

@@ -55,6 +55,20 @@ impl Client {
             && position < self.cache.erased_position.max(self.erasure_poll.provisional_position)
     }
 
+    /// Applies all markers again after an upgrade, once no write of release 0.2 is pending. The server would take the
+    /// request as evidence that such a write precedes them (rule E4).
+    pub(super) fn start_due_purge(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        if self.cache.needs_purge
+            && self.session.is_some()
+            && self.known_erasures.find_marker(self.outbox.pending_indexes().start).is_some()
+            && !self.reads.has_sent_read(Purpose::Erasures)
+        {
+            self.erasure_poll = ErasurePoll::default();
+            self.cache.start_purge(storage)?;
+        }
+        Ok(())
+    }
+
     /// Asks for the markers that the cache has not applied, and returns the time of the next attempt.
     pub(super) fn poll_erasures(&mut self, now: Instant) -> Option<Instant> {
         let session = self.session.as_ref()?;

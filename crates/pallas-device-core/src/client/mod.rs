@@ -89,11 +89,10 @@ impl Client {
         let mut outbox = Outbox::load(storage, rng)?;
         let mut cache = Cache::load(storage, outbox.is_new, rng)?;
         outbox.load_legacy_versions(storage, |storage, key| Ok(cache.load_entry(storage, key)?.marks.version))?;
-        let applied_position = cache.load_applied_position(storage)?;
         Ok(Self {
             access: ReadAccess::load(storage, &mut cache, &identity)?,
             identity,
-            known_erasures: KnownErasures::load(storage, &outbox, applied_position)?,
+            known_erasures: KnownErasures::load(storage, &outbox, cache.erased_position)?,
             cache,
             idempotency_keys: IdempotencyKeys::load(storage)?,
             offered_end_index: outbox.indexes().end,
@@ -256,6 +255,7 @@ impl Client {
         let read_deadline = self.expire_reads(now, storage)?;
         let subscription_read_deadline = self.finish_subscription_reads(now, storage)?;
         let release_deadline = self.release_sealed_writes(storage)?.then_some(now);
+        self.start_due_purge(storage)?;
         let poll_deadline = self.poll_subscriptions(now, storage)?;
         let inquiry_deadline = self.missing_writes.poll_inquiry(now, storage, &mut self.session)?;
         let is_serving = self.session.as_ref().is_some_and(Session::is_serving);

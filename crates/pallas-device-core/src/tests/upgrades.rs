@@ -79,6 +79,29 @@ fn an_upgrade_drops_the_erased_records_that_release_0_3_has_kept() {
     assert_eq!(fixture.read_record("1"), Ok(Value::Null));
 }
 
+#[test]
+fn an_upgraded_device_requests_no_applied_marker_while_a_write_of_release_0_2_is_pending() {
+    let mut fixture = Fixture::create_offline();
+    let changes = ErasureMarker::create_changes("1".into(), ErasureReason::Record, &[create_key("1")]);
+    changes.into_iter().for_each(|change| fixture.server.save_change(change));
+    fixture.notice.erased_position = fixture.server.get_position();
+    fixture.submit_write("1", Put, json!({}));
+    store_row(&mut fixture.storage, Table::ClientState, b"erased position", &fixture.notice.erased_position).unwrap();
+    fixture.storage.delete(Table::ClientState, b"known erasures").unwrap();
+    fixture.restart();
+    fixture.connect();
+
+    // The inquiry and the offer precede the request.
+    let has_marker_request = [(); 3].map(|()| {
+        let replies = fixture.take_replies();
+        let has_read = replies.iter().any(|reply| matches!(reply, ClientReply::Read { .. }));
+        replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
+        has_read
+    });
+
+    assert_eq!(has_marker_request, [false, false, true]);
+}
+
 fn create_name_site(names: &[(&str, &str)]) -> Fixture {
     let mut fixture = Fixture::create_online();
     let key = RecordKey { collection: INDEX_COLLECTION.into(), id: "names".into() };
