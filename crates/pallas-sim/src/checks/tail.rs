@@ -227,6 +227,12 @@ impl TailMonitor {
 
     pub(super) fn check_proposal(&self, environment: &mut Environment, parent: &RegisterValue, value: &RegisterValue) {
         let (epoch, parent_epoch) = (value.version().epoch, parent.version().epoch);
+        // Such a proposal closes no extent. That of the restore point follows, and needs the holders in reach.
+        let is_adopted_value = epoch > parent_epoch && {
+            let mut adopted = parent.clone();
+            adopted.membership.version = value.version();
+            RegisterValue { branches: value.branches.clone(), ..adopted } == *value
+        };
         for extent in &value.extents {
             let mut positions = (extent.start.0..=extent.end.map_or(0, |end| end.batch.0)).map(BatchPosition);
             let is_placed = positions.all(|position| {
@@ -234,7 +240,7 @@ impl TailMonitor {
                 let (holder_count, data_count) =
                     (self.count_holders(epoch, extent, position), extent.ensemble.data_count);
                 holder_count >= data_count + 2 * FAULT_BOUND
-                    || holder_count >= data_count
+                    || (holder_count >= data_count || is_adopted_value)
                         && self.count_past_holders(epoch, extent, position) >= data_count + 2 * FAULT_BOUND
             });
             let description =
@@ -243,7 +249,7 @@ impl TailMonitor {
         }
         if let (Some(old), Some(new)) = (parent.extents.last(), value.extents.last())
             && epoch > old.id.epoch
-            && value.extents != parent.extents
+            && !is_adopted_value
             && epoch.branch() == parent_epoch.branch()
         {
             let cut = self.find_first_unwritten(new);
