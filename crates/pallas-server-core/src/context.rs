@@ -84,6 +84,8 @@ pub(crate) struct Context {
     pub presence: Presence,
     pub archive: Archive,
     pub is_link_saturated: bool,
+    /// The highest generation in which this process has proposed a restore point.
+    pub proposed_generation: u16,
     pub effects: VecDeque<Effect>,
     /// The version of the last [`Effect::StoreValue`], and whether the disk had its stripes.
     last_stored_value: Option<(Version, bool)>,
@@ -101,6 +103,7 @@ impl Context {
             rng,
             sessions: BTreeMap::new(),
             is_link_saturated: false,
+            proposed_generation: 0,
             effects: VecDeque::new(),
             last_stored_value: None,
         }

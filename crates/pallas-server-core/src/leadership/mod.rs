@@ -73,6 +73,8 @@ pub(crate) struct Leadership {
     tail_copy: Option<Replicator>,
     /// The end of the last such copy, or `started_at`.
     tail_copied_at: Instant,
+    /// Whether a member has lacked the space for the copy that the restore point needs.
+    is_copy_refused: bool,
     reconfiguration: Reconfiguration,
     notices: Notices,
     link_prober: LinkProber,
@@ -123,6 +125,7 @@ impl Leadership {
             replicator: None,
             tail_copy: None,
             tail_copied_at: context.now,
+            is_copy_refused: false,
             notices: Notices::new(context.now),
             link_prober: LinkProber::default(),
             link_advisor: LinkAdvisor::default(),

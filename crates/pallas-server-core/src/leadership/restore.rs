@@ -12,6 +12,7 @@ use pallas_wire::quorum::Ensemble;
 use pallas_wire::register::branch::Branch;
 use pallas_wire::register::{EpochStart, LossReport, VoterSet};
 use pallas_wire::simulation::{Mutation, RareState};
+use pallas_wire::status::archive::{Shortage, SpaceStatus};
 
 use super::proposer::Change;
 use super::{Leadership, Phase};
@@ -99,21 +100,40 @@ impl Leadership {
     /// Frees the space that uncommitted copies take on `member`, while the current copy waits for it (rule S6).
     ///
     /// A predecessor's proposal may list its copy, and a successor could adopt that. So the adopted value is committed
-    /// first. A generation's first value must have its restore point, because it ends the recovery order.
+    /// first. A generation's first value must have its restore point, because it ends the recovery order. But an order
+    /// names one process, so no value lists a copy of its branch until that process has proposed one.
     pub(super) fn delete_abandoned_copies(&mut self, context: &mut Context, member: Member) {
         let (Phase::CommittingRestorePoint(_), Some(replicator)) = (&self.phase, &self.replicator) else { return };
-        let is_supported = self.roster.supports_feature(context, member, Feature::ExtentDeletion);
-        if replicator.is_drained() || !is_supported || self.is_generation_unstarted() {
+        self.is_copy_refused |= !replicator.is_drained();
+        if replicator.is_drained() || !self.roster.supports_feature(context, member, Feature::ExtentDeletion) {
             return;
         }
-        if self.value().version().epoch == self.epoch() {
+        let is_branch_unproposed = self.certificate.order.is_some()
+            && self.is_generation_unstarted()
+            && context.proposed_generation < self.epoch().generation;
+        if self.value().version().epoch == self.epoch() || is_branch_unproposed {
             RareState::UnlistedExtentsDeleted.record();
             let listed = self.value().extents.iter().map(|extent| extent.id).collect();
             let extents = UnlistedExtents { listed, next: replicator.extent().id };
             self.roster.send_request(context, member, AcceptorRequest::DeleteExtents(extents));
-        } else if self.proposer.is_idle() {
+        } else if self.proposer.is_idle() && !self.is_generation_unstarted() {
             self.proposer.propose(context, &self.roster, Change::Version, |_| {});
         }
+    }
+
+    /// Returns a shortage while the copy that the restore point needs waits for space (rule S6).
+    pub fn find_copy_shortage(&self, context: &Context) -> Option<SpaceStatus> {
+        let (Phase::CommittingRestorePoint(tail), Some(replicator)) = (&self.phase, &self.replicator) else {
+            return None;
+        };
+        let is_waiting = self.is_copy_refused
+            && !replicator.is_drained()
+            && !self.has_space_for_copy(context, &replicator.extent().ensemble, tail.get_unplaced_batches());
+        is_waiting.then(|| SpaceStatus {
+            shortage: Some(Shortage::Records),
+            unsealed_bytes: tail.batches.iter().map(|batch| batch.ciphertext.len() as u64).sum(),
+            ..SpaceStatus::default()
+        })
     }
 
     /// Proposes the restore point, once w members hold each rewritten batch (rule S6).
@@ -138,6 +158,7 @@ impl Leadership {
         });
         let base = request.map(|request| Branch::from_base(self.value(), &request.lost_stripes));
         let format_level = self.select_first_format_level(context);
+        context.proposed_generation = context.proposed_generation.max(start.epoch.generation);
         self.proposer.propose(context, &self.roster, Change::RestorePoint, |value| {
             value.membership.voter_sets = voter_sets;
             value.membership.format_level = format_level;

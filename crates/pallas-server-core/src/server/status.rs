@@ -183,6 +183,7 @@ impl Server {
             (status.saved_position, status.sealed_position) = leadership.get_positions();
             status.needed_devices = status.needed_devices.or_else(|| leadership.find_needed_devices(&self.context));
             status.archive.restore.iter_mut().for_each(|restore| leadership.add_tail_progress(now, restore));
+            status.archive.space = status.archive.space.or_else(|| leadership.find_copy_shortage(&self.context));
             status.standbys = leadership.list_standbys(&self.context);
             status.backlog = leadership.get_backlog();
             status.write_stall_seconds = leadership.find_write_stall(now).map(|stall| stall.as_secs());

@@ -32,13 +32,31 @@ pub(super) fn resolve_staged_segments(
 ) -> Vec<Edit> {
     let resolve_segment = |staged: &Segment| {
         stored_values.iter().find(|(_, position)| staged.positions.contains(position))?;
-        if manifest.segments.iter().all(|input| input.positions != staged.positions) {
+        if is_merge(manifest, staged) {
             return Some(Edit::Unstage(staged.positions.clone()));
         }
         (is_overdue && is_rewrite_final(context, manifest, staged, manifest.iter_segment_stripes(staged)))
             .then(|| Edit::Promote(staged.positions.clone()))
     };
     manifest.staged_segments.iter().filter_map(resolve_segment).collect()
+}
+
+/// Returns whether `staged` is the result of a merge, as opposed to a rewrite.
+fn is_merge(manifest: &Manifest, staged: &Segment) -> bool {
+    manifest.segments.iter().all(|input| input.positions != staged.positions)
+}
+
+/// Returns the edits that drop every staged merge. Each is a second copy, whose space a rewrite needs more.
+pub(super) fn drop_staged_merges(manifest: &Manifest) -> Vec<Edit> {
+    let merges = manifest.staged_segments.iter().filter(|staged| is_merge(manifest, staged));
+    merges.map(|staged| Edit::Unstage(staged.positions.clone())).collect()
+}
+
+/// Returns whether space may be why [`start_rewrite`] has failed: no rewrite is staged, and an online device is full.
+pub(super) fn is_start_blocked_by_space(context: &Context, manifest: &Manifest) -> bool {
+    manifest.staged_segments.iter().all(|staged| is_merge(manifest, staged))
+        && context.compute_balances(manifest).count_writable_devices(SpaceUse::Erasure)
+            < context.presence.count_eligible_devices()
 }
 
 /// Returns whether `result` is a rewrite that waiting cannot widen: no holder of a replaced stripe is absent, and the

@@ -12,7 +12,9 @@ use rand::Rng;
 
 use super::jobs::Jobs;
 use super::publisher::Publisher;
-use super::rewrite_steps::{remove_attachments, resolve_staged_segments, start_rewrite};
+use super::rewrite_steps::{
+    drop_staged_merges, is_start_blocked_by_space, remove_attachments, resolve_staged_segments, start_rewrite,
+};
 use crate::archive::context::Context;
 use crate::archive::effect::{
     AdminError, AdminReply, ErasureProgress, JobId, RequestId, Work, WorkError, WorkOutput, Workspace,
@@ -47,7 +49,10 @@ pub(super) struct Rewriter {
     awaited_segments: Option<Vec<RangeInclusive<WritePosition>>>,
     /// The positions of those values. A merge of their segments would only be dropped again.
     pub waiting_positions: BTreeSet<WritePosition>,
+    /// When a step first had to wait. The later steps do not wait for the same full devices again.
     waiting_since: Option<Instant>,
+    /// Until then, or until no erased value is left, the space of the dropped merges is kept for rewrites.
+    merges_paused_until: Instant,
     failure_count: u32,
     pub requests: Vec<RequestId>,
 }
@@ -57,9 +62,11 @@ impl Rewriter {
         self.next_survey_at = Some(time);
     }
 
-    /// Returns whether a survey is due or running. No merge may start meanwhile.
+    /// Returns whether a survey is due or running, or a rewrite needs the space of merges. No merge may start meanwhile.
     pub fn is_busy(&self, now: Instant) -> bool {
-        !matches!(self.step, Step::Idle) || self.next_survey_at.is_some_and(|time| time <= now)
+        !matches!(self.step, Step::Idle)
+            || self.next_survey_at.is_some_and(|time| time <= now)
+            || now < self.merges_paused_until
     }
 
     /// Returns whether the stripes that leave the manifest now may hold erased values.
@@ -145,11 +152,14 @@ impl Rewriter {
             return context.state.erasure_writes.extend(writes);
         }
         if stored_values.is_empty() {
-            (self.failure_count, self.waiting_since) = (0, None);
+            (self.failure_count, self.waiting_since, self.merges_paused_until) = Default::default();
             return self.answer_requests(context, Ok(ErasureProgress::Complete));
         }
         match has_stalled {
-            Some(true) => return self.record_failure(context),
+            Some(true) => {
+                self.reclaim_space(context, publisher, manifest);
+                return self.record_failure(context);
+            }
             Some(false) => self.failure_count = 0,
             None => {}
         }
@@ -161,14 +171,25 @@ impl Rewriter {
         if !edits.is_empty() {
             publisher.queue_edits(None, edits);
         } else if !start_rewrite(context, jobs, manifest, &stored_values) {
+            if is_start_blocked_by_space(context, manifest) {
+                self.reclaim_space(context, publisher, manifest);
+            }
             self.waiting_since.get_or_insert(context.now);
             self.waiting_positions.extend(stored_values.iter().map(|(_, position)| position));
             self.awaited_segments = Some(list_staged_positions(manifest));
             self.schedule_retry(context, context.now + context.config.scan_interval);
             return self.answer_requests(context, Ok(ErasureProgress::AwaitingDevices));
         }
-        (self.previous_stripes, self.waiting_since) = (Some(stripes), None);
+        self.previous_stripes = Some(stripes);
         self.schedule_survey(context.now);
+    }
+
+    fn reclaim_space(&mut self, context: &Context, publisher: &mut Publisher, manifest: &Manifest) {
+        let edits = drop_staged_merges(manifest);
+        if !edits.is_empty() {
+            self.merges_paused_until = context.now + context.config.presence_slot;
+            publisher.queue_edits(None, edits);
+        }
     }
 
     fn record_failure(&mut self, context: &mut Context) {

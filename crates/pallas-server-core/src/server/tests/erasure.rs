@@ -7,6 +7,7 @@ use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 
 use super::cluster::Cluster;
+use crate::archive::ArchiveConfig;
 
 /// Seals a record of `character_count` random characters and a small one, and returns the key of the latter.
 fn seal_segment(cluster: &mut Cluster, character_count: usize) -> RecordKey {
@@ -57,6 +58,25 @@ fn the_steps_of_an_erasure_wait_for_a_full_device_only_once() {
 }
 
 #[test]
+fn the_versions_of_one_record_wait_for_full_devices_only_once() {
+    let mut cluster = Cluster::start_site(8);
+    let key = seal_segment(&mut cluster, 0);
+    for _ in 0..2 {
+        let mut write = cluster.devices[0].create_write("{}");
+        write.changes[0].key = key.clone();
+        cluster.devices[0].offer_write(&write);
+        cluster.wait_until_saved(0, &write);
+        cluster.wait_until_sealed(0);
+    }
+    set_free_bytes(&mut cluster, &[6, 7], 0);
+    let start_time = cluster.now;
+
+    erase_records(&mut cluster, 0, &[key]);
+
+    assert_eq!((cluster.now - start_time).as_secs() / ArchiveConfig::default().scan_interval.as_secs(), 4);
+}
+
+#[test]
 fn a_rewrite_takes_a_higher_k_if_too_few_devices_have_space_for_the_former() {
     let mut cluster = Cluster::start_site(11);
     let key = seal_segment(&mut cluster, 60_000);
@@ -69,16 +89,26 @@ fn a_rewrite_takes_a_higher_k_if_too_few_devices_have_space_for_the_former() {
     assert_eq!(stripe.data_count, 3);
 }
 
-#[test]
-fn a_rewrite_takes_the_space_of_a_staged_merge() {
+/// Erases a record of a 45 kB block, beside a staged merge and with `free_bytes` on each online device.
+fn erase_beside_staged_merge(merged_character_count: usize, free_bytes: u64) {
     let mut cluster = Cluster::start_site(7);
-    (0..3).for_each(|_| drop(seal_segment(&mut cluster, 3_000)));
+    (0..3).for_each(|_| drop(seal_segment(&mut cluster, merged_character_count)));
     cluster.disconnect_devices(&[6]);
-    seal_segment(&mut cluster, 3_000);
+    seal_segment(&mut cluster, merged_character_count);
     let key = seal_segment(&mut cluster, 60_000);
-    set_free_bytes(&mut cluster, &[0, 1, 2, 3, 4, 5], 45_000);
+    set_free_bytes(&mut cluster, &[0, 1, 2, 3, 4, 5], free_bytes);
     let staged = &cluster.servers[0].machine.archive().manifest().unwrap().staged_segments;
     assert_eq!(Vec::from_iter(staged.iter().map(|segment| segment.positions.start().0)), [1]);
 
     erase_records(&mut cluster, 0, &[key]);
+}
+
+#[test]
+fn a_rewrite_fits_beside_a_staged_merge() {
+    erase_beside_staged_merge(3_000, 45_000);
+}
+
+#[test]
+fn a_rewrite_takes_the_space_of_a_staged_merge() {
+    erase_beside_staged_merge(20_000, 15_000);
 }

@@ -276,3 +276,26 @@ fn truncation_of_the_epoch_history_does_not_lower_the_fork_position() {
     recovered.add_branch(&create_value(9..=40));
     assert_eq!(recovered.find_shared_position(0), WritePosition(41));
 }
+
+#[test]
+fn a_spare_under_an_order_deletes_its_own_abandoned_copies() {
+    let mut cluster = Cluster::start_site(30);
+    let (voters, ensemble) = (cluster.list_voters(0), cluster.list_ensemble(0));
+    let (_, mut survivors) = split_devices(&cluster);
+    survivors.extend(ensemble.iter().filter(|member| !voters.contains(member)).take(2));
+    let write = create_random_write(&mut cluster, voters[0], 15_000);
+    cluster.devices[voters[0]].offer_write(&write);
+    cluster.wait_until_saved(voters[0], &write);
+    cluster.isolate_server(0);
+    cluster.devices.iter_mut().for_each(|device| device.limit_free_space(2_000));
+    survivors[..4].iter().for_each(|&index| cluster.devices[index].limit_free_space(100_000));
+    let spare = start_blocked_spare(&mut cluster, &survivors);
+    apply_new_order(&mut cluster, spare);
+    cluster.run_for_seconds(600);
+    assert_ne!(cluster.get_state(spare), Serving);
+
+    survivors[4..6].iter().for_each(|&index| cluster.devices[index].limit_free_space(100_000));
+
+    cluster.wait_for_state(spare, Serving);
+    assert_eq!(cluster.get_log(spare), [write.id]);
+}

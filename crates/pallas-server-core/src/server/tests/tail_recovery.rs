@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use pallas_device_core::storage::Table;
 use pallas_wire::acceptor_message::AcceptorRequest;
+use pallas_wire::status::archive::Shortage;
 use pallas_wire::write::Write;
 
 use super::cluster::Cluster;
@@ -228,4 +229,19 @@ fn no_restore_point_is_committed_while_a_batch_is_only_on_the_servers_disk() {
     let spare = cluster.start_spare(&others);
     cluster.wait_for_state(spare, Serving);
     assert_eq!(cluster.get_log(spare), [write.id]);
+}
+
+#[test]
+fn the_status_reports_a_shortage_while_a_copy_waits_for_space() {
+    let (mut cluster, restarted, ..) = restart_without_holders_or_space();
+    let get_shortage = |cluster: &Cluster| cluster.get_status(restarted).archive.space.and_then(|space| space.shortage);
+    for _ in 0..250 {
+        assert_eq!(get_shortage(&cluster), Some(Shortage::Records));
+        cluster.run_step();
+    }
+
+    cluster.devices.iter_mut().for_each(|device| device.limit_free_space(1 << 30));
+
+    cluster.wait_until(|cluster| get_shortage(cluster).is_none());
+    cluster.wait_for_state(restarted, Serving);
 }
