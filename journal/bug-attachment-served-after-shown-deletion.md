@@ -10,3 +10,7 @@ become missing, so an eviction of the record does not bring them back. A device 
 tell, because an attachment needs no record.
 
 **Test.** `each_way_to_learn_of_a_deletion_hides_the_attachments`.
+
+**Follow-ups**, found by a model tester of this fix and covered by the same test. `attachment_served_after_deletion_in_conflicts`: a page of
+conflicts did not record its deletions. `attachment_missing_after_shown_recreation`: the missing descriptor gave 404 after the record had returned
+with an unknown value. An offline 404 now needs the record's state, or an own deletion of the attachment.

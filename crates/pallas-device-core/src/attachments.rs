@@ -162,9 +162,6 @@ impl Device {
         storage: &mut dyn Storage,
         key: &AttachmentKey,
     ) -> Result<bool, StorageError> {
-        let descriptor = self.client.load_overlaid_entry(storage, &key.create_descriptor_key())?;
-        let record = self.client.load_overlaid_entry(storage, &key.create_record_key())?;
-        let is_record_newer = record.overlay.is_replaced || record.state.version() > Some(descriptor.snapshot.position);
-        Ok(!descriptor.is_deleted && !record.is_deleted && is_record_newer)
+        self.client.may_have_restored_attachment(storage, key)
     }
 }

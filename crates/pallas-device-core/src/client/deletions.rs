@@ -1,7 +1,7 @@
 //! What the device knows of deleted records, whose attachments count as deleted too.
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId};
-use pallas_wire::attachment::create_descriptor_prefix;
+use pallas_wire::attachment::{AttachmentKey, create_descriptor_prefix};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, is_reserved_collection};
 
 use super::Client;
@@ -37,12 +37,12 @@ impl Client {
     }
 
     /// Calls [`Self::record_deletion`] for each missing record that one of `log_entries` has deleted.
-    pub(super) fn record_logged_deletions(
+    pub(super) fn record_logged_deletions<'a>(
         &mut self,
         storage: &mut dyn Storage,
-        log_entries: &[LogEntry],
+        log_entries: impl Iterator<Item = &'a LogEntry>,
     ) -> Result<(), StorageError> {
-        for deletion in log_entries.iter().filter(|entry| is_record_deletion(entry)) {
+        for deletion in log_entries.filter(|entry| is_record_deletion(entry)) {
             let entry = self.cache.load_entry(storage, &deletion.key)?;
             if entry.state == CachedState::Missing && !entry.is_deleted && entry.snapshot.position >= deletion.position
             {
@@ -60,6 +60,20 @@ impl Client {
     ) -> Result<bool, StorageError> {
         Ok(self.outbox.keys.has_collection(ATTACHMENT_COLLECTION)
             || !self.list_cached_attachments(storage, key)?.is_empty())
+    }
+
+    /// See [`crate::Device::may_have_restored_attachment`].
+    pub(crate) fn may_have_restored_attachment(
+        &mut self,
+        storage: &mut dyn Storage,
+        key: &AttachmentKey,
+    ) -> Result<bool, StorageError> {
+        let descriptor = self.load_overlaid_entry(storage, &key.create_descriptor_key())?;
+        let record = self.load_overlaid_entry(storage, &key.create_record_key())?;
+        let may_be_newer = record.state == CachedState::Unknown
+            || record.overlay.is_replaced
+            || record.state.version() > Some(descriptor.snapshot.position);
+        Ok(!descriptor.is_deleted && !record.is_deleted && may_be_newer)
     }
 
     /// Returns the pending write that creates the deleted record under `key` again.

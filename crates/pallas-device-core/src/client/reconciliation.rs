@@ -103,9 +103,7 @@ impl Client {
             }
             (_, QueryResult::Entries(Page { items, next })) => {
                 let is_to_end = next.is_none();
-                let unresolved =
-                    self.reconcile_entries(storage, items.iter(), is_to_end.then_some(query), observation)?;
-                self.record_logged_deletions(storage, items).map(|()| unresolved)
+                self.reconcile_entries(storage, items.iter(), is_to_end.then_some(query), observation)
             }
             (_, QueryResult::Conflicts(page)) => {
                 // The record before a conflict is shown like a `put` of it.
@@ -211,7 +209,7 @@ impl Client {
     fn reconcile_entries<'a>(
         &mut self,
         storage: &mut dyn Storage,
-        log_entries: impl Iterator<Item = &'a LogEntry>,
+        log_entries: impl Iterator<Item = &'a LogEntry> + Clone,
         gapless_query: Option<&Query>,
         &Observation { snapshot, ref entries, ref result, .. }: &Observation,
     ) -> Result<UnresolvedKeys, StorageError> {
@@ -222,12 +220,13 @@ impl Client {
             }
             _ => false,
         };
-        let log_entries = log_entries
+        let unfetched_entries = log_entries
+            .clone()
             .filter(|entry| !entries.contains_key(&entry.key))
             .sorted_by_key(|entry| &entry.key)
             .collect_vec();
         let mut unresolved = UnresolvedKeys::default();
-        for record_entries in log_entries.chunk_by(|left, right| left.key == right.key) {
+        for record_entries in unfetched_entries.chunk_by(|left, right| left.key == right.key) {
             let entry = self.cache.load_entry(storage, &record_entries[0].key)?;
             let has_local_answer = !entry.is_empty()
                 || self.outbox.keys.find_by_key(&entry.key, 0).next().is_some()
@@ -262,7 +261,7 @@ impl Client {
                 None => unresolved.outdated.push(entry.key),
             }
         }
-        Ok(unresolved)
+        self.record_logged_deletions(storage, log_entries).map(|()| unresolved)
     }
 
     /// Returns the state after `log_entries`, if they replace the record or continue exactly where `entry` ends.

@@ -1,10 +1,11 @@
 //! What a device knows of deleted records and their attachments.
 
-use pallas_codec::entry::Operation::{Delete, Put};
+use pallas_codec::entry::Operation::{Delete, Patch, Put};
 use pallas_codec::entry::Outcome::{Applied, Overwrote};
-use pallas_codec::entry::WritePosition;
+use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
 use pallas_wire::attachment::{Attachment, AttachmentKey};
 use pallas_wire::query::Query;
+use pallas_wire::write::{Change, Write};
 use serde_json::{Value, json};
 
 use super::fixture::{COLLECTION, Fixture, create_change, create_key};
@@ -23,6 +24,7 @@ fn each_way_to_learn_of_a_deletion_hides_the_attachments() {
         (false, false, vec![history.clone()]),
         (false, false, vec![get_record, history]),
         (false, true, vec![]),
+        (false, false, vec![Query::Conflicts { filter: Default::default(), after: WritePosition(0), limit: 9 }]),
     ] {
         let mut fixture = Fixture::create_online();
         if is_subscribed {
@@ -35,7 +37,12 @@ fn each_way_to_learn_of_a_deletion_hides_the_attachments() {
         fixture.server.save_change(photo.create_change(key.create_descriptor_key()));
         let read_id = fixture.start_read(get_photo.clone(), Consistency::Available);
         let photo_reply = fixture.take_replies();
-        fixture.server.save_change(create_change("a", Delete, Value::Null));
+        let deletion = Change { read_version: Some(WritePosition(0)), ..create_change("a", Delete, Value::Null) };
+        let id = WriteId { producer: ProducerId([9; 12]), sequence: 1 };
+        fixture.server.save_change(create_change("a", Put, json!({})));
+        fixture
+            .server
+            .save_write(Write { id, previous_producer_write: None, time_ms: 0, changes: vec![deletion] }, "third");
         photo_reply.into_iter().for_each(|reply| fixture.deliver_reply(reply));
         assert!(fixture.find_result(read_id).unwrap().is_ok());
         fixture.send_notice();
@@ -45,6 +52,14 @@ fn each_way_to_learn_of_a_deletion_hides_the_attachments() {
         fixture.restart();
         assert_eq!(fixture.run_query(get_photo.clone()), Ok(Value::Null), "{queries:?}");
         assert!(fixture.client.load_overlaid_entry(&mut fixture.storage, &create_key("a")).unwrap().is_deleted);
+        assert_eq!(fixture.client.may_have_restored_attachment(&mut fixture.storage, &key), Ok(false));
+
+        // The receipt shows that the record has returned, and not its value.
+        fixture.server.save_change(create_change("a", Put, json!({})));
+        fixture.submit_write("a", Patch, json!({"ward": 1}));
+        fixture.connect();
+        (0..2).for_each(|_| fixture.run_round_trip());
+        assert_eq!(fixture.client.may_have_restored_attachment(&mut fixture.storage, &key), Ok(true));
     }
 }
 

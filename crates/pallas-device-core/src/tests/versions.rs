@@ -205,6 +205,20 @@ fn a_copy_of_a_store_is_another_author_across_restarts() {
 }
 
 #[test]
+#[should_panic(expected = "left: Applied")]
+fn known_issue_a_disk_image_of_a_store_is_another_author() {
+    let mut fixture = create_reader();
+    let image = fixture.storage.clone();
+    fixture.submit_write("a", Patch, json!({"allergy": 1}));
+    save_outbox(&mut fixture);
+
+    (fixture.storage, fixture.server.needs_level_4) = (image, true);
+    fixture.restart();
+    fixture.submit_write("a", Patch, json!({"allergy": 2}));
+    assert_eq!(save_outbox(&mut fixture), Overwrote);
+}
+
+#[test]
 fn an_answer_that_the_app_never_received_does_not_count_as_seen() {
     for consistency in [Consistency::Confirmed, Consistency::Available] {
         let mut fixture = create_reader();
