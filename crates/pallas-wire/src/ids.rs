@@ -52,6 +52,12 @@ impl From<Epoch> for u64 {
     }
 }
 
+impl From<u64> for Epoch {
+    fn from(epoch: u64) -> Self {
+        Self { generation: (epoch >> 32) as u16, number: epoch as u32 }
+    }
+}
+
 /// Identifies a connection within one process. The driver never reuses a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);

@@ -175,7 +175,7 @@ fn encode_key(extent: ExtentId, position: BatchPosition) -> Vec<u8> {
 
 fn decode_key(key: &[u8]) -> Option<(ExtentId, BatchPosition)> {
     let [epoch, counter, position] = key.as_chunks().0.first_chunk()?.map(u64::from_be_bytes);
-    let epoch = Epoch { generation: (epoch >> 32) as u16, number: epoch as u32 };
+    let epoch = Epoch::from(epoch);
     Some((ExtentId { epoch, counter }, BatchPosition(position)))
 }
 

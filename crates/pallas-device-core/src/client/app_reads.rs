@@ -191,6 +191,12 @@ impl Client {
         sent_query: Query,
         observation: Option<Observation>,
     ) -> Result<(), StorageError> {
+        let is_confirmed = |app_read: &AppRead| app_read.read.consistency == Consistency::Confirmed;
+        if self.app_reads.get(&read_id).is_some_and(is_confirmed)
+            && observation.as_ref().is_some_and(|observation| self.may_lack_saved_write(&sent_query, observation))
+        {
+            return self.fail_read(storage, read_id, ReadRefusal::Restoring.into());
+        }
         let Some(mut app_read) = self.app_reads.remove(&read_id) else { return Ok(()) };
         let transition = match (std::mem::take(&mut app_read.state), observation) {
             (ReadState::Querying, Some(observation)) => self.evaluate_answer(storage, &app_read, observation)?,

@@ -2,7 +2,7 @@
 //!
 //! An answer names only the last own write that it includes. After a forced recovery, an earlier one may be missing.
 
-use pallas_codec::entry::RecordKey;
+use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_wire::query::Query;
 use pallas_wire::simulation::RareState;
 
@@ -22,25 +22,39 @@ impl Client {
         if scope.is_some() && self.cache.evictions.has_dropped_newer(snapshot.position) {
             return false;
         }
-        match scope.filter(|_| self.outbox.may_have_gaps()) {
-            Some(AnswerScope::Record(key)) => !self.may_lack_write_to(key, snapshot),
-            Some(AnswerScope::Collection(name)) => {
-                !self.outbox.keys.find_by_collection(name).into_iter().any(|index| self.may_lack_write(index, snapshot))
-            }
-            None => true,
-        }
+        scope.is_none_or(|scope| !self.may_lack_write(scope, snapshot.position, self.get_gap_end_index(snapshot)))
+    }
+
+    /// Returns whether an answer may lack a write that was saved in another branch, and that the outbox offers again.
+    /// A confirmed read has no overlay that would add it (rule F6).
+    pub(super) fn may_lack_saved_write(&self, query: &Query, observation: &Observation) -> bool {
+        AnswerScope::from_result(query, &observation.result).is_some_and(|scope| {
+            self.may_lack_write(scope, observation.snapshot.position, self.missing_writes.saved_end_index)
+        })
     }
 
     pub(super) fn may_lack_write_to(&self, key: &RecordKey, snapshot: Snapshot) -> bool {
-        self.outbox.may_have_gaps()
-            && self.outbox.keys.find_by_key(key, 0).any(|index| self.may_lack_write(index, snapshot))
+        self.may_lack_write(AnswerScope::Record(key), snapshot.position, self.get_gap_end_index(snapshot))
     }
 
-    /// Returns whether the log at `snapshot` may lack the write at `index`, although it has a later one.
-    fn may_lack_write(&self, index: u64, snapshot: Snapshot) -> bool {
-        let receipt = self.outbox.get_receipt(index).or_else(|| self.session.as_ref()?.upload.get_early_receipt(index));
-        // The key index still lists a released write that had become unreadable.
-        (self.outbox.indexes().start..snapshot.outbox_end_index.min(self.offered_end_index)).contains(&index)
-            && receipt.is_none_or(|receipt| receipt.position > snapshot.position)
+    /// Below this index, the log at `snapshot` may lack a write although it has a later one.
+    fn get_gap_end_index(&self, snapshot: Snapshot) -> u64 {
+        snapshot.outbox_end_index.min(self.offered_end_index)
+    }
+
+    /// Returns whether the log at `position` may lack a write to `scope` below `end_index` of the outbox.
+    fn may_lack_write(&self, scope: AnswerScope, position: WritePosition, end_index: u64) -> bool {
+        let is_missing = |index| {
+            let receipt =
+                self.outbox.get_receipt(index).or_else(|| self.session.as_ref()?.upload.get_early_receipt(index));
+            // The key index still lists a released write that had become unreadable.
+            (self.outbox.indexes().start..end_index).contains(&index)
+                && receipt.is_none_or(|receipt| receipt.position > position)
+        };
+        self.outbox.may_have_gaps()
+            && match scope {
+                AnswerScope::Record(key) => self.outbox.keys.find_by_key(key, 0).any(is_missing),
+                AnswerScope::Collection(name) => self.outbox.keys.find_by_collection(name).into_iter().any(is_missing),
+            }
     }
 }

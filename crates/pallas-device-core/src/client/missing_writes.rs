@@ -43,15 +43,19 @@ pub(super) struct MissingWrites {
     logged_position: WritePosition,
     /// `None` unless an inquiry has been sent, and has found no write so far.
     retry_time: Option<Instant>,
+    /// The writes of the outbox below this index were saved before the load or the last change of generation.
+    pub saved_end_index: u64,
 }
 
 impl MissingWrites {
     pub fn load(storage: &dyn Storage, outbox: &Outbox) -> Result<Self, StorageError> {
+        let saved_end_index = outbox.find_saved_end_index(storage)?;
         let Some(progress) = load_row::<Progress>(storage, Table::ClientState, ROW_KEY)? else {
-            return Ok(Self::default());
+            return Ok(Self { saved_end_index, ..Self::default() });
         };
         Ok(Self {
             progress,
+            saved_end_index,
             writes: outbox.list_released_writes(storage, progress.end_index)?.into(),
             ..Self::default()
         })
@@ -120,19 +124,12 @@ impl MissingWrites {
 
     pub fn record_receipts(&mut self, storage: &mut dyn Storage, receipts: &[Receipt]) -> Result<(), StorageError> {
         let positions: HashMap<_, _> = receipts.iter().map(|receipt| (receipt.write_id, receipt.position)).collect();
-        // For each generation, the last position up to which its log is known to be a prefix of the current one.
-        let (mut shared_positions, previous_count) = (HashMap::<_, WritePosition>::new(), self.writes.len());
+        let previous_count = self.writes.len();
+        // Each write needs its own receipt, because an order may have given up a stripe before any other write.
         self.writes.retain(|write| {
             let Some(&position) = positions.get(&write.id) else { return true };
             self.logged_position = self.logged_position.max(position);
-            if let Some((generation, _)) = write.origin.filter(|&(_, original)| original == position) {
-                let shared = shared_positions.entry(generation).or_default();
-                *shared = position.max(*shared);
-            }
             false
-        });
-        self.writes.retain(|write| {
-            write.origin.is_none_or(|(generation, position)| Some(&position) > shared_positions.get(&generation))
         });
         if self.writes.len() == previous_count {
             return Ok(());

@@ -1,7 +1,7 @@
 //! What the device remembers of the writes that have left its outbox, or whose changes it has discarded.
 
 use itertools::Itertools;
-use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
+use pallas_codec::entry::{RecordKey, WriteId};
 use pallas_codec::hash::Hash;
 use pallas_wire::write::{Change, Write};
 use serde::{Deserialize, Serialize};
@@ -45,8 +45,6 @@ fn hash_text(text: &str) -> [u8; 4] {
 #[derive(Debug)]
 pub struct ReleasedWrite {
     pub id: WriteId,
-    /// The generation and position of its receipt, unless that is lost.
-    pub origin: Option<(u16, WritePosition)>,
     key_digests: Option<KeyDigests>,
 }
 
@@ -81,6 +79,13 @@ impl Outbox {
         Ok(())
     }
 
+    /// Returns the index after the last write of the outbox that has a receipt of any generation.
+    pub fn find_saved_end_index(&self, storage: &dyn Storage) -> Result<u64, StorageError> {
+        let keys = storage.list_keys(Table::Receipts, &self.head.first_index.to_be_bytes(), usize::MAX)?;
+        let last_index = keys.into_iter().rev().find_map(|key| key.try_into().ok()).map(u64::from_be_bytes);
+        Ok(last_index.map_or(0, |index| index.saturating_add(1)))
+    }
+
     /// Lists the released writes below `end_index` that may have taken effect, newest first.
     pub fn list_released_writes(
         &self,
@@ -100,10 +105,8 @@ impl Outbox {
             // The oldest write also stands for those whose receipts have expired.
             let is_complete = index > start_index || index == 0;
             if index < end_index && row.as_ref().is_none_or(|row| row.receipt.outcome.is_effective() || !is_complete) {
-                let origin = row.as_ref().map(|row| (row.generation, row.receipt.position));
                 writes.push(ReleasedWrite {
                     id,
-                    origin,
                     key_digests: row.and_then(|row| row.key_digests).filter(|_| is_complete),
                 });
             }

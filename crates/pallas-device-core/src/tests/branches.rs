@@ -126,3 +126,66 @@ fn resolution_from_another_branch_closes_only_a_shared_conflict() {
     let outcomes = Vec::from_iter(fixture.server.log[2..].iter().map(|entry| entry.outcome));
     assert_eq!(outcomes, [Outcome::Applied, Outcome::Conflict]);
 }
+
+#[test]
+fn a_write_at_its_old_position_does_not_prove_that_the_earlier_ones_are_logged() {
+    let mut fixture = Fixture::create_online();
+    (0..100).for_each(|index| _ = fixture.submit_write(&index.to_string(), Put, json!({})));
+    let page = fixture.client.list_writes(&fixture.storage, WriteFilter::Pending, None, 100).unwrap();
+    fixture.exchange_messages();
+    fixture.seal_log();
+
+    // The stripe with the second write is lost, and all other writes keep their positions.
+    fixture.server = Server::default();
+    for (index, summary) in page.items.into_iter().enumerate() {
+        match index {
+            1 => fixture.server.save_change(create_change("other", Put, json!({}))),
+            _ => _ = fixture.server.save_write(summary.write, "own"),
+        }
+    }
+    connect_to_new_branch(&mut fixture);
+
+    assert_eq!(["0", "1", "2"].map(|id| read_record(&mut fixture, id)), [Ok(json!({})), RESTORING, Ok(json!({}))]);
+}
+
+#[test]
+fn a_confirmed_read_waits_for_a_saved_write_that_the_outbox_must_offer_again() {
+    for is_restarted in [false, true] {
+        let mut fixture = Fixture::create_online();
+        fixture.submit_write("saved", Put, json!({"ward": 1}));
+        fixture.exchange_messages();
+        fixture.disconnect();
+        fixture.submit_write("pending", Put, json!({}));
+        fixture.server = Server::default();
+        let epoch = Some(Epoch { generation: 1, number: 1 });
+        fixture.client.replace_session(&mut fixture.storage, epoch).unwrap();
+        if is_restarted {
+            fixture.restart();
+            fixture.client.replace_session(&mut fixture.storage, epoch).unwrap();
+        }
+        fixture.send_notice();
+        let (collection, (prefix, after, order, as_of)) = (COLLECTION.into(), Default::default());
+        let list = Query::List { collection, prefix, after, limit: 10, order, as_of };
+        let [saved, pending] = ["saved", "pending"].map(|id| Query::Get { key: create_key(id) });
+
+        // The server answers these before the device has its receipts, and so before any offer.
+        let read_ids = [saved.clone(), list, pending].map(|query| fixture.start_read(query, Consistency::Confirmed));
+        fixture.run_round_trip();
+
+        let results = read_ids.map(|read_id| fixture.find_result(read_id).unwrap().map(convert_to_json));
+        assert_eq!(results, [RESTORING, RESTORING, Ok(Value::Null)]);
+        fixture.exchange_messages();
+        let read_id = fixture.start_read(saved, Consistency::Confirmed);
+        fixture.run_round_trip();
+        assert_eq!(fixture.find_result(read_id).unwrap().map(convert_to_json), Ok(json!({"ward": 1})));
+    }
+}
+
+/// Known issue: no node can tell a write that will be salvaged from one whose holders are destroyed.
+#[test]
+#[should_panic(expected = "the read lacks the device's own saved write")]
+fn no_read_lacks_a_saved_write_whose_salvage_takes_over_an_hour() {
+    let (mut fixture, _) = create_rejoined_device();
+    run_for_seconds(&mut fixture, 3700);
+    assert_eq!(read_record(&mut fixture, "299"), RESTORING, "the read lacks the device's own saved write");
+}

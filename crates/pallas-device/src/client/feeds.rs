@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_device_core::{ClientError, Consistency, Read, ReadValue};
+use pallas_wire::ids::Epoch;
 use pallas_wire::query::{ChangeFilter, Query};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::reads::report_unexpected_answer;
 use super::{Answer, Device};
+use crate::Status;
 use crate::runtime::HostEvent;
 
 /// A page has half as many items after each failure, because a saturated link carries only small answers.
@@ -26,11 +28,14 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 type PageRead = Pin<Box<dyn Future<Output = Result<Answer<ReadValue>, ClientError>> + Send>>;
 
 /// Yields each saved write that passes a filter exactly once, in commit order, through outages and rebuilds.
+/// A forced recovery reuses positions, so it ends the feed with an error.
 pub struct ChangeFeed {
     device: Device,
     filter: ChangeFilter,
     /// Every entry up to this position has been returned or is in `entries`.
     position: WritePosition,
+    /// An epoch of the branch to which `position` refers, or 0 until the device has had a server.
+    epoch: u64,
     entries: VecDeque<LogEntry>,
     next_poll_time: Instant,
     page_item_count: u32,
@@ -44,6 +49,7 @@ impl Device {
             device: self.clone(),
             filter,
             position: after,
+            epoch: self.status.borrow().epoch,
             entries: VecDeque::new(),
             next_poll_time: Instant::now(),
             page_item_count: MAX_PAGE_ITEM_COUNT,
@@ -72,8 +78,16 @@ impl ChangeFeed {
     async fn fetch_page(&mut self) -> Result<Duration, ClientError> {
         let next_position = WritePosition(self.position.0.saturating_add(1));
         self.device.send_host_event(HostEvent::WatchSaved(next_position)).await?;
-        self.device.wait_for_status(|status| status.has_quorum && status.saved_position >= next_position.0).await?;
+        let epoch = self.epoch;
+        let is_ready =
+            |status: &Status| status.epoch != epoch || status.has_quorum && status.saved_position >= next_position.0;
+        self.device.wait_for_status(is_ready).await?;
+        self.check_branch()?;
         let answer = self.read_page().await?;
+        // The device publishes its status before the answer, so an equal epoch is that of the answer.
+        if self.device.status.borrow().epoch != self.epoch {
+            return Ok(Duration::ZERO);
+        }
         let ReadValue::Entries(page) = answer.value else { return Err(report_unexpected_answer()) };
         self.position = page.next.unwrap_or(answer.position).max(self.position);
         self.entries = page.items.into();
@@ -82,6 +96,21 @@ impl ChangeFeed {
             None if self.entries.is_empty() => RETRY_INTERVAL,
             None => POLL_INTERVAL,
         })
+    }
+
+    /// Adopts the device's epoch, unless `position` may name another write in its log.
+    fn check_branch(&mut self) -> Result<(), ClientError> {
+        let epoch = self.device.status.borrow().epoch;
+        if self.epoch > 0 && self.position.0 > 0 && Epoch::from(epoch).branch() != Epoch::from(self.epoch).branch() {
+            return Err(ClientError::InvalidRequest(format!(
+                "position {} predates a forced recovery; list the records again, and follow the changes after that list",
+                self.position.0
+            )));
+        }
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            *self.page_read.get_mut() = None;
+        }
+        Ok(())
     }
 
     async fn read_page(&mut self) -> Result<Answer<ReadValue>, ClientError> {
@@ -119,5 +148,36 @@ mod tests {
             assert!(responder.send(Err(ReadRefusal::Overloaded.into())).is_ok());
             assert!(matches!(feed.read_page().await, Err(ClientError::Refused(ReadRefusal::Overloaded))));
         }
+    }
+
+    /// Returns the first result of a feed after `position`, if the device goes from `first_epoch` to `second_epoch`.
+    async fn follow_across_epochs(position: u64, first_epoch: u64, second_epoch: u64) -> Result<(), ClientError> {
+        let (commands, mut receiver) = mpsc::channel(1);
+        let (status_sender, status) = watch::channel(Status { epoch: first_epoch, ..Status::default() });
+        let device = Device { commands, status, network: Default::default() };
+        let mut feed = device.follow_changes(ChangeFilter::default(), WritePosition(position));
+        let run_device = async {
+            while let Some(Command::Host(_, responder)) = receiver.recv().await {
+                _ = responder.send(Ok(()));
+                let status = Status { epoch: second_epoch, has_quorum: true, saved_position: 50, ..Status::default() };
+                status_sender.send_replace(status);
+            }
+        };
+        tokio::select! {
+            result = feed.next_entry() => result.map(drop),
+            () = run_device => Ok(()),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_feed_fails_if_its_position_is_of_another_branch() {
+        let create_epoch = |generation| u64::from(Epoch { generation, number: 2 });
+        for position in [40, 60] {
+            let result = follow_across_epochs(position, 1, create_epoch(1)).await;
+            assert!(matches!(result, Err(ClientError::InvalidRequest(_))), "position {position}: {result:?}");
+        }
+        assert_eq!(follow_across_epochs(40, 1, create_epoch(256)).await, Ok(()), "the branch is the same");
+        assert_eq!(follow_across_epochs(0, 1, create_epoch(1)).await, Ok(()), "every branch has position 0");
+        assert_eq!(follow_across_epochs(40, 0, create_epoch(1)).await, Ok(()), "the device is new");
     }
 }

@@ -15,7 +15,7 @@ use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
 use pallas_net::files::FileError;
 use pallas_server_core::archive::worker::run_work;
-use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, JobId, Work, WorkError, Workspace};
+use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, JobId, Prefetcher, Work, WorkError, Workspace};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 
@@ -50,6 +50,16 @@ struct SharedState {
     /// Returns the stripes of the stored register values, which are never deleted (rule C2).
     list_retained_stripes: Box<dyn Fn() -> Result<BTreeSet<Hash>, FileError> + Send + Sync>,
     on_event: Box<dyn Fn(ArchiveEvent) + Send + Sync>,
+}
+
+impl SharedState {
+    /// Returns the stripes that `job` must keep besides its own. A standby's job also ends the reads of its last epoch.
+    fn prepare_deletion(&self, job: JobId) -> Result<BTreeSet<Hash>, WorkError> {
+        if Prefetcher::owns_job(job) {
+            self.live.store.uninstall_segments()?;
+        }
+        (self.list_retained_stripes)().map_err(WorkError::from_cause)
+    }
 }
 
 impl ArchiveExecutor {
@@ -102,7 +112,7 @@ impl ArchiveExecutor {
         let state = self.0.clone();
         let task = move || {
             if let Work::RetainStripes(hashes) = &mut work {
-                match (state.list_retained_stripes)().map_err(WorkError::from_cause) {
+                match state.prepare_deletion(job) {
                     Ok(retained) => hashes.extend(retained),
                     Err(error) => return (state.on_event)(ArchiveEvent::Finished { job, result: Err(error) }),
                 }

@@ -1,6 +1,6 @@
 //! The unencrypted link of each row of the batch log, by which a backup follows the hash chain without the key.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::batch_log::StoredBatch;
 use super::checked_file::{append_checksum, strip_checksum};
+use super::high_water_mark::HighWaterMark;
 
 const FORMAT: Format = Format::new("the link of a batch", 1);
 
@@ -51,6 +52,15 @@ impl LogRow {
             || data_key.is_some_and(|data_key| EncryptedBatch::decrypt(data_key, self.batch.ciphertext.clone()).is_ok())
     }
 
+    /// Returns whether the batch is of another branch than the log that ends at `mark`, and is no part of that log.
+    pub fn is_source_of_salvage(&self, mark: HighWaterMark) -> bool {
+        self.batch.position > mark.last_batch
+            && self.link.is_some()
+            && self
+                .verify_link()
+                .is_some_and(|link| link.epoch < mark.batch_epoch && link.epoch.branch() != mark.batch_epoch.branch())
+    }
+
     /// Returns `None` if the row is damaged. Of a row without a link, only the position is known.
     fn verify_link(&self) -> Option<BatchLink> {
         let hash = Hash::compute(&self.batch.ciphertext);
@@ -63,8 +73,9 @@ impl LogRow {
 
 /// Returns the last link of the latest epoch's chain of intact `rows` after `sealed`, with the `position_count` of the
 /// whole chain.
-pub(super) fn find_chain_end(rows: &BTreeSet<LogRow>, sealed: BatchPosition) -> Option<BatchLink> {
-    let mut links = Vec::from_iter(rows.iter().filter_map(LogRow::verify_link).filter(|link| link.position > sealed));
+pub(super) fn find_chain_end(rows: &[&LogRow], sealed: BatchPosition) -> Option<BatchLink> {
+    let mut links =
+        Vec::from_iter(rows.iter().filter_map(|row| row.verify_link()).filter(|link| link.position > sealed));
     links.sort_by_key(|link| link.position);
     let mut chain_ends = BTreeMap::<BatchPosition, Vec<BatchLink>>::new();
     for mut link in links {
@@ -77,4 +88,39 @@ pub(super) fn find_chain_end(rows: &BTreeSet<LogRow>, sealed: BatchPosition) -> 
         chain_ends.entry(link.position).or_default().push(link);
     }
     chain_ends.into_values().flatten().max_by_key(|link| (link.epoch, link.position))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use pallas_codec::entry::WritePosition;
+
+    use super::super::value_file::ValueFile;
+    use super::*;
+
+    #[test]
+    fn a_summary_without_the_key_does_not_count_the_batches_of_another_branch() {
+        let create_row = |number: u64| {
+            let (epoch, position) = (Epoch { generation: 0, number: 1 }, BatchPosition(number));
+            let [previous_hash, hash] = [number - 1, number].map(|number| Hash::compute(&number.to_le_bytes()));
+            let link = BatchLink { epoch, position, hash, previous_hash: Some(previous_hash), position_count: Some(1) };
+            let batch = StoredBatch { position, ciphertext: number.to_le_bytes().to_vec().into() };
+            LogRow { batch, link: Some(append_checksum(FORMAT.encode(&link))) }
+        };
+        let rows = BTreeSet::from_iter((4..=9).map(create_row));
+        let mut mark = HighWaterMark::default();
+        mark.batch_epoch = Epoch { generation: 1, number: 2 };
+        // In the second case, the forced recovery has kept one batch that is not sealed yet.
+        for (marked_batch, expected_write) in [(3, Some(WritePosition(0))), (4, None)] {
+            let mut file = ValueFile::create_quarantine(BTreeSet::new(), BTreeSet::new());
+            (file.summary.version.epoch, file.summary.last_batch) = (mark.batch_epoch, BatchPosition(3));
+            mark.last_batch = BatchPosition(marked_batch);
+
+            let is_damaged = file.attach_batches(&rows, None, Some(mark));
+
+            assert!(!is_damaged);
+            assert_eq!((file.summary.last_batch, file.summary.last_write), (mark.last_batch, expected_write));
+        }
+    }
 }

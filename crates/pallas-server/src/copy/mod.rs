@@ -162,7 +162,7 @@ impl CopySnapshot {
     /// Moves `rows` into the newest complete value, so that the value files and stripes are a whole copy.
     fn attach_batches(&mut self, rows: BTreeSet<LogRow>, data_key: Option<&DataKey>) {
         match self.values.iter_mut().rfind(|file| file.summary.is_complete) {
-            Some(newest) => self.is_batch_log_damaged |= newest.attach_batches(&rows, data_key),
+            Some(newest) => self.is_batch_log_damaged |= newest.attach_batches(&rows, data_key, self.mark),
             None => self.batches = rows.into_iter().map(|row| row.batch).collect(),
         }
     }

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::batch_link::{LogRow, find_chain_end};
 use super::batch_log::StoredBatch;
 use super::checked_file::{ReadError, append_checksum, decode_checked_file};
+use super::high_water_mark::HighWaterMark;
 
 const FORMAT: Format = Format::new("a value file", 1);
 const ENCRYPTION_DOMAIN: &str = "pallas value file";
@@ -58,21 +59,28 @@ impl ValueFile {
     }
 
     /// Adds the intact ones of `rows`, and extends the summary to the end of their hash chain. Returns whether a batch
-    /// after that end is damaged or missing.
-    pub fn attach_batches(&mut self, rows: &BTreeSet<LogRow>, data_key: Option<&DataKey>) -> bool {
-        let (intact, damaged): (Vec<_>, Vec<_>) = rows.iter().partition(|row| row.is_intact(data_key));
-        self.batches.extend(intact.into_iter().map(|row| row.batch.clone()));
+    /// after that end is damaged or missing. Without `data_key`, only `mark` shows where a chain of another branch ends.
+    pub fn attach_batches(
+        &mut self,
+        rows: &BTreeSet<LogRow>,
+        data_key: Option<&DataKey>,
+        mark: Option<HighWaterMark>,
+    ) -> bool {
+        let (mut intact, damaged): (Vec<_>, Vec<_>) = rows.iter().partition(|row| row.is_intact(data_key));
+        let had_batches = !self.batches.is_empty();
+        self.batches.extend(intact.iter().map(|row| row.batch.clone()));
+        intact.retain(|row| mark.is_none_or(|mark| !row.is_source_of_salvage(mark)));
         let tail = data_key.and_then(|data_key| self.read_tail(data_key));
         let summary = &mut self.summary;
         let last_write = summary.last_write.unwrap_or(summary.sealed_position);
         if let Some(LocalTail { end, .. }) = &tail {
             (summary.last_batch, summary.last_write) = (end.batch, Some(end.write));
-        } else if let Some(end) = find_chain_end(rows, summary.last_batch) {
+        } else if let Some(end) = find_chain_end(&intact, summary.last_batch) {
             // Only the encrypted value shows which batches of an earlier epoch count.
             let position_count = end.position_count.filter(|_| end.epoch >= summary.version.epoch);
             summary.last_batch = end.position;
             summary.last_write = position_count.map(|count| WritePosition(last_write.0 + count));
-        } else if self.batches.is_empty() {
+        } else if !had_batches && intact.is_empty() {
             summary.last_write = Some(last_write);
         }
         tail.is_some_and(|tail| tail.is_truncated) || damaged.iter().any(|row| row.batch.position > summary.last_batch)

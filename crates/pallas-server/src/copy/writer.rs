@@ -338,7 +338,7 @@ impl LocalCopy {
             !current.has_same_branch(&file.summary) && file.summary.last_write.is_none() && !file.is_quarantine()
         });
         for mut file in files {
-            file.attach_batches(&self.batch_log.load_batches()?, Some(&self.data_key));
+            file.attach_batches(&self.batch_log.load_batches()?, Some(&self.data_key), None);
             if !file.summary.is_complete {
                 file.summary.stripes.optional = list_stripes(&self.directory)?;
             }

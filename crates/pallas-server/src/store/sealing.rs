@@ -137,6 +137,15 @@ impl RecordStore {
         self.release_sealed_staging()
     }
 
+    /// Empties the log of a server that has lost its epoch, so that [`Self::retain_stripes`] can delete its files.
+    pub fn uninstall_segments(&self) -> Result<()> {
+        self.discard_staged()?;
+        let _locks = (self.shared.install_lock.lock(), self.shared.writer_lock.lock());
+        self.built_segments.lock().clear();
+        self.shared.publish_view(View::default());
+        Ok(self.shared.files.remove_unused_files(FileKind::Index)?)
+    }
+
     /// Deletes the local form of each stripe that is not in `retained`, installed, newly built or being read.
     pub fn retain_stripes(&self, retained: &HashSet<Hash>) -> Result<()> {
         let files = &self.shared.files;
@@ -146,6 +155,8 @@ impl RecordStore {
             let _handles: Vec<_> = retained.iter().map(|&id| files.get_handle(FileName { kind, id })).collect();
             files.remove_unused_files(kind)?;
         }
+        // The pass deletes the index candidates of those blocks.
+        self.maintenance.request_pass();
         Ok(())
     }
 

@@ -93,3 +93,18 @@ fn reveals_nothing_without_the_data_key() {
     assert!(!other_store.has_stripe(hash));
     assert!(matches!(other_store.ingest_stripe(&fixture.stripes.lock()[&hash]), Err(StoreError::Decryption(_))));
 }
+
+#[test]
+fn a_former_server_deletes_the_files_of_its_last_epoch() {
+    let mut fixture = create_sealed_fixture(10);
+    fixture.apply_random_writes(10);
+    fixture.seal_tail();
+    fixture.apply_random_writes(10);
+    let [retained, deleted] = [0, 1].map(|index| fixture.listings[index].stripes[0]);
+
+    fixture.store.uninstall_segments().unwrap();
+    fixture.store.retain_stripes(&[retained].into()).unwrap();
+
+    assert!(fixture.store.has_stripe(retained) && !fixture.store.has_stripe(deleted));
+    assert_eq!(fixture.store.get_position().0, 0);
+}

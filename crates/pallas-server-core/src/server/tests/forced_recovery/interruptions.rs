@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use pallas_device_core::storage::Table;
+use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::register::RegisterValue;
 
 use super::{apply_new_order, force_recovery, split_devices, start_blocked_spare};
@@ -97,4 +98,28 @@ fn new_devices_receive_the_history_although_the_server_restarts_before_its_first
     let successor = cluster.start_spare(&new_devices);
     cluster.wait_for_state(successor, Serving);
     assert_eq!(cluster.get_log(successor), [write.id]);
+}
+
+/// Known issue: a copy of the tail belongs to the branch of its order, which no other branch may delete (rule F3).
+#[test]
+#[should_panic(expected = "the copy of the first spare blocks the second")]
+fn the_copy_of_a_spare_that_died_under_an_order_does_not_block_the_next() {
+    let mut cluster = Cluster::start_site(30);
+    let (voters, ensemble) = (cluster.list_voters(0), cluster.list_ensemble(0));
+    let (_, mut survivors) = split_devices(&cluster);
+    survivors.extend(ensemble.iter().filter(|member| !voters.contains(member)).take(2));
+    cluster.save_write(voters[0]);
+    let first = start_blocked_spare(&mut cluster, &survivors);
+    cluster.delay_requests(|_, request| matches!(request, AcceptorRequest::Accept(_)));
+    apply_new_order(&mut cluster, first);
+    cluster.wait_until(Cluster::has_delayed_request);
+    cluster.isolate_server(first);
+    cluster.release_requests();
+    cluster.devices.iter_mut().for_each(|device| device.limit_free_space(0));
+
+    let second = start_blocked_spare(&mut cluster, &survivors);
+    apply_new_order(&mut cluster, second);
+    cluster.run_for_seconds(120);
+
+    assert_eq!(cluster.get_state(second), Serving, "the copy of the first spare blocks the second");
 }

@@ -54,3 +54,17 @@ fn a_spare_refuses_an_order_for_a_branch_that_the_site_has_used() {
 
     assert_eq!(is_accepted, [false, true]);
 }
+
+/// Known issue: a branch id has 8 bits, and two copies of the fleet directory share no state.
+#[test]
+#[should_panic(expected = "two orders share a generation")]
+fn copies_of_the_fleet_directory_never_select_the_same_generation() {
+    let (request, mut generations) = (create_request(), BTreeSet::new());
+    for index in 0..100_u128 {
+        let request = RecoveryRequest { candidate: CandidateId(index.to_le_bytes()), ..request.clone() };
+        assert!(
+            generations.insert(request.select_unused_generation(&[]).unwrap().generation),
+            "two orders share a generation"
+        );
+    }
+}
