@@ -54,6 +54,7 @@ impl Leadership {
         }
         context.presence.clear_revocation(member);
         self.authorize_device(context, connection, member);
+        context.presence.replace_earlier_stores(member);
         let membership = &self.value().membership;
         let known_version = report.membership_version.max(self.certificate.membership.version);
         if known_version < self.reconfiguration.last_membership_change {

@@ -32,7 +32,7 @@ impl Server {
         let serving = self.leadership.as_ref().filter(|leadership| leadership.get_state() == ServerState::Serving);
         let Some(epoch) = serving.map(|leadership| leadership.epoch()) else { return };
         let now = self.context.now;
-        for pair @ [copy, _] in self.list_copy_pairs() {
+        for pair in self.list_copy_pairs() {
             let counts = pair.map(|connection| self.context.sessions[&connection].report_count);
             let previous = previous_probes.remove(&pair).filter(|probe| now - probe.started_at < RETRY_INTERVAL);
             let mut probe = previous.unwrap_or_else(|| {
@@ -40,7 +40,7 @@ impl Server {
                 CopyProbe { report_counts: Some(counts), started_at: now }
             });
             if probe.report_counts.take_if(|earlier| counts[0] > earlier[0] && counts[1] > earlier[1]).is_some() {
-                self.release_copy(copy, epoch);
+                self.release_copy(pair, epoch);
             }
             self.copy_probes.insert(pair, probe);
         }
@@ -69,11 +69,13 @@ impl Server {
         pairs
     }
 
-    fn release_copy(&mut self, connection: ConnectionId, epoch: Epoch) {
+    fn release_copy(&mut self, [connection, original]: [ConnectionId; 2], epoch: Epoch) {
         let context = &mut self.context;
         let session = &context.sessions[&connection];
         tracing::warn!(device = %session.peer.name, "a copy of another device's store becomes a member of its own");
         if let Some(member) = session.member() {
+            // The record has the name and credential of the last arrival.
+            context.presence.record_credential(member, &context.sessions[&original].peer);
             context.archive.on_member_failed(context.now, &mut context.presence, member);
             context.archive.require_confirmation(context.now, &mut context.presence, member);
         }

@@ -22,6 +22,11 @@ impl DeviceRecord {
         self.later_credential.map_or(self.member.device_key, |credential| credential.key)
     }
 
+    /// Returns whether `other` is another store of this device. A wiped store takes its member key from its credential.
+    pub(super) fn shares_credential(&self, other: &Self) -> bool {
+        self.member.store_id != other.member.store_id && self.get_credential_key() == other.get_credential_key()
+    }
+
     fn has_revoked_credential(&self, revoked_keys: &BTreeSet<PublicKey>) -> bool {
         let invitation = self.later_credential.and_then(|credential| credential.invitation);
         invitation.into_iter().chain([self.get_credential_key()]).any(|key| revoked_keys.contains(&key))
@@ -57,11 +62,19 @@ impl Presence {
     /// Records that `member` is connected with the valid credential of `peer`.
     pub fn record_credential(&mut self, member: Member, peer: &Peer) {
         let Some(device) = self.devices.get_mut(&self.get_holder_id(member)) else { return };
+        device.name = peer.name.clone();
         let credential =
             (peer.key != member.device_key).then_some(CredentialKeys { key: peer.key, invitation: peer.invitation });
         if std::mem::replace(&mut device.later_credential, credential) != credential {
             self.snapshot_slot = None;
         }
+    }
+
+    /// Marks the stores that last had the credential with which `member` has just connected as replaced (rule I2).
+    pub fn replace_earlier_stores(&mut self, member: Member) {
+        let current = self.get_device(self.get_holder_id(member)).filter(|device| !device.is_replaced).cloned();
+        let Some(current) = current else { return };
+        self.devices.values_mut().for_each(|device| device.is_replaced |= device.shares_credential(&current));
     }
 
     pub fn mark_offline_devices_lost(&mut self) {
@@ -84,6 +97,12 @@ impl Presence {
                 device.later_credential = Some(credential);
                 device.session.is_revoked = device.has_revoked_credential(&self.revoked_keys);
             }
+        }
+        let online = self.devices.values().filter(|device| device.is_eligible());
+        let store_ids = BTreeMap::from_iter(online.map(|device| (device.get_credential_key(), device.member.store_id)));
+        for device in self.devices.values_mut().filter(|device| !device.session.sleep.has_connected) {
+            let store_id = store_ids.get(&device.get_credential_key());
+            device.is_replaced |= store_id.is_some_and(|&store_id| store_id != device.member.store_id);
         }
     }
 }

@@ -276,9 +276,14 @@ impl Presence {
         self.online_count -= 1;
 
         // If two stores of one device key were online, the remaining one is the device from now on.
-        let sibling = self.devices.values().find(|device| device.member.device_key == device_key && device.is_online());
+        let departed = &self.devices[&holder];
+        let is_sibling =
+            |device: &DeviceRecord| device.member.device_key == device_key || device.shares_credential(departed);
+        let sibling = self.devices.values().find(|device| device.is_online() && is_sibling(device));
         if let Some(sibling) = sibling.filter(|sibling| sibling.is_replaced) {
-            self.set_online(now, sibling.member, sibling.name.clone());
+            let member = sibling.member;
+            self.set_online(now, member, sibling.name.clone());
+            self.replace_earlier_stores(member);
         }
     }
 

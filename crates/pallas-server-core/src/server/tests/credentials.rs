@@ -67,6 +67,32 @@ fn copies_of_a_store_with_their_own_credentials_become_members_of_their_own() {
     assert_eq!(cluster.get_status(0).connected_device_count, 12);
     assert_eq!(cluster.devices[0].acceptor.member(), original);
     cluster.save_write(1);
+    cluster.disconnect_devices(&[0, 1, 2]);
+    let (holders, peer) = (cluster.servers[0].machine.list_holders(), &cluster.devices[0].peer);
+    assert!(holders.iter().any(|holder| holder.key == peer.key.to_string() && holder.name == *peer.name));
+}
+
+#[test]
+fn a_wiped_store_replaces_the_one_that_last_had_its_credential() {
+    for is_rebuilt in [false, true] {
+        let mut cluster = Cluster::start_site(12);
+        replace_credentials(&mut cluster, &[0]);
+        cluster.connect_devices(0, &[0]);
+        cluster.run_for_seconds(120);
+        cluster.restart_device(0, Default::default());
+
+        let mut server = 0;
+        if is_rebuilt {
+            cluster.isolate_server(0);
+            server = cluster.start_spare(&cluster.list_devices_except(&[]));
+            cluster.wait_for_state(server, Serving);
+        } else {
+            cluster.connect_devices(0, &[0]);
+            cluster.run_for_seconds(5);
+        }
+
+        assert_eq!(cluster.servers[server].machine.list_holders().len(), 12, "is_rebuilt: {is_rebuilt}");
+    }
 }
 
 #[test]
