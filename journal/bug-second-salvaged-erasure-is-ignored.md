@@ -5,6 +5,6 @@
 - **Cause:** both branches erased the record, and the old one created it again. That value was salvaged as a conflict.
   `covers_record` assumed that this log's erasure had removed every value of the branch, so the second marker lost its key.
 - **Fix:** such a marker keeps its key if a value of its branch, conflicts included, follows this log's erasure.
-- **Limit:** a marker erases all entries of a key or none. If this log has also created the record again, that record is kept,
-  and with it the branch's value, until the record is erased again.
-- **Test:** `a_second_salvaged_erasure_covers_its_record_unless_this_log_created_it_again`.
+- **Second fix:** if this log had also created the record again, that record was kept, and with it the branch's value. A marker can now
+  name single entries (`erased_positions`, format level 4), and a correction logs one for the entries that precede the erasure in the branch.
+- **Test:** `a_second_salvaged_erasure_covers_its_values_and_keeps_the_record_of_this_log`.

@@ -18,6 +18,12 @@ pub const ENROLMENT_COLLECTION: &str = "_enrolments";
 /// Holds one [`crate::erasure::ErasureMarker`] per erasing write. Only the server writes them.
 pub const ERASURE_COLLECTION: &str = "_erasures";
 
+/// Holds where each salvaged change stood in its own branch (rule F8). Only the server writes them.
+pub const ORIGIN_COLLECTION: &str = "_salvage_origins";
+
+/// A scan of changes omits these collections unless it names one.
+pub const UNLISTED_COLLECTIONS: [&str; 2] = [CHUNK_COLLECTION, ORIGIN_COLLECTION];
+
 /// Returns whether `collection` holds the records, attachments or index definitions of apps, which can move to another site.
 pub fn is_portable_collection(collection: &str) -> bool {
     !is_reserved_collection(collection)

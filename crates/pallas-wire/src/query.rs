@@ -67,7 +67,7 @@ pub enum Query {
     Collections { after: Option<String>, limit: u32 },
 }
 
-/// The default passes every entry but the chunks of attachments.
+/// The default passes every entry but those of [`crate::collection::UNLISTED_COLLECTIONS`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeFilter {
     pub collection: Option<String>,
@@ -78,7 +78,7 @@ impl ChangeFilter {
     pub fn matches_key(&self, key: &RecordKey) -> bool {
         let matches_collection = match &self.collection {
             Some(collection) => key.collection == *collection,
-            None => key.collection != crate::collection::CHUNK_COLLECTION,
+            None => !crate::collection::UNLISTED_COLLECTIONS.contains(&&*key.collection),
         };
         matches_collection && key.id.starts_with(&self.id_prefix)
     }

@@ -156,7 +156,7 @@ impl AdmittedWrite {
     pub(crate) fn get_rules(&self) -> Rules {
         match self.authorization {
             Authorization::PermittedByLegacyRules => Rules::V0_1,
-            Authorization::PermittedForStore { .. } => Rules::V0_4,
+            Authorization::PermittedForStore { .. } | Authorization::Salvaged { .. } => Rules::V0_4,
             _ => Rules::V0_2,
         }
     }
@@ -181,6 +181,11 @@ pub enum Authorization {
     /// [`Self::PermittedIfContiguous`], and that of [`Self::PermittedWithin`] if `resolvable_collections` is set.
     PermittedForStore {
         resolvable_collections: Option<BTreeSet<String>>,
+    },
+    /// A write of another branch, whose changes at these indexes had the outcome `overwrote` there, and have it here too
+    /// if the write takes effect (rule F8). Needs format level 4.
+    Salvaged {
+        overwriting_indexes: BTreeSet<u32>,
     },
 }
 

@@ -124,6 +124,7 @@ fn read_device_entries<S: QuerySource + ?Sized>(
     let is_from_server = |entry: &LogEntry| {
         matches!(&*entry.key.collection, ERASURE_COLLECTION | ENROLMENT_COLLECTION)
             || &*entry.device == IMPORT_DEVICE_NAME
+            || &*entry.device == super::SERVER_AUTHOR
     };
     let entries = read_headers(log, &ChangeFilter::default(), after, count)?;
     let writes = entries.chunk_by(|left, right| left.write_id == right.write_id);

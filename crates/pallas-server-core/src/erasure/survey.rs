@@ -62,6 +62,14 @@ pub fn survey_erasures<S: QuerySource + ?Sized>(
             }
             records.extend((!is_reserved_collection(&key.collection)).then_some((key, entry.position)));
         }
+        for &position in &marker.erased_positions {
+            let (filter, after) = (ChangeFilter::default(), WritePosition(position.0.saturating_sub(1)));
+            let stored = log.scan_changes(&filter, after).next().transpose()?;
+            if let Some(stored) = stored.filter(|stored| stored.position == position && !stored.value.is_empty()) {
+                survey.stored_values.insert((stored.key, position));
+                has_values = true;
+            }
+        }
         markers.push((entry, marker, has_values));
     }
     let Some((newest, ErasureMarker { reason, .. }, _)) = markers.last() else { return Ok(survey) };

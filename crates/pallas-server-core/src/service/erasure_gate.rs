@@ -17,7 +17,7 @@ use pallas_wire::write::{AdmittedWrite, Authorization, Change, Receipt, Write};
 
 use super::Service;
 use super::first_backlogs::FirstBacklogs;
-use crate::archive::UNMATCHED_VERSION;
+use crate::archive::{UNMATCHED_VERSION, is_generated_by_salvage};
 use crate::effect::Source;
 
 /// The position of a marker between its admission and its receipt. No author knows of it yet.
@@ -187,6 +187,8 @@ impl ErasureGate {
                 changes.iter_mut().for_each(|change| change.if_version = Some(UNMATCHED_VERSION));
                 admitted.authorization = Authorization::Permitted;
             }
+            // A correction sets the progress that the branch had reached.
+            Authorization::Permitted if is_generated_by_salvage(id) => return is_filtered,
             Authorization::Permitted if has_new_rules && changes.iter().any(|change| is_progress_key(&change.key)) => {
                 admitted.authorization = Authorization::PermittedIfContiguous;
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
-use pallas_wire::collection::ERASURE_COLLECTION;
+use pallas_wire::collection::{ERASURE_COLLECTION, ORIGIN_COLLECTION};
 use pallas_wire::record::LogReader;
 
 use crate::environment::{Environment, Situation};
@@ -45,7 +45,8 @@ pub(super) fn is_masked_log(log: &[LogEntry], entries: &[LogEntry]) -> bool {
     [Outcome::Erased, Outcome::Conflict].into_iter().any(|outcome| {
         let convert_entry =
             |entry: LogEntry| if entry.outcome == Outcome::Erased { LogEntry { outcome, ..entry } } else { entry };
-        log.iter().map(|entry| convert_entry(mask_entry(log, entry))).eq(entries.iter().cloned())
+        let listed = log.iter().filter(|entry| entry.key.collection != ORIGIN_COLLECTION);
+        listed.map(|entry| convert_entry(mask_entry(log, entry))).eq(entries.iter().cloned())
     })
 }
 

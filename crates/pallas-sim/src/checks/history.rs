@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
 use pallas_device_core::{ClientError, Consistency, Read, ReadOutput, ReadValue, RecordView, Source};
+use pallas_server_core::archive::is_generated_by_salvage;
+use pallas_server_core::erasure::SERVER_AUTHOR;
 use pallas_wire::client_message::ReadRefusal;
+use pallas_wire::collection::is_reserved_collection;
 use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::query::Query;
 use pallas_wire::record::LogReader;
@@ -190,6 +193,12 @@ impl History {
             );
         }
         let is_salvaged = self.salvaged_writes.contains(&(epoch.branch(), id));
+        let change_count = write.map_or(0, |write| write.changes.len());
+        let is_restoration = offset >= change_count
+            && write.is_some_and(|write| write.changes.iter().any(|change| change.key == entry.key));
+        if is_salvaged && (is_generated_by_salvage(id) || is_restoration) {
+            return self.check_correction(environment, epoch.branch(), entry);
+        }
         let first_key = &log.entries[log.entries.len() - 1 - offset].key;
         let is_omitted = |change: &&Change| {
             change.key != *first_key
@@ -225,6 +234,36 @@ impl History {
         }
     }
 
+    /// Requires that `entry`, which salvage has generated (rule F8), neither is logged twice nor invents a record.
+    fn check_correction(&self, environment: &mut Environment, branch: BranchId, entry: &LogEntry) {
+        let log = &self.logs[&branch];
+        let (earlier, own) = log.entries.split_at(log.first_indexes[&entry.write_id]);
+        let is_once = own.iter().all(|other| other.write_id == entry.write_id);
+        let is_known = is_reserved_collection(&entry.key.collection)
+            || earlier.iter().chain(&own[..own.len() - 1]).any(|other| other.key == entry.key);
+        let description = format_args!("the correction {entry:?} is logged twice, or has a new key");
+        environment.require(Check::SavedExactlyOnce, is_once && is_known, description);
+        // A write of this branch alone that has replaced the record decides its value.
+        let is_own_replacement = |other: &&LogEntry| {
+            (&other.key, other.outcome.is_effective()) == (&entry.key, true)
+                && matches!(other.operation, Operation::Put | Operation::Delete)
+                && !is_erased(&log.entries, other)
+                && !self.salvaged_writes.contains(&(branch, other.write_id))
+                && !self.is_logged_elsewhere(branch, other.write_id)
+        };
+        let is_replacement = entry.outcome.is_effective() && &*entry.device == SERVER_AUTHOR;
+        let last = earlier.iter().rfind(|other| other.key == entry.key && other.outcome.is_effective());
+        let newer = last
+            .filter(is_own_replacement)
+            .filter(|_| is_replacement && !self.is_logged_elsewhere(branch, entry.write_id));
+        let description = format_args!("the correction {:?} replaces the newer {newer:?}", entry.write_id);
+        environment.require(Check::Rule("F5"), newer.is_none(), description);
+    }
+
+    fn is_logged_elsewhere(&self, branch: BranchId, id: WriteId) -> bool {
+        self.logs.keys().any(|&other| other != branch && self.is_logged(other, id))
+    }
+
     /// Requires that a salvaged `put` or `delete` replaces only writes that some other branch has too.
     fn check_salvaged_entry(&self, environment: &mut Environment, branch: BranchId, entry: &LogEntry) {
         let key = (branch, entry.write_id);
@@ -245,7 +284,7 @@ impl History {
                 && find_branch(other.write_id) == Some(branch)
                 && find_branch(entry.write_id) < Some(branch)
                 && !self.salvaged_writes.contains(&(branch, other.write_id))
-                && self.logs.iter().all(|(&id, log)| id == branch || !log.first_indexes.contains_key(&other.write_id))
+                && !self.is_logged_elsewhere(branch, other.write_id)
         });
         let description = format_args!("the salvaged {:?} replaces the newer {newer:?}", entry.write_id);
         environment.require(Check::Rule("F5"), newer.is_none(), description);

@@ -38,20 +38,26 @@ impl Erasure {
 pub struct ErasureIndex {
     /// The newest erasure of each key, by its digest.
     erasures: Arc<BTreeMap<u64, Arc<Erasure>>>,
+    /// The position of each entry that is erased alone, with that of its marker.
+    erased_entries: Arc<BTreeMap<WritePosition, WritePosition>>,
 }
 
 impl ErasureIndex {
     pub fn is_empty(&self) -> bool {
-        self.erasures.is_empty()
+        self.erasures.is_empty() && self.erased_entries.is_empty()
     }
 
     /// Returns the position of the newest marker, or 0.
     pub fn find_last_position(&self) -> WritePosition {
-        self.erasures.values().map(|erasure| erasure.position).max().unwrap_or_default()
+        let positions = self.erasures.values().map(|erasure| erasure.position);
+        positions.chain(self.erased_entries.values().copied()).max().unwrap_or_default()
     }
 
     /// Makes `marker` the newest of each of its keys.
     pub fn insert_marker(&mut self, marker: &ErasureMarker, position: WritePosition, write_id: WriteId, time_ms: i64) {
+        for &erased_position in &marker.erased_positions {
+            Arc::make_mut(&mut self.erased_entries).insert(erased_position, position);
+        }
         let origins = marker.origins.clone();
         let erasure = Arc::new(Erasure { position, write_id, time_ms, origins, equivalents: Vec::new() });
         let parse_digest = |digest: &String| u64::from_str_radix(digest, 16).ok();
@@ -78,7 +84,7 @@ impl ErasureIndex {
         if self.is_empty() { None } else { self.erasures.get(&hash_key(key)).map(Arc::as_ref) }
     }
 
-    /// Returns whether the entry or the state of `key` at `position` is erased.
+    /// Returns whether the entry of `key` at `position` is erased, or the state with that version.
     pub fn is_erased(&self, key: &RecordKey, position: WritePosition) -> bool {
         self.is_erased_by(key, position, WritePosition(u64::MAX))
     }
@@ -86,6 +92,16 @@ impl ErasureIndex {
     /// As [`Self::is_erased`], but false if the newest marker of `key` follows `last_position`.
     pub fn is_erased_by(&self, key: &RecordKey, position: WritePosition, last_position: WritePosition) -> bool {
         self.find_erasure(key).is_some_and(|erasure| position < erasure.position && erasure.position <= last_position)
+            || self.erased_entries.get(&position).is_some_and(|&marker_position| marker_position <= last_position)
+    }
+
+    /// Returns whether the entry at `position` is erased although earlier or later entries of its key may not be.
+    pub fn is_erased_alone(&self, position: WritePosition) -> bool {
+        self.erased_entries.contains_key(&position)
+    }
+
+    pub fn has_entries_erased_alone(&self) -> bool {
+        !self.erased_entries.is_empty()
     }
 
     /// Returns `entry` as readers see it, whether or not its segment has been rewritten.

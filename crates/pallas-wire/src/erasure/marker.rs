@@ -22,6 +22,12 @@ pub struct ErasureMarker {
     /// For a salvaged marker, the records that it erased in those branches, and does not erase in this log (rule E7).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retained_digests: Vec<String>,
+    /// Single entries that the marker erases, of records that keep their later values (rule E7). Needs format level 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub erased_positions: Vec<WritePosition>,
+    /// For a salvaged marker, the positions of the progress records of the uploads that it omits because they are listed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub listed_uploads: Vec<WritePosition>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,11 +45,15 @@ pub struct BranchPosition {
 }
 
 impl ErasureMarker {
+    /// Returns a marker that erases nothing.
+    pub fn new(reason: ErasureReason) -> Self {
+        let (key_digests, origins, retained_digests, erased_positions, listed_uploads) = Default::default();
+        Self { reason, key_digests, is_complete: false, origins, retained_digests, erased_positions, listed_uploads }
+    }
+
     /// Returns the changes of the write that erases `keys`.
     pub fn create_changes(marker_id: String, reason: ErasureReason, keys: &[RecordKey]) -> Vec<Change> {
-        let key_digests = keys.iter().map(compute_key_digest).collect();
-        let marker =
-            Self { reason, key_digests, is_complete: false, origins: Vec::new(), retained_digests: Vec::new() };
+        let marker = Self { key_digests: keys.iter().map(compute_key_digest).collect(), ..Self::new(reason) };
         let marker_key = RecordKey { collection: ERASURE_COLLECTION.into(), id: marker_id };
         let deletions = keys.iter().map(|key| Change::new(key.clone(), Operation::Delete, ""));
         deletions.chain([Change::new(marker_key, Operation::Put, marker.encode())]).collect()
@@ -73,7 +83,7 @@ pub fn compute_key_digest(key: &RecordKey) -> String {
     format!("{:016x}", hash_key(key))
 }
 
-pub(super) fn hash_key(key: &RecordKey) -> u64 {
+pub fn hash_key(key: &RecordKey) -> u64 {
     let hash = Hash::compute(&[key.collection.as_bytes(), b"\0", key.id.as_bytes()].concat());
     u64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer than a key digest"))
 }

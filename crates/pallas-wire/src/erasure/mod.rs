@@ -6,6 +6,6 @@ mod order;
 mod write_filter;
 
 pub use self::index::{Erasure, ErasureIndex, remove_value};
-pub use self::marker::{BranchPosition, ErasureMarker, ErasureReason, compute_key_digest, is_marker_write};
+pub use self::marker::{BranchPosition, ErasureMarker, ErasureReason, compute_key_digest, hash_key, is_marker_write};
 pub use self::order::{ErasureOrder, ErasureTarget};
 pub use self::write_filter::WriteFilter;

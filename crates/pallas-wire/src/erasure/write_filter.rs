@@ -34,9 +34,12 @@ impl WriteFilter {
 
     /// Returns whether `change` belongs to an erased record or upload.
     pub fn may_filter_change(&self, change: &Change) -> bool {
-        !self.index.is_empty()
-            && (self.find_erasure(change).is_some()
-                || find_progress_key(change).is_some_and(|key| self.is_upload_erased(&key)))
+        self.find_erasure(change).is_some() || self.is_erased_upload_part(change)
+    }
+
+    /// Returns whether `change` continues or publishes an erased upload.
+    pub fn is_erased_upload_part(&self, change: &Change) -> bool {
+        !self.index.is_empty() && find_progress_key(change).is_some_and(|key| self.is_upload_erased(&key))
     }
 
     fn is_upload_erased(&self, progress_key: &RecordKey) -> bool {

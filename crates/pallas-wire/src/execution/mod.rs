@@ -139,10 +139,16 @@ fn read_record<S: QuerySource + ?Sized>(
     key: &RecordKey,
     as_of: WritePosition,
 ) -> Result<Option<Record>, S::Error> {
-    if as_of < source.get_last_position() && source.get_erasures().is_erased(key, as_of) {
+    let erasures = (as_of < source.get_last_position()).then(|| source.get_erasures());
+    if erasures.as_ref().and_then(|erasures| erasures.find_erasure(key)).is_some_and(|erasure| as_of < erasure.position)
+    {
         return Ok(None);
     }
-    let Some(state) = source.read_key_state(key, as_of)?.to_record() else { return Ok(None) };
+    let state = source.read_key_state(key, as_of)?;
+    let is_erased = erasures.is_some_and(|erasures| {
+        erasures.is_erased_alone(state.get_base_position()) || erasures.is_erased_alone(state.get_version())
+    });
+    let Some(state) = state.to_record().filter(|_| !is_erased) else { return Ok(None) };
     if key.collection == ATTACHMENT_COLLECTION
         && let Some(attachment) = Attachment::parse(key, &state.value)
         && is_attachment_removed(source, &attachment, state.version, as_of)?

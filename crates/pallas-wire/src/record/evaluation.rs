@@ -71,12 +71,16 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         first_position: WritePosition,
     ) -> Result<Receipt, L::Error> {
         let mut entries = create_entries(admitted, first_position);
-        let outcome = match self.find_rejection(admitted)? {
+        let mut outcome = match self.find_rejection(admitted)? {
             Some(outcome) => outcome,
             None => self.apply_changes(admitted, &mut entries)?,
         };
         if !outcome.is_effective() {
             entries.iter_mut().for_each(|entry| entry.outcome = outcome);
+        } else if let Authorization::Salvaged { overwriting_indexes } = &admitted.authorization {
+            for (entry, _) in entries.iter_mut().zip(0..).filter(|(_, index)| overwriting_indexes.contains(index)) {
+                (entry.outcome, outcome) = (Outcome::Overwrote, Outcome::Overwrote);
+            }
         }
         self.entries.append(&mut entries);
         self.open_bytes += admitted.write.size_bytes();

@@ -32,8 +32,11 @@ impl LogReader for [LogEntry] {
     }
 
     fn read_key_state(&self, key: &RecordKey, as_of: WritePosition) -> Result<KeyState, Infallible> {
-        let mut entries = self.iter().filter(|entry| entry.position <= as_of && entry.key == *key);
-        Ok(entries.try_fold(RecordReplay::default(), RecordReplay::apply_entry).unwrap_or_default().into_state())
+        let entries = self.iter().filter(|entry| entry.position <= as_of && entry.key == *key);
+        // An edit fails if an earlier entry is erased. A `put` or `delete` then follows it.
+        Ok(entries
+            .fold(RecordReplay::default(), |replay, entry| replay.apply_entry(entry).unwrap_or_default())
+            .into_state())
     }
 
     fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>, Infallible> {

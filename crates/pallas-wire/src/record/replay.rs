@@ -40,6 +40,11 @@ impl KeyState {
         Some(self.provenance.writes.last_position).filter(|position| self.value.is_none() && position.0 > 0)
     }
 
+    /// Returns the position of the last effective `put` or `delete`, or 0.
+    pub fn get_base_position(&self) -> WritePosition {
+        self.provenance.origin.last_position
+    }
+
     pub(super) fn get_value_size(&self) -> usize {
         self.value.as_ref().map_or(0, Bytes::len)
     }

@@ -1,6 +1,7 @@
 //! The register value: the one replicated record of where everything else is.
 
 pub mod branch;
+pub mod fork;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

@@ -2,15 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use pallas_codec::entry::WritePosition;
+use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::ERASURE_COLLECTION;
 use pallas_wire::erasure::{BranchPosition, Erasure, ErasureMarker, ErasureReason};
 use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Query};
-use pallas_wire::write::{AdmittedWrite, Authorization, Change, Write};
+use pallas_wire::write::{AdmittedWrite, Change, Write};
 
-use super::queries::{QueryFailure, QueryRunner, SalvagedWrite, query_entries};
-use super::{Replay, derive_write_id};
+use super::Replay;
+use super::origins::Rank;
+use super::queries::{QueryFailure, QueryRunner, query_entries};
+use super::write_ids::derive_write_id;
 use crate::erasure::SERVER_AUTHOR;
 
 impl Replay {
@@ -21,49 +23,61 @@ impl Replay {
             let filter = ChangeFilter { collection: Some(ERASURE_COLLECTION.into()), id_prefix: String::new() };
             let page = query_entries(run_query, Query::Changes { filter, after, limit: MAX_PAGE_ITEMS })?;
             self.erasures.index.add_entries(&page.items);
+            let markers =
+                page.items.iter().filter_map(|entry| ErasureMarker::parse(&entry.key, entry.operation, &entry.value));
+            self.listed_uploads.extend(markers.flat_map(|marker| marker.listed_uploads));
+            if !page.items.is_empty() {
+                // An erased entry is no rival.
+                self.records.clear();
+            }
             self.marker_cursor = page.items.last().map_or(after, |entry| entry.position);
             cursor = page.next;
         }
         Ok(())
     }
 
-    /// Returns whether the write at `position` of the branch, made at `time_ms`, follows `erasure` there.
-    pub(super) fn knows_erasure(&self, position: Option<WritePosition>, time_ms: i64, erasure: &Erasure) -> bool {
-        let end = BranchPosition { branch: self.branch, position: position.unwrap_or(WritePosition(u64::MAX)) };
-        erasure.is_known(end, self.fork_position, time_ms)
-            || position.is_some() && self.last_sequences.contains_key(&erasure.write_id.producer)
+    /// Returns whether the write with `rank`, made at `time_ms`, may follow `erasure` in the branch.
+    pub(super) fn knows_erasure(&self, rank: Rank, time_ms: i64, erasure: &Erasure) -> bool {
+        let end = BranchPosition { branch: self.fork.branch, position: rank.position };
+        match self.origins.find_marker_rank(erasure.write_id) {
+            Some(marker_rank) => !rank.certainly_precedes(marker_rank, self.fork.position),
+            None => erasure.is_known(end, self.fork.position, time_ms),
+        }
     }
 
-    /// Removes the values of `salvaged` that are erased by a marker which does not precede it in its own branch. If it
-    /// `is_effective` there, its changes to other records still take effect. Markers that must precede it join `planned`.
+    /// Returns whether the branch has the marker of `erasure` before `rank`.
+    pub(super) fn follows_marker(&self, rank: Rank, erasure: &Erasure) -> bool {
+        self.origins.find_marker_rank(erasure.write_id).is_some_and(|marker_rank| marker_rank < rank)
+    }
+
+    /// Returns the position up to which the entries of `key` are erased.
+    pub(super) fn get_erased_position(&self, key: &RecordKey) -> WritePosition {
+        self.erasures.index.find_erasure(key).map(|erasure| erasure.position).unwrap_or_default()
+    }
+
+    /// Removes the values of `admitted`, which has `rank`, that are erased by a marker which does not precede it in its
+    /// own branch. If it `is_effective` there, its changes to other records still take effect. Markers that must precede
+    /// it join `planned`.
     pub(super) fn apply_markers(
         &mut self,
-        run_query: QueryRunner<'_>,
-        mut salvaged: SalvagedWrite,
+        admitted: &mut AdmittedWrite,
+        rank: Rank,
         is_effective: bool,
         planned: &mut Vec<AdmittedWrite>,
-    ) -> Result<SalvagedWrite, QueryFailure> {
-        if !salvaged.admitted.write.changes.iter().any(|change| self.erasures.may_filter_change(change)) {
-            return Ok(salvaged);
+    ) {
+        if !admitted.write.changes.iter().any(|change| self.erasures.may_filter_change(change)) {
+            return;
         }
-        let position = salvaged.positions.as_ref().map(|positions| *positions.start());
-        let (original, mut filter) = (salvaged.admitted.clone(), std::mem::take(&mut self.erasures));
-        let is_known = |_: &Change, erasure: &Erasure| self.knows_erasure(position, original.write.time_ms, erasure);
-        let removed = filter.remove_erased_values(&mut salvaged.admitted, is_known);
+        let (mut original, mut filter) = (admitted.clone(), std::mem::take(&mut self.erasures));
+        let is_known = |_: &Change, erasure: &Erasure| self.knows_erasure(rank, original.write.time_ms, erasure);
+        let removed = filter.remove_erased_values(admitted, is_known);
         self.erasures = filter;
-        let mut is_separable = is_effective;
-        for change in &removed {
-            planned.extend(self.create_upload_marker(&original.write, change));
-            is_separable = is_separable && self.met_shared_precondition(run_query, change)?;
-        }
+        planned.extend(removed.iter().filter_map(|change| self.create_upload_marker(&original.write, change)));
         let removed_keys = BTreeSet::from_iter(removed.iter().map(|change| &change.key));
-        let mut remainder = original;
-        remainder.write.changes.retain(|change| !removed_keys.contains(&change.key));
-        if is_separable && !remainder.write.changes.is_empty() {
-            salvaged.admitted = remainder;
+        original.write.changes.retain(|change| !removed_keys.contains(&change.key));
+        if is_effective && !original.write.changes.is_empty() {
+            *admitted = original;
         }
-        salvaged.is_conflict |= salvaged.admitted.authorization == Authorization::Erased;
-        Ok(salvaged)
     }
 
     /// Returns a marker for the upload that `change`, an erased change of `write`, publishes. The chunks of an imported
@@ -77,19 +91,5 @@ impl Replay {
             let marker = Write { id, previous_producer_write: None, time_ms: write.time_ms, changes };
             AdmittedWrite::new(marker, SERVER_AUTHOR.into())
         })
-    }
-
-    /// Returns false if `change` requires a version from before the fork that its record may not have had there.
-    fn met_shared_precondition(&self, run_query: QueryRunner<'_>, change: &Change) -> Result<bool, QueryFailure> {
-        let mut cursor = change.if_version;
-        while let Some(after) = cursor.filter(|&after| after < self.fork_position) {
-            let page =
-                query_entries(run_query, Query::History { key: change.key.clone(), after, limit: MAX_PAGE_ITEMS })?;
-            if page.items.iter().any(|entry| entry.position <= self.fork_position && entry.outcome.is_effective()) {
-                return Ok(false);
-            }
-            cursor = page.next;
-        }
-        Ok(true)
     }
 }

@@ -1,8 +1,10 @@
 use pallas_codec::entry::Operation::{Delete, Increment, Patch, Put};
 use pallas_codec::entry::Outcome::{self, Applied, Conflict};
-use pallas_wire::query::{Page, Record};
+use pallas_codec::entry::{LogEntry, Operation, ProducerId};
+use pallas_wire::collection::ORIGIN_COLLECTION;
+use pallas_wire::query::{Page, Query, QueryResult, Record};
 use pallas_wire::record::{Evaluator, KeyState, LogReader, RecordReplay, append_writes};
-use pallas_wire::write::{Authorization, Receipt};
+use pallas_wire::write::{Authorization, Change, Receipt, Write};
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -72,26 +74,31 @@ fn run_query(log: &[LogEntry], query: Query) -> Result<QueryResult, QueryFailure
                 version: state.version,
             }))
         }
+        Query::List { .. } => QueryResult::Records(Page { items: Vec::new(), next: None }),
         query => panic!("a replay does not run {query:?}"),
     })
 }
 
-/// Replays the entries of `branch` from `first_position` into `log`, and returns the record id and outcome of each new entry.
+/// Replays the entries of `branch` from `first_position` into `log`, and returns the record id and outcome of each new entry
+/// but the origins.
 fn replay_branch(
     log: &mut Vec<LogEntry>,
     branch: &[LogEntry],
     fork_position: u64,
     first_position: u64,
 ) -> Vec<(String, Outcome)> {
+    let fork = Fork { branch: 0, position: WritePosition(fork_position) };
     let (mut replay, initial_length, mut next) =
-        (Replay::new(0, WritePosition(fork_position)), log.len(), first_position);
-    loop {
+        (Replay::new(fork, FormatLevel::CURRENT), log.len(), Some(first_position));
+    while let Some(first) = next {
         let writes =
-            read_writes(&|query| run_query(branch, query), &(WritePosition(next)..=WritePosition(99))).unwrap();
-        let Some(last) = writes.last() else { break };
-        next = last.positions.as_ref().unwrap().end().0 + 1;
-        replay.queue.extend(writes);
-        while !replay.queue.is_empty() {
+            read_writes(&|query| run_query(branch, query), &(WritePosition(first)..=WritePosition(99))).unwrap();
+        next = writes.last().map(|last| last.positions.as_ref().unwrap().end().0 + 1);
+        match next {
+            Some(_) => replay.push_writes(writes),
+            None => replay.finish_source(),
+        }
+        while replay.has_work() {
             let planned = replay.plan_writes(&|query| run_query(log, query)).unwrap();
             for admitted in &planned {
                 let reader = LogWithGaps(log);
@@ -101,7 +108,8 @@ fn replay_branch(
             }
         }
     }
-    log[initial_length..].iter().map(|entry| (entry.key.id.clone(), entry.outcome)).collect()
+    let entries = log[initial_length..].iter().filter(|entry| entry.key.collection != ORIGIN_COLLECTION);
+    entries.map(|entry| (entry.key.id.clone(), entry.outcome)).collect()
 }
 
 #[test]
@@ -134,6 +142,8 @@ fn interrupted_replay_continues_without_duplicates_or_conflicts() {
 
     assert_eq!(replay_branch(&mut log, &branch[..2], 0, 1).len(), 2);
     assert_eq!(replay_branch(&mut log, &branch, 0, 1).len(), 2);
+    log.retain(|entry| entry.key.collection != ORIGIN_COLLECTION);
+    log.iter_mut().zip(1..).for_each(|(entry, position)| entry.position = WritePosition(position));
     assert_eq!(log, branch);
 }
 

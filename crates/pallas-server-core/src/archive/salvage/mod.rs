@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_wire::ids::BranchId;
-use pallas_wire::register::Version;
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::register::branch::{Branch, SalvageCounts};
+use pallas_wire::register::fork::Fork;
+use pallas_wire::register::{RegisterValue, Version};
 use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, Receipt};
@@ -23,7 +24,7 @@ use super::Archive;
 use super::context::Context;
 use super::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
 use super::pull::Puller;
-use super::replay::{Replay, SalvagedWrite};
+use super::replay::{Replay, SalvagedWrite, is_generated_by_salvage};
 use crate::membership::presence::Presence;
 
 const PASS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -35,6 +36,18 @@ struct Pass {
     setup: VecDeque<Work>,
     unread_ranges: VecDeque<RangeInclusive<WritePosition>>,
     has_gaps: bool,
+    /// Whether only the corrections remain.
+    is_read: bool,
+}
+
+/// What this epoch has salvaged from one source.
+#[derive(Default)]
+struct Progress {
+    write_count: u64,
+    /// The writes that had no effect.
+    conflicts: BTreeSet<WriteId>,
+    /// The writes whose conflicts salvage itself has resolved.
+    resolved_writes: BTreeSet<WriteId>,
 }
 
 /// Runs one piece of work or one plan at a time, so that each plan sees the effects of all earlier ones.
@@ -45,8 +58,8 @@ pub struct Salvager {
     next_pass_check_at: Instant,
     /// Whether the salvage workspace may hold files.
     is_workspace_used: bool,
-    /// By source, with its branch and fork position.
-    unsealed_writes: BTreeMap<Version, ((BranchId, WritePosition), Vec<SalvagedWrite>)>,
+    /// Each with its source.
+    unsealed_writes: VecDeque<(Version, Fork, Vec<SalvagedWrite>)>,
     replays: BTreeMap<Version, Replay>,
     /// The source of `job` and of the last plan.
     current_version: Version,
@@ -55,8 +68,8 @@ pub struct Salvager {
     retry_at: Instant,
     planned_writes: Vec<AdmittedWrite>,
     unapplied_writes: BTreeSet<WriteId>,
-    /// What this epoch has salvaged from each source, beyond the counts in the register.
-    counts: BTreeMap<Version, SalvageCounts>,
+    /// By source. It adds to the counts in the register.
+    progress: BTreeMap<Version, Progress>,
     /// When a stripe was last pulled, a write salvaged, or a source finished.
     pub last_progress_at: Option<Instant>,
 }
@@ -86,25 +99,21 @@ impl Archive {
 }
 
 impl Salvager {
-    /// Reads the missing ranges of the committed `branches`, and of no others.
-    pub fn set_branches(&mut self, branches: &[Branch]) {
+    /// Reads the missing ranges of the branches of the committed `value`, and of no others.
+    pub fn set_branches(&mut self, value: &RegisterValue) {
         let mut previous_sources = std::mem::take(&mut self.sources);
-        for branch in branches.iter().filter(|branch| !branch.missing_ranges.is_empty()) {
-            let source = previous_sources.remove(&branch.version).unwrap_or_else(|| SealedSource::new(branch.clone()));
+        for branch in value.branches.iter().filter(|branch| !branch.missing_ranges.is_empty()) {
+            let create_source = || SealedSource::new(branch.clone(), value.find_fork(branch));
+            let source = previous_sources.remove(&branch.version).unwrap_or_else(create_source);
             self.sources.insert(branch.version, source);
         }
-        self.counts.retain(|version, _| !previous_sources.contains_key(version));
+        self.progress.retain(|version, _| !previous_sources.contains_key(version));
         self.pass.take_if(|pass| !self.sources.contains_key(&pass.version));
     }
 
-    pub fn push_unsealed_writes(
-        &mut self,
-        version: Version,
-        fork: (BranchId, WritePosition),
-        writes: Vec<SalvagedWrite>,
-    ) {
+    pub fn push_unsealed_writes(&mut self, version: Version, fork: Fork, writes: Vec<SalvagedWrite>) {
         if !writes.is_empty() {
-            self.unsealed_writes.entry(version).or_insert((fork, Vec::new())).1.extend(writes);
+            self.unsealed_writes.push_back((version, fork, writes));
         }
     }
 
@@ -123,15 +132,23 @@ impl Salvager {
 
     pub fn record_receipts(&mut self, now: Instant, receipts: &[Receipt]) {
         for receipt in receipts.iter().filter(|receipt| self.unapplied_writes.remove(&receipt.write_id)) {
-            let counts = self.counts.entry(self.current_version).or_default();
             self.last_progress_at = Some(now);
-            counts.write_count += 1;
-            counts.conflict_count += u64::from(!receipt.outcome.is_effective());
+            if !is_generated_by_salvage(receipt.write_id) {
+                let progress = self.progress.entry(self.current_version).or_default();
+                progress.write_count += 1;
+                progress.conflicts.extend((!receipt.outcome.is_effective()).then_some(receipt.write_id));
+            }
         }
     }
 
     pub fn get_counts(&self, version: Version) -> SalvageCounts {
-        self.counts.get(&version).copied().unwrap_or_default()
+        let Some(Progress { write_count, conflicts, resolved_writes }) = self.progress.get(&version) else {
+            return SalvageCounts::default();
+        };
+        SalvageCounts {
+            write_count: *write_count,
+            conflict_count: conflicts.difference(resolved_writes).count() as u64,
+        }
     }
 
     /// Iterates over the branches whose sealed writes are all in the log, until the register says so.
@@ -185,9 +202,14 @@ impl Salvager {
         match (output, &mut self.pass) {
             (WorkOutput::Writes(mut writes), Some(pass)) => {
                 pass.consume_page(&mut writes);
-                self.replays.entry(pass.version).and_modify(|replay| replay.queue.extend(writes));
+                self.replays.entry(pass.version).and_modify(|replay| replay.push_writes(writes));
             }
-            (WorkOutput::Planned { replay, result }, _) => {
+            (WorkOutput::Planned { mut replay, result }, _) => {
+                self.progress
+                    .entry(self.current_version)
+                    .or_default()
+                    .resolved_writes
+                    .append(&mut replay.resolved_writes);
                 self.replays.insert(self.current_version, *replay);
                 self.planned_writes = result?;
                 self.unapplied_writes = self.planned_writes.iter().map(|admitted| admitted.write.id).collect();
@@ -203,28 +225,34 @@ impl Salvager {
         if self.job.is_none()
             && self.unapplied_writes.is_empty()
             && context.is_due(self.retry_at)
-            && let Some((workspace, work)) = self.select_work(context.now)
+            && let Some((workspace, work)) = self.select_work(context.now, context.state.format_level)
         {
             let job = *self.job.insert(context.allocate_job());
             context.start_work(job, workspace, work);
         }
     }
 
-    fn select_work(&mut self, now: Instant) -> Option<(Workspace, Work)> {
+    fn select_work(&mut self, now: Instant, format_level: FormatLevel) -> Option<(Workspace, Work)> {
         loop {
-            if let Some((version, replay)) = self.replays.extract_if(.., |_, replay| !replay.queue.is_empty()).next() {
+            if let Some((version, replay)) = self.replays.extract_if(.., |_, replay| replay.has_work()).next() {
                 self.current_version = version;
                 self.plan_count += 1;
                 return Some((Workspace::Live, Work::PlanReplay(Box::new(replay))));
             } else if let Some(pass) = &mut self.pass {
                 match pass.setup.pop_front().or_else(|| pass.unread_ranges.front().cloned().map(Work::ReadWrites)) {
                     Some(work) => return Some((Workspace::Salvage, work)),
+                    None if !std::mem::replace(&mut pass.is_read, true) => {
+                        self.replays.entry(pass.version).and_modify(Replay::finish_source);
+                    }
                     None => self.finish_pass(now),
                 }
-            } else if let Some(pass) = self.start_pass(now) {
+            } else if let Some(pass) = self.start_pass(now, format_level) {
                 self.pass = Some(pass);
-            } else if let Some((version, ((branch, fork_position), writes))) = self.unsealed_writes.pop_first() {
-                self.replays.entry(version).or_insert_with(|| Replay::new(branch, fork_position)).queue.extend(writes);
+            } else if let Some((version, fork, writes)) = self.unsealed_writes.pop_front() {
+                let replay = self.replays.remove(&version).filter(|replay| replay.fork == fork);
+                let replay = self.replays.entry(version).or_insert(replay.unwrap_or(Replay::new(fork, format_level)));
+                replay.push_writes(writes);
+                replay.finish_source();
             } else {
                 let is_obsolete = self.sources.is_empty() && std::mem::take(&mut self.is_workspace_used);
                 return is_obsolete.then_some((Workspace::Salvage, Work::DiscardScratch));
@@ -233,17 +261,17 @@ impl Salvager {
     }
 
     /// Prefers the newest source, which makes the older ones of its branch unnecessary.
-    fn start_pass(&mut self, now: Instant) -> Option<Pass> {
+    fn start_pass(&mut self, now: Instant, format_level: FormatLevel) -> Option<Pass> {
         (now >= self.next_pass_check_at).then(|| self.next_pass_check_at = now + PASS_CHECK_INTERVAL)?;
         let mut sources = self.sources.values().rev();
-        let (branch, (readability, listings)) =
-            sources.find_map(|source| Some((&source.branch, source.find_unread_segments(now)?)))?;
+        let (SealedSource { branch, fork, .. }, (readability, listings)) =
+            sources.find_map(|source| Some((source, source.find_unread_segments(now)?)))?;
         let stripes = listings.iter().flat_map(|listing| &listing.stripes);
         let mut setup = VecDeque::from_iter(stripes.copied().map(Work::IngestStripe));
         setup.push_back(Work::InstallSegments(listings));
-        self.replays.insert(branch.version, Replay::new(branch.version.epoch.branch(), branch.fork_position));
+        self.replays.insert(branch.version, Replay::new(*fork, format_level));
         let unread_ranges = branch.missing_ranges.clone().into();
-        Some(Pass { version: branch.version, readability, setup, unread_ranges, has_gaps: false })
+        Some(Pass { version: branch.version, readability, setup, unread_ranges, has_gaps: false, is_read: false })
     }
 
     fn finish_pass(&mut self, now: Instant) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pallas_wire::register::branch::Branch;
+use pallas_wire::register::fork::Fork;
 use pallas_wire::time::Instant;
 
 use crate::archive::context::Context;
@@ -24,6 +25,7 @@ pub(super) struct Readability {
 
 pub(super) struct SealedSource {
     pub branch: Branch,
+    pub fork: Fork,
     /// `None` before the start, and from a failure until `changed_at` plus the retry delay.
     pub restore: Option<Restore>,
     pub last_read: Readability,
@@ -33,9 +35,9 @@ pub(super) struct SealedSource {
 }
 
 impl SealedSource {
-    pub fn new(branch: Branch) -> Self {
+    pub fn new(branch: Branch, fork: Fork) -> Self {
         let (last_read, changed_at) = Default::default();
-        Self { branch, restore: None, last_read, is_finished: false, remaining_stripe_count: 0, changed_at }
+        Self { branch, fork, restore: None, last_read, is_finished: false, remaining_stripe_count: 0, changed_at }
     }
 
     pub fn record_failure(&mut self, now: Instant) {

@@ -98,11 +98,11 @@ impl View {
     /// Applies the `entries` of one record to its `state` before them.
     pub fn replay_entries(&self, state: KeyState, entries: impl Iterator<Item = Result<LogEntry>>) -> Result<KeyState> {
         let mut replay = RecordReplay::new(state);
-        let has_gaps = self.segments.iter().any(|segment| segment.has_gaps);
+        let has_gaps = self.segments.iter().any(|segment| segment.has_gaps) || self.erasures.has_entries_erased_alone();
         for entry in entries {
             let entry = entry?;
             REPLAYED_BYTES.set(REPLAYED_BYTES.get() + get_raw_size(&entry) as u64);
-            // After a forced recovery, an entry may depend on one that was lost. It then has no effect.
+            // After a forced recovery, an entry may depend on one that was lost or erased. It then has no effect.
             let fallback = has_gaps.then(|| replay.clone());
             let report_conflict = |source| StoreError::InconsistentLog { position: entry.position, source };
             replay = replay.apply_entry(&entry).or_else(|source| fallback.ok_or_else(|| report_conflict(source)))?;

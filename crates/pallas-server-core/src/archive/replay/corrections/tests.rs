@@ -1,0 +1,207 @@
+use pallas_codec::entry::Operation::{self, Delete, Increment, Patch, Put};
+use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
+use pallas_wire::compatibility::FormatLevel;
+use pallas_wire::query::{ChangeFilter, Query, QueryResult};
+use pallas_wire::write::{AdmittedWrite, Change, Write};
+
+use super::super::SalvagedWrite;
+use super::super::history::create_resolution_key;
+use super::super::test_replay::{read_stripes, salvage_source};
+use crate::erasure::test_log::{TestLog, create_key};
+
+/// A branch, and the log that a forced recovery has continued from its start.
+struct Site {
+    log: TestLog,
+    branch: TestLog,
+    fork_position: WritePosition,
+    format_level: FormatLevel,
+}
+
+fn create_change(id: &str, operation: Operation, value: &str) -> Change {
+    Change::new(create_key(id), operation, value.to_owned())
+}
+
+fn create_write(device: &str, sequence: u64, changes: Vec<Change>) -> AdmittedWrite {
+    let id = WriteId { producer: ProducerId([device.as_bytes()[0]; 12]), sequence };
+    AdmittedWrite::new(Write { id, previous_producer_write: None, time_ms: 0, changes }, device.into())
+}
+
+fn list_conflicts(log: &TestLog) -> Vec<(String, Outcome, Option<bytes::Bytes>)> {
+    let query = Query::Conflicts { filter: ChangeFilter::default(), after: WritePosition(0), limit: 100 };
+    let QueryResult::Conflicts(page) = log.run_query(query) else { unreachable!() };
+    let conflicts = page.items.into_iter().map(|item| (item.entry, item.previous.map(|record| record.value)));
+    conflicts.map(|(entry, previous)| (entry.key.id, entry.outcome, previous)).collect()
+}
+
+impl Site {
+    fn new(log: TestLog) -> Self {
+        Self { branch: log.clone(), fork_position: log.get_position(), log, format_level: FormatLevel::CURRENT }
+    }
+
+    fn with_count(count: u32) -> Self {
+        let mut log = TestLog::default();
+        log.save_change("1", Put, &format!(r#"{{"count":{count}}}"#));
+        Self::new(log)
+    }
+
+    /// Saves a write in the branch, and returns it as a batch has it.
+    fn save_in_branch(&mut self, device: &str, changes: Vec<Change>) -> SalvagedWrite {
+        let position = WritePosition(self.branch.get_position().0 + 1);
+        let admitted = create_write(device, position.0, changes);
+        self.branch.append_writes(std::slice::from_ref(&admitted));
+        SalvagedWrite::from_batch(admitted, position)
+    }
+
+    fn read_stripes(&self) -> Vec<SalvagedWrite> {
+        read_stripes(&self.branch, self.fork_position.0 + 1..=self.branch.get_position().0)
+    }
+
+    fn salvage_source(&mut self, writes: Vec<SalvagedWrite>) {
+        salvage_source(&mut self.log, self.fork_position, writes, self.format_level);
+    }
+
+    #[track_caller]
+    fn assert_log_matches_branch(&self) {
+        let read_state = |log: &TestLog| (["1", "2"].map(|id| log.read_value(create_key(id))), list_conflicts(log));
+        assert_eq!(read_state(&self.log), read_state(&self.branch));
+    }
+}
+
+#[test]
+fn stripes_batches_and_outboxes_may_return_in_any_order() {
+    for (are_stripes_first, has_outbox) in [(true, false), (false, false), (false, true)] {
+        let mut site = Site::with_count(100);
+        site.save_in_branch("ana", vec![create_change("1", Put, r#"{"count":500}"#)]);
+        site.save_in_branch("ana", vec![create_change("2", Put, r#"{"dose":10}"#)]);
+        let stripes = site.read_stripes();
+        let batches = [("1", Increment, r#"{"count":-10}"#), ("2", Patch, r#"{"dose":20}"#)]
+            .map(|(id, operation, value)| site.save_in_branch("ben", vec![create_change(id, operation, value)]));
+        if has_outbox {
+            site.log.append_writes(&batches.clone().map(|salvaged| salvaged.admitted));
+        }
+
+        let sources =
+            if are_stripes_first || has_outbox { [stripes, batches.into()] } else { [batches.into(), stripes] };
+        sources.into_iter().for_each(|writes| site.salvage_source(writes));
+
+        site.assert_log_matches_branch();
+    }
+}
+
+#[test]
+fn a_precondition_is_met_by_a_version_inside_a_batch_or_by_own_writes() {
+    let mut site = Site::with_count(0);
+    let mut batches = vec![site.save_in_branch("ana", ["1", "2"].map(|id| create_change(id, Put, "{}")).into())];
+    let version = Some(WritePosition(2));
+    for (value, read_version) in [(r#"{"a":1}"#, None), (r#"{"a":2}"#, version)] {
+        let change = Change { if_version: version, read_version, ..create_change("1", Put, value) };
+        batches.push(site.save_in_branch("ana", vec![change]));
+    }
+    assert_eq!(list_conflicts(&site.branch), []);
+
+    site.salvage_source(batches);
+
+    site.assert_log_matches_branch();
+}
+
+#[test]
+fn the_positions_of_batches_are_aligned_with_the_writes_that_the_log_shares() {
+    let mut site = Site::with_count(0);
+    let shared = site.save_in_branch("ana", vec![create_change("2", Put, "{}")]);
+    let mut site = Site::new(site.branch);
+    let first = site.save_in_branch("ana", vec![create_change("1", Put, "{}")]);
+    let change = Change { if_version: Some(site.branch.get_position()), ..create_change("1", Put, r#"{"a":1}"#) };
+    let second = site.save_in_branch("ben", vec![change]);
+
+    let batches = [shared, first, second].into_iter().zip(site.fork_position.0 + 1..);
+    site.salvage_source(
+        batches.map(|(write, position)| SalvagedWrite::from_batch(write.admitted, WritePosition(position))).collect(),
+    );
+
+    site.assert_log_matches_branch();
+}
+
+#[test]
+fn an_attachment_replaces_one_that_is_hidden() {
+    let mut log = TestLog::default();
+    log.save_patient("old");
+    log.save_change("1", Delete, "");
+    let mut site = Site::new(log);
+    site.branch.save_photo("new");
+    site.branch.save_change("1", Put, "{}");
+
+    site.salvage_source(site.read_stripes());
+
+    assert!(site.log.has_photo("new"));
+}
+
+#[test]
+fn a_salvaged_deletion_hides_no_attachment_of_this_log() {
+    let mut site = Site::with_count(0);
+    site.branch.save_change("1", Delete, "");
+    site.log.save_photo("new");
+
+    site.salvage_source(site.read_stripes());
+
+    assert!(site.log.has_photo("new"));
+    assert_eq!(list_conflicts(&site.log).len(), 1);
+}
+
+#[test]
+fn conflicts_stay_open_or_resolved() {
+    for (format_level, is_sealed) in
+        [FormatLevel::V0_3, FormatLevel::V0_4].into_iter().flat_map(|level| [(level, false), (level, true)])
+    {
+        let mut site = Site { format_level, ..Site::with_count(0) };
+        let overwrite = Change { read_version: Some(WritePosition(1)), ..create_change("1", Put, r#"{"a":2}"#) };
+        let rejected = Change { if_version: Some(WritePosition(1)), ..create_change("2", Put, "{}") };
+        let changes = [
+            create_change("1", Put, r#"{"a":1}"#),
+            overwrite,
+            rejected,
+            Change::new(create_resolution_key(WritePosition(4)), Put, "{}"),
+        ];
+        let batches = ["ana", "ben"]
+            .into_iter()
+            .cycle()
+            .zip(changes)
+            .map(|(device, change)| site.save_in_branch(device, vec![change]))
+            .collect();
+        assert_eq!(list_conflicts(&site.branch), [("1".into(), Outcome::Overwrote, Some(r#"{"a":1}"#.into()))]);
+
+        site.salvage_source(if is_sealed { site.read_stripes() } else { batches });
+
+        site.assert_log_matches_branch();
+    }
+}
+
+#[test]
+fn a_rival_of_one_record_leaves_the_others_of_its_batch_as_the_branch_showed_them() {
+    let mut site = Site::with_count(0);
+    site.save_in_branch("ana", ["1", "2"].map(|id| create_change(id, Put, "{}")).into());
+    site.log.save_change("1", Put, r#"{"count":1}"#);
+
+    site.salvage_source(site.read_stripes());
+
+    assert_eq!(["1", "2"].map(|id| site.log.read_value(create_key(id)).unwrap()), [r#"{"count":1}"#, "{}"]);
+    assert_eq!(list_conflicts(&site.log), [("1".into(), Outcome::Conflict, Some(r#"{"count":1}"#.into()))]);
+}
+
+#[test]
+fn an_edit_that_precedes_its_salvaged_creation_is_applied_once_unless_its_author_may_have_missed_a_write() {
+    for (editor, expected_value, expected_conflict_count) in
+        [("ben", r#"{"count":7}"#, 0), ("eva", r#"{"count":5}"#, 2)]
+    {
+        let mut site = Site::with_count(0);
+        site.save_in_branch("ana", vec![create_change("2", Put, r#"{"count":0}"#)]);
+        site.save_in_branch(editor, vec![create_change("2", Increment, r#"{"count":5}"#)]);
+        let create_edit =
+            |sequence| create_write("ben", sequence, vec![create_change("2", Increment, r#"{"count":1}"#)]);
+        site.log.append_writes(&[10, 11].map(create_edit));
+
+        (0..2).for_each(|_| site.salvage_source(site.read_stripes()));
+
+        assert_eq!(site.log.read_value(create_key("2")).unwrap(), expected_value);
+        assert_eq!(list_conflicts(&site.log).len(), expected_conflict_count);
+    }
+}

@@ -1,0 +1,153 @@
+//! Reads the unsealed batches of another branch, and finds the positions that their writes had there.
+
+use std::collections::BTreeMap;
+
+use pallas_codec::entry::WritePosition;
+use pallas_wire::ids::{BatchPosition, LogPoint};
+use pallas_wire::register::branch::Branch;
+use pallas_wire::register::fork::Fork;
+use pallas_wire::register::{Extent, ExtentId, RegisterValue, Version};
+use pallas_wire::simulation::RareState;
+use pallas_wire::time::Instant;
+
+use crate::archive::SalvagedWrite;
+use crate::context::Context;
+use crate::effect::Effect;
+use crate::membership::roster::Roster;
+use crate::tail::{EncryptedBatch, ExtentReader, LogBuilder};
+
+/// Consecutive extents of one branch.
+pub(super) struct Tail<'a> {
+    /// That of a recorded state, or the epoch of a loss report with the counter 0, which no value has.
+    pub version: Version,
+    /// Not empty.
+    pub extents: &'a [Extent],
+    fork: Fork,
+    /// The position of the write before the first batch, if it is known.
+    previous_position: Option<WritePosition>,
+}
+
+/// Lists the tails of the loss reports and of the recorded states of `value`.
+pub(super) fn list_tails(value: &RegisterValue) -> Vec<Tail<'_>> {
+    let create_fork = |extents: &[Extent], position| Some(Fork { branch: extents.last()?.id.epoch.branch(), position });
+    let mut tails = Vec::new();
+    for report in &value.loss_reports {
+        let (version, extents) = (Version { epoch: report.epoch, counter: 0 }, &report.quarantined_extents[..]);
+        let (fork, previous_position) = (create_fork(extents, report.restore_point), Some(report.restore_point));
+        tails.extend(fork.map(|fork| Tail { version, extents, fork, previous_position }));
+    }
+    for state @ &Branch { version, .. } in &value.branches {
+        // The extents that the state's own recoveries gave up follow its open extent.
+        let mut runs = state.extents.split_inclusive(|extent| extent.end.is_none());
+        let (fork, previous_position) = (value.find_fork(state), Some(state.archive.sealed.write));
+        tails.extend(runs.next().map(|extents| Tail { version, extents, fork, previous_position }));
+        tails.extend(runs.filter_map(|extents| {
+            Some(Tail { version, extents, fork: create_fork(extents, fork.position)?, previous_position: None })
+        }));
+    }
+    tails
+}
+
+#[derive(Debug)]
+pub(super) struct TailSource {
+    pub readers: Vec<ExtentReader>,
+    pub fork: Fork,
+    pub start_time: Instant,
+    batches: BatchSequence,
+}
+
+impl TailSource {
+    pub fn start(context: &mut Context, roster: &Roster, tail: Tail<'_>, start_time: Instant) -> Self {
+        let mut readers = Vec::from_iter(tail.extents.iter().cloned().map(ExtentReader::new));
+        for reader in &mut readers {
+            roster
+                .list_online_members()
+                .into_iter()
+                .for_each(|member| reader.request_inventory(context, roster, member));
+        }
+        context.emit_effect(Effect::LoadBatches);
+        let batches = BatchSequence::new(tail.extents[0].start, tail.previous_position);
+        Self { readers, fork: tail.fork, start_time, batches }
+    }
+
+    /// Returns the writes of newly decoded batches, and again those whose positions have become known. The sealed
+    /// positions of `states` bound the unknown ones.
+    pub fn take_writes(
+        &mut self,
+        roster: &Roster,
+        states: &[Branch],
+        write_counts: &mut BTreeMap<ExtentId, usize>,
+    ) -> Vec<SalvagedWrite> {
+        let mut writes = Vec::new();
+        for reader in &mut self.readers {
+            for batch in reader.take_batches_when_idle(roster) {
+                RareState::BatchSalvaged.record();
+                let states = states.iter().filter(|state| state.version.epoch.branch() == self.fork.branch);
+                let seals =
+                    states.map(|state| state.archive.sealed).filter(|sealed| sealed.batch >= batch.batch.position);
+                let max_position = seals.map(|sealed| sealed.write).min();
+                *write_counts.entry(reader.extent().id).or_default() +=
+                    self.batches.add_batch(batch, max_position, &mut writes);
+            }
+        }
+        writes
+    }
+}
+
+/// Decodes batches that arrive in any order.
+#[derive(Debug)]
+struct BatchSequence {
+    /// Ends before the first missing batch. It is `None` if the position of the first write is unknown.
+    contiguous_log: Option<LogBuilder>,
+    /// Has the other batches in the order of their arrival.
+    log_after_gap: LogBuilder,
+    /// Those batches, until `contiguous_log` reaches them.
+    batches_after_gap: BTreeMap<BatchPosition, EncryptedBatch>,
+}
+
+impl BatchSequence {
+    fn new(first_batch: BatchPosition, previous_position: Option<WritePosition>) -> Self {
+        let batch = BatchPosition(first_batch.0.saturating_sub(1));
+        Self {
+            contiguous_log: previous_position
+                .map(|write| LogBuilder::new(LogPoint { batch, write, ..LogPoint::default() })),
+            log_after_gap: LogBuilder::new(LogPoint::default()),
+            batches_after_gap: BTreeMap::new(),
+        }
+    }
+
+    /// Adds to `writes` those of `batch` and of the later batches whose gap it closes. Returns the count of the former.
+    fn add_batch(
+        &mut self,
+        batch: EncryptedBatch,
+        max_position: Option<WritePosition>,
+        writes: &mut Vec<SalvagedWrite>,
+    ) -> usize {
+        let (position, initial_length) = (batch.batch.position, writes.len());
+        let Some(log) = self.contiguous_log.as_mut().filter(|log| log.end().batch.next() == position) else {
+            self.batches_after_gap.extend(self.contiguous_log.is_some().then(|| (position, batch.clone())));
+            let mut offset = 0;
+            for admitted in self.log_after_gap.append_batch(batch).writes {
+                let position_count = admitted.write.position_count();
+                writes.push(SalvagedWrite::from_batch_after_gap(admitted, position, offset, max_position));
+                offset += position_count;
+            }
+            return writes.len() - initial_length;
+        };
+        append_contiguous_batch(log, batch, writes);
+        let write_count = writes.len() - initial_length;
+        while let Some(later) = self.batches_after_gap.remove(&log.end().batch.next()) {
+            append_contiguous_batch(log, later, writes);
+        }
+        write_count
+    }
+}
+
+fn append_contiguous_batch(log: &mut LogBuilder, batch: EncryptedBatch, writes: &mut Vec<SalvagedWrite>) {
+    let mut position = WritePosition(log.end().write.0 + 1);
+    for admitted in log.append_batch(batch).writes {
+        let position_count = admitted.write.position_count();
+        writes.push(SalvagedWrite::from_batch(admitted, position));
+        position.0 += position_count;
+    }
+}

@@ -1,0 +1,228 @@
+//! The log that a forced recovery has continued, to which the sources and the outboxes of a branch return.
+
+use std::cell::RefCell;
+use std::collections::{BTreeSet, VecDeque};
+
+use pallas_codec::entry::{Operation, ProducerId, WriteId, WritePosition};
+use pallas_server_core::archive::{QueryFailure, Replay, SalvagedWrite};
+use pallas_server_core::erasure::SERVER_AUTHOR;
+use pallas_wire::attachment::Attachment;
+use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
+use pallas_wire::compatibility::FormatLevel;
+use pallas_wire::erasure::{BranchPosition, WriteFilter};
+use pallas_wire::ids::BatchPosition;
+use pallas_wire::register::fork::Fork;
+use pallas_wire::write::{AdmittedWrite, Change, UNMATCHED_VERSION, Write};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::branch::{Branch, COLLECTION, DEVICE_NAMES, LoggedWrite, RECORD_IDS, State};
+use super::log::{Log, create_key};
+
+/// This log's own writes put this value.
+const OWN_VALUE: &str = r#"{"own":1}"#;
+
+pub struct RecoveredSite<'a> {
+    rng: ChaCha8Rng,
+    branch: &'a Branch,
+    pub log: Log,
+    sources: Vec<Vec<SalvagedWrite>>,
+    outboxes: Vec<VecDeque<LoggedWrite>>,
+    /// The records that this log may write too.
+    pub contested_ids: BTreeSet<&'static str>,
+}
+
+fn read_batches(writes: &[LoggedWrite]) -> Vec<SalvagedWrite> {
+    writes.iter().map(|(admitted, position)| SalvagedWrite::from_batch(admitted.clone(), *position)).collect()
+}
+
+impl<'a> RecoveredSite<'a> {
+    pub fn new(seed: u64, branch: &'a Branch) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(!seed);
+        let contested_count = rng.random_range(0..3);
+        let contested_ids = RECORD_IDS.choose_multiple(&mut rng, contested_count).copied().collect();
+        let unsealed_writes = &branch.states[branch.states.len() - 1].unsealed_writes;
+        let surviving_names = DEVICE_NAMES.into_iter().filter(|_| rng.random_bool(0.5));
+        let list_writes =
+            |name| unsealed_writes.iter().filter(|(admitted, _)| &*admitted.device == name).cloned().collect();
+        let outboxes = surviving_names.map(list_writes).collect();
+        let mut site = Self { rng, branch, log: Log::new(!seed), sources: Vec::new(), outboxes, contested_ids };
+        site.restore_shared_writes();
+        branch.states.iter().for_each(|state| site.add_sources(state));
+        site.sources.shuffle(&mut site.rng);
+        site
+    }
+
+    /// Gives up random stripes of the shared history, in a quarter of the seeds.
+    fn restore_shared_writes(&mut self) {
+        let has_losses = self.rng.random_bool(0.25);
+        self.log.max_block_bytes = 500;
+        for admitted in &self.branch.shared_writes {
+            self.log.append_write(admitted);
+            if has_losses && self.rng.random_bool(0.15) {
+                self.log.seal_tail();
+            }
+        }
+        if has_losses {
+            self.log.seal_tail();
+            self.log.give_up_stripes();
+            self.sources.push(self.branch.sealed_shared_writes.clone());
+        }
+        self.log.max_block_bytes = u64::MAX;
+    }
+
+    /// Adds the stripes and the batches of `state`, and sometimes a part of them that follows a gap.
+    fn add_sources(&mut self, State { sealed_writes, unsealed_writes }: &State) {
+        self.sources.extend([sealed_writes.clone(), read_batches(unsealed_writes)]);
+        if self.rng.random_bool(0.3) {
+            self.sources.push(sealed_writes[self.rng.random_range(0..=sealed_writes.len())..].into());
+        }
+        if self.rng.random_bool(0.3) {
+            let later_writes = unsealed_writes[self.rng.random_range(0..=unsealed_writes.len())..].iter().cloned();
+            let read_write = |(admitted, position): LoggedWrite| {
+                SalvagedWrite::from_batch_after_gap(admitted, BatchPosition(position.0), 0, None)
+            };
+            self.sources.push(later_writes.map(read_write).collect());
+        }
+    }
+
+    pub fn salvage_all_sources(&mut self) {
+        while let Some(writes) = self.sources.pop() {
+            (0..self.rng.random_range(0..4)).for_each(|_| self.log_other_writes());
+            if !self.salvage_source(&writes, true) {
+                self.sources.insert(self.rng.random_range(0..=self.sources.len()), writes);
+            }
+        }
+        self.log_survey();
+    }
+
+    fn log_survey(&mut self) {
+        self.log.plan_survey().iter().for_each(|admitted| self.log.append_write(admitted));
+    }
+
+    pub fn salvage_batches_again(&mut self) {
+        let state = &self.branch.states[self.branch.states.len() - 1];
+        self.salvage_source(&read_batches(&state.unsealed_writes), false);
+    }
+
+    /// Returns false if a restart has interrupted the salvage.
+    fn salvage_source(&mut self, writes: &[SalvagedWrite], has_faults: bool) -> bool {
+        let mut replay = Replay::new(Fork { branch: 0, position: self.branch.fork_position }, FormatLevel::CURRENT);
+        let mut pages = writes.chunks(self.rng.random_range(1..=2 * writes.len() + 1)).map(Some).chain([None]);
+        let restart_count =
+            if has_faults && self.rng.random_bool(0.3) { self.rng.random_range(0..40) } else { u32::MAX };
+        for plan_count in 0.. {
+            assert!(plan_count < 10_000, "the replay does not end");
+            if !replay.has_work() {
+                match pages.next() {
+                    Some(Some(page)) => replay.push_writes(page.into()),
+                    Some(None) => replay.finish_source(),
+                    None => break,
+                }
+            }
+            let mut planned = self.plan_writes(&mut replay, has_faults);
+            if plan_count == restart_count {
+                planned.truncate(self.rng.random_range(0..=planned.len()));
+                self.admit_salvaged_writes(planned);
+                self.log.seal_tail();
+                return false;
+            }
+            self.admit_salvaged_writes(planned);
+            if has_faults && self.rng.random_bool(0.05) {
+                self.log_other_writes();
+            }
+        }
+        true
+    }
+
+    fn plan_writes(&mut self, replay: &mut Replay, has_faults: bool) -> Vec<AdmittedWrite> {
+        let rng = RefCell::new(&mut self.rng);
+        let run_query = |query| match has_faults && rng.borrow_mut().random_bool(0.002) {
+            true => Err(QueryFailure("injected".into())),
+            false => Ok(self.log.run_query(query)),
+        };
+        replay.plan_writes(&run_query).unwrap_or_default()
+    }
+
+    /// Checks that only an erasure replaces a value that this log has written (rule F5).
+    fn admit_salvaged_writes(&mut self, planned: Vec<AdmittedWrite>) {
+        for mut admitted in planned {
+            let has_own_value = |log: &Log, id| {
+                log.find_record(&create_key(COLLECTION, id)).is_some_and(|record| record.value == OWN_VALUE)
+            };
+            let own_ids = Vec::from_iter(self.contested_ids.iter().filter(|id| has_own_value(&self.log, id)));
+            WriteFilter::new(self.log.store.get_erasures()).filter_write(&mut admitted, |_, _| true);
+            let previous_position = self.log.get_position();
+            if !self.log.has_write(&admitted) {
+                self.log.append_write(&admitted);
+            }
+            let erasures = self.log.store.get_erasures();
+            for id in own_ids {
+                let is_erased = erasures.is_erased(&create_key(COLLECTION, id), previous_position);
+                assert!(is_erased || has_own_value(&self.log, id), "{admitted:?} has replaced the newer value of {id}");
+            }
+        }
+    }
+
+    fn log_other_writes(&mut self) {
+        match self.rng.random_range(0..4) {
+            0 => self.log_survey(),
+            1 => self.put_contested_record(),
+            _ if self.outboxes.is_empty() => {}
+            _ => {
+                let index = self.rng.random_range(0..self.outboxes.len());
+                let write_count = self.rng.random_range(0..=self.outboxes[index].len());
+                let writes = Vec::from_iter(self.outboxes[index].drain(..write_count));
+                writes.into_iter().for_each(|write| self.offer_write(write));
+            }
+        }
+    }
+
+    fn put_contested_record(&mut self) {
+        let Some(&&id) = Vec::from_iter(&self.contested_ids).choose(&mut self.rng) else { return };
+        let changes = vec![Change::new(create_key(COLLECTION, id), Operation::Put, OWN_VALUE)];
+        let id = WriteId { producer: ProducerId(self.rng.random()), sequence: 1 };
+        let write = Write { id, previous_producer_write: None, time_ms: 0, changes };
+        self.log.append_write(&AdmittedWrite::new(write, "new".into()));
+    }
+
+    /// Returns whether `admitted`, at `position` of the branch, uploads to a record whose earlier marker the log lacks.
+    /// Nothing shows that its author knew of that marker, which may then erase the upload.
+    fn is_upload_ahead_of_marker(&self, admitted: &AdmittedWrite, position: WritePosition) -> bool {
+        let mut uploads =
+            admitted.write.changes.iter().filter_map(|change| Attachment::parse(&change.key, &change.value));
+        let Some(upload) = uploads.next() else { return false };
+        let mut deletions = self.branch.log.list_entries(Some(COLLECTION)).into_iter();
+        deletions.any(|entry| {
+            (&*entry.device, &entry.key.id) == (SERVER_AUTHOR, &upload.key.id)
+                && entry.position < position
+                && self.log.store.find_receipts(&[entry.write_id]).unwrap().is_empty()
+        })
+    }
+
+    /// Logs a write of an outbox as its device converts it (rule F7), and as the server filters it (rule E4).
+    fn offer_write(&mut self, (mut admitted, position): LoggedWrite) {
+        if self.is_upload_ahead_of_marker(&admitted, position) {
+            return;
+        }
+        let shared = self.branch.fork_position;
+        for change in &mut admitted.write.changes {
+            if change.if_version > Some(shared) {
+                change.if_version = Some(if change.follows_own_writes() { shared } else { UNMATCHED_VERSION });
+            }
+            change.read_version = change.read_version.min(Some(shared));
+            if change.key.collection == RESOLVED_CONFLICT_COLLECTION
+                && WritePosition(change.key.id.parse().unwrap()) > shared
+            {
+                change.operation = Operation::Patch;
+            }
+        }
+        let (known, time_ms) = (BranchPosition { branch: 0, position }, admitted.write.time_ms);
+        let mut filter = WriteFilter::new(self.log.store.get_erasures());
+        filter.filter_write(&mut admitted, |_, erasure| erasure.is_known(known, shared, time_ms));
+        if !self.log.has_write(&admitted) {
+            self.log.append_write(&admitted);
+        }
+    }
+}
