@@ -132,6 +132,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "open bug")]
+    fn a_page_of_level_3_keeps_the_last_credential() {
+        let (member, peer) = (create_member(0), Peer::new(PublicKey([99; 32]), "device", Role::Device));
+        let [mut first, mut second] = [(); 2].map(|()| Presence::new(Duration::from_secs(3600)));
+        first.set_online(Instant::default(), member, peer.name.clone());
+        first.record_credential(member, &peer);
+
+        second.restore_page(&first.encode_changed_page(FormatLevel::V0_3).unwrap()).unwrap();
+
+        let key = second.get_device(member.into()).unwrap().get_credential_key();
+        assert_eq!(key, peer.key, "open bug: the device is listed under its first key");
+    }
+
+    #[test]
     fn the_next_server_knows_which_absent_devices_are_readmitted_or_given_up() {
         let (now, members @ [readmitted, revoked, _]) = (Instant::default(), [0, 1, 2].map(create_member));
         let [mut first, mut second] = [(); 2].map(|()| Presence::new(Duration::from_secs(3600)));
