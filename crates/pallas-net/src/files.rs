@@ -96,6 +96,10 @@ pub fn create_directory_if_absent(path: &Path) -> io::Result<()> {
     fs::create_dir(path).or_else(|error| if path.is_dir() { Ok(()) } else { Err(error) })
 }
 
+pub fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 pub fn remove_file_if_present(path: &Path) -> io::Result<()> {
     ignore_not_found(fs::remove_file(path))
 }

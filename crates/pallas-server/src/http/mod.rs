@@ -16,6 +16,7 @@ use axum::routing::get;
 use axum::{Extension, Json, Router};
 use pallas_net::document::Document;
 use pallas_net::rate_limit::RateLimiter;
+use pallas_status::finding::Finding;
 use pallas_status::server::DEFAULT_DEVICE_ROWS;
 use pallas_status::{metrics, page};
 use parking_lot::Mutex;
@@ -43,10 +44,23 @@ pub(crate) async fn start_services(
     start_listener(address, StatusSource { is_redacted: !has_public_device_names, ..source }).await
 }
 
+/// Answers every request with the `error` that keeps the server `name` from starting, until the future is dropped.
+pub(crate) async fn serve_start_error(address: SocketAddr, name: &str, error: &anyhow::Error) -> Result<()> {
+    let finding = Finding::describe_server_fault(error);
+    // A connection that stayed open would outlive the error.
+    let (code, headers) = (StatusCode::SERVICE_UNAVAILABLE, [(header::CONNECTION, "close")]);
+    let page = (code, headers.clone(), page::HEADERS, page::render_finding_page(name, &finding));
+    let router = Router::new().route("/", get(page)).fallback((code, headers, finding.to_string()));
+    Ok(axum::serve(bind_listener(address).await?, router).await?)
+}
+
+async fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
+    let result = TcpListener::bind(address).await;
+    result.with_context(|| format!("cannot listen on TCP address {address}; choose another with --http"))
+}
+
 async fn start_listener(address: SocketAddr, source: StatusSource) -> Result<SocketAddr> {
-    let listener = TcpListener::bind(address)
-        .await
-        .with_context(|| format!("cannot listen on TCP address {address}; choose another with --http"))?;
+    let listener = bind_listener(address).await?;
     let local_address = listener.local_addr()?;
     let limiter = RateLimiter::new(MAX_REQUEST_RATE, Duration::from_secs(1) / MAX_REQUEST_RATE);
     let router = Router::new()

@@ -3,11 +3,11 @@
 mod event_loop;
 mod genesis_file;
 mod read_pool;
+mod storage;
 mod store_worker;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use pallas_net::{Credential, DataDirectory, ServerNetworkOptions};
@@ -19,16 +19,14 @@ use tokio::sync::mpsc;
 
 use self::event_loop::{EventLoop, Inputs};
 use self::genesis_file::GenesisFile;
+use self::storage::ServerStorage;
 use self::store_worker::StoreWorker;
 use crate::admin::AdminService;
-use crate::archive::ArchiveExecutor;
-use crate::copy::CopyWriter;
 use crate::copy::backup::schedule::BackupSchedule;
 use crate::copy::backup::source::BackupSource;
 use crate::disk_watchdog::DiskWatchdog;
 use crate::handle::ServerHandle;
 use crate::http::StatusSource;
-use crate::store::RecordStore;
 
 /// The version of the layout of a server's data directory.
 const DIRECTORY_FORMAT_VERSION: u32 = 1;
@@ -79,19 +77,25 @@ pub fn initialize_site(credential_path: &Path, data_directory: &Path) -> Result<
 
 /// Runs a server until `shutdown` completes. The state machine runs in the calling task.
 pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = ()>) -> Result<()> {
+    let mut shutdown = std::pin::pin!(shutdown);
+    let (sender, completions) = mpsc::unbounded_channel();
+    let sender = CompletionSender(sender);
+    let ServerStorage { directory, store, copy, archive } = tokio::select! {
+        storage = ServerStorage::open_when_space_is_free(&options, &sender) => storage?,
+        () = &mut shutdown => return Ok(()),
+    };
     let ServerOptions {
         credential,
         data_directory,
-        seed_directory,
         backup_directory,
         network,
         http_address,
         report_url,
         has_public_device_names,
         archive: archive_config,
+        ..
     } = options;
     let data_key = credential.data_key()?;
-    let directory = DataDirectory::open(&data_directory, &credential, DIRECTORY_FORMAT_VERSION)?;
     let genesis_file = GenesisFile::new(directory.path(), data_key.clone());
     let disk_watchdog = DiskWatchdog::new(directory.path());
     let merge_policy = archive_config.merge_policy;
@@ -103,30 +107,10 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
         archive: archive_config,
         random_seed: rand::random(),
     };
-
-    let (sender, completions) = mpsc::unbounded_channel();
-    let sender = CompletionSender(sender);
-    let store = Arc::new(RecordStore::open(directory.join("records"), data_key)?);
-    if config.archive.defers_attachments {
-        store.allow_pending_attachments();
-    }
-    let store_worker = StoreWorker::start(store.clone(), sender.clone())?;
-    let copy_sender = sender.clone();
-    let copy =
-        CopyWriter::start(directory.path(), seed_directory.clone(), data_key, move |event| copy_sender.send(event))?;
+    let store_worker = StoreWorker::start(store.clone(), sender)?;
     let mut server = Server::new(Instant::default(), config);
     copy.list_local_values().into_iter().for_each(|local| server.add_local_value(local));
     server.add_seed_values(copy.list_seed_values());
-    let retaining_copy = copy.clone();
-    let on_archive_event = move |event| sender.send(Event::Archive(event));
-    let archive = ArchiveExecutor::new(
-        directory.path(),
-        seed_directory.as_deref(),
-        data_key.clone(),
-        store.clone(),
-        move || retaining_copy.list_retained_stripes(),
-        on_archive_event,
-    )?;
 
     let (endpoint, network_events) = pallas_net::start_server(&credential, network)?;
     let (handle, calls) = ServerHandle::create();

@@ -16,20 +16,19 @@ pub(super) struct BlockCandidates {
     pub unresolved_ids: Vec<String>,
 }
 
-impl BlockCandidates {
-    /// Adds the terms of the newest of a record's `versions` that set the field.
-    fn add_record(&mut self, definition: &IndexDefinition, versions: &[LogEntry]) {
-        for entry in versions.iter().rev() {
-            let id = &entry.key.id;
-            match find_entry_terms(definition, entry) {
-                None => return self.unresolved_ids.push(id.clone()),
-                Some(terms) if terms.is_empty() => {}
-                Some(terms) => {
-                    return self.cursors.extend(terms.into_iter().map(|term| IndexCursor { term, id: id.clone() }));
-                }
-            }
-        }
-    }
+/// The memory that the candidates of one block may take if they are collected at once.
+const MAX_BLOCK_CANDIDATE_BYTES: usize = 128 << 20;
+
+/// What one record contributes to an index.
+pub(super) enum Candidate<'a> {
+    Row(IndexCursor),
+    /// The id of a record whose terms only its state shows.
+    Unresolved(&'a str),
+}
+
+/// Returns the memory that `row` takes.
+pub(super) fn measure_row(row: &IndexCursor) -> usize {
+    size_of::<IndexCursor>() + row.term.0.len() + row.id.len()
 }
 
 /// Returns the terms that `entry` gave its record, or `None` if only the record's state shows them.
@@ -44,12 +43,12 @@ pub(super) fn find_entry_terms(definition: &IndexDefinition, entry: &LogEntry) -
     (!increments_field && !may_have_external_value(entry)).then_some(terms)
 }
 
-/// Scans `block` once, and returns its candidates for each of `definitions`.
-pub(super) fn collect_block_candidates(
+/// Scans `block` once, and passes each candidate to `visit` with the index of its definition in `definitions`.
+pub(super) fn visit_block_candidates(
     block: &Block,
     definitions: &[&IndexDefinition],
-) -> Result<Vec<BlockCandidates>> {
-    let mut candidate_lists = vec![BlockCandidates::default(); definitions.len()];
+    mut visit: impl FnMut(usize, Candidate<'_>) -> Result<()>,
+) -> Result<()> {
     let (mut entries, mut versions) = (block.scan_all().peekable(), Vec::new());
     while let Some(entry) = entries.next().transpose()? {
         if replaces_record(&entry) {
@@ -57,13 +56,45 @@ pub(super) fn collect_block_candidates(
         }
         let is_last_version = !matches!(entries.peek(), Some(Ok(next)) if next.key == entry.key);
         versions.push(entry);
-        if is_last_version {
-            for (definition, candidates) in definitions.iter().zip(&mut candidate_lists) {
-                candidates.add_record(definition, &versions);
-            }
-            versions.clear();
+        if !is_last_version {
+            continue;
         }
+        let id = &versions[0].key.id;
+        for (index, definition) in definitions.iter().enumerate() {
+            // The newest version that sets the field has its terms.
+            let mut term_lists = versions.iter().rev().map(|entry| find_entry_terms(definition, entry));
+            match term_lists.find(|terms| terms.as_ref().is_none_or(|terms| !terms.is_empty())) {
+                None => {}
+                Some(None) => visit(index, Candidate::Unresolved(id))?,
+                Some(Some(terms)) => terms
+                    .into_iter()
+                    .try_for_each(|term| visit(index, Candidate::Row(IndexCursor { term, id: id.clone() })))?,
+            }
+        }
+        versions.clear();
     }
+    Ok(())
+}
+
+/// Returns the candidates of `block` for each of `definitions`. Fails if they exceed [`MAX_BLOCK_CANDIDATE_BYTES`].
+pub(super) fn collect_block_candidates(
+    block: &Block,
+    definitions: &[&IndexDefinition],
+) -> Result<Vec<BlockCandidates>> {
+    let (mut candidate_lists, mut byte_count) = (vec![BlockCandidates::default(); definitions.len()], 0);
+    visit_block_candidates(block, definitions, |index, candidate| {
+        match candidate {
+            Candidate::Row(row) => {
+                byte_count += measure_row(&row);
+                candidate_lists[index].cursors.push(row);
+            }
+            Candidate::Unresolved(id) => candidate_lists[index].unresolved_ids.push(id.into()),
+        }
+        match byte_count <= MAX_BLOCK_CANDIDATE_BYTES {
+            true => Ok(()),
+            false => Err(std::io::Error::from(std::io::ErrorKind::FileTooLarge).into()),
+        }
+    })?;
     candidate_lists.iter_mut().for_each(|candidates| candidates.cursors.sort_unstable());
     Ok(candidate_lists)
 }

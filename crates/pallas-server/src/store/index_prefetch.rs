@@ -23,9 +23,6 @@ use super::page_writer::PageFileWriter;
 use super::rows::take_rows_while;
 use super::workers::{Priority, map_in_parallel};
 
-/// The candidates of a block are one page. Larger ones, from many words under long ids, are left to the indexer.
-const MAX_CANDIDATE_BYTES: usize = 512 << 20;
-
 struct IngestedBlock {
     collections: RangeInclusive<String>,
     /// `None` if the attempt failed.
@@ -105,11 +102,9 @@ impl IndexPrefetcher {
     }
 }
 
+/// A block with too many candidates is left to the indexer.
 fn write_candidates(files: &FileSet, block: &Block, definitions: &[&IndexDefinition]) -> Result<Vec<Arc<PageFile>>> {
     let write_file = |candidates: &BlockCandidates| {
-        if candidates.cursors.iter().map(|row| row.term.0.len() + row.id.len()).sum::<usize>() > MAX_CANDIDATE_BYTES {
-            return Err(std::io::Error::from(std::io::ErrorKind::FileTooLarge).into());
-        }
         PageFileWriter::new(files, FileName::create_temporary()).finish_with_content(candidates)
     };
     collect_block_candidates(block, definitions)?.iter().map(write_file).collect()

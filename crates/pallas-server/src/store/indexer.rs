@@ -11,17 +11,17 @@ use super::block::Block;
 use super::error::Result;
 use super::file_name::{FileKind, FileName};
 use super::files::FileSet;
-use super::index_candidates::{BlockCandidates, collect_block_candidates};
+use super::index_candidates::{BlockCandidates, Candidate, visit_block_candidates};
 use super::index_prefetch::IndexPrefetcher;
-use super::index_run::IndexRun;
+use super::index_run::{IndexRun, RunWriter};
 use super::segment::Segment;
 use super::view::View;
 use super::workers::{Priority, map_in_parallel};
 
 /// Raise the version when terms change. Runs then get new file names and are built again.
-const NAME_FORMAT: Format = Format::new("index run name", 4);
+const NAME_FORMAT: Format = Format::new("index run name", 5);
 
-/// A run is sorted in memory, and a query reads one page of every run.
+/// A query reads one page of every run.
 const BLOCKS_PER_RUN: usize = 16;
 
 /// Indexes one segment. `view` holds the log at least up to the segment's end.
@@ -44,49 +44,56 @@ impl SegmentIndexer<'_> {
             let mut runs_by_group =
                 map_in_parallel(blocks.chunks(BLOCKS_PER_RUN).map(Ok), self.priority, prepare_runs)?;
             for &definition in &definitions {
-                let runs = runs_by_group.iter_mut().filter_map(Iterator::next).collect();
+                let runs = runs_by_group.iter_mut().filter_map(Iterator::next).flatten().collect();
                 self.segment.indexes.lock().insert(definition.clone(), runs);
             }
         }
         Ok(())
     }
 
-    /// Returns one run over `blocks` for each of `definitions`.
+    /// Returns the runs over `blocks` for each of `definitions`.
     fn prepare_runs(
         &self,
         definitions: &[&IndexDefinition],
         blocks: &[&Block],
         prefetcher: &IndexPrefetcher,
-    ) -> Result<Vec<IndexRun>> {
+    ) -> Result<Vec<Vec<IndexRun>>> {
         let names = definitions.iter().map(|definition| {
             let id = Hash::compute(&NAME_FORMAT.encode(&(self.segment.id, blocks[0].file.name.id, definition)));
             FileName { kind: FileKind::Index, id }
         });
-        if let Ok(runs) = names.clone().map(|name| IndexRun::open(self.files, name)).collect() {
+        if let Ok(runs) = names.clone().map(|name| IndexRun::open_group(self.files, name)).collect() {
             return Ok(runs);
         }
-        let mut cursor_lists = vec![Vec::new(); definitions.len()];
+        let mut writers = Vec::from_iter(names.map(|name| RunWriter::new(self.files, name)));
+        let mut add_candidate = |index: usize, candidate: Candidate<'_>| {
+            self.add_candidate(definitions[index], candidate, &mut writers[index])
+        };
         for block in blocks {
-            let prefetched = prefetcher.read_candidates(block, definitions);
-            let candidate_lists = prefetched.map_or_else(|| collect_block_candidates(block, definitions), Ok)?;
-            for (definition, candidates, cursors) in itertools::izip!(definitions, candidate_lists, &mut cursor_lists) {
-                cursors.append(&mut self.resolve_candidates(definition, candidates)?);
+            let Some(candidate_lists) = prefetcher.read_candidates(block, definitions) else {
+                visit_block_candidates(block, definitions, &mut add_candidate)?;
+                continue;
+            };
+            for (index, BlockCandidates { cursors, unresolved_ids }) in candidate_lists.into_iter().enumerate() {
+                let unresolved = unresolved_ids.iter().map(|id| Candidate::Unresolved(id));
+                let mut candidates = cursors.into_iter().map(Candidate::Row).chain(unresolved);
+                candidates.try_for_each(|candidate| add_candidate(index, candidate))?;
             }
         }
-        names.zip(cursor_lists).map(|(name, cursors)| IndexRun::create(self.files, name, cursors)).collect()
+        writers.into_iter().map(RunWriter::finish).collect()
     }
 
-    fn resolve_candidates(
+    fn add_candidate(
         &self,
         definition: &IndexDefinition,
-        candidates: BlockCandidates,
-    ) -> Result<Vec<IndexCursor>> {
-        let BlockCandidates { mut cursors, unresolved_ids } = candidates;
-        for id in unresolved_ids {
-            let key = RecordKey { collection: definition.collection.clone(), id };
-            let terms = self.view.read_record_terms(definition, &key, *self.segment.positions.end())?;
-            cursors.extend(terms.into_iter().map(|term| IndexCursor { term, id: key.id.clone() }));
-        }
-        Ok(cursors)
+        candidate: Candidate<'_>,
+        writer: &mut RunWriter<'_>,
+    ) -> Result<()> {
+        let key = match candidate {
+            Candidate::Row(row) => return writer.push_row(row),
+            Candidate::Unresolved(id) => RecordKey { collection: definition.collection.clone(), id: id.into() },
+        };
+        let terms = self.view.read_record_terms(definition, &key, *self.segment.positions.end())?;
+        terms.into_iter().try_for_each(|term| writer.push_row(IndexCursor { term, id: key.id.clone() }))
     }
 }

@@ -98,6 +98,7 @@ impl StatusArguments {
             format!("no server or device answers at {address}; start it, or pass its --data-dir or --http address")
         })?;
         ensure!(response.status() != StatusCode::UNAUTHORIZED, "{address} is a device; pass its --data-dir");
+        ensure!(response.status() != StatusCode::SERVICE_UNAVAILABLE, "{address} answers:\n{}", response.text().await?);
         Ok(response.error_for_status()?.text().await?)
     }
 }

@@ -4,7 +4,6 @@
 //! any point still holds its previous state.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -135,5 +134,5 @@ impl<'a> BackupWriter<'a> {
 
 fn is_disk_full(result: &Result<(), CopyError>) -> bool {
     let Err(CopyError::File(error)) = result else { return false };
-    matches!(error.cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+    pallas_net::files::is_disk_full(&error.cause)
 }

@@ -197,3 +197,29 @@ fn the_words_of_a_large_write_are_found_although_applying_it_does_not_index_them
     assert_eq!(fixture.search_ids("name", IndexCondition::Prefix("zeb".into())), ["large"]);
     assert_indexes_match_model(&fixture);
 }
+
+#[test]
+fn the_words_of_a_large_text_under_a_long_id_are_sorted_in_several_runs() {
+    let (mut fixture, id) = (Fixture::new(0), "i".repeat(512));
+    define_index(&mut fixture, "note", "note");
+    let text = (0..150_000).map(|index| format!("w{index}")).join(" ");
+    fixture.apply_write([create_change("patients", &id, Operation::Put, format!(r#"{{"note":"{text}"}}"#))]);
+    let assert_words_are_found = |fixture: &Fixture| {
+        for word in ["w0", "w99999"] {
+            assert_eq!(fixture.search_ids("note", IndexCondition::Equal(format!("{word:?}"))), [id.as_str()]);
+        }
+    };
+    assert_words_are_found(&fixture);
+
+    fixture.seal_tail();
+
+    assert_words_are_found(&fixture);
+    let paths = fixture.list_files("indexes");
+    assert_eq!(paths.len(), 2);
+    for path in paths {
+        std::fs::remove_file(path).unwrap();
+        fixture.reopen_store();
+        fixture.store.install_segments(&fixture.listings).unwrap();
+        assert_words_are_found(&fixture);
+    }
+}

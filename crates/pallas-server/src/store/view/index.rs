@@ -3,6 +3,7 @@
 //! Each layer lists *candidates*: for every record whose indexed field it changed, the terms that the field then had.
 //! Nothing is ever removed from an older layer, so a query checks each candidate against the current record.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, OnceLock};
 
@@ -20,6 +21,8 @@ use crate::store::rows::Rows;
 
 /// Every write waits for the tail's index, which takes about 0.1 s for values of this size. Queries index the rest.
 const MAX_EAGER_VALUE_BYTES: usize = 512 << 10;
+/// Each row of that index has a copy of its id, so a value counts once more for each such part of its id.
+const ID_BYTES_PER_WEIGHT: usize = 64;
 
 #[derive(Clone)]
 pub struct Index {
@@ -31,20 +34,34 @@ pub struct Index {
 /// Entries of the tail that hold their field's whole value, and their sorted candidates once a query has needed them.
 struct DeferredCandidates {
     entries: Vec<Arc<LogEntry>>,
-    rows: OnceLock<Vec<IndexCursor>>,
+    /// Each term with the index of its entry. A copy of the id for each word could take a hundred times the value.
+    rows: OnceLock<Vec<(IndexTerm, usize)>>,
 }
 
 impl DeferredCandidates {
-    fn get_rows(&self, definition: &IndexDefinition) -> &[IndexCursor] {
-        self.rows.get_or_init(|| {
-            let mut rows = Vec::from_iter(self.entries.iter().flat_map(|entry| {
-                let terms = find_entry_terms(definition, entry).into_iter().flatten();
-                terms.map(|term| IndexCursor { term, id: entry.key.id.clone() })
+    fn scan_rows(&self, definition: &IndexDefinition, start: &IndexCursor, order: SortOrder) -> Rows<'_, IndexCursor> {
+        let rows = self.rows.get_or_init(|| {
+            let mut rows = Vec::from_iter(self.entries.iter().enumerate().flat_map(|(index, entry)| {
+                find_entry_terms(definition, entry).into_iter().flatten().map(move |term| (term, index))
             }));
-            rows.sort();
-            rows.dedup();
+            rows.sort_by(|left, right| self.get_sort_key(left).cmp(&self.get_sort_key(right)));
+            rows.dedup_by(|left, right| self.get_sort_key(left) == self.get_sort_key(right));
             rows
-        })
+        });
+        let count_rows = |is_before: fn(Ordering) -> bool| {
+            rows.partition_point(|row| is_before(self.get_sort_key(row).cmp(&(&start.term, &start.id))))
+        };
+        let create_cursor = |(term, index): &(IndexTerm, usize)| {
+            Ok(IndexCursor { term: term.clone(), id: self.entries[*index].key.id.clone() })
+        };
+        match order {
+            SortOrder::Ascending => Box::new(rows[count_rows(Ordering::is_lt)..].iter().map(create_cursor)),
+            SortOrder::Descending => Box::new(rows[..count_rows(Ordering::is_le)].iter().rev().map(create_cursor)),
+        }
+    }
+
+    fn get_sort_key<'a>(&'a self, (term, index): &'a (IndexTerm, usize)) -> (&'a IndexTerm, &'a str) {
+        (term, &self.entries[*index].key.id)
     }
 }
 
@@ -55,13 +72,7 @@ impl Index {
             SortOrder::Ascending => Box::new(self.tail_candidates.range(start.clone()..).cloned().map(Ok)),
             SortOrder::Descending => Box::new(self.tail_candidates.range(..=start.clone()).rev().cloned().map(Ok)),
         }];
-        for rows in self.deferred_candidates.iter().map(|deferred| deferred.get_rows(&self.definition)) {
-            let [first, end] = [rows.partition_point(|row| row < start), rows.partition_point(|row| row <= start)];
-            runs.push(match order {
-                SortOrder::Ascending => Box::new(rows[first..].iter().cloned().map(Ok)),
-                SortOrder::Descending => Box::new(rows[..end].iter().rev().cloned().map(Ok)),
-            });
-        }
+        runs.extend(self.deferred_candidates.iter().map(|deferred| deferred.scan_rows(&self.definition, start, order)));
         runs
     }
 }
@@ -109,7 +120,7 @@ impl View {
             if entry.key.collection != index.definition.collection {
                 continue;
             }
-            value_bytes += entry.value.len();
+            value_bytes += entry.value.len() * (1 + entry.key.id.len() / ID_BYTES_PER_WEIGHT);
             if value_bytes > MAX_EAGER_VALUE_BYTES && entry.operation != Operation::Increment && !entry.value.is_empty()
             {
                 deferred_entries.push(entry.clone());

@@ -10,7 +10,7 @@ use crate::copies::format_offline_export;
 use crate::harness::{Site, wait_until};
 use crate::space::generate_photo;
 
-fn run_program(site: &Site, command_line: &str) {
+pub(super) fn run_program(site: &Site, command_line: &str) {
     let status = Command::new("sh").args(["-c", command_line]).current_dir(site.get_path(".")).status().unwrap();
     assert!(status.success(), "{command_line}");
 }

@@ -6,6 +6,7 @@ mod browser;
 mod clinic_example;
 mod clock;
 mod discovery;
+mod full_disk;
 mod invitation_sheet;
 mod namespaces;
 mod status_page;
