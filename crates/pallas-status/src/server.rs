@@ -189,6 +189,9 @@ fn describe_state(status: &ServerStatus) -> Finding {
         (None, ServerState::Standby) => Finding::new(Headline::Standby)
             .with_details(["Another server is in charge. This one takes over if the other one stops."])
             .with_details(status.prefetch.as_ref().and_then(describe_prefetch)),
+        (None, ServerState::Restoring) if full_space.is_some() => Finding::describe_outage(
+            "The rebuild is waiting for space. Free a few megabytes on the devices, or bring others that have space.",
+        ),
         (None, ServerState::Restoring) => {
             if let (None, Some(error)) = (&status.archive.restore, &status.archive.last_error) {
                 return Finding::describe_outage(&format!("The rebuild failed, and the server will retry: {error}."));
@@ -325,7 +328,10 @@ mod tests {
         let mut full = ServerStatus { state: ServerState::Serving, ..ServerStatus::default() };
         let stalled = ServerStatus { write_stall_seconds: Some(12), ..full.clone() };
         full.archive.space.get_or_insert_default().shortage = Some(Shortage::Records);
-        for (status, cause) in [(stalled, "saved none for 12 seconds"), (full, "are full")] {
+        let restoring = ServerStatus { state: ServerState::Restoring, ..full.clone() };
+        for (status, cause) in
+            [(stalled, "saved none for 12 seconds"), (full, "are full"), (restoring, "waiting for space")]
+        {
             let text = format_findings(status, None);
             assert!(text.starts_with("critical  Work is not being saved.") && text.contains(cause), "{text}");
         }

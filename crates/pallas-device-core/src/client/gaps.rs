@@ -25,6 +25,17 @@ impl Client {
         scope.is_none_or(|scope| !self.may_lack_write(scope, snapshot.position, self.get_gap_end_index(snapshot)))
     }
 
+    /// Returns whether an answer has a gap that no repetition can close, because the site has no space for the write.
+    pub(super) fn is_gap_awaiting_space(
+        &self,
+        query: &Query,
+        &Observation { snapshot, ref result, .. }: &Observation,
+    ) -> bool {
+        self.get_site_space().is_some_and(|space| space.is_full)
+            && AnswerScope::from_result(query, result)
+                .is_some_and(|scope| self.may_lack_write(scope, snapshot.position, self.get_gap_end_index(snapshot)))
+    }
+
     /// Returns whether an answer may lack a write that was saved in another branch, and that the outbox offers again.
     /// A confirmed read has no overlay that would add it (rule F6).
     pub(super) fn may_lack_saved_write(&self, query: &Query, observation: &Observation) -> bool {

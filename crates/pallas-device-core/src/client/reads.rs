@@ -147,6 +147,9 @@ impl Client {
         let snapshot = Snapshot { position: answer.position, outbox_end_index };
         let source = if is_confirmed { Source::Confirmed } else { Source::Stale };
         let observation = Observation::new(&sent.query, answer.result?, snapshot, source)?;
+        if self.is_gap_awaiting_space(&sent.query, &observation) {
+            return Err(ReadRefusal::Restoring.into());
+        }
 
         // A page fetches its outdated records one by one, because a large one could be overtaken every time.
         let is_app_page = matches!(sent.purpose, Purpose::App(_)) && observation.evidence.is_some();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pallas_codec::entry::Operation::{Patch, Put};
 use pallas_codec::entry::{Outcome, RecordKey, WritePosition};
-use pallas_wire::client_message::ReadRefusal;
+use pallas_wire::client_message::{ClientRequest, ReadRefusal, SiteSpace};
 use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::Query;
@@ -179,6 +179,39 @@ fn a_confirmed_read_waits_for_a_saved_write_that_the_outbox_must_offer_again() {
         fixture.run_round_trip();
         assert_eq!(fixture.find_result(read_id).unwrap().map(convert_to_json), Ok(json!({"ward": 1})));
     }
+}
+
+#[test]
+fn a_read_is_refused_at_once_while_an_earlier_own_write_waits_for_space() {
+    let mut fixture = Fixture::create_online();
+    for id in ["waiting", "logged"] {
+        fixture.submit_write(id, Put, json!({"ward": 1}));
+    }
+    let page = fixture.client.list_writes(&fixture.storage, WriteFilter::Pending, None, 2).unwrap();
+    fixture.exchange_messages();
+    fixture.server = Server::default();
+    fixture.server.save_write(page.items[1].write.clone(), "own");
+    fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
+    fixture.notice.space = Some(SiteSpace { is_full: true, ..SiteSpace::default() });
+    fixture.send_notice();
+    let mut read_without_admission = |id| {
+        let read_id = fixture.start_read(Query::Get { key: create_key(id) }, Consistency::Confirmed);
+        for request in fixture.take_requests() {
+            if matches!(request, ClientRequest::Inquire(_) | ClientRequest::Read(_)) {
+                let reply = fixture.server.create_reply(request).unwrap();
+                fixture.deliver_reply(reply);
+            }
+        }
+        fixture.find_result(read_id).map(|result| result.map(convert_to_json))
+    };
+
+    assert_eq!(read_without_admission("other"), Some(Ok(Value::Null)));
+    assert_eq!(read_without_admission("waiting"), Some(RESTORING));
+    assert_eq!(read_without_admission("logged"), Some(Ok(json!({"ward": 1}))));
+
+    fixture.notice.space = None;
+    connect_to_new_branch(&mut fixture);
+    assert_eq!(read_record(&mut fixture, "waiting"), Ok(json!({"ward": 1})));
 }
 
 /// Known issue: no node can tell a write that will be salvaged from one whose holders are destroyed.
