@@ -3,6 +3,8 @@
 //! Each step commits some rows to the log, and then deletes them from the database and shrinks it. The migration
 //! therefore needs little extra space, and continues after a power loss: nothing else writes to the log until it ends.
 
+mod raw_database;
+
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
@@ -14,6 +16,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use self::raw_database::{FRAME_HEADER_BYTES, PAGE_BYTES, RawDatabase, iter_frames};
 use super::disk::DirectoryDisk;
 use super::key::strip_checksum;
 use super::quota::Quota;
@@ -42,10 +45,7 @@ const TABLES: [(&str, Table); 10] = [
     OUTBOX,
 ];
 
-const PAGE_BYTES: usize = 4096;
 const MIN_VACUUM_PAGE_COUNT: u32 = 11;
-const LOG_HEADER_BYTES: usize = 32;
-const FRAME_HEADER_BYTES: usize = 24;
 /// The offset of `user_version`, the commit number, in the first page.
 const COMMIT_NUMBER_OFFSET: usize = 60;
 
@@ -157,9 +157,8 @@ impl Migration<'_> {
             let is_first_page = frame.starts_with(&[0, 0, 0, 1]) && fields[1..3] == [[0, 0, 0, 1], [0; 4]];
             is_first_page && i32::from_be_bytes(fields[0]).wrapping_sub(commit_number) > 1
         };
-        let mut frames = log.get(LOG_HEADER_BYTES..).unwrap_or_default().chunks_exact(FRAME_HEADER_BYTES + PAGE_BYTES);
         Ok(marked.is_some_and(|marked| marked.wrapping_sub(commit_number) <= 0)
-            && !frames.any(is_later_commit)
+            && !iter_frames(&log).any(is_later_commit)
             && database.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0))? == "ok")
     }
 
@@ -189,8 +188,6 @@ impl Migration<'_> {
     /// Copies what is readable and leaves the database unchanged, so an interrupted salvage starts again.
     fn salvage_rows(&mut self, database: &Connection) -> Result<(), MigrationError> {
         tracing::error!("the version 1 store is damaged; copying its readable rows");
-        self.search_outbox_rows(DATABASE_FILE)?;
-        self.search_outbox_rows(WRITE_AHEAD_LOG_FILE)?;
         for table in TABLES.into_iter().filter(|(_, table)| !table.must_be_complete()) {
             let mut rowid = i64::MIN;
             while let Some(last_rowid) = self.confirm_corruption(|this| this.copy_rows(database, table, rowid))?
@@ -199,6 +196,7 @@ impl Migration<'_> {
                 self.commit_step()?;
             }
         }
+        self.search_outbox_rows()?;
         for table in Table::ALL.into_iter().filter(|table| table.must_be_complete()) {
             self.log.list_keys(table, &[], usize::MAX)?.iter().for_each(|key| self.log.set_row(table, key, None));
         }
@@ -243,27 +241,25 @@ impl Migration<'_> {
         strip_checksum(xxh3_64_with_seed(key, xxh3_64(name.as_bytes())), &checked).map(<[u8]>::to_vec)
     }
 
-    /// Finds the outbox rows that fit into one page, whether or not SQLite can reach them.
-    fn search_outbox_rows(&mut self, file_name: &str) -> Result<(), MigrationError> {
-        /// SQLite's serial type of a blob of n bytes is 2n + 12.
-        const KEY_TYPE: u8 = 28;
-        let contents = self.read_file(file_name)?;
-        for offset in 0..contents.len() {
-            let (value_type, body) = match contents[offset..] {
-                [3, KEY_TYPE, low, ref body @ ..] => (usize::from(low), body),
-                [4, KEY_TYPE, high, low, ref body @ ..] => (usize::from(high & 0x7F) << 7 | usize::from(low), body),
-                _ => continue,
-            };
-            if let Some((key, encoded)) = body.get(..8 + value_type.saturating_sub(12) / 2).map(|row| row.split_at(8))
-                && self.decode_value(OUTBOX, key, encoded).is_some()
-            {
-                self.copy_row(OUTBOX, key, encoded);
+    /// Copies the outbox rows that SQLite could not reach.
+    fn search_outbox_rows(&mut self) -> Result<(), MigrationError> {
+        let (database, write_ahead_log) = (self.read_file(DATABASE_FILE)?, self.read_file(WRITE_AHEAD_LOG_FILE)?);
+        for (key, encoded) in RawDatabase::new(&database, &write_ahead_log).iter_candidate_rows() {
+            if self.decode_value(OUTBOX, key, &encoded).is_some() && !self.has_intact_outbox_row(key)? {
+                self.copy_row(OUTBOX, key, &encoded);
             }
             if self.log.transaction_bytes() >= self.step_bytes {
                 self.commit_step()?;
             }
         }
         Ok(())
+    }
+
+    fn has_intact_outbox_row(&self, key: &[u8]) -> Result<bool, StorageError> {
+        match self.log.get(Table::Outbox, key) {
+            Err(StorageError::Corrupt) => Ok(false),
+            result => Ok(result?.is_some_and(|value| !value.is_empty())),
+        }
     }
 
     fn commit_step(&mut self) -> Result<(), StorageError> {

@@ -1,12 +1,14 @@
 //! The migration of a device store of release 0.1.0.
 
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
 use pallas_codec::cipher::DataKey;
 use pallas_device_core::storage::{Storage, Table};
 use rusqlite::Connection;
+use rusqlite::config::DbConfig;
 use serde_json::json;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -95,25 +97,55 @@ fn a_damaged_version_1_store_keeps_its_pending_write_and_loses_its_vote() {
     assert_eq!(writes["items"][0]["writes"][0]["value"], json!({"count": 100}), "{writes}");
 }
 
-#[test]
-fn a_full_incompressible_outbox_migrates_within_the_cap() {
-    const ROW_BYTES: usize = 40_000;
-    const INDEXES: std::ops::Range<u64> = 1 << 40..(1 << 40) + 36;
-    let mut site = Site::create();
-    let mut device = extract_device(&mut site);
+/// Returns the open database, whose write-ahead log has the rows until it is dropped.
+fn insert_outbox_rows(device: &Node, indexes: Range<u64>, row_bytes: usize) -> Connection {
     let wrapped_key = fs::read(device.data_directory.join("store-key")).unwrap();
     let key = DataKey([0; 32]).decrypt("pallas device store key", &wrapped_key[..wrapped_key.len() - 8]).unwrap();
     let key = DataKey(key.try_into().unwrap());
     let database = Connection::open(device.data_directory.join("store.sqlite")).unwrap();
-    for row_key in INDEXES.map(u64::to_be_bytes) {
+    for row_key in indexes.map(u64::to_be_bytes) {
         // The version byte, and data that decodes to no write.
-        let mut value = Vec::from_iter([1].into_iter().chain([0xFF; 32]).chain(rand::random_iter()).take(ROW_BYTES));
+        let mut value = Vec::from_iter([1].into_iter().chain([0xFF; 32]).chain(rand::random_iter()).take(row_bytes));
         value.extend(xxh3_64_with_seed(&value, xxh3_64_with_seed(&row_key, xxh3_64(b"outbox"))).to_le_bytes());
         database
             .execute("INSERT INTO outbox VALUES (?, ?)", (row_key, key.encrypt("pallas device row", &value)))
             .unwrap();
     }
-    drop(database);
+    database
+}
+
+#[test]
+fn a_damaged_version_1_store_keeps_large_outbox_rows_that_sqlite_cannot_reach() {
+    const FIRST_INDEX: u64 = 1 << 40;
+    const ROW_SIZES: [usize; 5] = [3000, 4030, 4500, 9000, 100_000];
+    for damaged_file in ["store.sqlite", "store.sqlite-wal"] {
+        let mut site = Site::create();
+        let mut device = extract_device(&mut site);
+        for (index, row_bytes) in (FIRST_INDEX..).zip(ROW_SIZES) {
+            let database = insert_outbox_rows(&device, index..index + 1, row_bytes);
+            database.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, damaged_file.ends_with("wal")).unwrap();
+        }
+        let path = device.data_directory.join(damaged_file);
+        let mut contents = fs::read(&path).unwrap();
+        contents[..32].fill(0xAA);
+        fs::write(path, contents).unwrap();
+        device.start();
+        edit_store(&mut device, |store| {
+            for (index, row_bytes) in (FIRST_INDEX..).zip(ROW_SIZES) {
+                let row = store.get(Table::Outbox, &index.to_be_bytes()).unwrap().unwrap_or_default();
+                assert!(row.len() >= row_bytes, "{row_bytes} bytes, damage to {damaged_file}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_full_incompressible_outbox_migrates_within_the_cap() {
+    const ROW_BYTES: usize = 40_000;
+    const INDEXES: Range<u64> = 1 << 40..(1 << 40) + 36;
+    let mut site = Site::create();
+    let mut device = extract_device(&mut site);
+    insert_outbox_rows(&device, INDEXES, ROW_BYTES);
     for start_count in 1..=4 {
         device.start();
         assert_eq!(device.get_status()["storage"]["repair_count"], 0);
