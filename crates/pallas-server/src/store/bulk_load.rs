@@ -69,14 +69,19 @@ impl RecordStore {
         let _generation = self.lock_generation(generation)?;
         self.release_sealed_staging()?;
         let Some(staging) = &mut *self.staging.lock() else { return Ok(Vec::new()) };
+        if self.get_sealed_position() > staging.planned_position {
+            return Err(StoreError::BulkLoadEnded);
+        }
         staging.start_run(&self.shared)?;
         staging.finish_run()?;
-        Ok(match layout {
+        let segments = match layout {
             SegmentLayout::Single => vec![get_next_position(self.get_sealed_position())..=staging.get_position()],
             SegmentLayout::Merged { remaining_raw_bytes } => {
                 staging.plan_segments(policy, &self.shared.get_view(), remaining_raw_bytes)
             }
-        })
+        };
+        staging.planned_position = segments.last().map_or(staging.planned_position, |positions| *positions.end());
+        Ok(segments)
     }
 
     /// Returns the result of `convert_state` for the index and the saved state of each of `keys`.
@@ -113,8 +118,11 @@ impl RecordStore {
 
     pub(super) fn release_sealed_staging(&self) -> Result<()> {
         let mut slot = self.staging.lock();
-        slot.take_if(|staging| staging.get_position() <= self.get_sealed_position());
-        if let Some(staging) = &mut *slot
+        // A restore installs the segments of other servers before it ends the generation.
+        let sealed_position = self.get_sealed_position();
+        let has_own_segments = |staging: &Staging| sealed_position <= staging.planned_position;
+        slot.take_if(|staging| has_own_segments(staging) && staging.get_position() <= sealed_position);
+        if let Some(staging) = slot.as_mut().filter(|staging| has_own_segments(staging))
             && let Err(error) = staging.drop_sealed_runs(&self.shared.files, &self.shared.get_view())
         {
             // The runs stay, and only the bulk load can fail because of them.

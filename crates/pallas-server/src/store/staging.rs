@@ -51,6 +51,8 @@ pub(super) struct Staging {
     last_sequences: HashMap<ProducerId, u64>,
     marks: Vec<Mark>,
     end: Mark,
+    /// The last position that this load may have sealed. Any later sealed write is another server's.
+    pub planned_position: WritePosition,
 }
 
 impl Staging {
@@ -67,6 +69,7 @@ impl Staging {
             buffer_bytes: 0,
             last_sequences: sealed.list_last_writes().into_iter().map(|id| (id.producer, id.sequence)).collect(),
             marks: Vec::new(),
+            planned_position: sealed.get_position(),
             end: Mark { position: sealed.get_position(), raw_bytes },
         })
     }

@@ -99,3 +99,19 @@ fn a_load_of_an_earlier_epoch_neither_continues_nor_affects_the_current_one() {
     store.discard_generation(stale).unwrap();
     assert_eq!(plan_segments(current).unwrap(), [WritePosition(1)..=WritePosition(5)]);
 }
+
+#[test]
+fn a_load_fails_if_a_restore_installs_other_writes_at_its_positions() {
+    let mut fixture = Fixture::new(0);
+    fixture.apply_random_writes(20);
+    fixture.seal_tail();
+    let listings = fixture.listings.clone();
+    fixture.store.install_segments(&[]).unwrap();
+    fixture.store.discard_tail().unwrap();
+    let (writes, store) = (admit_random_writes(&mut Fixture::new(1), 3), &fixture.store);
+    let generation = store.get_staging_generation();
+    store.stage_writes(generation, writes).unwrap();
+    store.install_segments(&listings).unwrap();
+    let result = store.plan_staged_segments(generation, &MergePolicy::default(), SegmentLayout::Single);
+    assert!(matches!(result, Err(StoreError::BulkLoadEnded)), "{result:?}");
+}
