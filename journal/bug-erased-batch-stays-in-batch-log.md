@@ -9,3 +9,6 @@ prefix of the write-ahead log.
 batches in zeros. `VACUUM` writes less, but empties SQLite's cache, so it was dropped.
 
 **Test.** `no_file_keeps_the_bytes_of_a_trimmed_batch`.
+
+Pages that an earlier release had freed kept their bytes after the upgrade. The first deletion now runs one `VACUUM`:
+`no_free_page_keeps_a_batch_that_an_earlier_release_has_trimmed`.

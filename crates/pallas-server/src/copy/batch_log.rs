@@ -1,5 +1,7 @@
 //! The server's durable copy of the unsealed batches (rule T1).
 
+mod write_ahead_log;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
@@ -10,7 +12,7 @@ use rusqlite::{Connection, ErrorCode};
 use serde::{Deserialize, Serialize};
 
 use super::batch_link::LogRow;
-use super::{CopyError, sync_directory};
+use super::{CopyError, high_water_mark, sync_directory};
 use crate::disk_watchdog::watch_blocking_operation;
 
 const DIRECTORY_NAME: &str = "batches";
@@ -66,6 +68,11 @@ impl BatchLog {
         });
         self.has_deleted_rows |= row_count > 0;
         result?;
+        match self.connection.as_ref().map_or(Ok(false), remove_old_free_pages) {
+            Ok(has_removed_pages) => self.has_deleted_rows |= has_removed_pages,
+            // That needs free space, so it must not keep a full disk from freeing any.
+            Err(error) => tracing::warn!(%error, "cannot remove the old free pages of the batch log"),
+        }
         if let Some(connection) = self.connection.as_ref().filter(|_| self.has_deleted_rows) {
             // A failure leaves the connection usable, and the next checkpoint writes the same pages again.
             watch_blocking_operation(&self.directory, || truncate_write_ahead_log(connection))?;
@@ -155,6 +162,15 @@ impl BatchLog {
     }
 }
 
+/// Release 0.3.0 and earlier ones left deleted rows in free pages. Rebuilds each database once, and returns whether it did.
+fn remove_old_free_pages(connection: &Connection) -> rusqlite::Result<bool> {
+    let is_due = connection.query_row("PRAGMA user_version", [], |row| row.get::<_, u32>(0))? == 0;
+    if is_due {
+        connection.execute_batch("VACUUM; PRAGMA user_version = 1")?;
+    }
+    Ok(is_due)
+}
+
 /// Writes every frame into the database, and fsyncs that first.
 fn truncate_write_ahead_log(connection: &Connection) -> rusqlite::Result<()> {
     connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))
@@ -174,7 +190,19 @@ pub(super) fn read_without_changes(data_directory: &Path) -> Result<(BTreeSet<Lo
     let directory = data_directory.join(DIRECTORY_NAME);
     let (mut batches, is_damaged) = read_log(&directory)?;
     let is_replaced_damaged = read_replaced_logs(&directory, &mut batches);
-    Ok((batches, is_damaged || is_replaced_damaged))
+    // Release 0.1.0 wrote no mark, which would tell lost batches from an interrupted commit.
+    let may_lack_batches =
+        !data_directory.join(high_water_mark::FILE_NAME).exists() && has_rejected_frames(&directory)?;
+    Ok((batches, is_damaged || is_replaced_damaged || may_lack_batches))
+}
+
+/// Returns whether SQLite silently ignores a part of the write-ahead log in `directory`.
+fn has_rejected_frames(directory: &Path) -> Result<bool, FileError> {
+    let path = directory.join(format!("{FILE_NAME}-wal"));
+    match std::fs::read(&path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
+        result => Ok(!write_ahead_log::is_intact(&result.map_err(FileError::wrap("read", &path))?)),
+    }
 }
 
 /// Adds the readable rows of the replaced logs to `batches`, and returns whether any is damaged or unreadable.
@@ -302,6 +330,20 @@ mod tests {
         for path in list_directory(&log.directory).unwrap() {
             assert!(!String::from_utf8_lossy(&std::fs::read(&path).unwrap()).contains("erased"), "{}", path.display());
         }
+    }
+
+    #[test]
+    fn no_free_page_keeps_a_batch_that_an_earlier_release_has_trimmed() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut log = BatchLog::new(directory.path());
+        log.append_batches(&[create_batch(1, "erased".repeat(10_000).leak()), create_batch(2, "kept")]).unwrap();
+        let old_trim = "PRAGMA secure_delete = OFF; DELETE FROM batches WHERE position = 1";
+        log.connection.take().unwrap().execute_batch(old_trim).unwrap();
+        log.trim_batches(BatchPosition(1)).unwrap();
+        for path in list_directory(&log.directory).unwrap() {
+            assert!(!String::from_utf8_lossy(&std::fs::read(&path).unwrap()).contains("erased"), "{}", path.display());
+        }
+        assert_eq!(log.load_batches().unwrap().len(), 1);
     }
 
     #[test]

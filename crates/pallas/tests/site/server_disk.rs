@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::json;
 
+use crate::copies::{format_offline_export, start_site};
 use crate::harness::Site;
 
 #[test]
@@ -29,4 +30,24 @@ fn reads_stay_correct_when_local_files_and_then_their_stripes_are_damaged() {
     }
     let log = fs::read_to_string(primary.data_directory.with_extension("log")).unwrap();
     assert!(log.matches("a file of the record store is damaged").count() >= 2, "{log}");
+}
+
+#[test]
+fn an_offline_export_notices_damage_to_the_write_ahead_log_of_a_directory_without_a_mark() {
+    let (site, mut primary, devices) = start_site("");
+    devices[0].save_write("PUT", "stock/last", &json!({}));
+    primary.kill();
+    // Release 0.1.0 wrote neither of these.
+    fs::remove_dir_all(site.get_path("primary/values")).unwrap();
+    fs::remove_file(site.get_path("primary/high-water-mark")).unwrap();
+    let expected = site.run_command(&format_offline_export("primary"));
+    let path = site.get_path("primary/batches/log.sqlite-wal");
+    let intact = fs::read(&path).unwrap();
+    for offset in (0..intact.len()).step_by(2000).chain([16]).filter(|&offset| offset < intact.len()) {
+        let mut damaged = intact.clone();
+        damaged[offset] ^= 1;
+        fs::write(&path, damaged).unwrap();
+        let output = site.create_command(&format_offline_export("primary")).output().unwrap();
+        assert!(!output.status.success() || output.stdout == expected.as_bytes(), "offset {offset}");
+    }
 }
