@@ -84,7 +84,7 @@ paths:
       - $ref: "#/components/parameters/id"
     post:
       operationId: incrementRecord
-      summary: Add integers to top-level members
+      summary: Add exact decimals to top-level members
       parameters:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_ms"
@@ -117,6 +117,7 @@ paths:
       operationId: listAttachments
       summary: List the attachments of a record
       parameters:
+        - $ref: "#/components/parameters/consistency"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -133,6 +134,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/consistency"
         - $ref: "#/components/parameters/range"
+        - $ref: "#/components/parameters/if_range"
       responses:
         "200": {$ref: "#/components/responses/Bytes"}
         "206": {$ref: "#/components/responses/Bytes"}
@@ -511,6 +513,11 @@ components:
       name: Range
       in: header
       description: One range of bytes.
+      schema: {type: string}
+    if_range:
+      name: If-Range
+      in: header
+      description: The ETag of an earlier response. If the attachment has changed, `Range` is ignored.
       schema: {type: string}
     last_event_id:
       name: Last-Event-ID

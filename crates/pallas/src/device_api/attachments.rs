@@ -10,12 +10,14 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
-use pallas_device::{Attachment, AttachmentKey, AttachmentUpload, ClientError, Device, ListOptions, RecordKey};
+use pallas_device::{
+    Attachment, AttachmentKey, AttachmentUpload, ClientError, Consistency, Device, ListOptions, RecordKey,
+};
 use serde::Deserialize;
 use serde_json::json;
 
 use super::extract::{NoParameters, Path, Query, read_chunk};
-use super::reads::{GetParameters, PageParameters};
+use super::reads::{GetParameters, Limit};
 use super::representation::respond_with_page;
 use super::writes::{AwaitedState, WaitParameters};
 use super::{ApiError, ApiResult};
@@ -98,12 +100,20 @@ pub async fn delete_attachment(
     wait.respond(&device, device.delete_attachment(&key).await?).await
 }
 
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AttachmentListParameters {
+    after: Option<String>,
+    limit: Limit,
+    consistency: Consistency,
+}
+
 pub async fn list_attachments(
     State(device): State<Device>,
     Path(key): Path<RecordKey>,
-    Query(page): Query<PageParameters<Option<String>>>,
+    Query(AttachmentListParameters { after, limit, consistency }): Query<AttachmentListParameters>,
 ) -> ApiResult {
-    let options = ListOptions { after: page.after, limit: page.limit.into(), ..ListOptions::default() };
+    let options = ListOptions { after, limit: limit.into(), consistency, ..ListOptions::default() };
     Ok(respond_with_page(device.list_attachments(&key.collection, &key.id, options).await?, std::convert::identity))
 }
 

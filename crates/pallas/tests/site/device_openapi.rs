@@ -128,6 +128,8 @@ fn every_operation_behaves_as_described() {
         ("listConflicts", json!({}), 200),
         ("resolveConflict", json!({"position": 1}), 202),
         ("listAttachments", json!({}), 200),
+        ("listAttachments", json!({"consistency": "confirmed"}), 200),
+        ("getAttachment", json!({"Range": "bytes=1-", "If-Range": "Thu, 01 Jan 1970 00:00:00 GMT"}), 200),
         ("getAttachment", json!({"Range": "bytes=1-"}), 206),
         ("getAttachment", json!({"Range": "bytes=99-"}), 416),
         ("deleteAttachment", json!({}), 202),
