@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
+use pallas_wire::attachment::is_progress_key;
 use pallas_wire::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page};
 use pallas_wire::record::validate_change;
 use pallas_wire::simulation::Mutation;
-use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt};
+use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
 
 use super::Client;
 use super::overlay::read_record_writes;
@@ -41,14 +42,26 @@ impl Client {
         let write = self.outbox.create_write(time_ms, changes);
         self.check_large_write(&write)?;
         self.trim_history(storage)?;
-        let is_stored = self.outbox.append_write(storage, &write, |storage| {
-            digests.map_or(Ok(true), |digests| self.idempotency_keys.record_write(storage, digests, write.id))
-        })?;
+        let is_stored = self.leaves_record_reserve(storage, &write)
+            && self.outbox.append_write(storage, &write, |storage| {
+                digests.map_or(Ok(true), |digests| self.idempotency_keys.record_write(storage, digests, write.id))
+            })?;
         self.is_last_write_too_large = !is_stored
             && storage.available_bytes(Table::Outbox) >= MIN_USABLE_OUTBOX_BYTES
             && write.size_bytes() as u64 > self.outbox.sum_pending_bulk_bytes().max(MIN_USABLE_OUTBOX_BYTES);
         self.full_outbox_start = (!is_stored && !self.is_last_write_too_large).then(|| self.outbox.indexes().start);
         if is_stored { Ok(write.id) } else { Err(ClientError::StorageFull) }
+    }
+
+    /// Online, the next part of an upload waits for a seal instead of taking the last eighth of the outbox. If the server
+    /// is lost, the saved parts stay there, and the app still needs space for its records.
+    fn leaves_record_reserve(&self, storage: &dyn Storage, write: &Write) -> bool {
+        let progress = write.changes.iter().find(|change| is_progress_key(&change.key));
+        let Some(progress) = progress.filter(|_| self.session.is_some() && write.is_bulk()) else { return true };
+        // The first write of an upload has no chunk, and the outbox has two copies of each.
+        let part_count = self.outbox.keys.find_by_key(&progress.key, 0).skip(1).count() as u64;
+        let part_bytes = 2 * write.size_bytes() as u64;
+        part_count == 0 || storage.available_bytes(Table::Outbox) >= part_bytes + part_count * part_bytes / 8
     }
 
     /// Tells the server what the app has seen of each record, which decides whether a change is a conflict.
