@@ -78,13 +78,16 @@ pub enum StorageError {
     Unreadable(String),
     #[error("storage I/O failed: {0}")]
     Io(String),
+    /// No later attempt of this program can succeed.
+    #[error("the store has an unsupported format: {0}")]
+    Unsupported(String),
 }
 
 /// Data of a newer format is intact, so it must not be repaired or deleted like corrupt data.
 impl From<DecodeError> for StorageError {
     fn from(error: DecodeError) -> Self {
         match error {
-            DecodeError::TooNew { .. } | DecodeError::TooOld { .. } => Self::Io(error.to_string()),
+            DecodeError::TooNew { .. } | DecodeError::TooOld { .. } => Self::Unsupported(error.to_string()),
             DecodeError::Corrupt { .. } => Self::Corrupt,
         }
     }

@@ -5,6 +5,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use pallas_codec::versioned::DecodeError;
 use pallas_device_core::storage::{Storage, StorageError, Table, Transaction};
 
 use crate::disk::{Disk, is_disk_full};
@@ -28,6 +29,7 @@ pub struct LogStorage<D> {
 pub fn convert_io_error(error: io::Error) -> StorageError {
     match error.get_ref() {
         Some(cause) if cause.is::<ReadError>() => StorageError::Unreadable(error.to_string()),
+        Some(cause) if cause.is::<DecodeError>() => StorageError::Unsupported(error.to_string()),
         _ if is_disk_full(&error) => StorageError::Full,
         _ => StorageError::Io(error.to_string()),
     }
@@ -123,6 +125,11 @@ impl<D: Disk> LogStorage<D> {
     /// Makes even the commits of recomputable tables durable.
     pub fn sync_all_commits(&mut self) -> Result<(), StorageError> {
         self.log.sync_main_log().map_err(convert_io_error)
+    }
+
+    /// Makes the next calls of [`Self::run_maintenance`] overwrite the values of all deleted and replaced rows.
+    pub fn start_scrub(&mut self) {
+        self.log.start_scrub();
     }
 
     pub fn get_statistics(&self) -> LogStatistics {

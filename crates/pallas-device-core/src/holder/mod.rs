@@ -147,7 +147,7 @@ fn read_record(storage: &dyn Storage, id: FragmentId) -> Result<Option<FragmentR
     let encoded = read_intact(storage, Table::FragmentStamps, &encode_record_key(id))?;
     // The checksum has passed, so a decoding error means a newer format, which must not be deleted as damage.
     encoded
-        .map(|encoded| RECORD_FORMAT.decode(&encoded).map_err(|error| StorageError::Io(error.to_string())))
+        .map(|encoded| RECORD_FORMAT.decode(&encoded).map_err(|error| StorageError::Unsupported(error.to_string())))
         .transpose()
 }
 

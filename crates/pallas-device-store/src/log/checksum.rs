@@ -17,7 +17,7 @@ pub enum BlockState {
     Corrupt,
 }
 
-fn compute_checksum(seed: u64, data: &[u8]) -> u64 {
+pub fn compute_checksum(seed: u64, data: &[u8]) -> u64 {
     CRC.checksum(data) ^ seed.wrapping_add(1).wrapping_mul(SEED_MULTIPLIER)
 }
 

@@ -35,6 +35,7 @@ impl<D: Disk> Log<D> {
         if !is_disk_full {
             self.replace_bad_segments()?;
             self.provide_spares(MIN_SPARE_COUNT)?;
+            self.continue_scrub()?;
         }
         Ok(())
     }

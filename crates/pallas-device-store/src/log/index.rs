@@ -5,9 +5,11 @@ use std::ops::Bound;
 
 use pallas_device_core::storage::Table;
 
+use super::Changes;
+use super::checksum::compute_checksum;
 use super::record::{Record, RecordKind, measure_record};
 use crate::disk::SegmentId;
-use crate::row_key::{RowKey, encode_row_key};
+use crate::row_key::{RowKey, encode_row_key, is_mirrored};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Location {
@@ -66,11 +68,24 @@ pub struct Index {
     live_bytes: BTreeMap<SegmentId, u64>,
     /// The bytes of the records of `rows`.
     pub row_bytes: u64,
+    /// The sum of [`hash_row`] over `rows`. It shows whether the two logs together have every mirrored row.
+    pub mirrored_digest: u64,
+}
+
+fn hash_row(row_key: &[u8], commit_number: u64) -> u64 {
+    // Without the product, the sum would not show which row has which commit number.
+    let compute_hash = || compute_checksum(0, row_key).wrapping_mul(compute_checksum(commit_number, &[]) | 1);
+    if is_mirrored(row_key) { compute_hash() } else { 0 }
 }
 
 impl Index {
     pub fn get_row(&self, row_key: &[u8]) -> Option<&Entry> {
         self.rows.get(row_key)
+    }
+
+    /// Returns the row or its tombstone.
+    pub fn get_entry(&self, row_key: &[u8]) -> Option<&Entry> {
+        self.rows.get(row_key).or_else(|| self.tombstones.get(row_key))
     }
 
     pub fn iter_rows(&self, table: Table, start_key: &[u8]) -> impl Iterator<Item = (&RowKey, &Entry)> + use<'_> {
@@ -85,6 +100,14 @@ impl Index {
 
     pub fn get_live_bytes(&self, segment: SegmentId) -> u64 {
         self.live_bytes.get(&segment).copied().unwrap_or(0)
+    }
+
+    /// Returns `mirrored_digest` as it is once the commit `commit_number` has applied `changes`.
+    pub fn compute_digest_after(&self, changes: &Changes, commit_number: u64) -> u64 {
+        changes.iter().fold(self.mirrored_digest, |digest, (row_key, value)| {
+            let old_hash = self.rows.get(row_key).map_or(0, |entry| hash_row(row_key, entry.commit_number));
+            digest.wrapping_sub(old_hash).wrapping_add(value.as_ref().map_or(0, |_| hash_row(row_key, commit_number)))
+        })
     }
 
     /// Records may be added in any order. Of two copies in one log, the one added last counts.
@@ -108,7 +131,7 @@ impl Index {
         } else if header.kind == RecordKind::Put {
             entry.add_outdated_segment(segment);
         }
-        self.count_entry(&record.key, &entry, |total, bytes| *total += bytes);
+        self.count_entry(&record.key, &entry, u64::wrapping_add);
         if entry.is_tombstone { &mut self.tombstones } else { &mut self.rows }.insert(record.key, entry);
     }
 
@@ -116,7 +139,7 @@ impl Index {
     pub fn remove_segments(&mut self, segments: &[SegmentId]) {
         let unneeded = self.tombstones.extract_if(.., |_, entry| !entry.is_needed_without(segments));
         for (row_key, entry) in Vec::from_iter(unneeded) {
-            self.count_entry(&row_key, &entry, |total, bytes| *total -= bytes);
+            self.count_entry(&row_key, &entry, u64::wrapping_sub);
         }
         let is_kept = |segment: &SegmentId| !segments.contains(segment);
         for entry in self.rows.values_mut().chain(self.tombstones.values_mut()) {
@@ -129,15 +152,19 @@ impl Index {
 
     fn remove_entry(&mut self, row_key: &[u8]) -> Option<Entry> {
         let entry = self.rows.remove(row_key).or_else(|| self.tombstones.remove(row_key))?;
-        self.count_entry(row_key, &entry, |total, bytes| *total -= bytes);
+        self.count_entry(row_key, &entry, u64::wrapping_sub);
         Some(entry)
     }
 
-    fn count_entry(&mut self, row_key: &[u8], entry: &Entry, update_total: fn(&mut u64, u64)) {
+    fn count_entry(&mut self, row_key: &[u8], entry: &Entry, update_total: fn(u64, u64) -> u64) {
         let record_bytes = entry.measure_record(row_key);
         for location in entry.iter_locations() {
-            update_total(self.live_bytes.entry(location.segment).or_default(), record_bytes);
-            update_total(&mut self.row_bytes, if entry.is_tombstone { 0 } else { record_bytes });
+            let live_bytes = self.live_bytes.entry(location.segment).or_default();
+            *live_bytes = update_total(*live_bytes, record_bytes);
+            self.row_bytes = update_total(self.row_bytes, if entry.is_tombstone { 0 } else { record_bytes });
+        }
+        if !entry.is_tombstone {
+            self.mirrored_digest = update_total(self.mirrored_digest, hash_row(row_key, entry.commit_number));
         }
     }
 }

@@ -9,6 +9,7 @@ mod read_errors;
 mod record;
 mod recovery;
 mod scan;
+mod scrub;
 mod segments;
 
 use std::cell::{Cell, RefCell};
@@ -24,7 +25,8 @@ use self::marker::encode_head_key;
 pub use self::read_errors::ReadError;
 use self::read_errors::UnreadableSectors;
 pub use self::record::measure_row;
-use self::record::{Record, RecordBuffer, RecordKind, SyncedCommits, encode_synced_commits};
+use self::record::{Record, RecordBuffer, RecordKind, SyncedCommits, encode_commit_key};
+use self::scrub::Scrub;
 use self::segments::Segments;
 use crate::disk::{BAD_SECTOR, Disk, FileName, SegmentId, Side};
 use crate::row_key::{RowKey, SEGMENT_LIST_KEY, get_table, is_mirrored};
@@ -55,6 +57,7 @@ pub struct Log<D> {
     pub disk: D,
     pub index: Index,
     segments: Segments,
+    scrub: Scrub,
     max_file_bytes: u64,
     commit_number: u64,
     synced_commits: SyncedCommits,
@@ -154,7 +157,8 @@ impl<D: Disk> Log<D> {
             let kind = if value.is_some() { RecordKind::Put } else { RecordKind::Delete };
             buffer.append_record(kind, self.commit_number, row_key, value.as_deref().unwrap_or_default());
         }
-        buffer.append_record(RecordKind::Commit, self.commit_number, &encode_synced_commits(self.synced_commits), &[]);
+        let key = encode_commit_key(self.synced_commits, self.index.compute_digest_after(changes, self.commit_number));
+        buffer.append_record(RecordKind::Commit, self.commit_number, &key, &[]);
         self.disk.write_range(id.into(), buffer.offset, &buffer.bytes)?;
         self.add_records(id, buffer.records);
         Ok(())

@@ -14,7 +14,7 @@ const MAX_COMMIT_NUMBER: u64 = 1 << 48;
 pub enum RecordKind {
     Put = 1,
     Delete = 2,
-    /// Ends a transaction. Its key holds the [`SyncedCommits`] at the time of its write.
+    /// Ends a transaction. Its key holds the [`SyncedCommits`] at the time of its write, and a digest of the rows.
     Commit = 3,
 }
 
@@ -67,6 +67,16 @@ pub fn encode_synced_commits(commits: SyncedCommits) -> Vec<u8> {
 
 pub fn decode_synced_commits(encoded: &[u8]) -> Option<SyncedCommits> {
     Some(encoded.as_chunks().0.first_chunk()?.map(u64::from_le_bytes))
+}
+
+/// `digest` is that of the mirrored rows after the commit.
+pub fn encode_commit_key(commits: SyncedCommits, digest: u64) -> Vec<u8> {
+    [encode_synced_commits(commits), digest.to_le_bytes().into()].concat()
+}
+
+/// Returns `None` for a commit of release 0.3.0 or an earlier one.
+pub fn decode_commit_digest(key: &[u8]) -> Option<u64> {
+    Some(u64::from_le_bytes(*key.get(size_of::<SyncedCommits>()..)?.first_chunk()?))
 }
 
 pub fn measure_record(key_length: usize, value_length: Option<usize>) -> u64 {

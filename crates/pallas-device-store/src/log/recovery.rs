@@ -11,7 +11,7 @@ use pallas_device_core::storage::Table;
 use super::index::Index;
 use super::last_commit::PartialCommit;
 use super::marker::{HeadCopy, encode_head_key};
-use super::record::{RecordBuffer, SyncedCommits, decode_synced_commits, measure_row};
+use super::record::{RecordBuffer, SyncedCommits, decode_commit_digest, decode_synced_commits, measure_row};
 use super::scan::ScannedFile;
 use super::segments::{MIN_SPARE_COUNT, SEGMENT_LIST_FORMAT, SegmentList, Segments};
 use super::{Changes, Log, LogConfig};
@@ -48,6 +48,7 @@ impl<D: Disk> Log<D> {
             disk,
             index: Index::default(),
             segments: Segments { segment_bytes: config.segment_bytes, ..Segments::default() },
+            scrub: Default::default(),
             max_file_bytes: config.max_file_bytes,
             commit_number: 0,
             synced_commits: SyncedCommits::default(),
@@ -67,11 +68,19 @@ impl<D: Disk> Log<D> {
         let is_new = log.synced_commits == [0; 2] && files.iter().all(|file| file.records.is_empty());
         let [is_main_intact, is_mirror_intact] =
             Side::BOTH.map(|side| list.as_ref().is_some_and(|list| log.is_side_intact(side, list, &files)));
+        let commits = files.iter().flat_map(ScannedFile::iter_commits);
+        let last_digest = commits
+            .max_by_key(|commit| commit.header.commit_number)
+            .filter(|last| log.synced_commits.iter().all(|&synced| synced <= last.header.commit_number))
+            .and_then(|last| decode_commit_digest(&last.key));
         // If both logs are damaged, the newest list may be lost, so every file counts.
         let (unsynced_tails, unlisted_files) =
             log.load_files(files, list.filter(|_| is_main_intact || is_mirror_intact));
         let missing_head = log.find_missing_head();
-        log.verify_bad_sectors([is_main_intact, is_mirror_intact])?;
+        // Only the marker shows that no later commit has a write.
+        let expected_digest = last_digest.filter(|_| marker.is_some() && missing_head.is_none());
+        let has_last_commit = log.verify_bad_sectors([is_main_intact, is_mirror_intact], expected_digest)?;
+        let is_main_intact = is_main_intact && has_last_commit;
         Ok((
             log,
             Integrity {

@@ -89,7 +89,7 @@ impl<D: Disk> Log<D> {
             // A torn commit can return behind later ones if the fsync of its erasure failed.
             let is_valid =
                 |record: &Record| record.end_offset() <= file_bytes && record.header.commit_number > last_commit_number;
-            match self.read_record(&mut reader, offset).filter(is_valid) {
+            match self.read_record(&mut reader, offset, file_bytes).filter(is_valid) {
                 Some(record) => {
                     if record.header.kind == RecordKind::Commit {
                         last_commit_number = record.header.commit_number;
@@ -103,9 +103,11 @@ impl<D: Disk> Log<D> {
         ScannedFile { id, file_bytes, written_bytes: records.last().map_or(0, Record::end_offset), records }
     }
 
-    fn read_record(&self, reader: &mut BufferedReader<D>, offset: u64) -> Option<Record> {
+    fn read_record(&self, reader: &mut BufferedReader<D>, offset: u64, file_bytes: u64) -> Option<Record> {
         let id = reader.id;
         let mut read_block = |offset, seed, length| {
+            // A missing last byte can pass for a flipped bit, whose correction would lengthen the file.
+            (offset + length as u64 <= file_bytes).then_some(())?;
             self.verify_block(id.into(), offset, seed, reader.read_from(offset, length)[..length].to_vec())
         };
         let header = Header::parse(&read_block(offset, id.0.into(), HEADER_BYTES)?)?;

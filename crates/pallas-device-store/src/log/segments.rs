@@ -61,8 +61,13 @@ impl Segments {
         (id, self.listed[&id])
     }
 
+    /// Iterates over the id and the length of each file, spares included.
+    pub fn iter_files(&self) -> impl Iterator<Item = (SegmentId, u64)> {
+        self.listed.iter().map(|(&id, segment)| (id, segment.file_bytes)).chain(self.spares.iter().copied())
+    }
+
     pub fn sum_file_bytes(&self) -> u64 {
-        self.listed.values().map(|segment| segment.file_bytes).chain(self.spares.iter().map(|spare| spare.1)).sum()
+        self.iter_files().map(|(_, file_bytes)| file_bytes).sum()
     }
 
     pub fn encode_list(&self) -> Vec<u8> {

@@ -151,8 +151,8 @@ impl<'a> Driver<'a> {
             site: credential.site().clone(),
         };
         let engine = match Engine::load(&files, &config, credential.peer()) {
-            // A full disk or a read error may be transient, so the device stays up and retries, as it does at run time.
-            Err(error @ (StorageError::Full | StorageError::Unreadable(_))) => Err(error),
+            // A fault of the disk may be transient, so the device stays up and retries, as it does at run time.
+            Err(error @ (StorageError::Full | StorageError::Unreadable(_) | StorageError::Io(_))) => Err(error),
             result => Ok(result?),
         };
         let stored_epoch = engine.is_err().then(|| Store::read_certified_epoch(&files)).and_then(Result::ok);

@@ -11,6 +11,7 @@ mod row_codec;
 mod tests;
 
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pallas_device_core::acceptor::load_certified_epoch;
@@ -23,6 +24,10 @@ pub use self::files::StoreFiles;
 use self::quota::Quota;
 use crate::StorageStatus;
 
+/// The first scrub is early, because an app may never run for a whole interval.
+const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(60);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
+
 /// The first change after a commit begins a transaction. After any error but `Full` from `put` or `Corrupt` from
 /// `get`, the store must be dropped, which rolls the transaction back.
 pub struct Store {
@@ -30,6 +35,7 @@ pub struct Store {
     log: LogStorage<DirectoryDisk>,
     /// The bytes of all rows at the last commit.
     committed_bytes: u64,
+    next_scrub_time: Instant,
 }
 
 impl Store {
@@ -54,19 +60,28 @@ impl Store {
             log = open_log(0)?;
         }
         files.repair_count.update(|count| count + u64::from(was_damaged));
-        let mut store = Self { files: files.clone(), committed_bytes: log.table_bytes().iter().sum(), log };
+        let mut store = Self::from_log(files, log);
         store.run_maintenance().map(|()| store)
+    }
+
+    fn from_log(files: &Rc<StoreFiles>, log: LogStorage<DirectoryDisk>) -> Self {
+        let (committed_bytes, next_scrub_time) = (log.table_bytes().iter().sum(), Instant::now() + FIRST_SCRUB_DELAY);
+        Self { files: files.clone(), log, committed_bytes, next_scrub_time }
     }
 
     /// Reads the epoch of a store that cannot be opened, because its repair needs space.
     pub fn read_certified_epoch(files: &Rc<StoreFiles>) -> Result<Epoch, StorageError> {
         let disk = DirectoryDisk::new(&files.directory, files.counters.clone());
         let log = LogStorage::open_without_repair(disk, Quota::new(files.cap_bytes).create_log_config())?;
-        load_certified_epoch(&Self { files: files.clone(), committed_bytes: 0, log })
+        load_certified_epoch(&Self::from_log(files, log))
     }
 
     /// Prepares the files for the next commits. The caller first sends the results of the last one.
     pub fn run_maintenance(&mut self) -> Result<(), StorageError> {
+        if Instant::now() >= self.next_scrub_time {
+            self.next_scrub_time = Instant::now() + SCRUB_INTERVAL;
+            self.log.start_scrub();
+        }
         let quota = self.get_quota();
         if !quota.is_disk_full() {
             overwrite_reserve::provide_reserve(&self.files.directory, quota.segment_bytes());

@@ -159,6 +159,21 @@ fn a_damaged_store_on_a_full_disk_still_reports_its_epoch() {
 }
 
 #[test]
+fn a_device_whose_disk_fails_during_its_start_keeps_running_and_saves_its_outbox() {
+    let (site, _primary, mut devices) = Site::start(8);
+    let mut device = devices.pop().unwrap();
+    device.send_request("POST", "/v1/host", &json!({"suspended": true}));
+    let write_id = retry_write(&device);
+    let shim = install_shim(&site, &mut device, 0);
+    shim.set_disk_fault(DiskFault::FailingFsync, true).unwrap();
+    device.start();
+    assert_eq!(send_write(&device).1["error"], "storage_failed");
+    shim.set_disk_fault(DiskFault::FailingFsync, false).unwrap();
+    assert_saved_in_order(&device, &[write_id, retry_write(&device)]);
+    assert_eq!(device.get_status()["storage"]["repair_count"], 0);
+}
+
+#[test]
 fn a_failing_or_full_disk_gives_a_clear_error_and_keeps_the_outbox() {
     let (site, _primary, mut devices) = Site::start(8);
     let mut device = devices.pop().unwrap();
