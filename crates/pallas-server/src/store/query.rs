@@ -34,11 +34,11 @@ impl LogReader for View {
         Ok(entry.filter(|entry| entry.position == position))
     }
 
-    fn find_last_untagged_write(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>> {
+    fn find_last_untagged_opening(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>> {
         let last_writes = self.list_last_writes_of(ProducerId::get_untagged_range(store_tag));
-        let write_id = last_writes.into_iter().filter(|id| id.producer.precedes_store_tag(store_tag)).max();
-        let receipt = write_id.map(|write_id| View::find_receipt(self, write_id)).transpose()?.flatten();
-        Ok(receipt.map(|receipt| (receipt.write_id, receipt.position)))
+        let untagged_writes = last_writes.into_iter().rev().filter(|id| id.producer.precedes_store_tag(store_tag));
+        let mut receipts = untagged_writes.map(|id| View::find_receipt(self, WriteId { sequence: 1, ..id }));
+        Ok(receipts.find_map(Result::transpose).transpose()?.map(|receipt| (receipt.write_id, receipt.position)))
     }
 }
 

@@ -38,7 +38,7 @@ pub struct Evaluator<'a, L: ?Sized> {
     entries: Vec<LogEntry>,
     records: BTreeMap<RecordKey, OpenRecord>,
     open_bytes: usize,
-    /// The results of [`LogReader::find_last_untagged_write`] so far.
+    /// The results of [`LogReader::find_last_untagged_opening`] so far.
     logged_untagged_writes: BTreeMap<[u8; 3], Option<(WriteId, WritePosition)>>,
     /// The same for `entries`.
     new_untagged_writes: BTreeMap<[u8; 3], Option<(WriteId, WritePosition)>>,
@@ -85,7 +85,7 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         self.entries.append(&mut entries);
         self.open_bytes += admitted.write.size_bytes();
         let position = WritePosition(first_position.0 + admitted.write.position_count() - 1);
-        if !admitted.write.id.producer.has_store_tag() {
+        if admitted.write.id.sequence == 1 && !admitted.write.id.producer.has_store_tag() {
             let last_write = self.new_untagged_writes.entry(admitted.write.id.producer.get_store_tag()).or_default();
             *last_write = Some((admitted.write.id, position)).max(*last_write);
         }
@@ -170,7 +170,7 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         })
     }
 
-    /// Looks up the author's last untagged write only if the outcome of `changes` can depend on it.
+    /// Looks up the author's last untagged producer only if the outcome of `changes` can depend on it.
     fn identify_author<'b>(
         &mut self,
         admitted: &'b AdmittedWrite,
@@ -185,7 +185,7 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         let logged_write = match self.logged_untagged_writes.entry(store_tag) {
             _ if !is_needed => return Ok(Reader::new(admitted, WritePosition(0))),
             Entry::Occupied(occupied) => *occupied.get(),
-            Entry::Vacant(vacant) => *vacant.insert(self.log.find_last_untagged_write(store_tag)?),
+            Entry::Vacant(vacant) => *vacant.insert(self.log.find_last_untagged_opening(store_tag)?),
         };
         let last_write = logged_write.max(self.new_untagged_writes.get(&store_tag).copied().flatten());
         Ok(Reader::new(admitted, last_write.map(|(_, position)| position).unwrap_or_default()))

@@ -18,9 +18,9 @@ pub trait LogReader {
     /// attachment, which is never listed as a conflict.
     fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>, Self::Error>;
 
-    /// Returns the last write that the store `store_tag` made before it had a tag: the highest id whose producer
-    /// precedes that tag.
-    fn find_last_untagged_write(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Self::Error>;
+    /// Returns the first write of the last producer that the store `store_tag` had before that tag. Of several producers
+    /// that precede the tag, the highest counts.
+    fn find_last_untagged_opening(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Self::Error>;
 }
 
 /// A log in memory, in commit order.
@@ -44,8 +44,8 @@ impl LogReader for [LogEntry] {
         Ok(entry.filter(|entry| entry.outcome != Outcome::Applied).cloned())
     }
 
-    fn find_last_untagged_write(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Infallible> {
+    fn find_last_untagged_opening(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Infallible> {
         let writes = self.iter().map(|entry| (entry.write_id, entry.position));
-        Ok(writes.filter(|(id, _)| id.producer.precedes_store_tag(store_tag)).max())
+        Ok(writes.filter(|(id, _)| id.sequence == 1 && id.producer.precedes_store_tag(store_tag)).max())
     }
 }

@@ -21,19 +21,19 @@ pub(super) struct Reader<'a> {
     pub producer: ProducerId,
     pub rules: Rules,
     pub read_version: WritePosition,
-    /// The author's last write before its store had a tag, or 0.
-    pub last_untagged_position: WritePosition,
+    /// The first write of the author's last untagged producer, or 0.
+    pub last_opening_position: WritePosition,
 }
 
 impl<'a> Reader<'a> {
     /// Returns the author of `admitted` as a reader that has read no version.
-    pub fn new(admitted: &'a AdmittedWrite, last_untagged_position: WritePosition) -> Self {
+    pub fn new(admitted: &'a AdmittedWrite, last_opening_position: WritePosition) -> Self {
         Self {
             device: &admitted.device,
             producer: admitted.write.id.producer,
             rules: admitted.get_rules(),
             read_version: WritePosition(0),
-            last_untagged_position,
+            last_opening_position,
         }
     }
 
@@ -50,35 +50,59 @@ pub(super) struct Authorship {
     pub last_position: WritePosition,
     /// The newest write under a name other than `last_device`, or 0.
     other_device_position: WritePosition,
-    /// The newest write whose id has a store tag, or 0.
-    tagged_position: WritePosition,
-    /// The tag of that write.
-    store_tag: [u8; 3],
+    /// The writes whose ids have a store tag, and the others.
+    tagged: NewestTags,
+    pub untagged: NewestTags,
+}
+
+/// Some writes, reduced to the newest ones of two different results of [`ProducerId::get_store_tag`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct NewestTags {
+    pub last_position: WritePosition,
+    last_tag: [u8; 3],
     /// The newest write with another tag, or 0.
     other_tag_position: WritePosition,
-    /// The newest write without a tag, or 0.
-    pub untagged_position: WritePosition,
+}
+
+impl NewestTags {
+    fn get_other_tag_position(self, store_tag: [u8; 3]) -> WritePosition {
+        if self.last_tag == store_tag { self.other_tag_position } else { self.last_position }
+    }
+
+    fn merge_writes(self, other: Self) -> Self {
+        let last = if other.last_position > self.last_position { other } else { self };
+        let other_tag_position =
+            self.get_other_tag_position(last.last_tag).max(other.get_other_tag_position(last.last_tag));
+        Self { other_tag_position, ..last }
+    }
 }
 
 impl Authorship {
     pub fn new(&LogEntry { ref device, position, write_id, .. }: &LogEntry) -> Self {
         let writes = Self { last_device: device.clone(), last_position: position, ..Self::default() };
+        let tags = NewestTags {
+            last_position: position,
+            last_tag: write_id.producer.get_store_tag(),
+            ..NewestTags::default()
+        };
         match write_id.producer.has_store_tag() {
-            true => Self { tagged_position: position, store_tag: write_id.producer.get_store_tag(), ..writes },
-            false => Self { untagged_position: position, ..writes },
+            true => Self { tagged: tags, ..writes },
+            false => Self { untagged: tags, ..writes },
         }
     }
 
     pub fn has_unseen_write(&self, reader: Reader<'_>) -> bool {
-        let Reader { device, producer, rules, read_version, last_untagged_position } = reader;
+        let Reader { device, producer, rules, read_version, last_opening_position } = reader;
+        let store_tag = producer.get_store_tag();
         let is_namesake_unseen = match rules {
             Rules::V0_1 | Rules::V0_2 => false,
-            // A store's untagged writes precede its tagged ones, and among them only the name identifies the author.
+            // Before the store's last untagged producer, only the name identifies its writes.
             Rules::V0_4 if producer.has_store_tag() => {
-                self.get_other_tag_position(producer.get_store_tag()) > read_version
-                    || self.untagged_position > read_version.max(last_untagged_position)
+                self.tagged.get_other_tag_position(store_tag) > read_version
+                    || self.untagged.get_other_tag_position(store_tag) > read_version.max(last_opening_position)
             }
-            Rules::V0_4 => self.tagged_position > read_version,
+            // A store's untagged writes precede its tagged ones, so a tagged write belongs to another store.
+            Rules::V0_4 => self.tagged.last_position > read_version,
         };
         is_namesake_unseen || self.get_other_device_position(device) > read_version
     }
@@ -87,22 +111,15 @@ impl Authorship {
         if *self.last_device == *device { self.other_device_position } else { self.last_position }
     }
 
-    fn get_other_tag_position(&self, store_tag: [u8; 3]) -> WritePosition {
-        if self.store_tag == store_tag { self.other_tag_position } else { self.tagged_position }
-    }
-
     pub fn add_writes(&mut self, other: &Self) {
-        let last_device = if other.last_position > self.last_position { &other.last_device } else { &self.last_device };
-        let store_tag = if other.tagged_position > self.tagged_position { other.store_tag } else { self.store_tag };
-        let find_newest = |get_position: &dyn Fn(&Self) -> WritePosition| get_position(self).max(get_position(other));
+        let last = if other.last_position > self.last_position { other } else { &*self };
+        let device = &last.last_device;
         *self = Self {
-            last_device: last_device.clone(),
-            last_position: find_newest(&|writes| writes.last_position),
-            other_device_position: find_newest(&|writes| writes.get_other_device_position(last_device)),
-            tagged_position: find_newest(&|writes| writes.tagged_position),
-            store_tag,
-            other_tag_position: find_newest(&|writes| writes.get_other_tag_position(store_tag)),
-            untagged_position: find_newest(&|writes| writes.untagged_position),
+            last_device: device.clone(),
+            last_position: last.last_position,
+            other_device_position: self.get_other_device_position(device).max(other.get_other_device_position(device)),
+            tagged: self.tagged.merge_writes(other.tagged),
+            untagged: self.untagged.merge_writes(other.untagged),
         };
     }
 }

@@ -187,6 +187,22 @@ impl BranchLog<'_> {
         Ok(KeyLog { entries, has_rival, last_untagged_writes, ..KeyLog::default() })
     }
 
+    /// Returns a write of the last untagged producer of the store `store_tag`.
+    ///
+    /// No query lists the producers of the shared writes. So it searches those that the evaluation has met.
+    fn find_untagged_write(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, QueryFailure> {
+        if let Some(write) = self.replay.origins.find_first_untagged_write(store_tag) {
+            return Ok(Some(write));
+        }
+        let is_of_store = |id: &WriteId| id.producer.precedes_store_tag(store_tag);
+        let mut predecessors =
+            self.replay.unsealed_writes.values().filter_map(|admitted| admitted.write.previous_producer_write);
+        if let Some(id) = predecessors.find(is_of_store) {
+            return Ok(find_receipt(self.run_query, id)?.map(|receipt| (id, receipt.position)));
+        }
+        Ok(self.keys.borrow().values().filter_map(|log| log.last_untagged_writes.get(&store_tag).copied()).max())
+    }
+
     /// Considers only the keys that the evaluation of `admitted` has read.
     fn has_rival(&self, admitted: &AdmittedWrite) -> bool {
         let keys = self.keys.borrow();
@@ -242,17 +258,10 @@ impl LogReader for BranchLog<'_> {
         Ok(entry.filter(|entry| entry.outcome != Outcome::Applied))
     }
 
-    /// No query lists the producers of the shared writes. So it searches those that the evaluation has met.
-    fn find_last_untagged_write(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, QueryFailure> {
-        if let Some(write) = self.replay.origins.find_last_untagged_write(store_tag) {
-            return Ok(Some(write));
-        }
-        let is_of_store = |id: &WriteId| id.producer.precedes_store_tag(store_tag);
-        let mut predecessors =
-            self.replay.unsealed_writes.values().filter_map(|admitted| admitted.write.previous_producer_write);
-        if let Some(id) = predecessors.find(is_of_store) {
-            return Ok(find_receipt(self.run_query, id)?.map(|receipt| (id, receipt.position)));
-        }
-        Ok(self.keys.borrow().values().filter_map(|log| log.last_untagged_writes.get(&store_tag).copied()).max())
+    fn find_last_untagged_opening(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, QueryFailure> {
+        let Some(write @ (id, _)) = self.find_untagged_write(store_tag)? else { return Ok(None) };
+        let first_receipt = find_receipt(self.run_query, WriteId { sequence: 1, ..id })?;
+        let shared_receipt = first_receipt.filter(|receipt| receipt.position <= self.replay.fork.position);
+        Ok(Some(shared_receipt.map_or(write, |receipt| (receipt.write_id, receipt.position))))
     }
 }

@@ -122,8 +122,8 @@ pub(super) struct Origins {
     resolutions: BTreeSet<(WriteId, WritePosition)>,
     /// A rank of each write that creates a marker.
     marker_ranks: BTreeMap<WriteId, Rank>,
-    /// The last write without a store tag of each store, by the tag that the store adopts.
-    last_untagged_writes: BTreeMap<[u8; 3], (WriteId, WritePosition)>,
+    /// The first write of each producer without a store tag, by the tag that its store would adopt.
+    first_untagged_writes: BTreeMap<[u8; 3], (WriteId, WritePosition)>,
     unlogged_changes: BTreeSet<ChangeId>,
     unlogged_aliases: BTreeSet<WriteId>,
     /// The position of the last list that has been read.
@@ -213,8 +213,8 @@ impl Origins {
         }
         if !id.write_id.producer.has_store_tag() {
             let write = (id.write_id, origin.rank.position);
-            let last_write = self.last_untagged_writes.entry(id.write_id.producer.get_store_tag()).or_insert(write);
-            *last_write = write.max(*last_write);
+            let first_write = self.first_untagged_writes.entry(id.write_id.producer.get_store_tag()).or_insert(write);
+            *first_write = write.min(*first_write);
         }
         self.later_positions
             .extend(origin.rank.get_exact_position().filter(|&position| position > self.complete_position));
@@ -270,8 +270,8 @@ impl Origins {
         self.marker_ranks.get(&self.resolve_write_id(write_id)).copied()
     }
 
-    pub fn find_last_untagged_write(&self, store_tag: [u8; 3]) -> Option<(WriteId, WritePosition)> {
-        self.last_untagged_writes.get(&store_tag).copied()
+    pub fn find_first_untagged_write(&self, store_tag: [u8; 3]) -> Option<(WriteId, WritePosition)> {
+        self.first_untagged_writes.get(&store_tag).copied()
     }
 
     /// Iterates over the positions of the conflicts that the unsealed write `write_id` resolves.

@@ -44,8 +44,8 @@ impl LogReader for LogWithGaps<'_> {
         self.0.find_conflict(position)
     }
 
-    fn find_last_untagged_write(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Self::Error> {
-        self.0.find_last_untagged_write(store_tag)
+    fn find_last_untagged_opening(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Self::Error> {
+        self.0.find_last_untagged_opening(store_tag)
     }
 }
 

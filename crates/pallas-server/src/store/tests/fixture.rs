@@ -56,8 +56,8 @@ impl LogReader for Fixture {
         self.log.find_conflict(position)
     }
 
-    fn find_last_untagged_write(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Self::Error> {
-        self.log.find_last_untagged_write(store_tag)
+    fn find_last_untagged_opening(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Self::Error> {
+        self.log.find_last_untagged_opening(store_tag)
     }
 }
 

@@ -26,10 +26,11 @@ fn create_conditional_put(expected: u64) -> (ProducerId, Change) {
 /// Returns the outcome of the last of `writes` at format levels 3 and 4, which must not depend on their grouping.
 fn evaluate_last_write(writes: &[(ProducerId, Change)]) -> [Outcome; 2] {
     [FormatLevel::V0_3, FormatLevel::V0_4].map(|level| {
-        let admitted = Vec::from_iter(writes.iter().map(|(producer, change)| {
+        let admitted = Vec::from_iter(writes.iter().enumerate().map(|(index, (producer, change))| {
             let device = if producer.0[11] == OTHER_NAME_BYTE { "other" } else { "tablet" };
             let mut admitted = admit_write(device, vec![change.clone()]);
-            admitted.write.id.producer = *producer;
+            let sequence = writes[..=index].iter().filter(|(other, _)| other == producer).count() as u64;
+            admitted.write.id = WriteId { producer: *producer, sequence };
             AdmittedWrite { authorization: Authorization::Permitted.upgrade_rules(level), ..admitted }
         }));
         let logs = [1, 3, usize::MAX].map(|group_size| {
@@ -72,14 +73,15 @@ fn a_device_without_store_tags_owns_only_the_untagged_writes_of_its_name() {
 }
 
 #[test]
-fn an_upgraded_store_owns_the_untagged_writes_of_its_name_up_to_its_last_one() {
+fn an_upgraded_store_owns_the_untagged_writes_of_its_name_up_to_its_last_producer() {
     let create_edit = |producer| (producer, create_change("a", Patch, r#"{"a":1}"#));
     let last_untagged_write = (ProducerId([1; 12]), create_change("b", Put, "{}"));
     let own_tagged_edit = create_own_write(Patch, r#"{"b":1}"#);
     for (writes, is_own) in [
-        ([create_edit(ProducerId([2; 12])), last_untagged_write.clone()], true),
-        ([last_untagged_write.clone(), create_edit(ProducerId([2; 12]))], false),
-        ([create_edit(create_producer(2, 2)), last_untagged_write.clone()], false),
+        (vec![create_edit(ProducerId([2; 12])), last_untagged_write.clone()], true),
+        (vec![last_untagged_write.clone(), create_edit(ProducerId([2; 12])), last_untagged_write.clone()], false),
+        (vec![last_untagged_write.clone(), create_edit(ProducerId([2; 12]))], false),
+        (vec![create_edit(create_producer(2, 2)), last_untagged_write.clone()], false),
     ] {
         for (last, rejection) in
             [(create_own_write(Patch, r#"{"a":2}"#), Overwrote), (create_conditional_put(1), Conflict)]
