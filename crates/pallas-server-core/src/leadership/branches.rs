@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use pallas_wire::acceptor_message::Probe;
+use pallas_wire::acceptor_message::{DeviceReport, Probe};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::ServerMessage;
 use pallas_wire::register::branch::SalvageCounts;
-use pallas_wire::register::{RegisterValue, Version};
+use pallas_wire::register::{Membership, RegisterValue, Version};
 use pallas_wire::simulation::Mutation;
 
 use super::proposer::Change;
@@ -30,26 +30,37 @@ impl Leadership {
             && !Mutation::IgnoreOtherBranch.is_enabled()
     }
 
-    /// Returns whether the device on `connection` has yet to send its value of another branch, and asks for it once.
+    /// Returns whether the device on `connection` has yet to send its value or its membership of another branch, and asks
+    /// for each once. A device that is neither voter nor witness may be the only one that knows of a revocation.
     pub(super) fn await_branch_value(&mut self, context: &mut Context, connection: ConnectionId) -> bool {
         let membership = &self.certificate.membership;
         let report = context.sessions.get(&connection).and_then(|session| session.report.as_ref());
         let report = report.filter(|report| report.genesis == Some(membership.genesis));
-        if !report.is_some_and(|report| self.is_unrecorded(report.value_version)) {
-            return false;
-        }
-        let is_answered = self.value_requests.entry(connection).or_insert_with(|| {
+        let Some(&DeviceReport { value_version, membership_version, .. }) = report else { return false };
+        let mut send_probe = |is_value_requested: bool| {
             let probe = Probe {
                 candidate: context.candidate,
                 round: 0,
-                known_membership: Some((membership.genesis, membership.version)),
-                is_value_requested: true,
+                known_membership: is_value_requested.then_some((membership.genesis, membership.version)),
+                is_value_requested,
                 challenges_blocked_server: false,
             };
             context.emit_effect(Effect::Send { connection, message: ServerMessage::Probe(probe) });
             false
-        });
-        !*is_answered
+        };
+        let has_value = !self.is_unrecorded(value_version)
+            || *self.value_requests.entry(connection).or_insert_with(|| send_probe(true));
+        let has_membership = membership_version <= value_version
+            || !self.is_unrecorded(membership_version)
+            || *self.membership_requests.entry(connection).or_insert_with(|| send_probe(false));
+        !(has_value && has_membership)
+    }
+
+    pub fn on_membership_reported(&mut self, context: &mut Context, connection: ConnectionId, membership: &Membership) {
+        self.membership_requests.insert(connection, true);
+        if self.is_unrecorded(membership.version) {
+            self.merge_revocations(context, &membership.revocations);
+        }
     }
 
     pub fn on_value_reported(&mut self, context: &mut Context, connection: ConnectionId, value: Arc<RegisterValue>) {

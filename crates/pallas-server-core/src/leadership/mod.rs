@@ -85,6 +85,8 @@ pub(crate) struct Leadership {
     retry_times: BTreeMap<Member, Instant>,
     /// The connections that were asked for their value of another branch, and whether each has answered.
     value_requests: BTreeMap<ConnectionId, bool>,
+    /// The same for their membership.
+    membership_requests: BTreeMap<ConnectionId, bool>,
     /// For each connection of a device that has rejoined from another branch, that branch.
     previous_branches: BTreeMap<ConnectionId, BranchId>,
     /// For each source of salvage whose writes are all in the log, a position that covers them.
@@ -132,6 +134,7 @@ impl Leadership {
             tail_holders: BTreeSet::new(),
             retry_times: BTreeMap::new(),
             value_requests: BTreeMap::new(),
+            membership_requests: BTreeMap::new(),
             previous_branches: BTreeMap::new(),
             salvage_end_positions: BTreeMap::new(),
             link_meter: ProgressMeter::default(),
@@ -332,6 +335,7 @@ impl Leadership {
         self.roster.remove_connection(context, connection);
         self.notices.remove_connection(connection);
         self.value_requests.remove(&connection);
+        self.membership_requests.remove(&connection);
         self.previous_branches.remove(&connection);
         if let Phase::Serving(service) = &mut self.phase {
             service.remove_connection(connection);
@@ -367,6 +371,7 @@ impl Leadership {
                 if let Some(position) = service.on_applied(context, &self.roster, receipts) {
                     self.notices.raise_erased_position(context, &self.roster, service.get_erased_position());
                     self.notices.raise_saved_position(context, &self.roster, position);
+                    self.apply_salvaged_enrolments(context);
                 }
             }
             (StoreEvent::ReceiptsFound { lookup, receipts }, Phase::Serving(service)) => {

@@ -1,5 +1,6 @@
 //! The commits after an epoch's first: ensemble and voter changes, revocations and archive roots (rules R3, T3, I4).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use pallas_wire::time::Instant;
 
 use super::proposer::Change;
 use super::{Leadership, Phase};
+use crate::Effect;
 use crate::archive::Archive;
 use crate::context::Context;
 use crate::membership::roster::Roster;
@@ -81,6 +83,8 @@ pub(super) struct Reconfiguration {
     /// The committed revocations and those that wait for a commit. All of them block clients at once.
     pub(super) revocations: RevocationList,
     has_new_revocations: bool,
+    /// The connections whose devices were told that they are revoked.
+    blocked_connections: BTreeSet<ConnectionId>,
     /// The committed level, or a higher one that waits for a commit.
     pub format_level: FormatLevel,
     extent_count: u64,
@@ -98,6 +102,7 @@ impl Reconfiguration {
             voters: None,
             revocations: adopted_value.membership.revocations.clone(),
             has_new_revocations: false,
+            blocked_connections: BTreeSet::new(),
             format_level: adopted_value.membership.format_level,
             extent_count: 0,
             uninformed_connections: Vec::new(),
@@ -350,12 +355,29 @@ impl Leadership {
         }
     }
 
+    /// Follows the enrolments that salvage has restored. A device that is valid again needs a new session to learn that.
+    pub(super) fn apply_salvaged_enrolments(&mut self, context: &mut Context) {
+        if let Phase::Serving(service) = &mut self.phase
+            && service.take_owner_change()
+        {
+            self.authorize_devices(context);
+        }
+        for connection in std::mem::take(&mut self.reconfiguration.blocked_connections) {
+            if self.is_revoked(context, connection) {
+                self.reconfiguration.blocked_connections.insert(connection);
+            } else if context.sessions.contains_key(&connection) {
+                context.emit_effect(Effect::Close(connection));
+            }
+        }
+    }
+
     /// Blocks and notifies the device on `connection` if it is revoked, and otherwise marks its invitation as used.
     pub(super) fn authorize_device(&mut self, context: &mut Context, connection: ConnectionId, member: Member) {
         let is_revoked = self.is_revoked(context, connection);
         if is_revoked {
             context.archive.on_member_revoked(context.now, &mut context.presence, member);
             self.roster.send_reply(context, connection, ClientReply::Revoked);
+            self.reconfiguration.blocked_connections.insert(connection);
         } else if let Some(session) = context.sessions.get(&connection) {
             context.presence.record_credential(member, &session.peer);
         }

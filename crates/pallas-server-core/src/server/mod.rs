@@ -242,7 +242,7 @@ impl Server {
     fn handle_report(&mut self, connection: ConnectionId, report: DeviceReport) {
         self.context.sessions.entry(connection).and_modify(|session| session.report_count += 1);
         let (round, is_granted) = (report.round, report.is_pre_vote_granted);
-        let value = report.value.clone();
+        let (value, membership) = (report.value.clone(), report.membership.clone());
         let slow_cost = report.link_advice.slow_cost;
         self.discovery.record_report(&mut self.context, connection, report);
         if let Some(bootstrap) = &mut self.bootstrap {
@@ -257,6 +257,11 @@ impl Server {
         self.standby.on_report(&self.context, connection, member);
         if round == self.discovery.round {
             self.election.record_pre_vote(&mut self.context, member, is_granted);
+        }
+        if let Some(membership) = membership {
+            self.update_leadership(|leadership, context| {
+                leadership.on_membership_reported(context, connection, &membership)
+            });
         }
         if let Some(value) = value {
             self.update_leadership(|leadership, context| leadership.on_value_reported(context, connection, value));

@@ -42,7 +42,6 @@ use self::admission::{Admission, Selection};
 use self::allowance::Allowance;
 use self::congestion::CongestionControl;
 pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
-use self::enrolment::Enrolments;
 use self::erasure_gate::Knowledge;
 use self::reads::Reads;
 use self::salvage::Salvage;
@@ -85,7 +84,6 @@ struct UnappliedBatch {
 #[derive(Debug)]
 pub(crate) struct Service {
     admission: Admission,
-    enrolments: Enrolments,
     congestion: CongestionControl,
     turns: UploadTurns,
     startup_end: Instant,
@@ -134,7 +132,6 @@ impl Service {
         let startup_duration = MAX_STARTUP_DURATION.min(STARTUP_AIRTIME_PER_DEVICE.mul_f64(device_weight));
         Self {
             admission: Admission::new(last_writes, erasures, !value.loss_reports.is_empty()),
-            enrolments: Enrolments::default(),
             congestion: CongestionControl::new(),
             turns: UploadTurns::new(),
             startup_end: context.now + startup_duration,
@@ -222,16 +219,21 @@ impl Service {
     }
 
     pub fn is_enrolment_refused(&self, revocations: &RevocationList, peer: &Peer) -> bool {
-        self.enrolments.is_refused(&self.admission.producers, revocations, peer)
+        self.admission.enrolments.is_refused(&self.admission.producers, revocations, peer)
     }
 
     pub fn is_invitation_owner(&self, invitation: PublicKey, key: PublicKey) -> bool {
-        self.enrolments.is_owner(&self.admission.producers, invitation, key)
+        self.admission.enrolments.is_owner(&self.admission.producers, invitation, key)
+    }
+
+    /// Returns whether an invitation has changed its owner since the last call.
+    pub fn take_owner_change(&mut self) -> bool {
+        std::mem::take(&mut self.admission.enrolments.has_new_owner)
     }
 
     /// Logs that `peer` has used its invitation, unless the log says so already.
     pub fn record_enrolment(&mut self, peer: &Peer) {
-        if let Some(writes) = self.enrolments.claim_invitation(&self.admission.producers, peer) {
+        if let Some(writes) = self.admission.enrolments.claim_invitation(&self.admission.producers, peer) {
             self.admission.push_recovered(Source::Enrolment, writes.into());
         }
     }

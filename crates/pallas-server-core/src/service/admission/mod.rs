@@ -22,6 +22,7 @@ use super::allowance::{Allowance, Demand};
 use super::authorization::authorize_write;
 use super::bundler::Bundler;
 use super::credit::{Grants, MAX_GRANTED_BYTES};
+use super::enrolment::Enrolments;
 use super::erasure_gate::{ErasureGate, Knowledge};
 use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
 use super::producer_table::ProducerTable;
@@ -55,6 +56,7 @@ pub struct Selection {
 #[derive(Debug)]
 pub struct Admission {
     pub producers: ProducerTable,
+    pub enrolments: Enrolments,
     pub queues: OfferQueues,
     pub grants: Grants,
     bulk_shares: BulkShares,
@@ -81,6 +83,7 @@ impl Admission {
     pub fn new(last_writes: &[WriteId], erasures: ErasureIndex, may_have_gaps: bool) -> Self {
         Self {
             producers: ProducerTable::new(last_writes),
+            enrolments: Enrolments::default(),
             queues: OfferQueues::default(),
             grants: Grants::default(),
             bulk_shares: BulkShares::default(),
@@ -171,7 +174,10 @@ impl Admission {
 
     /// Queues writes that a forced recovery had lost, whatever became of their predecessors.
     pub fn push_recovered(&mut self, source: Source, writes: Vec<AdmittedWrite>) {
-        let offered = writes.into_iter().map(|admitted| OfferedWrite::new(admitted, true));
+        let salvaged = writes.iter().filter(|_| source == Source::Salvage);
+        let bindings =
+            Vec::from_iter(salvaged.filter_map(|write| self.enrolments.restore_owner(&self.producers, write)));
+        let offered = bindings.into_iter().flatten().chain(writes).map(|admitted| OfferedWrite::new(admitted, true));
         self.queues.push_writes(source, offered);
     }
 
