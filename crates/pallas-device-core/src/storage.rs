@@ -122,6 +122,11 @@ pub trait Storage {
         true
     }
 
+    /// Returns how much of [`Storage::available_bytes`] this row takes.
+    fn measure_row(&self, _table: Table, _key: &[u8], value: &[u8]) -> u64 {
+        value.len() as u64
+    }
+
     /// Returns a value that stays the same for a data directory, and differs for a copy of it.
     fn get_directory_id(&self) -> u128 {
         0

@@ -6,17 +6,13 @@ use super::format::FORMAT;
 use super::{Cache, CacheEntry, Slot};
 use crate::storage::{Storage, StorageError, Table};
 
-/// At least what a store adds to a row: its key, header, checksums and encryption.
-const ROW_OVERHEAD_BYTES: u64 = 128;
-
-/// This fraction of the space must remain free, so that the next updates fit too.
-const MARGIN_DIVISOR: u64 = 16;
-
 /// The pages that have been read, and not stored.
 #[derive(Clone, Debug, Default)]
 pub struct SizeCheck {
     pub(super) after: Option<IndexCursor>,
     byte_count: u64,
+    /// The size of [`Table::Cache`] at the first page.
+    evictable_bytes: Option<u64>,
 }
 
 impl Cache {
@@ -28,27 +24,36 @@ impl Cache {
         entries: impl Iterator<Item = &'a CacheEntry>,
         next: Option<IndexCursor>,
     ) -> Result<(), StorageError> {
-        let mut byte_count = self.subscriptions[&slot].size_check.as_ref().map_or(0, |check| check.byte_count);
+        let SizeCheck { mut byte_count, evictable_bytes, .. } =
+            self.subscriptions[&slot].size_check.clone().unwrap_or_default();
         for entry in entries {
-            if self.load_entry(storage, &entry.key)?.subscription_mask == 0 {
-                byte_count += measure_entry(entry);
+            let cached = self.load_entry(storage, &entry.key)?;
+            if cached.subscription_mask == 0 {
+                let row = CacheEntry { subscription_mask: slot.mask(), marks: cached.marks, ..entry.clone() };
+                byte_count += self.measure_entry(storage, &row);
             }
         }
-        let mut capacity_bytes = storage.available_bytes(Table::Subscribed);
-        self.visit_entries(storage, Table::Cache, |_, _, entry| {
-            capacity_bytes = capacity_bytes.saturating_add(measure_entry(&entry));
-            Ok(())
-        })?;
+        let evictable_bytes = evictable_bytes.map_or_else(|| self.sum_evictable_bytes(storage), Ok)?;
         let subscription = self.get_subscription_mut(slot);
-        if byte_count > capacity_bytes - capacity_bytes / MARGIN_DIVISOR {
+        if byte_count.saturating_sub(evictable_bytes) > storage.available_bytes(Table::Subscribed) {
             subscription.record_overflow(subscription.failed_load_count + 1);
         } else {
-            subscription.size_check = next.map(|next| SizeCheck { after: Some(next), byte_count });
+            let evictable_bytes = Some(evictable_bytes);
+            subscription.size_check = next.map(|next| SizeCheck { after: Some(next), byte_count, evictable_bytes });
         }
         Ok(())
     }
-}
 
-fn measure_entry(entry: &CacheEntry) -> u64 {
-    FORMAT.encode(entry).len() as u64 + ROW_OVERHEAD_BYTES
+    fn sum_evictable_bytes(&mut self, storage: &mut dyn Storage) -> Result<u64, StorageError> {
+        let mut byte_count = 0;
+        self.visit_entries(storage, Table::Cache, |cache, storage, entry| {
+            byte_count += cache.measure_entry(storage, &entry);
+            Ok(())
+        })?;
+        Ok(byte_count)
+    }
+
+    fn measure_entry(&self, storage: &dyn Storage, entry: &CacheEntry) -> u64 {
+        storage.measure_row(Table::Subscribed, &self.compute_row_key(&entry.key), &FORMAT.encode(entry))
+    }
 }

@@ -115,7 +115,7 @@ fn removing_a_subscription_without_free_space_leaves_the_other_complete() {
 fn a_subscription_that_did_not_fit_evicts_nothing_until_it_fits() {
     let mut fixture = Fixture::create_online();
     [("a", 1000), ("b", 1)].into_iter().for_each(|(prefix, count)| save_records(&mut fixture, prefix, count));
-    set_free_bytes(&mut fixture, 80_000);
+    set_free_bytes(&mut fixture, 39_000);
     set_subscription(&mut fixture, "ward", Some("a"));
     let cached = fixture.read_record("b0");
     fixture.exchange_messages();

@@ -179,6 +179,10 @@ impl Storage for Store {
         quota.has_space_for_row(table, self.log.measure_stored_row(table, key), measure_row(table, key, encoded.len()))
     }
 
+    fn measure_row(&self, table: Table, key: &[u8], value: &[u8]) -> u64 {
+        measure_row(table, key, self.files.codec.encode_value(table, value).len())
+    }
+
     fn get_directory_id(&self) -> u128 {
         self.files.directory_id
     }
