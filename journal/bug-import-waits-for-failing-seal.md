@@ -6,3 +6,5 @@ Case `import_waits_for_failing_seal`. Found by the model tester of records and i
 - **Cause.** An import holds admission until the tail is sealed, and only a committed seal answered its request.
 - **Fix.** A seal that fails again 20 s or more after its first failure fails the import, which names the cause. A single failure does not, because a device that leaves can cause one.
 - **Test.** `an_import_does_not_hold_admission_for_a_seal_that_keeps_failing`.
+
+The simulator's model of the client did not end its session after this new refusal, as the real client does. Seed 911000023 with `--floods --second-addresses` showed that at commit 9818612.

@@ -6,4 +6,4 @@ Case `read_waits_for_write_without_space`. Found by the simulator, with seed 770
 - **Cause.** The log had a later write of that device but lacked an earlier one, which waited for space. No overlay can add a write before another, so the device repeated each read.
 - **Fix.** While the site is full, such a read answers `restoring` at once.
 - **Test.** `a_read_is_refused_at_once_while_an_earlier_own_write_waits_for_space`.
-- **Open.** The read still has no answer until the site has space, although other devices' reads do. The simulator requires that read and is unchanged, so such a seed still fails.
+- **Open.** The read still has no answer until the site has space, although other devices' reads do (`a_full_site_serves_a_read_of_a_record_whose_write_waits_for_space`, expected to fail). The simulator requires that read and is unchanged, so such a seed still fails.

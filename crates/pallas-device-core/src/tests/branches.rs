@@ -181,8 +181,8 @@ fn a_confirmed_read_waits_for_a_saved_write_that_the_outbox_must_offer_again() {
     }
 }
 
-#[test]
-fn a_read_is_refused_at_once_while_an_earlier_own_write_waits_for_space() {
+/// Returns a device whose full site has its write to "logged", but not its earlier one to "waiting".
+fn create_device_with_gap() -> Fixture {
     let mut fixture = Fixture::create_online();
     for id in ["waiting", "logged"] {
         fixture.submit_write(id, Put, json!({"ward": 1}));
@@ -194,24 +194,39 @@ fn a_read_is_refused_at_once_while_an_earlier_own_write_waits_for_space() {
     fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
     fixture.notice.space = Some(SiteSpace { is_full: true, ..SiteSpace::default() });
     fixture.send_notice();
-    let mut read_without_admission = |id| {
-        let read_id = fixture.start_read(Query::Get { key: create_key(id) }, Consistency::Confirmed);
-        for request in fixture.take_requests() {
-            if matches!(request, ClientRequest::Inquire(_) | ClientRequest::Read(_)) {
-                let reply = fixture.server.create_reply(request).unwrap();
-                fixture.deliver_reply(reply);
-            }
-        }
-        fixture.find_result(read_id).map(|result| result.map(convert_to_json))
-    };
+    fixture
+}
 
-    assert_eq!(read_without_admission("other"), Some(Ok(Value::Null)));
-    assert_eq!(read_without_admission("waiting"), Some(RESTORING));
-    assert_eq!(read_without_admission("logged"), Some(Ok(json!({"ward": 1}))));
+fn read_without_admission(fixture: &mut Fixture, id: &str) -> Option<Result<Value, ClientError>> {
+    let read_id = fixture.start_read(Query::Get { key: create_key(id) }, Consistency::Confirmed);
+    for request in fixture.take_requests() {
+        if matches!(request, ClientRequest::Inquire(_) | ClientRequest::Read(_)) {
+            let reply = fixture.server.create_reply(request).unwrap();
+            fixture.deliver_reply(reply);
+        }
+    }
+    fixture.find_result(read_id).map(|result| result.map(convert_to_json))
+}
+
+#[test]
+fn a_read_is_refused_at_once_while_an_earlier_own_write_waits_for_space() {
+    let mut fixture = create_device_with_gap();
+
+    assert_eq!(read_without_admission(&mut fixture, "other"), Some(Ok(Value::Null)));
+    assert_eq!(read_without_admission(&mut fixture, "waiting"), Some(RESTORING));
+    assert_eq!(read_without_admission(&mut fixture, "logged"), Some(Ok(json!({"ward": 1}))));
 
     fixture.notice.space = None;
     connect_to_new_branch(&mut fixture);
     assert_eq!(read_record(&mut fixture, "waiting"), Ok(json!({"ward": 1})));
+}
+
+/// Known issue: no overlay can add a write before one that the log has.
+#[test]
+#[should_panic(expected = "the full site does not serve the read")]
+fn a_full_site_serves_a_read_of_a_record_whose_write_waits_for_space() {
+    let result = read_without_admission(&mut create_device_with_gap(), "waiting");
+    assert_eq!(result, Some(Ok(json!({"ward": 1}))), "the full site does not serve the read");
 }
 
 /// Known issue: no node can tell a write that will be salvaged from one whose holders are destroyed.

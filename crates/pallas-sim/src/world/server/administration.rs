@@ -47,6 +47,10 @@ impl World {
     ) {
         match (request, result) {
             (IMPORT_SESSION, Ok(AdminReply::Sealed(sealed))) => self.import_record(index, WritePosition(sealed.0 + 1)),
+            // The real client ends its session whenever it drops it.
+            (IMPORT_SESSION, Err(AdminError::Failed(_))) => {
+                self.send_admin_request(index, AdminRequest::EndImport { session: IMPORT_SESSION })
+            }
             (IMPORT_SEGMENT, result) => {
                 if let (Ok(_), Some(process)) = (result, &self.servers[index].process) {
                     self.environment.record_situation(Situation::ImportCommitted);
