@@ -1,19 +1,31 @@
 # Open leads
 
-The README has the reproduced bugs. Models found these by reading, and none has a test.
+The README has the reproduced bugs, and [remaining-limits.md](remaining-limits.md) those that no fix can remove. Models found
+these by reading, and none has a test.
 
-- A hang of only the batch log's file is not detected. An import that waits for a failing seal holds all writes.
-- Memory is unbounded for index runs of very many words. Three slow uploads take all large-write grants.
-- A returning voter can still replace its only usable register value.
-- Revoking the new credential of an absent, re-invited device does not mark it lost.
+- A returning voter whose vote a commit needs still replaces its older register value.
 - Below format level 4, a spare can back up to its own disk. Batches that 0.3.0 logged have no checksum for a first backup.
-- The upgrade does not purge erased records that index subscriptions of 0.3.0 kept.
 - With a phone or server before 0.4, a pending write can still hide an overwrite after a forced recovery.
-- Seen once: a spare that was killed just after an order gave up stripes stayed `restoring`.
+- A 0.2.0 phone's write to an erased id within 4 s of its first connection after the erasure loses its value. Its offline edit
+  takes effect if it is dated after the erasure and a change of server interrupts its backlog.
+- A salvaged branch's batches stay in the batch log, and so in backups, until the sealed batch position passes them, also if
+  their values are erased.
+- A spare waits if other apps have filled the disks of nearly all devices. The [patch of 0.3.0](../experiments/timed-bursts/run) has a
+  preallocated reserve for that.
+- `check` cannot see a spare that is off, nor silent damage before an audit ([status-limits.md](status-limits.md)).
+- A store that is full at its first start with 0.4 may fail to save its member key.
+- A probe that `CancelReads` cancels may leave the server on the wrong one of two connections.
+- Bulk writes may stall with `--seal-size` above 64 MiB.
+- A large upload can take the unreserved space, so that a growing subscription is dropped. A resumable upload has no abort.
+- `HEAD`, or a failed download, may count as a read.
+- A photo is never imported if a device edits its record between an interruption and the resumption. The import lists it.
+- A history that continues an imported one can erase the bytes of a photo that stays listed.
 
-A review found these checks less strict than before: the simulator's `has_edited_uncached_record` and its equivalence of keyless
-markers, and the device fixture, which omits the rules below level 4.
+Gaps in the checks: the simulator treats keyless markers as equivalent, and its signer never takes a falling branch id. The answers
+model does not check the value of `edit_position`, and runs level 4 only together with power losses.
 
-The [patch of 0.3.0](../experiments/timed-bursts/run) has fixes that are not transferred: [answers after a power loss](durable-answers.md),
-a read livelock on slow links, a page that omits a rejected put's record, retries of edits before their salvaged creation, erasure in unfinished salvages, and starts and rebuilds on full
-disks. The tests of its changes to staged merges and abandoned chunks pass without them.
+## A gap between the parts of a history
+
+`history_gap_keeps_deleted_record` needs each part to name its predecessor. Three ways were examined and none was built. A new member
+makes the import of 0.3.0 read that line as a plain record, with no message. A line of its own breaks programs that read each line as a
+write. Consecutive positions prove nothing in the export of one collection.
