@@ -274,6 +274,7 @@ impl Client {
             let writes = own_writes.get(key).map_or(&[][..], Vec::as_slice);
             let mut entry = self.load_newest_entry(storage, key, basis.fetched)?;
             let was_in_page = basis.find_row(&entry).is_some();
+            let absence_position = (entry.state == CachedState::Missing).then_some(entry.snapshot.position);
             entry.overlay_writes(writes);
             let (selector, (included_writes, later_writes)) =
                 (basis.scope.unwrap_or(&basis.range.selector), snapshot.split_writes(writes));
@@ -286,6 +287,10 @@ impl Client {
                     && selector.covers_key(key)
                     && later_writes.iter().any(RecordWrite::has_taken_effect);
                 records.unknown_keys.extend((may_enter_page || is_in_page || was_in_page).then(|| key.clone()));
+                // The page omits the record, which is right only for the time at which it was missing.
+                if let Some(position) = absence_position.filter(|_| may_enter_page && basis.source == Source::Local) {
+                    records.position = records.position.min(position);
+                }
             } else if !entry.overlay.is_replaced && selector.may_select_by_edits(later_writes) {
                 records.position = records.position.min(entry.snapshot.position);
             }
