@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
+use pallas_server_core::archive::is_generated_by_salvage;
 use pallas_wire::collection::{ERASURE_COLLECTION, ORIGIN_COLLECTION};
+use pallas_wire::erasure::ErasureMarker;
 use pallas_wire::record::LogReader;
 
 use crate::environment::{Environment, Situation};
@@ -23,7 +25,15 @@ pub(crate) fn iter_markers(log: &[LogEntry]) -> impl Iterator<Item = (&RecordKey
 
 pub(crate) fn is_erased(log: &[LogEntry], entry: &LogEntry) -> bool {
     entry.key.collection == ERASABLE_COLLECTION
-        && iter_markers(log).any(|(key, marker)| *key == entry.key && entry.position < marker.position)
+        && (iter_markers(log).any(|(key, marker)| *key == entry.key && entry.position < marker.position)
+            || log.iter().any(|marker| list_erased_positions(marker).contains(&entry.position)))
+}
+
+/// Returns the single entries that `entry` erases, if it is such a marker (rule E7).
+fn list_erased_positions(entry: &LogEntry) -> Vec<WritePosition> {
+    let is_candidate = is_generated_by_salvage(entry.write_id) && entry.outcome.is_effective();
+    let marker = is_candidate.then(|| ErasureMarker::parse(&entry.key, entry.operation, &entry.value)).flatten();
+    marker.map(|marker| marker.erased_positions).unwrap_or_default()
 }
 
 pub(crate) fn is_marked_complete(log: &[LogEntry], marker: &LogEntry) -> bool {
@@ -99,6 +109,18 @@ impl ErasureMonitor {
             return is_filtered || is_erased_in_other_branch;
         }
         entry.key.collection == ERASURE_COLLECTION || is_erased_in_other_branch
+    }
+
+    /// Requires that each single entry which `marker` erases in `log` was issued before an erasure of its record.
+    pub(super) fn check_erased_positions(&self, environment: &mut Environment, log: &[LogEntry], marker: &LogEntry) {
+        for entry in list_erased_positions(marker).into_iter().map(|position| &log[position.0 as usize - 1]) {
+            let erasures = self.served_at.iter().filter(|(id, _)| self.marker_writes[id] == entry.key);
+            let issued_at = self.issued_at.get(&entry.write_id).map(|&(_, time)| time);
+            let is_older = issued_at < erasures.map(|(_, &time)| time).max();
+            let description =
+                format_args!("{:?} follows each erasure of {}, but is erased", entry.write_id, entry.key.id);
+            environment.require(Check::ErasedForGood, is_older, description);
+        }
     }
 
     /// Returns when the last erasure of `key` in `log`, or a salvaged marker that stands for it (rule E7), was first served.

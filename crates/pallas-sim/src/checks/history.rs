@@ -243,6 +243,7 @@ impl History {
             || earlier.iter().chain(&own[..own.len() - 1]).any(|other| other.key == entry.key);
         let description = format_args!("the correction {entry:?} is logged twice, or has a new key");
         environment.require(Check::SavedExactlyOnce, is_once && is_known, description);
+        self.erasures.check_erased_positions(environment, &log.entries, entry);
         // A write of this branch alone that has replaced the record decides its value.
         let is_own_replacement = |other: &&LogEntry| {
             (&other.key, other.outcome.is_effective()) == (&entry.key, true)
@@ -264,7 +265,7 @@ impl History {
         self.logs.keys().any(|&other| other != branch && self.is_logged(other, id))
     }
 
-    /// Requires that a salvaged `put` or `delete` replaces only writes that some other branch has too.
+    /// Requires that a salvaged `put` or `delete` replaces only writes that some other branch has too, or that are erased.
     fn check_salvaged_entry(&self, environment: &mut Environment, branch: BranchId, entry: &LogEntry) {
         let key = (branch, entry.write_id);
         let is_replacement =
@@ -285,6 +286,7 @@ impl History {
                 && find_branch(entry.write_id) < Some(branch)
                 && !self.salvaged_writes.contains(&(branch, other.write_id))
                 && !self.is_logged_elsewhere(branch, other.write_id)
+                && !is_erased(&self.logs[&branch].entries, other)
         });
         let description = format_args!("the salvaged {:?} replaces the newer {newer:?}", entry.write_id);
         environment.require(Check::Rule("F5"), newer.is_none(), description);
