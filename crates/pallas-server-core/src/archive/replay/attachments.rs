@@ -1,13 +1,15 @@
 //! What a replay reads of the attachments of a record.
 
+use std::collections::BTreeSet;
+
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_wire::attachment::{Attachment, create_descriptor_prefix};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, is_reserved_collection};
-use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryResult, SortOrder};
+use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Query, QueryResult, SortOrder};
 
 use super::Replay;
 use super::history::KeyEntry;
-use super::queries::{QueryFailure, QueryRunner};
+use super::queries::{QueryFailure, QueryRunner, collect_pages, query_entries};
 
 /// Lists the current attachments whose descriptors' ids start with `prefix`.
 pub(super) fn list_attachments(run_query: QueryRunner<'_>, prefix: &str) -> Result<Vec<Attachment>, QueryFailure> {
@@ -27,18 +29,21 @@ pub(super) fn list_attachments(run_query: QueryRunner<'_>, prefix: &str) -> Resu
 }
 
 impl Replay {
-    /// Returns the entries above `after` of the descriptors that are listed for the record `key`.
+    /// Returns the entries above `after` of all descriptors of the record `key`, also of those that a read hides.
     pub(super) fn read_descriptor_entries(
         &self,
         run_query: QueryRunner<'_>,
         key: &RecordKey,
         after: WritePosition,
     ) -> Result<Vec<KeyEntry>, QueryFailure> {
+        let id_prefix = create_descriptor_prefix(&key.collection, &key.id);
+        let filter = ChangeFilter { collection: Some(ATTACHMENT_COLLECTION.into()), id_prefix };
+        let changes = collect_pages(after, |after| {
+            query_entries(run_query, Query::Changes { filter: filter.clone(), after, limit: MAX_PAGE_ITEMS })
+        })?;
         let mut entries = Vec::new();
-        if !is_reserved_collection(&key.collection) {
-            for attachment in list_attachments(run_query, &create_descriptor_prefix(&key.collection, &key.id))? {
-                entries.extend(self.read_key_entries(run_query, &attachment.key.create_descriptor_key(), after)?);
-            }
+        for key in BTreeSet::from_iter(changes.into_iter().map(|entry| entry.key)) {
+            entries.extend(self.read_key_entries(run_query, &key, after)?);
         }
         Ok(entries)
     }
@@ -49,7 +54,16 @@ impl Replay {
         run_query: QueryRunner<'_>,
         key: &RecordKey,
     ) -> Result<bool, QueryFailure> {
-        let entries = self.read_descriptor_entries(run_query, key, self.fork.position)?;
-        Ok(entries.iter().any(|logged| logged.is_rival() && !logged.entry.value.is_empty()))
+        if is_reserved_collection(&key.collection) {
+            return Ok(false);
+        }
+        for attachment in list_attachments(run_query, &create_descriptor_prefix(&key.collection, &key.id))? {
+            let entries =
+                self.read_key_entries(run_query, &attachment.key.create_descriptor_key(), self.fork.position)?;
+            if entries.iter().any(|logged| logged.is_rival() && !logged.entry.value.is_empty()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

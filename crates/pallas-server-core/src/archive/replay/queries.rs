@@ -191,7 +191,7 @@ fn read_entries(
     collect_pages(after, |after| read_entry_page(run_query, after, last))
 }
 
-fn collect_pages(
+pub(super) fn collect_pages(
     after: WritePosition,
     read_page: impl Fn(WritePosition) -> Result<Page<LogEntry, WritePosition>, QueryFailure>,
 ) -> Result<Vec<LogEntry>, QueryFailure> {

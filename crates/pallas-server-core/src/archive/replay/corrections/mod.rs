@@ -9,6 +9,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition};
+use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::write::{AdmittedWrite, Authorization, Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Write};
@@ -46,7 +47,9 @@ impl Replay {
             }
             let attempt_count = self.unchecked_keys[&key];
             let writes = match parse_resolution_key(&key) {
-                Some(position) if attempt_count == 0 => self.check_resolution(run_query, position)?,
+                Some(position) if attempt_count < MAX_CORRECTION_ATTEMPTS => {
+                    self.check_resolution(run_query, position)?
+                }
                 Some(_) => Vec::new(),
                 None => self.check_record(run_query, &key, attempt_count)?,
             };
@@ -98,6 +101,11 @@ impl Replay {
         attempt_count: usize,
     ) -> Result<Vec<AdmittedWrite>, QueryFailure> {
         let mut history = self.read_key_history(run_query, key)?;
+        // An attachment that was a rival of its record's deletion may have become a write of the branch.
+        let mut descriptors = history.entries.iter().filter(|_| key.collection == ATTACHMENT_COLLECTION);
+        if let Some(attachment) = descriptors.find_map(|logged| Attachment::parse(key, &logged.entry.value)) {
+            self.schedule_check(&attachment.key.create_record_key());
+        }
         let is_deleting = history.find_correction().is_some_and(|change| change.operation == Operation::Delete);
         if is_deleting && self.has_rival_attachment(run_query, key)? {
             history.expected = None;

@@ -205,3 +205,34 @@ fn an_edit_that_precedes_its_salvaged_creation_is_applied_once_unless_its_author
         assert_eq!(list_conflicts(&site.log).len(), expected_conflict_count);
     }
 }
+
+#[test]
+#[should_panic(expected = "has_photo")]
+fn a_rejected_creation_that_returns_out_of_order_hides_no_attachment() {
+    let mut site = Site::new(TestLog::default());
+    site.branch.save_photo("kept");
+    site.save_in_branch("ana", vec![create_change("2", Put, "{}")]);
+    let stripes = site.read_stripes();
+    let conditional = Change { if_version: Some(WritePosition(0)), ..create_change("2", Put, "{}") };
+    let rejected = site.save_in_branch("ben", vec![create_change("1", Put, "{}"), conditional]);
+
+    site.salvage_source(vec![rejected]);
+    site.salvage_source(stripes);
+
+    assert!(site.log.has_photo("kept"));
+}
+
+#[test]
+#[should_panic(expected = "assertion `left == right` failed")]
+fn an_overwrite_that_returns_out_of_order_is_listed_below_format_level_4() {
+    let mut site = Site { format_level: FormatLevel::V0_3, ..Site::with_count(0) };
+    site.save_in_branch("ana", vec![create_change("1", Put, r#"{"a":1}"#)]);
+    let stripes = site.read_stripes();
+    let overwrite = Change { read_version: Some(WritePosition(1)), ..create_change("1", Put, r#"{"a":2}"#) };
+    let batch = site.save_in_branch("ben", vec![overwrite]);
+
+    site.salvage_source(vec![batch]);
+    site.salvage_source(stripes);
+
+    site.assert_log_matches_branch();
+}
