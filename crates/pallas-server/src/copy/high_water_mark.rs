@@ -24,7 +24,7 @@ const FORMAT: Format = Format::new("the high-water mark", 1);
 /// The file has a constant size below one sector, so that it can be overwritten in place.
 const PADDED_BYTES: usize = 63;
 
-/// A lower bound on the contents of a copy. It is written only after the data that it describes is durable.
+/// What a whole copy has at least. It is written once that data is durable, or once a required value has failed to be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct HighWaterMark {
     /// The version of the newest value file.
@@ -116,6 +116,12 @@ impl MarkWriter {
         let is_complete = values.last().is_some_and(|file| file.summary.is_complete);
         let mark = self.load_mark().or(is_complete.then(HighWaterMark::default));
         mark.map_or(Ok(()), |mark| self.store_mark(mark.with_values(values)))
+    }
+
+    /// Makes the copy incomplete until it has a value of `version` or a later one.
+    pub fn require_value(&mut self, version: Version) -> Result<(), FileError> {
+        let mark = self.load_mark().unwrap_or_default();
+        self.store_mark(HighWaterMark { value_version: mark.value_version.max(version), ..mark })
     }
 
     fn store_mark(&mut self, mark: HighWaterMark) -> Result<(), FileError> {

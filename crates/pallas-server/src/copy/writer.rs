@@ -233,6 +233,9 @@ impl LocalCopy {
                     // The devices hold the value, and the older one keeps its stripes and batches, so the server goes on.
                     if let Err(error) = self.flush_value() {
                         tracing::warn!(%error, "cannot store the register value");
+                        if let Err(error) = self.mark_unwritten_value() {
+                            tracing::error!(%error, "cannot record that the disk lacks sealed writes");
+                        }
                     }
                 }
                 Task::Call(function) => function(self),
@@ -244,6 +247,21 @@ impl LocalCopy {
     fn append_batches(&mut self, rows: &[LogRow], last_position: BatchPosition) -> Result<(), CopyError> {
         self.batch_log.append_batches(rows)?;
         Ok(self.mark_writer.record_batch(self.epoch, last_position)?)
+    }
+
+    /// Makes the mark require the unwritten value if that seals writes which no batch here has, as after an import.
+    fn mark_unwritten_value(&mut self) -> Result<(), FileError> {
+        let Some(local) = &self.unwritten_value else { return Ok(()) };
+        let rows = self.batch_log.load_batches().unwrap_or_default();
+        let stored = self.values.values.iter().rfind(|file| file.summary.is_complete).cloned();
+        let last_write = stored.and_then(|mut file| {
+            file.batches.extend(rows.into_iter().map(|row| row.batch));
+            Some(file.read_tail(&self.data_key)?.end.write)
+        });
+        if last_write.unwrap_or_default() < local.summary.sealed_position {
+            self.mark_writer.require_value(local.summary.version)?;
+        }
+        Ok(())
     }
 
     /// Extends the mark to the batches that the epoch of `local` has kept, if that epoch has logged none here.

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::copies::{format_offline_export, start_site};
+use crate::copies::{format_offline_export, import_rows, start_site};
 use crate::harness::Site;
 
 #[test]
@@ -30,6 +30,26 @@ fn reads_stay_correct_when_local_files_and_then_their_stripes_are_damaged() {
     }
     let log = fs::read_to_string(primary.data_directory.with_extension("log")).unwrap();
     assert!(log.matches("a file of the record store is damaged").count() >= 2, "{log}");
+}
+
+#[test]
+fn an_offline_export_notices_an_import_whose_value_file_could_not_be_written() {
+    let (site, mut primary, _devices) = start_site("");
+    let (values, hidden_values) = (site.get_path("primary/values"), site.get_path("hidden-values"));
+    fs::rename(&values, &hidden_values).unwrap();
+    fs::write(&values, "not a directory").unwrap();
+    import_rows(&site, "visits");
+    primary.kill();
+    fs::remove_file(&values).unwrap();
+    fs::rename(&hidden_values, &values).unwrap();
+    site.assert_command_fails(&format_offline_export("primary"), "newest value file is missing");
+
+    primary.start();
+    primary.wait_for_state("serving");
+    // A backup waits until the server has stored its value.
+    site.run_command("backup --data-dir primary --output backup");
+    primary.kill();
+    assert!(site.run_command(&format_offline_export("primary")).contains("visits"));
 }
 
 #[test]
