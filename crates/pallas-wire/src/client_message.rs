@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::airtime::ByteCost;
 use crate::backlog::CompressedWrites;
 use crate::bounded::deserialize_bounded;
-use crate::erasure::BranchPosition;
+use crate::erasure::{BranchPosition, InformedWrites};
 use crate::ids::BranchId;
 use crate::query::{Query, QueryAnswer, QueryResult};
 use crate::transport::Priority;
@@ -65,8 +65,12 @@ pub enum ClientRequest {
         /// Unless it is 0, this acts like [`Self::RequestTurn`].
         remaining_write_count: u32,
     },
-    /// Asks up to which position the log equals that of this branch (rule F7).
-    FindSharedPosition(BranchId),
+    /// Asks up to which position the log equals that of `branch` (rule F7).
+    FindSharedPosition {
+        branch: BranchId,
+        /// The writes of the outbox whose newest known marker is one of `branch` (rule E7).
+        informed_writes: Vec<InformedWrites>,
+    },
 }
 
 impl ClientRequest {

@@ -1,10 +1,12 @@
 //! Which erasures the device knew of when it accepted each write of its outbox (rule E4).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use pallas_codec::entry::WritePosition;
-use pallas_wire::erasure::BranchPosition;
+use pallas_wire::client_message::ClientRequest;
+use pallas_wire::erasure::{BranchPosition, InformedWrites};
+use pallas_wire::ids::BranchId;
 
 use crate::outbox::Outbox;
 use crate::rows::{load_row, store_row, try_store_row};
@@ -37,6 +39,35 @@ impl KnownErasures {
     /// Returns `None` for a write that release 0.2 has accepted, or that is older than damage to the row.
     pub fn find_marker(&self, outbox_index: u64) -> Option<BranchPosition> {
         self.0.range(..=outbox_index).next_back().map(|(_, &marker)| marker)
+    }
+
+    /// Asks for the shared positions that the writes of `outbox` need, and returns whether all are known (rules E7, F7).
+    pub fn request_shared_positions(&self, outbox: &mut Outbox, requests: &mut Vec<ClientRequest>) -> bool {
+        let (indexes, current_branch) = (outbox.indexes(), outbox.get_branch());
+        let first_marker = self.find_marker(indexes.start).filter(|_| !indexes.is_empty());
+        let markers = first_marker.into_iter().chain(self.0.range(indexes.clone()).map(|(_, &marker)| marker));
+        let foreign_markers = markers.filter(|marker| marker.branch != current_branch && marker.position.0 > 0);
+        let branches = BTreeSet::from_iter(foreign_markers.map(|marker| marker.branch));
+        for branch in outbox.origins.take_unasked_branches(indexes.start, branches) {
+            let informed_writes = self.list_informed_writes(outbox, branch);
+            requests.push(ClientRequest::FindSharedPosition { branch, informed_writes });
+        }
+        outbox.origins.has_all_answers()
+    }
+
+    fn list_informed_writes(&self, outbox: &Outbox, branch: BranchId) -> Vec<InformedWrites> {
+        let mut ranges = Vec::<InformedWrites>::new();
+        for index in outbox.indexes() {
+            let marker = self.find_marker(index).filter(|marker| marker.branch == branch && marker.position.0 > 0);
+            let (Some(marker), id) = (marker, outbox.get_write_id(index)) else { continue };
+            match ranges.last_mut() {
+                Some(last) if (last.first.producer, last.marker) == (id.producer, marker) => {
+                    last.last_sequence = id.sequence
+                }
+                _ => ranges.push(InformedWrites { first: id, last_sequence: id.sequence, marker }),
+            }
+        }
+        ranges
     }
 
     pub fn record_announcement(

@@ -280,7 +280,7 @@ impl Client {
         let is_upload_due = session.gate.get_next_exchange_time() <= now || session.upload.has_grant();
         if session.is_serving() {
             let knows_versions = !self.has_shared_positions
-                || self.outbox.origins.request_shared_positions(self.outbox.indexes().start, &mut session.requests);
+                || self.known_erasures.request_shared_positions(&mut self.outbox, &mut session.requests);
             while knows_versions
                 && is_upload_due
                 && let Some(request) = session.upload.poll_request(storage, &self.outbox)?

@@ -1,10 +1,9 @@
 //! The branch of the log in which each write was accepted, and to whose positions its versions refer (rule F7).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use pallas_codec::entry::{Operation, WritePosition};
-use pallas_wire::client_message::ClientRequest;
 use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
 use pallas_wire::erasure::BranchPosition;
 use pallas_wire::ids::BranchId;
@@ -43,14 +42,21 @@ impl Origins {
         self.shared_positions.clear();
     }
 
-    /// Asks for the shared positions that the writes from `start_index` need, and returns whether all are known.
-    pub fn request_shared_positions(&mut self, start_index: u64, requests: &mut Vec<ClientRequest>) -> bool {
-        for (_, &branch) in self.branches.range(start_index + 1..) {
-            self.shared_positions.entry(branch).or_insert_with(|| {
-                requests.push(ClientRequest::FindSharedPosition(branch));
-                None
-            });
-        }
+    /// Returns those of `other_branches` and of the branches of the writes from `start_index` whose shared positions this
+    /// session has not asked for. The caller must ask.
+    pub fn take_unasked_branches(
+        &mut self,
+        start_index: u64,
+        other_branches: BTreeSet<BranchId>,
+    ) -> BTreeSet<BranchId> {
+        let mut branches = other_branches;
+        branches.extend(self.branches.range(start_index + 1..).map(|(_, &branch)| branch));
+        branches.retain(|branch| !self.shared_positions.contains_key(branch));
+        self.shared_positions.extend(branches.iter().map(|&branch| (branch, None)));
+        branches
+    }
+
+    pub fn has_all_answers(&self) -> bool {
         self.shared_positions.values().all(Option::is_some)
     }
 

@@ -109,6 +109,25 @@ fn version_from_another_branch_hides_no_write_of_the_current_one() {
 }
 
 #[test]
+fn a_device_reports_the_markers_that_the_writes_of_another_branch_knew_of() {
+    let mut fixture = Fixture::create_online();
+    fixture.submit_write("uninformed", Put, json!({}));
+    for (position, ids) in [(5, &["first", "second"][..]), (9, &["third"])] {
+        fixture.notice.erased_position = WritePosition(position);
+        fixture.send_notice();
+        ids.iter().for_each(|id| _ = fixture.submit_write(id, Put, json!({})));
+    }
+
+    (fixture.server, fixture.notice.erased_position) = Default::default();
+    connect_to_new_branch(&mut fixture);
+
+    let ranges = fixture.server.informed_writes.iter();
+    let actual = ranges.map(|range| (range.first.sequence, range.last_sequence, range.marker.position.0));
+    assert_eq!(Vec::from_iter(actual), [(2, 3, 5), (4, 4, 9)]);
+    assert_eq!(fixture.server.log.len(), 4);
+}
+
+#[test]
 fn resolution_from_another_branch_closes_only_a_shared_conflict() {
     let mut fixture = Fixture::create_online();
     for position in ["1", "2"] {

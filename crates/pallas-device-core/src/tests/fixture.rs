@@ -5,7 +5,7 @@ use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition
 use pallas_codec::signing::SigningKey;
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRequest, SiteNotice, SiteState};
 use pallas_wire::compatibility::FormatLevel;
-use pallas_wire::erasure::BranchPosition;
+use pallas_wire::erasure::{BranchPosition, InformedWrites};
 use pallas_wire::execution::answer_from_log;
 use pallas_wire::identity::{Peer, Role};
 use pallas_wire::ids::Epoch;
@@ -54,6 +54,7 @@ pub struct Server {
     pub needs_level_4: bool,
     receipts: BTreeMap<WriteId, Receipt>,
     next_grant: Option<ClientReply>,
+    pub informed_writes: Vec<InformedWrites>,
 }
 
 impl Server {
@@ -72,7 +73,8 @@ impl Server {
             ClientRequest::Inquire(ids) => {
                 ClientReply::Logged { receipts: ids.iter().filter_map(|id| self.receipts.get(id).copied()).collect() }
             }
-            ClientRequest::FindSharedPosition(branch) => {
+            ClientRequest::FindSharedPosition { branch, informed_writes } => {
+                self.informed_writes.extend(informed_writes);
                 ClientReply::SharedPosition(BranchPosition { branch, position: self.shared_position })
             }
             ClientRequest::RequestCredit { bytes } => ClientReply::Credit { bytes },

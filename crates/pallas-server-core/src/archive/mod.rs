@@ -54,7 +54,9 @@ pub use self::prefetch::Prefetcher;
 pub(crate) use self::progress::ProgressMeter;
 pub(crate) use self::readiness::list_quorum_needs;
 pub(crate) use self::replay::UNMATCHED_VERSION;
-pub use self::replay::{QueryFailure, Replay, SalvagedWrite, is_generated_by_salvage, read_writes};
+pub use self::replay::{
+    QueryFailure, Replay, SalvagedWrite, create_informed_list, is_generated_by_salvage, read_writes,
+};
 use self::restore::{Restore, RestorePurpose};
 pub use self::salvage::Salvager;
 pub(crate) use self::space::{Balances, MAX_DEVICE_BYTES, SpaceLedger, SpaceUse};

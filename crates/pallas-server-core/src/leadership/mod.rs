@@ -311,9 +311,11 @@ impl Leadership {
             (ClientRequest::WatchSealed(position), ..) => {
                 self.notices.watch_sealed(context, &self.roster, connection, position);
             }
-            (ClientRequest::FindSharedPosition(branch), ..) => {
+            (ClientRequest::FindSharedPosition { branch, informed_writes }, Phase::Serving(service), _)
+                if !is_revoked =>
+            {
                 let shared = BranchPosition { branch, position: self.proposer.find_shared_position(branch) };
-                self.roster.send_reply(context, connection, ClientReply::SharedPosition(shared));
+                service.report_shared_position(connection, shared, informed_writes);
             }
             (ClientRequest::KnownErasures { write_id, known }, Phase::Serving(service), _) => {
                 let knowledge = known.map(|known| (known, self.proposer.find_shared_position(known.branch)));

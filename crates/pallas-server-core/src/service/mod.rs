@@ -13,6 +13,7 @@ mod enrolment;
 mod erasure_gate;
 mod first_backlogs;
 mod growth;
+mod informed_outboxes;
 mod offer_queue;
 mod producer_table;
 mod reads;
@@ -31,7 +32,7 @@ use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_codec::signing::PublicKey;
 use pallas_wire::airtime::ByteCost;
 use pallas_wire::client_message::{ClientReply, ClientRequest, SiteSpace};
-use pallas_wire::erasure::ErasureIndex;
+use pallas_wire::erasure::{BranchPosition, ErasureIndex, InformedWrites};
 use pallas_wire::identity::{Peer, RevocationList};
 use pallas_wire::ids::{BatchPosition, ConnectionId, LogPoint};
 use pallas_wire::register::RegisterValue;
@@ -214,7 +215,7 @@ impl Service {
             ClientRequest::WatchSaved(_)
             | ClientRequest::WatchSealed(_)
             | ClientRequest::KnownErasures { .. }
-            | ClientRequest::FindSharedPosition(_) => {}
+            | ClientRequest::FindSharedPosition { .. } => {}
         }
     }
 
@@ -252,6 +253,17 @@ impl Service {
 
     pub fn record_known_erasures(&mut self, connection: ConnectionId, write_id: WriteId, knowledge: Option<Knowledge>) {
         self.admission.record_known_erasures(connection, write_id, knowledge);
+    }
+
+    /// Sends `shared` once the list of `informed_writes` is admitted (rule E7).
+    pub fn report_shared_position(
+        &mut self,
+        connection: ConnectionId,
+        shared: BranchPosition,
+        informed_writes: Vec<InformedWrites>,
+    ) {
+        let list = self.admission.informed_outboxes.record_request(connection, shared, informed_writes);
+        self.push_erasure_writes(Vec::from_iter(list));
     }
 
     /// Like [`Self::remove_connection`], but also keeps the device's bundled writes out of the log (rule I4).
@@ -337,6 +349,9 @@ impl Service {
         }
         for (connection, write_id) in self.admission.erasures.pending_queries.drain(..) {
             roster.send_reply(context, connection, ClientReply::AskKnownErasures(write_id));
+        }
+        for (connection, shared) in self.admission.informed_outboxes.take_due_replies(&self.admission.producers) {
+            roster.send_reply(context, connection, ClientReply::SharedPosition(shared));
         }
         let is_drained = replicator.is_drained()
             && self.unapplied.is_empty()

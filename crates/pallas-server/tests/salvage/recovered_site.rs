@@ -4,12 +4,10 @@ use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 
 use pallas_codec::entry::{Operation, ProducerId, WriteId, WritePosition};
-use pallas_server_core::archive::{QueryFailure, Replay, SalvagedWrite};
-use pallas_server_core::erasure::SERVER_AUTHOR;
-use pallas_wire::attachment::Attachment;
-use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
+use pallas_server_core::archive::{QueryFailure, Replay, SalvagedWrite, create_informed_list};
+use pallas_wire::collection::{ERASURE_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use pallas_wire::compatibility::FormatLevel;
-use pallas_wire::erasure::{BranchPosition, WriteFilter};
+use pallas_wire::erasure::{BranchPosition, InformedWrites, WriteFilter};
 use pallas_wire::ids::BatchPosition;
 use pallas_wire::register::fork::Fork;
 use pallas_wire::write::{AdmittedWrite, Change, UNMATCHED_VERSION, Write};
@@ -187,25 +185,19 @@ impl<'a> RecoveredSite<'a> {
         self.log.append_write(&AdmittedWrite::new(write, "new".into()));
     }
 
-    /// Returns whether `admitted`, at `position` of the branch, uploads to a record whose earlier marker the log lacks.
-    /// Nothing shows that its author knew of that marker, which may then erase the upload.
-    fn is_upload_ahead_of_marker(&self, admitted: &AdmittedWrite, position: WritePosition) -> bool {
-        let mut uploads =
-            admitted.write.changes.iter().filter_map(|change| Attachment::parse(&change.key, &change.value));
-        let Some(upload) = uploads.next() else { return false };
-        let mut deletions = self.branch.log.list_entries(Some(COLLECTION)).into_iter();
-        deletions.any(|entry| {
-            (&*entry.device, &entry.key.id) == (SERVER_AUTHOR, &upload.key.id)
-                && entry.position < position
-                && self.log.store.find_receipts(&[entry.write_id]).unwrap().is_empty()
-        })
+    /// Logs which marker the author of `write_id`, at `position` of the branch, knew of (rule E7).
+    fn report_known_marker(&mut self, write_id: WriteId, position: WritePosition) {
+        let mut markers = self.branch.log.list_entries(Some(ERASURE_COLLECTION));
+        markers.retain(|entry| entry.operation == Operation::Put && entry.position < position);
+        let newest = markers.pop().filter(|entry| entry.position > self.branch.fork_position);
+        let marker = newest.map(|entry| BranchPosition { branch: 0, position: entry.position });
+        let range = marker.map(|marker| InformedWrites { first: write_id, last_sequence: write_id.sequence, marker });
+        create_informed_list(range.as_slice()).iter().for_each(|list| self.log.append_write(list));
     }
 
     /// Logs a write of an outbox as its device converts it (rule F7), and as the server filters it (rule E4).
     fn offer_write(&mut self, (mut admitted, position): LoggedWrite) {
-        if self.is_upload_ahead_of_marker(&admitted, position) {
-            return;
-        }
+        self.report_known_marker(admitted.write.id, position);
         let shared = self.branch.fork_position;
         for change in &mut admitted.write.changes {
             if change.if_version > Some(shared) {

@@ -10,7 +10,7 @@ use pallas_device_core::{ClientError, Consistency, Read, ReadOutput, ReadValue, 
 use pallas_server_core::archive::is_generated_by_salvage;
 use pallas_server_core::erasure::SERVER_AUTHOR;
 use pallas_wire::client_message::ReadRefusal;
-use pallas_wire::collection::is_reserved_collection;
+use pallas_wire::collection::{ORIGIN_COLLECTION, is_reserved_collection};
 use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::query::Query;
 use pallas_wire::record::LogReader;
@@ -192,7 +192,9 @@ impl History {
                 description,
             );
         }
-        let is_salvaged = self.salvaged_writes.contains(&(epoch.branch(), id));
+        // The server logs a list of informed writes at the request of a device, and not in a plan.
+        let is_salvaged =
+            self.salvaged_writes.contains(&(epoch.branch(), id)) || entry.key.collection == ORIGIN_COLLECTION;
         let change_count = write.map_or(0, |write| write.changes.len());
         let is_restoration = offset >= change_count
             && write.is_some_and(|write| write.changes.iter().any(|change| change.key == entry.key));

@@ -9,6 +9,7 @@ use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Query, QueryResult, SortO
 
 use super::Replay;
 use super::history::KeyEntry;
+use super::origins::Origin;
 use super::queries::{QueryFailure, QueryRunner, collect_pages, query_entries};
 
 /// Lists the current attachments whose descriptors' ids start with `prefix`.
@@ -48,11 +49,13 @@ impl Replay {
         Ok(entries)
     }
 
-    /// Returns whether a deletion of the record `key` would hide an attachment that the branch does not have.
+    /// Returns whether a deletion of the record `key` would hide an attachment that the branch does not have. One
+    /// whose author knew of the marker with the origin `deletion` does not count.
     pub(super) fn has_rival_attachment(
         &self,
         run_query: QueryRunner<'_>,
         key: &RecordKey,
+        deletion: Option<&Origin>,
     ) -> Result<bool, QueryFailure> {
         if is_reserved_collection(&key.collection) {
             return Ok(false);
@@ -60,7 +63,8 @@ impl Replay {
         for attachment in list_attachments(run_query, &create_descriptor_prefix(&key.collection, &key.id))? {
             let entries =
                 self.read_key_entries(run_query, &attachment.key.create_descriptor_key(), self.fork.position)?;
-            if entries.iter().any(|logged| logged.is_rival() && !logged.entry.value.is_empty()) {
+            let mut rivals = entries.iter().filter(|logged| logged.is_rival() && !logged.entry.value.is_empty());
+            if rivals.any(|logged| deletion.is_none_or(|origin| !logged.follows_erasure(origin))) {
                 return Ok(true);
             }
         }

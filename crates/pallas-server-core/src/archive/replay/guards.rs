@@ -78,8 +78,9 @@ impl Replay {
             byte_count += write.size_bytes();
             let admitted = self.convert_write(run_query, salvaged.admitted.clone(), &mut planned)?;
             planned.push(admitted);
-            // The next plan reads a marker from the log.
+            // The next plan reads a marker from the log, or repeats it if admission has rejected it.
             if is_marker {
+                write_count -= 1;
                 break;
             }
         }
@@ -154,7 +155,7 @@ impl Replay {
             // The version is read first, so that a rival which the search misses fails the precondition.
             let version = read_version(run_query, &change.key)?;
             let hides_rival =
-                change.operation == Operation::Delete && self.has_rival_attachment(run_query, &change.key)?;
+                change.operation == Operation::Delete && self.has_rival_attachment(run_query, &change.key, None)?;
             let record = self.update_record_state(run_query, &change.key, origin.rank)?;
             let has_rival = hides_rival
                 || record.rivals.conflicts_with(change.operation, &change.value)

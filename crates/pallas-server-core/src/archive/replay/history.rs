@@ -62,6 +62,8 @@ pub(super) struct KeyEntry {
     pub entry: LogEntry,
     pub source: Source,
     pub resolution: Option<Resolution>,
+    /// The position of the newest marker of the branch that the author has reported knowing of, or 0.
+    pub known_position: WritePosition,
 }
 
 impl KeyEntry {
@@ -95,6 +97,11 @@ impl KeyEntry {
         self.source == Source::Foreign && self.has_effect()
     }
 
+    /// Returns whether `origin` is the deletion of a marker that the author knew of.
+    pub fn follows_erasure(&self, origin: &Origin) -> bool {
+        origin.is_erasure && origin.rank.get_exact_position().is_some_and(|position| position <= self.known_position)
+    }
+
     /// Returns whether the list of conflicts shows the entry.
     pub fn is_open_conflict(&self) -> bool {
         is_listable(&self.entry) && self.resolution.is_none()
@@ -119,7 +126,8 @@ impl Replay {
                 let source = self.find_source(entry, id);
                 let resolution =
                     if is_listable(entry) { self.find_resolution(run_query, entry.position)? } else { None };
-                entries.push(KeyEntry { entry: entry.clone(), source, resolution });
+                let known_position = self.find_known_position(entry.write_id);
+                entries.push(KeyEntry { entry: entry.clone(), source, resolution, known_position });
             }
         }
         Ok(entries)

@@ -101,8 +101,12 @@ impl KeyHistory {
     fn is_mergeable(&self, rivals: &[(WritePosition, usize)]) -> bool {
         let (mut all_rivals, mut earlier_rivals, mut rival_count) = (Effects::default(), Effects::default(), 0);
         rivals.iter().for_each(|&(_, index)| all_rivals.add_entry(&self.entries[index].entry));
+        // Rivals that knew of an erasure follow it, and all that precedes it.
+        let is_known = |origin: &&Origin| rivals.iter().all(|&(_, index)| self.entries[index].follows_erasure(origin));
+        let origins = self.entries.iter().filter_map(KeyEntry::get_origin).filter(|_| !rivals.is_empty());
+        let known_rank = origins.filter(is_known).map(|origin| origin.rank).max();
         self.iter_intact_entries().all(|(_, logged @ KeyEntry { entry, .. })| {
-            let Some(origin) = logged.get_origin() else { return true };
+            let Some(origin) = logged.get_origin().filter(|origin| Some(origin.rank) > known_rank) else { return true };
             while let Some(&(_, index)) = rivals.get(rival_count).filter(|(position, _)| *position < entry.position) {
                 earlier_rivals.add_entry(&self.entries[index].entry);
                 rival_count += 1;
@@ -219,6 +223,7 @@ impl Replay {
                     entry,
                     source: Source::Branch(id, origin.clone()),
                     resolution: Some(Resolution::Salvage),
+                    known_position: WritePosition(0),
                 });
             }
         }
@@ -240,7 +245,8 @@ impl Replay {
         {
             let (position, operation, value) = (WritePosition(u64::MAX), change.operation, change.value.clone());
             let entry = LogEntry { position, operation, value, ..create_deletion(write.id, key) };
-            entries.push(KeyEntry { entry, source: Source::Branch(id, origin.clone()), resolution: None });
+            let source = Source::Branch(id, origin.clone());
+            entries.push(KeyEntry { entry, source, resolution: None, known_position: WritePosition(0) });
         }
         let history = self.create_key_history(key, entries);
         Ok(history.expected.is_some().then(|| history.find_correction()))

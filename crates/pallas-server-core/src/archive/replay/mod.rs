@@ -17,6 +17,7 @@ mod effects;
 mod erasures;
 mod guards;
 mod history;
+mod informed_writes;
 mod intake;
 mod markers;
 mod merge;
@@ -33,12 +34,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
 use pallas_wire::compatibility::FormatLevel;
-use pallas_wire::erasure::WriteFilter;
+use pallas_wire::erasure::{InformedWrites, WriteFilter};
 use pallas_wire::register::fork::Fork;
 use pallas_wire::write::AdmittedWrite;
 pub(crate) use pallas_wire::write::UNMATCHED_VERSION;
 
 use self::guards::RecordState;
+pub use self::informed_writes::create_informed_list;
 use self::origins::{Origins, Rank};
 pub use self::queries::{QueryFailure, QueryRunner, SalvagedWrite, read_writes};
 pub use self::write_ids::is_generated_by_salvage;
@@ -73,6 +75,9 @@ pub struct Replay {
     marker_cursor: WritePosition,
     /// Those of all markers.
     listed_uploads: BTreeSet<WritePosition>,
+    /// Those of this log's lists up to `informed_cursor`.
+    informed_writes: Vec<InformedWrites>,
+    informed_cursor: WritePosition,
 }
 
 impl Replay {
@@ -98,6 +103,7 @@ impl Replay {
     /// failure, the next call repeats the step.
     pub fn plan_writes(&mut self, run_query: QueryRunner<'_>) -> Result<Vec<AdmittedWrite>, QueryFailure> {
         self.read_new_markers(run_query)?;
+        self.read_new_informed_lists(run_query)?;
         if self.queue.is_empty() && !self.incoming.is_empty() {
             self.record_incoming_writes(run_query)?;
         }

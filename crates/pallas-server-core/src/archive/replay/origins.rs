@@ -154,6 +154,11 @@ impl Origins {
         rank.get_exact_position().is_some_and(|position| position.0 <= self.complete_position.0 + 1)
     }
 
+    /// Returns whether all changes of the branch up to `position` are known.
+    pub fn is_complete_through(&self, position: WritePosition) -> bool {
+        position <= self.complete_position
+    }
+
     /// Reads the lists that the log has gained, which an earlier server or another source may have logged.
     pub fn read_new_lists(&mut self, run_query: QueryRunner<'_>) -> Result<(), QueryFailure> {
         let mut cursor = Some(self.cursor);

@@ -130,6 +130,11 @@ impl Salvager {
         std::mem::take(&mut self.planned_writes)
     }
 
+    /// Stops waiting for the receipt of a planned marker that was not admitted. The next plan repeats it.
+    pub fn cancel_write(&mut self, write_id: WriteId) {
+        self.unapplied_writes.remove(&write_id);
+    }
+
     pub fn record_receipts(&mut self, now: Instant, receipts: &[Receipt]) {
         for receipt in receipts.iter().filter(|receipt| self.unapplied_writes.remove(&receipt.write_id)) {
             self.last_progress_at = Some(now);

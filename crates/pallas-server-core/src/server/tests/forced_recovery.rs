@@ -3,6 +3,7 @@
 mod identities;
 mod interruptions;
 mod orders;
+mod returning_devices;
 
 use std::time::Duration;
 

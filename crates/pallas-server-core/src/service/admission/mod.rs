@@ -24,6 +24,7 @@ use super::bundler::Bundler;
 use super::credit::{Grants, MAX_GRANTED_BYTES};
 use super::enrolment::Enrolments;
 use super::erasure_gate::{ErasureGate, Knowledge};
+use super::informed_outboxes::InformedOutboxes;
 use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
 use super::producer_table::ProducerTable;
 use super::recent_deletions::RecentDeletions;
@@ -62,6 +63,7 @@ pub struct Admission {
     bulk_shares: BulkShares,
     pub bundler: Bundler,
     pub erasures: ErasureGate,
+    pub informed_outboxes: InformedOutboxes,
     large_write: Option<LargeWrite>,
     /// The bundle whose chunks are being added to batches. It excludes a large write.
     bundle: Option<(Chunks, Vec<(Source, OfferedWrite)>)>,
@@ -90,6 +92,7 @@ impl Admission {
             bundler: Bundler::default(),
             bundle: None,
             erasures: ErasureGate::new(erasures),
+            informed_outboxes: InformedOutboxes::default(),
             large_write: None,
             receipt_sources: HashMap::new(),
             waiting: BTreeMap::new(),
@@ -113,6 +116,7 @@ impl Admission {
     pub fn forget_applied_deletions(&mut self) {
         self.erasures.planned_position = self.erasures.erased_position;
         self.recent_deletions.retain_writes(|write_id| self.receipt_sources.contains_key(write_id));
+        self.informed_outboxes.retain_writes(|write_id| self.receipt_sources.contains_key(write_id));
     }
 
     /// Leaves out the sources whose bulk write waits for space: that delays no other, and the status reports a shortage.
@@ -209,6 +213,7 @@ impl Admission {
         self.grants.remove_connection(connection);
         self.bundler.sources.remove(&Source::Device(connection));
         self.erasures.remove_connection(connection);
+        self.informed_outboxes.remove_connection(connection);
         self.waiting.remove(&Source::Device(connection));
         if let Some(large) = &mut self.large_write {
             large.offer.take_if(|(source, _)| *source == Source::Device(connection));
@@ -310,12 +315,16 @@ impl Admission {
             }
             return;
         }
+        if source == Source::Salvage && self.informed_outboxes.reject_outdated_marker(&offered.admitted.write) {
+            return;
+        }
         if offered.admitted.write.predecessor().is_some_and(|predecessor| !self.producers.has_reached(predecessor)) {
             RareState::PredecessorWaived.record();
         }
         self.receipt_sources.insert(id, vec![source]);
         if source != Source::Salvage {
             self.recent_deletions.record_write(&offered.admitted.write);
+            self.informed_outboxes.record_write(id);
         } else if !is_marker_write(&offered.admitted.write)
             && self.recent_deletions.guard_salvaged_write(&mut offered.admitted.write)
         {
@@ -378,8 +387,8 @@ fn is_within_limits(write: &Write) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use pallas_codec::entry::{Operation, ProducerId, RecordKey};
-    use pallas_wire::erasure::{ErasureMarker, ErasureReason};
+    use pallas_codec::entry::{Operation, Outcome, ProducerId, RecordKey, WritePosition};
+    use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason, InformedWrites};
     use pallas_wire::write::Change;
 
     use super::*;
@@ -411,6 +420,31 @@ mod tests {
         (0..30).for_each(|_| select_batch(&mut admission));
         logged_ids.sort();
         assert_eq!(logged_ids, writes.map(|admitted| admitted.write.id));
+    }
+
+    #[test]
+    fn a_salvaged_marker_is_rejected_if_its_plan_may_have_missed_an_informed_write() {
+        let key = RecordKey { collection: "patients".into(), id: "1".into() };
+        let informed = create_write(1, vec![Change::new(key.clone(), Operation::Put, "{}")]);
+        let marker = create_write(2, ErasureMarker::create_changes("marker".into(), ErasureReason::Record, &[key]));
+        let (connection, known) = (ConnectionId(1), BranchPosition { branch: 0, position: WritePosition(2) });
+        let range = InformedWrites { first: informed.write.id, last_sequence: 1, marker: known };
+        let mut admission = Admission::new(&[], ErasureIndex::default(), true);
+        admission.informed_outboxes.record_request(connection, BranchPosition::default(), vec![range]);
+        let is_admitted = |admission: &mut Admission, source, write: &AdmittedWrite| {
+            admission.push_recovered(source, vec![write.clone()]);
+            !admission.select_batch(10_000, true, Allowance::create_unlimited()).writes.is_empty()
+        };
+
+        assert!(is_admitted(&mut admission, Source::Device(connection), &informed));
+        admission.forget_applied_deletions();
+        assert!(!is_admitted(&mut admission, Source::Salvage, &marker));
+        assert_eq!(admission.informed_outboxes.rejected_markers, [marker.write.id]);
+
+        let receipt = Receipt { write_id: informed.write.id, position: WritePosition(1), outcome: Outcome::Applied };
+        admission.route_receipts(vec![receipt]);
+        admission.forget_applied_deletions();
+        assert!(is_admitted(&mut admission, Source::Salvage, &marker));
     }
 
     #[test]

@@ -126,6 +126,9 @@ impl Salvage {
     }
 
     pub fn admit_planned_writes(&mut self, context: &mut Context, admission: &mut Admission) {
+        for write_id in std::mem::take(&mut admission.informed_outboxes.rejected_markers) {
+            update_salvager(context, |salvager| salvager.cancel_write(write_id));
+        }
         let plan = context.archive.salvager().get_current_plan();
         if std::mem::replace(&mut self.current_plan, plan) != plan || plan.is_none() {
             admission.forget_applied_deletions();

@@ -107,7 +107,8 @@ impl Replay {
             self.schedule_check(&attachment.key.create_record_key());
         }
         let is_deleting = history.find_correction().is_some_and(|change| change.operation == Operation::Delete);
-        if is_deleting && self.has_rival_attachment(run_query, key)? {
+        let last = history.expected.as_ref().and_then(|state| history.entries[state.last_index?].get_origin());
+        if is_deleting && self.has_rival_attachment(run_query, key, last)? {
             history.expected = None;
         }
         let retried_indexes = self.retry_edits(run_query, &mut history)?;

@@ -60,7 +60,11 @@ impl Replay {
                     let upload = RecordKey { collection: CHUNK_COLLECTION.into(), id: get_progress_id(&key).into() };
                     keys.contains(&upload) || self.erasures.index.find_erasure(&upload).is_some()
                 }
-                _ if self.covers_record(run_query, &key, rank)? => true,
+                _ if self.covers_record(run_query, &key, rank)?
+                    && !self.has_informed_value(run_query, &key, rank, &marker.origins)? =>
+                {
+                    true
+                }
                 _ => {
                     // Knowledge of a marker from a lost stripe must not stand for that of a later one.
                     let is_shared = position.is_some_and(|position| position <= self.fork.position);

@@ -1,13 +1,17 @@
 use std::time::Duration;
 
 use pallas_codec::entry::Operation::{Delete, Patch, Put};
-use pallas_codec::entry::WritePosition;
+use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_wire::compatibility::FormatLevel;
-use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason, ErasureTarget};
+use pallas_wire::erasure::{
+    BranchPosition, ErasureMarker, ErasureReason, ErasureTarget, InformedWrites, is_marker_write,
+};
 use pallas_wire::execution::QuerySource;
+use pallas_wire::register::fork::Fork;
 use pallas_wire::write::Change;
 
 use super::super::test_replay::{read_stripes, salvage_source};
+use super::super::{Replay, create_informed_list};
 use crate::erasure::test_log::{TestLog, create_key, create_photo, create_photo_changes};
 
 /// Salvages `branch` twice, as after a restart.
@@ -169,18 +173,94 @@ fn a_second_salvaged_erasure_covers_its_values_and_keeps_the_record_of_this_log(
     }
 }
 
+/// Saves `changes` in `log` as the write of an outbox whose author knew of the markers of `branch`.
+fn save_informed_write(log: &mut TestLog, branch: &TestLog, changes: Vec<Change>) -> WriteId {
+    let marker = BranchPosition { branch: 0, position: branch.entries.get_erasures().find_last_position() };
+    let first = branch.clone().save_changes(changes.clone());
+    let range = InformedWrites { first, last_sequence: first.sequence, marker };
+    log.append_writes(create_informed_list(&[range]).as_slice());
+    log.save_write("ana", first, changes);
+    first
+}
+
 #[test]
-#[should_panic(expected = "has_photo")]
 fn a_salvaged_erasure_keeps_a_later_photo_that_an_outbox_has_logged_ahead_of_it() {
+    for is_logged_in_branch in [false, true] {
+        let (mut log, mut branch, fork_position) = create_fork();
+        branch.save_change("1", Patch, r#"{"ward":"edited"}"#);
+        branch.erase_patient();
+        let stripes = read_stripes(&branch, 1..=branch.get_position().0);
+        for changes in
+            [vec![Change::new(create_key("1"), Put, r#"{"note":"new"}"#)], create_photo_changes("new").into()]
+        {
+            let write_id = save_informed_write(&mut log, &branch, changes.clone());
+            if is_logged_in_branch {
+                branch.save_write("ana", write_id, changes);
+            }
+        }
+
+        salvage_source(&mut log, fork_position, stripes, FormatLevel::CURRENT);
+        log.run_survey();
+        salvage_branch(&mut log, &branch, fork_position);
+
+        assert!(log.has_patient("new") && !log.has_text("old") && !log.has_text("edited"));
+    }
+}
+
+#[test]
+fn a_salvaged_erasure_keeps_a_later_upload_whose_record_is_created_afterwards() {
+    for logged_count in [2, 3] {
+        let (mut log, mut branch, fork_position) = create_fork();
+        branch.erase_patient();
+        let changes = create_photo_changes("new");
+        save_informed_write(&mut log, &branch, changes[..logged_count].into());
+
+        salvage_branch(&mut log, &branch, fork_position);
+
+        assert!(log.read_value(create_key("1")).is_none() && !log.has_text("old"));
+        log.save_changes(changes[2..].into());
+        log.save_change("1", Put, r#"{"note":"new"}"#);
+        assert!(log.has_patient("new"));
+    }
+}
+
+#[test]
+fn a_rejected_marker_is_planned_again() {
     let (mut log, mut branch, fork_position) = create_fork();
     branch.erase_patient();
-    let stripes = read_stripes(&branch, 1..=branch.get_position().0);
-    let write_id = branch.save_changes(create_photo_changes("new").into());
-    log.save_write("ana", write_id, create_photo_changes("new").into());
+    let mut replay = Replay::new(Fork { branch: 0, position: fork_position }, FormatLevel::CURRENT);
+    replay.push_writes(read_stripes(&branch, 1..=branch.get_position().0));
+    let mut marker_count = 0;
 
-    salvage_source(&mut log, fork_position, stripes, FormatLevel::CURRENT);
-    log.run_survey();
+    while replay.has_work() {
+        let planned = replay.plan_writes(&|query| Ok(log.run_query(query))).unwrap();
+        marker_count += planned.iter().filter(|admitted| is_marker_write(&admitted.write)).count();
+        log.append_writes(if marker_count == 1 { &[] } else { &planned });
+    }
+
+    assert!(marker_count == 2 && !log.has_text("old"));
+}
+
+#[test]
+fn a_later_edit_of_an_outbox_keeps_no_erased_value() {
+    let (mut log, mut branch, fork_position) = create_fork();
+    branch.erase_patient();
+    save_informed_write(&mut log, &branch, vec![Change::new(create_key("1"), Patch, r#"{"ward":1}"#)]);
+
     salvage_branch(&mut log, &branch, fork_position);
 
-    assert!(log.has_photo("new"));
+    assert!(log.read_value(create_key("1")).is_none() && !log.has_text("old"));
+}
+
+#[test]
+fn a_salvaged_erasure_covers_the_writes_of_an_outbox_that_knew_only_of_an_earlier_marker() {
+    let (mut log, mut branch, fork_position) = create_fork();
+    branch.erase_patient();
+    branch.save_change("1", Put, "{}");
+    save_informed_write(&mut log, &branch, create_photo_changes("between").into());
+    branch.erase_patient();
+
+    salvage_branch(&mut log, &branch, fork_position);
+
+    assert!(!log.has_text("between") && !log.has_text("old"));
 }

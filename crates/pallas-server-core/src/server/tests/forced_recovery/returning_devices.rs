@@ -1,0 +1,37 @@
+//! What a device of another branch learns from the server, and tells it (rules E7 and F6).
+
+use pallas_codec::entry::WritePosition;
+use pallas_wire::client_message::{ClientReply, ClientRequest};
+use pallas_wire::erasure::{BranchPosition, InformedWrites};
+
+use super::{force_recovery, split_devices};
+use crate::archive::create_informed_list;
+use crate::server::tests::cluster::Cluster;
+
+#[test]
+fn the_list_of_informed_writes_is_logged_before_their_device_may_offer_them() {
+    let mut cluster = Cluster::start_site(30);
+    let (flooded, survivors) = split_devices(&cluster);
+    cluster.save_write(flooded[0]);
+    cluster.wait_until_sealed(0);
+    let (spare, device) = (force_recovery(&mut cluster, &survivors), survivors[0]);
+    let write = cluster.devices[device].create_write("{}");
+    let [shared, informed] = [1, 2].map(|position| InformedWrites {
+        first: write.id,
+        last_sequence: write.id.sequence,
+        marker: BranchPosition { branch: 0, position: WritePosition(position) },
+    });
+
+    for _ in ["the first session", "a later session"] {
+        cluster.devices[device].replies.clear();
+        let informed_writes = vec![shared, informed];
+        cluster.devices[device].send_request(ClientRequest::FindSharedPosition { branch: 0, informed_writes });
+        cluster.wait_until(|cluster| {
+            cluster.devices[device].replies.contains(&ClientReply::SharedPosition(shared.marker))
+        });
+        cluster.devices[device].offer_write(&write);
+        cluster.wait_until_saved(device, &write);
+    }
+
+    assert_eq!(cluster.get_log(spare)[1..], [create_informed_list(&[informed]).unwrap().write.id, write.id]);
+}

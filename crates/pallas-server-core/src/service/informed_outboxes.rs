@@ -1,0 +1,67 @@
+//! Keeps a salvaged marker from erasing the writes of an outbox whose author knew of it (rule E7).
+//!
+//! The list of those writes enters the log before their device may offer them, so each plan that sees one also sees the
+//! list. A marker whose plan may have missed one is not admitted, and is planned again.
+
+use pallas_codec::entry::WriteId;
+use pallas_wire::collection::is_reserved_collection;
+use pallas_wire::erasure::{BranchPosition, InformedWrites, is_marker_write};
+use pallas_wire::ids::ConnectionId;
+use pallas_wire::write::{AdmittedWrite, Write};
+
+use super::producer_table::ProducerTable;
+use crate::archive::create_informed_list;
+
+#[derive(Debug, Default)]
+pub struct InformedOutboxes {
+    ranges: Vec<InformedWrites>,
+    /// The shared positions that are sent once the list with that id is admitted.
+    pending_replies: Vec<(ConnectionId, BranchPosition, Option<WriteId>)>,
+    /// The admitted writes of `ranges` that the current plan may have missed.
+    recent_writes: Vec<WriteId>,
+    /// The markers that salvage has to plan again.
+    pub rejected_markers: Vec<WriteId>,
+}
+
+impl InformedOutboxes {
+    /// Queues the reply `shared`, and returns the list that must be admitted before it.
+    pub fn record_request(
+        &mut self,
+        connection: ConnectionId,
+        shared: BranchPosition,
+        mut ranges: Vec<InformedWrites>,
+    ) -> Option<AdmittedWrite> {
+        ranges.retain(|range| range.marker.position > shared.position);
+        let list = create_informed_list(&ranges);
+        self.pending_replies.push((connection, shared, list.as_ref().map(|list| list.write.id)));
+        ranges.retain(|range| !self.ranges.contains(range));
+        self.ranges.extend(ranges);
+        list
+    }
+
+    pub fn take_due_replies(&mut self, producers: &ProducerTable) -> Vec<(ConnectionId, BranchPosition)> {
+        let due = self.pending_replies.extract_if(.., |(.., list_id)| list_id.is_none_or(|id| producers.contains(id)));
+        due.map(|(connection, shared, _)| (connection, shared)).collect()
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.pending_replies.retain(|&(other, ..)| other != connection);
+    }
+
+    pub fn record_write(&mut self, write_id: WriteId) {
+        self.recent_writes.extend(self.ranges.iter().any(|range| range.contains(write_id)).then_some(write_id));
+    }
+
+    /// Returns whether the salvaged `write` erases a record, and has to be planned again.
+    pub fn reject_outdated_marker(&mut self, write: &Write) -> bool {
+        let is_outdated = !self.recent_writes.is_empty()
+            && is_marker_write(write)
+            && write.changes.iter().any(|change| !is_reserved_collection(&change.key.collection));
+        self.rejected_markers.extend(is_outdated.then_some(write.id));
+        is_outdated
+    }
+
+    pub fn retain_writes(&mut self, is_unapplied: impl Fn(&WriteId) -> bool) {
+        self.recent_writes.retain(is_unapplied);
+    }
+}
