@@ -71,6 +71,8 @@ pub enum ClientRequest {
         /// The writes of the outbox whose newest known marker is one of `branch` (rule E7).
         informed_writes: Vec<InformedWrites>,
     },
+    /// Asks for a [`ClientReply::SalvagePending`]. There is no reply if that does not hold (rule F6).
+    CheckSalvage,
 }
 
 impl ClientRequest {
@@ -144,6 +146,8 @@ pub enum ClientReply {
     },
     /// Answers [`ClientRequest::FindSharedPosition`].
     SharedPosition(BranchPosition),
+    /// A salvage may still log sealed writes of another branch.
+    SalvagePending,
 }
 
 /// How often a device on a congested link may start an *exchange*, in which it sends all its waiting requests together.

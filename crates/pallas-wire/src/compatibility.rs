@@ -55,7 +55,7 @@ pub enum Feature {
     IncompatibleServers,
     /// `DeviceMessage::MemberReport`.
     MemberKeys,
-    /// `ClientRequest::FindSharedPosition` with its answer.
+    /// `ClientRequest::FindSharedPosition` and `ClientRequest::CheckSalvage`, with their answers.
     SharedPositions,
 }
 

@@ -19,18 +19,23 @@ use crate::storage::{Storage, StorageError, Table};
 
 const ROW_KEY: &[u8] = b"missing writes";
 const INQUIRY_COUNT: usize = 64;
-const INQUIRY_INTERVAL: Duration = Duration::from_secs(1);
+const INQUIRY_INTERVAL_SECONDS: u32 = 1;
+/// Applies once the salvage has been pending in `MAX_FAST_CHECK_COUNT` checks. It divides `CHECK_INTERVAL_SECONDS`.
+const SLOW_INQUIRY_INTERVAL_SECONDS: u32 = 10;
+const MAX_FAST_CHECK_COUNT: u32 = 60;
 
-/// After this many unsuccessful inquiries, about an hour with a server, the forced recovery has lost the writes.
-const MAX_RETRY_COUNT: u32 = 3600;
-const RETRIES_PER_STORED_COUNT: u32 = 60;
+/// The writes are lost after this time with a server that expects no salvage.
+const MAX_WAIT_SECONDS: u32 = 3600;
+/// At this interval, the device stores its progress and asks whether a salvage is pending.
+const CHECK_INTERVAL_SECONDS: u32 = 60;
 
 /// Exists from a change of generation until no write is missing.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Progress {
     /// The first outbox index at that change.
     end_index: u64,
-    retry_count: u32,
+    /// The sum of the intervals of the unsuccessful inquiries since a salvage was last pending.
+    waited_seconds: u32,
 }
 
 /// The released writes of earlier generations that no server of the current one has shown a receipt for.
@@ -43,6 +48,8 @@ pub(super) struct MissingWrites {
     logged_position: WritePosition,
     /// `None` unless an inquiry has been sent, and has found no write so far.
     retry_time: Option<Instant>,
+    /// The number of checks that have found a salvage pending.
+    pending_check_count: u32,
     /// The writes of the outbox below this index were saved before the load or the last change of generation.
     pub saved_end_index: u64,
 }
@@ -66,7 +73,7 @@ impl MissingWrites {
             storage,
             Table::ClientState,
             ROW_KEY,
-            &Progress { end_index: outbox.indexes().start, retry_count: 0 },
+            &Progress { end_index: outbox.indexes().start, waited_seconds: 0 },
         )?;
         Self::load(storage, outbox)
     }
@@ -99,6 +106,7 @@ impl MissingWrites {
         now: Instant,
         storage: &mut dyn Storage,
         session: &mut Option<Session>,
+        has_salvage_checks: bool,
     ) -> Result<Option<Instant>, StorageError> {
         // The upload takes any answer for that of its own inquiry.
         let is_ready = |session: &&mut Session| session.is_serving() && !session.upload.is_inquiring();
@@ -111,15 +119,23 @@ impl MissingWrites {
         let count = INQUIRY_COUNT.min(self.writes.len());
         session.requests.push(ClientRequest::Inquire(self.writes.range(..count).map(|write| write.id).collect()));
         self.writes.rotate_left(count);
-        if self.retry_time.replace(now + INQUIRY_INTERVAL).is_some() {
-            self.progress.retry_count = self.progress.retry_count.saturating_add(1);
-            if self.progress.retry_count >= MAX_RETRY_COUNT {
+        let is_slow = self.pending_check_count >= MAX_FAST_CHECK_COUNT;
+        let interval_seconds = if is_slow { SLOW_INQUIRY_INTERVAL_SECONDS } else { INQUIRY_INTERVAL_SECONDS };
+        if self.retry_time.replace(now + Duration::from_secs(interval_seconds.into())).is_some() {
+            self.progress.waited_seconds = self.progress.waited_seconds.saturating_add(interval_seconds);
+            if self.progress.waited_seconds >= MAX_WAIT_SECONDS {
                 self.clear_writes(storage)?;
-            } else if self.progress.retry_count.is_multiple_of(RETRIES_PER_STORED_COUNT) {
+            } else if self.progress.waited_seconds.is_multiple_of(CHECK_INTERVAL_SECONDS) {
+                session.requests.extend(has_salvage_checks.then_some(ClientRequest::CheckSalvage));
                 store_row(storage, Table::ClientState, ROW_KEY, &self.progress)?;
             }
         }
         Ok(self.retry_time)
+    }
+
+    pub fn record_pending_salvage(&mut self) {
+        self.progress.waited_seconds = 0;
+        self.pending_check_count = self.pending_check_count.saturating_add(1);
     }
 
     pub fn record_receipts(&mut self, storage: &mut dyn Storage, receipts: &[Receipt]) -> Result<(), StorageError> {

@@ -74,7 +74,7 @@ pub struct Client {
     erasure_poll: ErasurePoll,
     /// Whether the server of the next session grants turns.
     pub has_backlog_turns: bool,
-    /// Whether it answers [`ClientRequest::FindSharedPosition`].
+    /// Whether it answers [`ClientRequest::FindSharedPosition`] and [`ClientRequest::CheckSalvage`].
     pub has_shared_positions: bool,
     /// Its release, which decides how it matches text.
     pub server_release: Release,
@@ -198,6 +198,7 @@ impl Client {
                 session.requests.push(ClientRequest::KnownErasures { write_id, known });
             }
             ClientReply::SharedPosition(shared) => self.outbox.origins.record_shared_position(shared),
+            ClientReply::SalvagePending => self.missing_writes.record_pending_salvage(),
             ClientReply::Revoked => {
                 session.is_revoked = true;
                 return self.record_revocation(storage);
@@ -257,7 +258,8 @@ impl Client {
         let release_deadline = self.release_sealed_writes(storage)?.then_some(now);
         self.start_due_purge(storage)?;
         let poll_deadline = self.poll_subscriptions(now, storage)?;
-        let inquiry_deadline = self.missing_writes.poll_inquiry(now, storage, &mut self.session)?;
+        let inquiry_deadline =
+            self.missing_writes.poll_inquiry(now, storage, &mut self.session, self.has_shared_positions)?;
         let is_serving = self.session.as_ref().is_some_and(Session::is_serving);
         let stall_deadline =
             self.progress.record_oldest_write(now, self.outbox.pending_indexes().next().filter(|_| is_serving));

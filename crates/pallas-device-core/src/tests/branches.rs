@@ -248,11 +248,17 @@ fn a_full_site_serves_a_read_of_a_record_whose_write_waits_for_space() {
     assert_eq!(result, Some(Ok(json!({"ward": 1}))), "the full site does not serve the read");
 }
 
-/// Known issue: no node can tell a write that will be salvaged from one whose holders are destroyed.
 #[test]
-#[should_panic(expected = "the read lacks the device's own saved write")]
 fn no_read_lacks_a_saved_write_whose_salvage_takes_over_an_hour() {
-    let (mut fixture, _) = create_rejoined_device();
-    run_for_seconds(&mut fixture, 3700);
+    let (mut fixture, mut writes) = create_rejoined_device();
+    fixture.server.is_salvage_pending = true;
+    run_for_seconds(&mut fixture, 8000);
     assert_eq!(read_record(&mut fixture, "299"), RESTORING, "the read lacks the device's own saved write");
+
+    fixture.server.save_write(writes.pop().unwrap(), "own");
+    fixture.server.is_salvage_pending = false;
+    run_for_seconds(&mut fixture, 3400);
+    assert_eq!(["298", "299"].map(|id| read_record(&mut fixture, id)), [RESTORING, Ok(json!({"ward": 299}))]);
+    run_for_seconds(&mut fixture, 300);
+    assert_eq!(read_record(&mut fixture, "298"), Ok(Value::Null));
 }

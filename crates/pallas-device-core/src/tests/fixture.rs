@@ -54,6 +54,7 @@ pub struct Server {
     pub needs_level_4: bool,
     receipts: BTreeMap<WriteId, Receipt>,
     next_grant: Option<ClientReply>,
+    pub is_salvage_pending: bool,
     pub informed_writes: Vec<InformedWrites>,
 }
 
@@ -77,6 +78,7 @@ impl Server {
                 self.informed_writes.extend(informed_writes);
                 ClientReply::SharedPosition(BranchPosition { branch, position: self.shared_position })
             }
+            ClientRequest::CheckSalvage if self.is_salvage_pending => ClientReply::SalvagePending,
             ClientRequest::RequestCredit { bytes } => ClientReply::Credit { bytes },
             ClientRequest::RequestTurn { .. } => ClientReply::TurnGranted { max_bytes: TURN_BYTES },
             ClientRequest::Turn { writes, is_outbox_start, remaining_write_count } => {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pallas_wire::acceptor_message::{DeviceReport, Probe};
+use pallas_wire::client_message::ClientReply;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::ServerMessage;
 use pallas_wire::register::branch::SalvageCounts;
@@ -106,6 +107,20 @@ impl Leadership {
         let unfinished = recorded.filter(|branch| !branch.is_base() && !branch.missing_ranges.is_empty());
         let mut versions = unfinished.map(|branch| &branch.version).chain(self.proposer.unproposed_branches.keys());
         versions.any(|version| version.epoch.branch() == previous_branch) && !service.salvage.is_stalled(context)
+    }
+
+    /// Tells the device on `connection` if a salvage may still log sealed writes, so that it keeps waiting (rule F6).
+    ///
+    /// A device that an order has given up may hold a state which the register does not record.
+    pub(super) fn report_pending_salvage(&self, context: &mut Context, connection: ConnectionId) {
+        let reports = &self.proposer.newest_value().loss_reports;
+        let excluded_names = BTreeSet::from_iter(reports.iter().flat_map(|report| &report.excluded_devices));
+        if context.presence.iter().any(|(_, device)| device.is_awaited() && excluded_names.contains(&device.name))
+            || !self.proposer.unproposed_branches.is_empty()
+            || context.archive.salvager().may_find_writes(context.now, &context.presence)
+        {
+            self.roster.send_reply(context, connection, ClientReply::SalvagePending);
+        }
     }
 
     /// Lists the sources whose salvaged writes are sealed again, and requests that seal for the others. Until then only

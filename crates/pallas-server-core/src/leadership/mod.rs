@@ -317,6 +317,7 @@ impl Leadership {
                 let shared = BranchPosition { branch, position: self.proposer.find_shared_position(branch) };
                 service.report_shared_position(connection, shared, informed_writes);
             }
+            (ClientRequest::CheckSalvage, ..) => self.report_pending_salvage(context, connection),
             (ClientRequest::KnownErasures { write_id, known }, Phase::Serving(service), _) => {
                 let knowledge = known.map(|known| (known, self.proposer.find_shared_position(known.branch)));
                 service.record_known_erasures(connection, write_id, knowledge);

@@ -215,7 +215,8 @@ impl Service {
             ClientRequest::WatchSaved(_)
             | ClientRequest::WatchSealed(_)
             | ClientRequest::KnownErasures { .. }
-            | ClientRequest::FindSharedPosition { .. } => {}
+            | ClientRequest::FindSharedPosition { .. }
+            | ClientRequest::CheckSalvage => {}
         }
     }
 

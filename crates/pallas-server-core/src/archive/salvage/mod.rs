@@ -156,6 +156,10 @@ impl Salvager {
         }
     }
 
+    pub fn may_find_writes(&self, now: Instant, presence: &Presence) -> bool {
+        self.sources.values().any(|source| source.may_have_unread_writes(now, presence))
+    }
+
     /// Iterates over the branches whose sealed writes are all in the log, until the register says so.
     pub fn iter_finished(&self) -> impl Iterator<Item = (Version, SalvageCounts)> {
         let finished = self.sources.iter().filter(|(_, source)| source.is_finished);

@@ -9,6 +9,7 @@ use pallas_wire::time::Instant;
 use crate::archive::context::Context;
 use crate::archive::effect::SegmentListing;
 use crate::archive::restore::{Restore, RestorePurpose};
+use crate::membership::presence::Presence;
 
 /// Holders return in groups, so a blocked source waits this long for more of them before it is read.
 const SETTLING_DELAY: Duration = Duration::from_secs(5);
@@ -57,6 +58,18 @@ impl SealedSource {
         {
             self.changed_at = context.now;
         }
+    }
+
+    /// Returns false once the log has all that can be read without the devices that are revoked, replaced or unknown.
+    pub fn may_have_unread_writes(&self, now: Instant, presence: &Presence) -> bool {
+        let Some(restore) = self.restore.as_ref().filter(|restore| restore.is_blocked()) else {
+            return !self.is_finished;
+        };
+        let may_return = |holder: &&_| presence.get_device(**holder).is_some_and(|device| !device.is_excluded());
+        let mut shortfalls = restore.list_shortfalls(presence).shortfalls.into_iter();
+        let may_complete_stripe = shortfalls
+            .any(|shortfall| shortfall.absent_holders.iter().filter(may_return).count() >= shortfall.lacking_count);
+        !self.is_finished && (may_complete_stripe || self.find_unread_segments(now + GAP_TIMEOUT).is_some())
     }
 
     /// Returns the verified stripes of each segment, if they have more to give than at the last read.

@@ -22,6 +22,11 @@ impl DeviceRecord {
         self.later_credential.map_or(self.member.device_key, |credential| credential.key)
     }
 
+    /// Returns whether the store has not connected in this epoch, and is neither replaced nor revoked.
+    pub fn is_awaited(&self) -> bool {
+        !self.session.sleep.has_connected && !self.is_excluded()
+    }
+
     /// Returns whether `other` is another store of this device. A wiped store takes its member key from its credential.
     pub(super) fn shares_credential(&self, other: &Self) -> bool {
         self.member.store_id != other.member.store_id && self.get_credential_key() == other.get_credential_key()

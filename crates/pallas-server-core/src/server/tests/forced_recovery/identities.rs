@@ -34,7 +34,7 @@ fn recover_without_enrolment() -> (Cluster, usize, usize, Vec<usize>) {
     (cluster, spare, owner, flooded)
 }
 
-fn revoke_key(cluster: &mut Cluster, server: usize, key: PublicKey) {
+pub(super) fn revoke_key(cluster: &mut Cluster, server: usize, key: PublicKey) {
     let revocation = Revocation::sign(&create_site(), key, None, &create_fleet_key());
     cluster.servers[server].machine.revoke_key(revocation).unwrap();
     cluster.run_for_seconds(2);
