@@ -62,10 +62,31 @@ impl BatchLog {
 
     /// Deletes the batches up to `position`, also from free pages and the write-ahead log: they may hold erased values.
     pub fn trim_batches(&mut self, position: BatchPosition) -> Result<(), CopyError> {
-        let (statement, mut row_count) = ("DELETE FROM batches WHERE position <= ?", 0);
-        let result = self.run_transaction(|connection| {
-            connection.execute(statement, [position.0.cast_signed()]).map(|count| row_count = count)
-        });
+        let statement = "DELETE FROM batches WHERE position <= ?";
+        self.delete_rows(|connection| connection.execute(statement, [position.0.cast_signed()]))
+    }
+
+    /// Deletes `batches` as thoroughly as [`Self::trim_batches`] does.
+    pub fn delete_batches(&mut self, batches: &[&StoredBatch]) -> Result<(), CopyError> {
+        let batches =
+            BTreeSet::from_iter(batches.iter().map(|batch| (batch.position.0.cast_signed(), &batch.ciphertext[..])));
+        self.delete_rows(|connection| {
+            let mut row_ids = Vec::<i64>::new();
+            let mut statement = connection.prepare("SELECT rowid, position, ciphertext FROM batches")?;
+            let mut rows = statement.query([])?;
+            while let Some(row) = rows.next()? {
+                if batches.contains(&(row.get(1)?, &row.get::<_, Vec<u8>>(2)?[..])) {
+                    row_ids.push(row.get(0)?);
+                }
+            }
+            row_ids.into_iter().map(|row_id| connection.execute("DELETE FROM batches WHERE rowid = ?", [row_id])).sum()
+        })
+    }
+
+    /// `delete` returns the number of deleted rows.
+    fn delete_rows(&mut self, delete: impl Fn(&Connection) -> rusqlite::Result<usize>) -> Result<(), CopyError> {
+        let mut row_count = 0;
+        let result = self.run_transaction(|connection| delete(connection).map(|count| row_count = count));
         self.has_deleted_rows |= row_count > 0;
         result?;
         match self.connection.as_ref().map_or(Ok(false), remove_old_free_pages) {

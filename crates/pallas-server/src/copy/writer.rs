@@ -333,6 +333,7 @@ impl LocalCopy {
         self.mark_writer.record_values(&self.values.values)?;
         if local.summary.is_complete {
             self.mark_recovered_batches(&local)?;
+            self.delete_salvaged_batches(&local)?;
         }
         self.values.remove_superseded_values(&BTreeSet::new(), &BTreeSet::new())?;
         // An unreadable value of another branch may need the batches.
@@ -347,6 +348,31 @@ impl LocalCopy {
         }
         self.unwritten_value = None;
         Ok(())
+    }
+
+    /// Deletes the batches of the states of other branches that `local` supersedes (rule C2). They may have erased values,
+    /// and positions that the sealed one does not reach for a long time.
+    fn delete_salvaged_batches(&mut self, local: &LocalValue) -> Result<(), CopyError> {
+        let is_salvaged = |file: &&ValueFile| {
+            !local.summary.has_same_branch(&file.summary) && local.summary.supersedes(&file.summary)
+        };
+        let states = Vec::from_iter(self.values.values.iter().filter(is_salvaged));
+        let Some(report) = local.value.loss_reports.last().filter(|_| !states.is_empty()) else { return Ok(()) };
+        let ciphertexts = self.batch_log.load_batches()?.into_iter().map(|row| row.batch.ciphertext);
+        let end = LocalTail::read(&self.data_key, &local.value, ciphertexts).end;
+        // Up to the restore point, this log may continue with batches of those states.
+        if end.write <= report.restore_point || self.values.require_readable().is_err() {
+            return Ok(());
+        }
+        let mut batches = Vec::new();
+        for ValueFile { summary, batches: attached, .. } in states {
+            batches.extend(attached.iter().filter(|stored| {
+                (end.batch.next()..=summary.last_batch).contains(&stored.position)
+                    && EncryptedBatch::decrypt(&self.data_key, stored.ciphertext.clone())
+                        .is_ok_and(|local| local.batch.epoch.branch() == summary.version.epoch.branch())
+            }));
+        }
+        self.batch_log.delete_batches(&batches)
     }
 
     /// Makes the values from before a forced recovery independent of the batch log and of later manifests.

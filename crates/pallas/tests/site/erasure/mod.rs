@@ -21,7 +21,11 @@ fn get_stored_bytes(server: &Node) -> usize {
 }
 
 fn measure_stripe_files(site: &Site, directory: &str) -> usize {
-    let files = std::fs::read_dir(site.get_path(directory).join("stripes")).into_iter().flatten();
+    measure_files(site, &format!("{directory}/stripes"))
+}
+
+fn measure_files(site: &Site, directory: &str) -> usize {
+    let files = std::fs::read_dir(site.get_path(directory)).into_iter().flatten();
     files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len() as usize)).sum()
 }
 

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::{
-    PHOTO_BYTES, SECRET, erase_patient, has_photo_fragments, has_secret_in_log, measure_stripe_files,
+    PHOTO_BYTES, SECRET, erase_patient, has_photo_fragments, has_secret_in_log, measure_files, measure_stripe_files,
     wait_until_complete,
 };
 use crate::branches::{SERVER_ARGUMENTS, force_recovery, seal_and_release, start_phones, start_spare_for};
@@ -107,4 +107,29 @@ fn an_erasure_reaches_the_state_that_a_disk_has_kept_from_before_a_recovery() {
     wait_until("the disk lacks the photo", || measure_stripe_files(&site, "primary") < PHOTO_BYTES / 4);
     assert!(["visits/sealed", "visits/unsealed"].iter().all(|key| devices[0].read_confirmed(key).is_object()));
     assert!(devices[0].read_attachment("patients/1/attachments/photo").is_none());
+}
+
+#[test]
+fn no_backup_keeps_an_erased_value_from_the_batches_of_a_salvaged_branch() {
+    let (mut site, mut primary, devices) = Site::start_with_server_arguments(7, "--seal-interval 1h");
+    devices[0].save_write("PUT", "stock/ors", &json!({"count": 0}));
+    site.run_command("backup --data-dir primary --output seed");
+    // The recovered log does not reach the batch position of the photo.
+    (1..200).for_each(|count| _ = devices[0].save_write("PUT", "stock/ors", &json!({"count": count})));
+    devices[0].save_attachment("patients/1/attachments/photo", generate_photo(PHOTO_BYTES, 0));
+    primary.kill();
+    drop(devices);
+    let mut spare = site.create_server("spare", "--seed-dir seed");
+    spare.start();
+    let devices = start_new_devices(&mut site, &spare);
+    force_recovery(&site);
+    erase_patient(&site, &spare, "1");
+    spare.kill();
+
+    primary.start();
+
+    wait_until("the last write is salvaged", || devices[0].read_confirmed("stock/ors")["count"] == 199);
+    wait_until("the disk lacks the earlier state", || measure_files(&site, "primary/values") < PHOTO_BYTES / 4);
+    site.run_command("backup --data-dir primary --output later");
+    assert!(measure_files(&site, "later/values") < PHOTO_BYTES / 4, "the backup has the batches of the photo");
 }
