@@ -113,7 +113,7 @@ mod tests {
     use pallas_wire::compatibility::FormatLevel;
     use pallas_wire::ids::Epoch;
     use pallas_wire::register::branch::LostStripes;
-    use pallas_wire::register::{Membership, Version};
+    use pallas_wire::register::{EpochStart, Membership, Version};
 
     use super::*;
     use crate::archive::SegmentListing;
@@ -140,6 +140,24 @@ mod tests {
         let value = Arc::new(create_value(0, counter, segments[segments.len() - 1].0.into()));
         let manifest = LocalManifest { segments: segments.iter().map(create_listing).collect(), ..Default::default() };
         LocalState { end: value.archive.sealed, value, manifest: Some(manifest) }
+    }
+
+    #[test]
+    fn a_later_state_of_the_old_branch_is_also_read_at_the_lost_positions() {
+        let create_range = |first, last| WritePosition(first)..=WritePosition(last);
+        let segment_ranges = vec![create_range(11, 20), create_range(41, 50)];
+        let lost = LostStripes { hashes: [Hash::default()].into(), segment_ranges: segment_ranges.clone() };
+        for (sealed_position, later_range) in [(100, None), (130, Some(create_range(101, 130)))] {
+            let mut current = create_value(1, 1, 100);
+            current
+                .epoch_history
+                .push(EpochStart { epoch: current.version().epoch, restore_point: WritePosition(100) });
+            current.branches.push(Branch::from_base(&create_value(0, 9, 100), &lost));
+
+            current.add_branch(&create_value(0, 10, sealed_position));
+
+            assert_eq!(current.branches[1].missing_ranges, [&segment_ranges, later_range.as_slice()].concat());
+        }
     }
 
     #[test]

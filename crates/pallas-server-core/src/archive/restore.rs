@@ -59,6 +59,9 @@ pub(super) enum RestorePurpose {
     /// Installs no segment, and fetches only those that overlap `ranges`.
     Salvage {
         ranges: Vec<RangeInclusive<WritePosition>>,
+        /// The stripes that the salvage of a base awaits. A segment that ends up to `shared_position` goes without them.
+        awaited_stripes: BTreeSet<Hash>,
+        shared_position: WritePosition,
     },
 }
 
@@ -314,8 +317,12 @@ impl Restore {
         match self.mark_verified(hash) {
             Some((root, StripeKind::Root)) => {
                 self.manifest = Manifest::decode_root(root, payload)?;
-                if let RestorePurpose::Salvage { ranges } = &self.purpose {
+                if let RestorePurpose::Salvage { ranges, awaited_stripes, shared_position } = &self.purpose {
                     self.manifest.restrict_to_ranges(ranges);
+                    self.manifest.segments.retain(|segment| {
+                        segment.positions.end() > shared_position
+                            || segment.page.is_none_or(|page| !awaited_stripes.contains(&page))
+                    });
                 }
                 let pages = self.manifest.segments.iter().map(|segment| (segment.page, StripeKind::Page));
                 let children = pages.chain([(self.manifest.presence_page, StripeKind::Presence)]);
@@ -328,6 +335,13 @@ impl Restore {
             }
             Some((_, StripeKind::Page)) => {
                 let mut stripes = self.manifest.load_page(hash, payload)?;
+                if let RestorePurpose::Salvage { awaited_stripes, shared_position, .. } = &self.purpose
+                    && let Some(segment) = self.manifest.segments.iter_mut().find(|segment| segment.page == Some(hash))
+                    && segment.positions.end() <= shared_position
+                {
+                    segment.remove_stripes(awaited_stripes);
+                    stripes.retain(|stripe| !awaited_stripes.contains(&stripe.hash()));
+                }
                 let segment = self.manifest.segments.iter().find(|segment| segment.page == Some(hash));
                 let mut attachments =
                     stripes.split_off(segment.map_or(stripes.len(), |segment| segment.split_stripes().0.len()));

@@ -113,18 +113,36 @@ impl RegisterValue {
         }
         let reports = other.loss_reports.iter().filter(|report| !self.loss_reports.contains(report));
         let quarantined_extents = reports.flat_map(|report| &report.quarantined_extents);
+        // A merge or a rewrite in that branch may have put the writes of lost stripes into others.
+        let mut missing_ranges = self.list_lost_ranges(fork_position.min(sealed));
+        missing_ranges.extend((fork_position < sealed).then(|| WritePosition(fork_position.0 + 1)..=sealed));
         self.branches.push(Branch {
             version: other.version(),
             fork_position,
             archive: other.archive.clone(),
             extents: other.extents.iter().chain(quarantined_extents).cloned().collect(),
-            missing_ranges: Vec::from_iter(
-                (fork_position < sealed).then(|| WritePosition(fork_position.0 + 1)..=sealed),
-            ),
+            missing_ranges,
             lost_stripes: None,
             counts: SalvageCounts::default(),
         });
         self.remove_superseded_branches();
+    }
+
+    /// Lists the unsalvaged positions up to `last` of the stripes that orders gave up, in order and without overlaps.
+    fn list_lost_ranges(&self, last: WritePosition) -> Vec<RangeInclusive<WritePosition>> {
+        let has_losses = |base: &&Branch| base.lost_stripes.as_ref().is_some_and(|lost| !lost.is_empty());
+        let mut bounds = Vec::new();
+        for base in self.branches.iter().filter(has_losses) {
+            let last = last.min(base.fork_position);
+            bounds.extend(base.missing_ranges.iter().map(|range| (*range.start(), last.min(*range.end()))));
+        }
+        bounds.sort_unstable();
+        let mut ranges = Vec::<RangeInclusive<WritePosition>>::new();
+        for (start, end) in bounds {
+            let start = ranges.last().map_or(start, |previous| start.max(WritePosition(previous.end().0 + 1)));
+            ranges.extend((start <= end).then_some(start..=end));
+        }
+        ranges
     }
 
     /// Records `ancestor`, unless a state with its version is recorded.

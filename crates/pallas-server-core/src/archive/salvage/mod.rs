@@ -103,7 +103,7 @@ impl Salvager {
     pub fn set_branches(&mut self, value: &RegisterValue) {
         let mut previous_sources = std::mem::take(&mut self.sources);
         for branch in value.branches.iter().filter(|branch| !branch.missing_ranges.is_empty()) {
-            let create_source = || SealedSource::new(branch.clone(), value.find_fork(branch));
+            let create_source = || SealedSource::new(branch.clone(), value);
             let source = previous_sources.remove(&branch.version).unwrap_or_else(create_source);
             self.sources.insert(branch.version, source);
         }

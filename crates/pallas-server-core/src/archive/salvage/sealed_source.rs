@@ -1,7 +1,10 @@
 //! Pulls the stripes of one state of another branch into the salvage workspace, as their holders return.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use pallas_codec::hash::Hash;
+use pallas_wire::register::RegisterValue;
 use pallas_wire::register::branch::Branch;
 use pallas_wire::register::fork::Fork;
 use pallas_wire::time::Instant;
@@ -27,6 +30,8 @@ pub(super) struct Readability {
 pub(super) struct SealedSource {
     pub branch: Branch,
     pub fork: Fork,
+    /// The stripes that orders gave up, unless this is the source of those.
+    awaited_stripes: BTreeSet<Hash>,
     /// `None` before the start, and from a failure until `changed_at` plus the retry delay.
     pub restore: Option<Restore>,
     pub last_read: Readability,
@@ -36,9 +41,21 @@ pub(super) struct SealedSource {
 }
 
 impl SealedSource {
-    pub fn new(branch: Branch, fork: Fork) -> Self {
-        let (last_read, changed_at) = Default::default();
-        Self { branch, fork, restore: None, last_read, is_finished: false, remaining_stripe_count: 0, changed_at }
+    /// `branch` is a state of `value`.
+    pub fn new(branch: Branch, value: &RegisterValue) -> Self {
+        let (fork, (last_read, changed_at)) = (value.find_fork(&branch), Default::default());
+        let bases = value.branches.iter().filter(|_| !branch.is_base());
+        let awaited_stripes = bases.filter_map(|base| base.lost_stripes.as_ref()).flatten().copied().collect();
+        Self {
+            branch,
+            fork,
+            awaited_stripes,
+            restore: None,
+            last_read,
+            is_finished: false,
+            remaining_stripe_count: 0,
+            changed_at,
+        }
     }
 
     pub fn record_failure(&mut self, now: Instant) {
@@ -47,7 +64,11 @@ impl SealedSource {
 
     pub fn pull_stripes(&mut self, context: &mut Context) {
         if self.restore.is_none() && context.is_due(self.changed_at + context.config.retry_delay) {
-            let purpose = RestorePurpose::Salvage { ranges: self.branch.missing_ranges.clone() };
+            let purpose = RestorePurpose::Salvage {
+                ranges: self.branch.missing_ranges.clone(),
+                awaited_stripes: self.awaited_stripes.clone(),
+                shared_position: self.branch.fork_position,
+            };
             self.restore = Some(Restore::start(context, self.branch.archive.manifest.clone(), purpose));
         }
         let Some(restore) = &mut self.restore else { return };
