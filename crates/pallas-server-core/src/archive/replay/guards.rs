@@ -13,7 +13,7 @@ use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::write::{AdmittedWrite, Authorization, Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Write};
 
 use super::effects::{Effects, is_edit};
-use super::history::{KeyEntry, parse_resolution_key};
+use super::history::{KeyEntry, Resolution, parse_resolution_key};
 use super::origins::{Origin, Rank, list_change_ids};
 use super::queries::{QueryFailure, QueryRunner, SalvagedWrite, find_receipt, find_record, read_history};
 use super::{MAX_PLAN_BYTES, Replay, UNMATCHED_VERSION};
@@ -108,6 +108,7 @@ impl Replay {
         self.apply_markers(&mut admitted, rank, outcome.is_effective(), planned);
         let is_effective = outcome.is_effective()
             && admitted.authorization != Authorization::Erased
+            && !self.repeats_resolution(run_query, &admitted.write)?
             && self.remove_resolutions(&mut admitted.write)
             && self.guard_changes(run_query, &mut admitted)?;
         if !is_effective {
@@ -125,6 +126,20 @@ impl Replay {
     fn list_origins(&self, write: &Write) -> Vec<Origin> {
         let ids = list_change_ids(write.id, write.changes.iter().map(|change| &change.key));
         ids.into_iter().filter_map(|id| self.origins.find_origin(id).cloned()).collect()
+    }
+
+    /// Returns whether `write` has other changes beside the resolution of a salvaged conflict that an app has resolved here.
+    fn repeats_resolution(&self, run_query: QueryRunner<'_>, write: &Write) -> Result<bool, QueryFailure> {
+        let positions = Vec::from_iter(write.changes.iter().filter_map(|change| parse_resolution_key(&change.key)));
+        for &position in positions.iter().filter(|_| positions.len() < write.changes.len()) {
+            if let Some((id, _)) = self.origins.find_conflict(position)
+                && let Some(entry) = self.find_logged_entry(run_query, id)?
+                && self.find_resolution(run_query, entry.position)? == Some(Resolution::App)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Removes the resolutions of conflicts that have another position in this log, and leaves them to a correction.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Replay;
 use super::origins::{ChangeId, Origin, Rank, list_change_ids};
-use super::queries::{QueryFailure, QueryRunner, find_record, read_history};
+use super::queries::{QueryFailure, QueryRunner, find_record, has_other_entries, read_history};
 use super::write_ids::is_generated_for_branch;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,6 +64,8 @@ pub(super) struct KeyEntry {
     pub resolution: Option<Resolution>,
     /// The position of the newest marker of the branch that the author has reported knowing of, or 0.
     pub known_position: WritePosition,
+    /// Whether the entry took effect only in the branch, and is one of several changes of an atomic write.
+    pub is_in_failed_batch: bool,
 }
 
 impl KeyEntry {
@@ -127,7 +129,12 @@ impl Replay {
                 let resolution =
                     if is_listable(entry) { self.find_resolution(run_query, entry.position)? } else { None };
                 let known_position = self.find_known_position(entry.write_id);
-                entries.push(KeyEntry { entry: entry.clone(), source, resolution, known_position });
+                let mut logged =
+                    KeyEntry { entry: entry.clone(), source, resolution, known_position, is_in_failed_batch: false };
+                if logged.get_origin().is_some_and(|origin| origin.outcome.is_effective()) && !logged.has_effect() {
+                    logged.is_in_failed_batch = has_other_entries(run_query, entry)?;
+                }
+                entries.push(logged);
             }
         }
         Ok(entries)

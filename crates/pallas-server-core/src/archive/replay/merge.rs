@@ -115,8 +115,9 @@ impl KeyHistory {
                 (false, false) => true,
                 (true, true) => !earlier_rivals.conflicts_with(entry.operation, &entry.value),
                 (is_effective, _) => {
+                    // A rival may be a repetition of the batch, which a precondition on another record has detected.
                     !all_rivals.conflicts_with(entry.operation, &entry.value)
-                        && (!origin.is_conditional() || rivals.is_empty())
+                        && (!origin.is_conditional() && !logged.is_in_failed_batch || rivals.is_empty())
                         && (!is_effective || logged.resolution != Some(Resolution::App))
                 }
             }
@@ -224,6 +225,7 @@ impl Replay {
                     source: Source::Branch(id, origin.clone()),
                     resolution: Some(Resolution::Salvage),
                     known_position: WritePosition(0),
+                    is_in_failed_batch: false,
                 });
             }
         }
@@ -246,7 +248,13 @@ impl Replay {
             let (position, operation, value) = (WritePosition(u64::MAX), change.operation, change.value.clone());
             let entry = LogEntry { position, operation, value, ..create_deletion(write.id, key) };
             let source = Source::Branch(id, origin.clone());
-            entries.push(KeyEntry { entry, source, resolution: None, known_position: WritePosition(0) });
+            entries.push(KeyEntry {
+                entry,
+                source,
+                resolution: None,
+                known_position: WritePosition(0),
+                is_in_failed_batch: false,
+            });
         }
         let history = self.create_key_history(key, entries);
         Ok(history.expected.is_some().then(|| history.find_correction()))

@@ -154,6 +154,16 @@ pub(super) fn find_entry(
     Ok(read_entries(run_query, WritePosition(position.0.saturating_sub(1)), position)?.pop())
 }
 
+/// Returns whether the write of `entry` has another entry.
+pub(super) fn has_other_entries(run_query: QueryRunner<'_>, entry: &LogEntry) -> Result<bool, QueryFailure> {
+    let neighbors = read_entries(
+        run_query,
+        WritePosition(entry.position.0.saturating_sub(2)),
+        WritePosition(entry.position.0 + 1),
+    )?;
+    Ok(neighbors.iter().filter(|other| other.write_id == entry.write_id).count() > 1)
+}
+
 /// Returns the entries that the log has of the write `write_id`.
 pub(super) fn read_logged_entries(
     run_query: QueryRunner<'_>,

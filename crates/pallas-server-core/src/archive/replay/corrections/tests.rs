@@ -188,6 +188,41 @@ fn a_rival_of_one_record_leaves_the_others_of_its_batch_as_the_branch_showed_the
 }
 
 #[test]
+fn a_guarded_batch_that_both_branches_have_takes_effect_once() {
+    let mut site = Site::with_count(100);
+    let creation = Change { if_version: Some(WritePosition(0)), ..create_change("2", Put, "{}") };
+    let changes = vec![creation, create_change("1", Increment, r#"{"count":-30}"#)];
+    site.save_in_branch("ana", changes.clone());
+    site.log.save_changes(changes);
+
+    (0..2).for_each(|_| site.salvage_source(site.read_stripes()));
+
+    assert_eq!(site.log.read_value(create_key("1")).unwrap(), r#"{"count":70}"#);
+    assert_eq!(list_conflicts(&site.log).len(), 2);
+}
+
+#[test]
+fn a_resolution_that_both_branches_have_takes_effect_once() {
+    for is_conflict_shared in [false, true] {
+        let mut site = Site::with_count(100);
+        let increment = create_change("1", Increment, r#"{"count":-30}"#);
+        site.save_in_branch("ana", vec![Change { if_version: Some(WritePosition(0)), ..increment.clone() }]);
+        if is_conflict_shared {
+            site = Site::new(site.branch);
+        }
+        site.salvage_source(site.read_stripes());
+        for log in [&mut site.branch, &mut site.log] {
+            let resolution = Change::new(create_resolution_key(log.get_position()), Put, "{}");
+            log.save_changes(vec![resolution, increment.clone()]);
+        }
+
+        (0..2).for_each(|_| site.salvage_source(site.read_stripes()));
+
+        assert_eq!(site.log.read_value(create_key("1")).unwrap(), r#"{"count":70}"#);
+    }
+}
+
+#[test]
 fn an_edit_that_precedes_its_salvaged_creation_is_applied_once_unless_its_author_may_have_missed_a_write() {
     for (editor, expected_value, expected_conflict_count) in
         [("ben", r#"{"count":7}"#, 0), ("eva", r#"{"count":5}"#, 2)]
@@ -223,7 +258,7 @@ fn a_rejected_creation_that_returns_out_of_order_hides_no_attachment() {
 }
 
 #[test]
-#[should_panic(expected = "assertion `left == right` failed")]
+#[should_panic(expected = "the overwrite is not listed")]
 fn an_overwrite_that_returns_out_of_order_is_listed_below_format_level_4() {
     let mut site = Site { format_level: FormatLevel::V0_3, ..Site::with_count(0) };
     site.save_in_branch("ana", vec![create_change("1", Put, r#"{"a":1}"#)]);
@@ -234,5 +269,6 @@ fn an_overwrite_that_returns_out_of_order_is_listed_below_format_level_4() {
     site.salvage_source(vec![batch]);
     site.salvage_source(stripes);
 
-    site.assert_log_matches_branch();
+    assert_eq!(site.log.read_value(create_key("1")), site.branch.read_value(create_key("1")));
+    assert_eq!(list_conflicts(&site.log), list_conflicts(&site.branch), "the overwrite is not listed");
 }
