@@ -171,4 +171,6 @@ pub(crate) enum Source {
     Enrolment,
     /// The server's own deletions and marker of an erasure (rule E1).
     Erasure,
+    /// The server's own lists of failed edits.
+    Annotation,
 }

@@ -10,7 +10,7 @@ use pallas_wire::ids::ConnectionId;
 use pallas_wire::write::{AdmittedWrite, Write};
 
 use super::producer_table::ProducerTable;
-use crate::archive::create_informed_list;
+use crate::archive::create_annotation_write;
 
 #[derive(Debug, Default)]
 pub struct InformedOutboxes {
@@ -32,7 +32,7 @@ impl InformedOutboxes {
         mut ranges: Vec<InformedWrites>,
     ) -> Option<AdmittedWrite> {
         ranges.retain(|range| range.marker.position > shared.position);
-        let list = create_informed_list(&ranges);
+        let list = create_annotation_write(&ranges);
         self.pending_replies.push((connection, shared, list.as_ref().map(|list| list.write.id)));
         ranges.retain(|range| !self.ranges.contains(range));
         self.ranges.extend(ranges);

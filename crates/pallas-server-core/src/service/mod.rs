@@ -11,6 +11,7 @@ mod congestion;
 mod credit;
 mod enrolment;
 mod erasure_gate;
+mod failed_edits;
 mod first_backlogs;
 mod growth;
 mod informed_outboxes;
@@ -469,6 +470,7 @@ impl Service {
         if self.admission.erasures.record_receipts(&receipts) {
             context.archive.on_markers_changed(context.now, &mut context.presence, self.get_erased_position());
         }
+        self.admission.annotate_failed_edits(&receipts);
         for (connection, receipts) in self.admission.route_receipts(receipts) {
             self.send_receipts(context, roster, connection, receipts);
         }

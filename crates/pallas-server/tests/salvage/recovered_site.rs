@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 
 use pallas_codec::entry::{Operation, ProducerId, WriteId, WritePosition};
-use pallas_server_core::archive::{QueryFailure, Replay, SalvagedWrite, create_informed_list};
+use pallas_server_core::archive::{QueryFailure, Replay, SalvagedWrite, create_annotation_write};
 use pallas_wire::collection::{ERASURE_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::erasure::{BranchPosition, InformedWrites, WriteFilter};
@@ -192,7 +192,7 @@ impl<'a> RecoveredSite<'a> {
         let newest = markers.pop().filter(|entry| entry.position > self.branch.fork_position);
         let marker = newest.map(|entry| BranchPosition { branch: 0, position: entry.position });
         let range = marker.map(|marker| InformedWrites { first: write_id, last_sequence: write_id.sequence, marker });
-        create_informed_list(range.as_slice()).iter().for_each(|list| self.log.append_write(list));
+        create_annotation_write(range.as_slice()).iter().for_each(|list| self.log.append_write(list));
     }
 
     /// Logs a write of an outbox as its device converts it (rule F7), and as the server filters it (rule E4).

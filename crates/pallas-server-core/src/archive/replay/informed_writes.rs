@@ -4,49 +4,18 @@
 
 use std::collections::BTreeSet;
 
-use pallas_codec::entry::{Operation, RecordKey, WriteId, WritePosition};
+use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
 use pallas_wire::attachment::Attachment;
-use pallas_wire::collection::ORIGIN_COLLECTION;
-use pallas_wire::erasure::{BranchPosition, InformedWrites};
-use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Query};
-use pallas_wire::write::{AdmittedWrite, Change, Write};
+use pallas_wire::erasure::BranchPosition;
 
 use super::Replay;
 use super::origins::Rank;
-use super::queries::{QueryFailure, QueryRunner, collect_pages, query_entries, read_logged_entries};
-use super::write_ids::generate_write_id;
-use crate::erasure::SERVER_AUTHOR;
-
-/// The id of each list in [`ORIGIN_COLLECTION`] starts with this.
-const ID_PREFIX: &str = "informed/";
-
-/// Returns the write that logs `ranges`, or `None` if they are empty.
-pub fn create_informed_list(ranges: &[InformedWrites]) -> Option<AdmittedWrite> {
-    let value = serde_json::to_vec(ranges).expect("a range has only integers");
-    let id = generate_write_id(ranges.first()?.marker.branch, &value);
-    let key = RecordKey { collection: ORIGIN_COLLECTION.into(), id: format!("{ID_PREFIX}{}", id.producer) };
-    let changes = vec![Change::new(key, Operation::Put, value)];
-    Some(AdmittedWrite::new(Write { id, previous_producer_write: None, time_ms: 0, changes }, SERVER_AUTHOR.into()))
-}
+use super::queries::{QueryFailure, QueryRunner, read_logged_entries};
 
 impl Replay {
-    /// Reads the lists that the log has gained since the last plan.
-    pub(super) fn read_new_informed_lists(&mut self, run_query: QueryRunner<'_>) -> Result<(), QueryFailure> {
-        let filter = ChangeFilter { collection: Some(ORIGIN_COLLECTION.into()), id_prefix: ID_PREFIX.into() };
-        let entries = collect_pages(self.informed_cursor, |after| {
-            query_entries(run_query, Query::Changes { filter: filter.clone(), after, limit: MAX_PAGE_ITEMS })
-        })?;
-        for entry in entries {
-            let ranges: Vec<InformedWrites> = serde_json::from_slice(&entry.value).unwrap_or_default();
-            self.informed_writes.extend(ranges);
-            self.informed_cursor = entry.position;
-        }
-        Ok(())
-    }
-
     /// Returns the position of the newest marker of the branch that the author of `write_id` knew of, or 0.
     pub(super) fn find_known_position(&self, write_id: WriteId) -> WritePosition {
-        let mut ranges = self.informed_writes.iter().filter(|range| range.marker.branch == self.fork.branch);
+        let mut ranges = self.informed_writes.items.iter().filter(|range| range.marker.branch == self.fork.branch);
         ranges.find(|range| range.contains(write_id)).map(|range| range.marker.position).unwrap_or_default()
     }
 
@@ -66,7 +35,7 @@ impl Replay {
                 || known.branch == self.fork.branch
                     && rank.get_exact_position().map_or_else(may_precede, |position| position <= known.position)
         };
-        let ranges = self.informed_writes.iter().filter(|range| includes_marker(range.marker));
+        let ranges = self.informed_writes.items.iter().filter(|range| includes_marker(range.marker));
         let (erased_position, mut checked_ids) = (self.get_erased_position(key), BTreeSet::new());
         for range in ranges {
             // Only the entries of an unfinished upload show that it belongs to the record.

@@ -11,11 +11,12 @@ use pallas_wire::record::apply_operation;
 use pallas_wire::write::{AdmittedWrite, Change};
 
 use super::Replay;
+use super::annotations::UnconditionalEdit;
 use super::branch_log::create_deletion;
 use super::effects::{Effects, is_edit};
 use super::history::{KeyEntry, Resolution, Source};
 use super::origins::{Origin, Rank, list_change_ids};
-use super::queries::{QueryFailure, QueryRunner, read_logged_entries};
+use super::queries::{QueryFailure, QueryRunner};
 
 /// The result of applying some entries of a [`KeyHistory`], which it names by their indexes.
 #[derive(Debug, Default)]
@@ -263,21 +264,17 @@ impl Replay {
     /// Adds to the expected state the foreign edits that failed only because the branch's creation of the record had not
     /// been salvaged yet, and returns their indexes.
     ///
-    /// The log lacks the preconditions of such an edit. They held if no other device has written since the creation.
-    pub(super) fn retry_edits(
-        &self,
-        run_query: QueryRunner<'_>,
-        history: &mut KeyHistory,
-    ) -> Result<Vec<usize>, QueryFailure> {
+    /// Such an edit must have had no precondition, and must replace no value of another device.
+    pub(super) fn retry_edits(&self, history: &mut KeyHistory) -> Vec<usize> {
         let KeyHistory { entries, actual, expected: Some(expected), erased_indexes, .. } = history else {
-            return Ok(Vec::new());
+            return Vec::new();
         };
         let mut retried_indexes = Vec::new();
         for (index, failed @ KeyEntry { entry, .. }) in entries.iter().enumerate() {
             let is_candidate = failed.source == Source::Foreign
                 && failed.is_open_conflict()
                 && entry.outcome == Outcome::Conflict
-                && is_edit(entry.operation)
+                && self.unconditional_edits.items.contains(&UnconditionalEdit(entry.write_id))
                 && !erased_indexes.contains(&index);
             let Some((&creation, later)) = expected.lifetime_indexes.split_first().filter(|_| is_candidate) else {
                 continue;
@@ -291,12 +288,12 @@ impl Replay {
                 && entries[creation].get_origin().is_some()
                 && (creation > index || !entries[creation].entry.outcome.is_effective())
                 && later.iter().all(is_own_earlier_write)
-                && read_logged_entries(run_query, entry.write_id)?.len() == 1
+                && (entry.operation == Operation::Increment || is_own_earlier_write(&creation))
             {
                 expected.apply_entry(index, failed);
                 retried_indexes.extend(expected.last_index.filter(|&last| last == index));
             }
         }
-        Ok(retried_indexes)
+        retried_indexes
     }
 }

@@ -10,6 +10,7 @@
 //! | 3 | [`guards`] | The queued writes, each with preconditions that keep it from replacing a newer value |
 //! | 4 | [`corrections`] | Writes that give each record the state and the open conflicts that the branch showed |
 
+mod annotations;
 mod attachments;
 mod branch_log;
 mod corrections;
@@ -39,8 +40,9 @@ use pallas_wire::register::fork::Fork;
 use pallas_wire::write::AdmittedWrite;
 pub(crate) use pallas_wire::write::UNMATCHED_VERSION;
 
+use self::annotations::Annotations;
+pub use self::annotations::{UnconditionalEdit, create_annotation_write};
 use self::guards::RecordState;
-pub use self::informed_writes::create_informed_list;
 use self::origins::{Origins, Rank};
 pub use self::queries::{QueryFailure, QueryRunner, SalvagedWrite, read_writes};
 pub use self::write_ids::is_generated_by_salvage;
@@ -75,9 +77,8 @@ pub struct Replay {
     marker_cursor: WritePosition,
     /// Those of all markers.
     listed_uploads: BTreeSet<WritePosition>,
-    /// Those of this log's lists up to `informed_cursor`.
-    informed_writes: Vec<InformedWrites>,
-    informed_cursor: WritePosition,
+    informed_writes: Annotations<Vec<InformedWrites>>,
+    unconditional_edits: Annotations<BTreeSet<UnconditionalEdit>>,
 }
 
 impl Replay {
@@ -103,7 +104,7 @@ impl Replay {
     /// failure, the next call repeats the step.
     pub fn plan_writes(&mut self, run_query: QueryRunner<'_>) -> Result<Vec<AdmittedWrite>, QueryFailure> {
         self.read_new_markers(run_query)?;
-        self.read_new_informed_lists(run_query)?;
+        self.informed_writes.read_new_lists(run_query)?;
         if self.queue.is_empty() && !self.incoming.is_empty() {
             self.record_incoming_writes(run_query)?;
         }
@@ -120,6 +121,7 @@ impl Replay {
             return Ok(Vec::new());
         }
         if !self.unchecked_keys.is_empty() {
+            self.unconditional_edits.read_new_lists(run_query)?;
             return self.plan_corrections(run_query);
         }
         let planned = self.plan_omitted_uploads(run_query)?;

@@ -24,6 +24,7 @@ use super::bundler::Bundler;
 use super::credit::{Grants, MAX_GRANTED_BYTES};
 use super::enrolment::Enrolments;
 use super::erasure_gate::{ErasureGate, Knowledge};
+use super::failed_edits::FailedEdits;
 use super::informed_outboxes::InformedOutboxes;
 use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
 use super::producer_table::ProducerTable;
@@ -76,6 +77,7 @@ pub struct Admission {
     /// Whether outboxes wait for their predecessors all the same, because salvage is about to supply them.
     defers_waivers: bool,
     recent_deletions: RecentDeletions,
+    failed_edits: FailedEdits,
     is_backlogged: bool,
     /// The number of consecutive batches, up to the last, that held only a chunk.
     chunk_only_count: usize,
@@ -99,6 +101,7 @@ impl Admission {
             may_have_gaps,
             defers_waivers: false,
             recent_deletions: RecentDeletions::default(),
+            failed_edits: FailedEdits::default(),
             is_backlogged: false,
             chunk_only_count: 0,
         }
@@ -331,6 +334,9 @@ impl Admission {
             offered.chunk_data = offered.chunk_data.map(|_| encode_large_write(&offered.admitted));
         }
         self.apply_erasures(source, &mut offered);
+        if self.may_have_gaps && matches!(source, Source::Device(_)) {
+            self.failed_edits.record_write(&offered.admitted.write);
+        }
         let demand @ Demand { batch_bytes, segment_bytes, .. } = offered.get_demand(source);
         self.bulk_shares.record_write(source, demand, allowance.next_batch);
         allowance.deduct_bytes(batch_bytes, segment_bytes);
@@ -362,6 +368,13 @@ impl Admission {
     fn release_grant(&mut self, source: Source, offered: &OfferedWrite) {
         if let (Source::Device(connection), Some(_)) = (source, &offered.chunk_data) {
             self.grants.release_grant(connection, offered.admitted.write.size_bytes());
+        }
+    }
+
+    pub fn annotate_failed_edits(&mut self, receipts: &[Receipt]) {
+        let writes = self.failed_edits.create_annotations(receipts);
+        if !writes.is_empty() {
+            self.push_recovered(Source::Annotation, writes);
         }
     }
 

@@ -111,7 +111,7 @@ impl Replay {
         if is_deleting && self.has_rival_attachment(run_query, key, last)? {
             history.expected = None;
         }
-        let retried_indexes = self.retry_edits(run_query, &mut history)?;
+        let retried_indexes = self.retry_edits(&mut history);
         let ConflictChanges { resolved_indexes, copied_indexes } = self.compare_conflicts(run_query, &history)?;
         // Each copy of an overwrite takes a plan.
         let overwrite_count = history.expected.as_ref().map_or(0, |state| state.overwritten_values.len());

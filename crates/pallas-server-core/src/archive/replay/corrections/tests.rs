@@ -4,9 +4,9 @@ use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::query::{ChangeFilter, Query, QueryResult};
 use pallas_wire::write::{AdmittedWrite, Change, Write};
 
-use super::super::SalvagedWrite;
 use super::super::history::create_resolution_key;
 use super::super::test_replay::{read_stripes, salvage_source};
+use super::super::{SalvagedWrite, UnconditionalEdit, create_annotation_write};
 use crate::erasure::test_log::{TestLog, create_key};
 
 /// A branch, and the log that a forced recovery has continued from its start.
@@ -232,12 +232,34 @@ fn an_edit_that_precedes_its_salvaged_creation_is_applied_once_unless_its_author
         site.save_in_branch(editor, vec![create_change("2", Increment, r#"{"count":5}"#)]);
         let create_edit =
             |sequence| create_write("ben", sequence, vec![create_change("2", Increment, r#"{"count":1}"#)]);
-        site.log.append_writes(&[10, 11].map(create_edit));
+        let edits = [10, 11].map(create_edit);
+        site.log.append_writes(&edits);
+        site.log.append_writes(create_annotation_write(&edits.map(|edit| UnconditionalEdit(edit.write.id))).as_slice());
 
         (0..2).for_each(|_| site.salvage_source(site.read_stripes()));
 
         assert_eq!(site.log.read_value(create_key("2")).unwrap(), expected_value);
         assert_eq!(list_conflicts(&site.log).len(), expected_conflict_count);
+    }
+}
+
+#[test]
+fn an_edit_stays_a_conflict_if_it_had_a_precondition_or_replaces_a_value_of_another_device() {
+    for (device, if_version, expected_value) in [
+        ("ana", None, r#"{"dose":50}"#),
+        ("ana", Some(WritePosition(1)), r#"{"dose":1}"#),
+        ("ben", None, r#"{"dose":1}"#),
+    ] {
+        let mut site = Site::with_count(0);
+        site.save_in_branch("ana", vec![create_change("2", Put, r#"{"dose":1}"#)]);
+        let edit = create_write(device, 10, vec![Change { if_version, ..create_change("2", Patch, r#"{"dose":50}"#) }]);
+        let annotation = create_annotation_write(&[UnconditionalEdit(edit.write.id)]).filter(|_| if_version.is_none());
+        site.log.append_writes(&[&[edit], annotation.as_slice()].concat());
+
+        site.salvage_source(site.read_stripes());
+
+        assert_eq!(site.log.read_value(create_key("2")).unwrap(), expected_value);
+        assert_eq!(list_conflicts(&site.log).len(), usize::from(expected_value == r#"{"dose":1}"#));
     }
 }
 

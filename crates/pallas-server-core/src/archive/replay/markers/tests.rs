@@ -11,7 +11,7 @@ use pallas_wire::register::fork::Fork;
 use pallas_wire::write::Change;
 
 use super::super::test_replay::{read_stripes, salvage_source};
-use super::super::{Replay, create_informed_list};
+use super::super::{Replay, create_annotation_write};
 use crate::erasure::test_log::{TestLog, create_key, create_photo, create_photo_changes};
 
 /// Salvages `branch` twice, as after a restart.
@@ -178,7 +178,8 @@ fn save_informed_write(log: &mut TestLog, branch: &TestLog, changes: Vec<Change>
     let marker = BranchPosition { branch: 0, position: branch.entries.get_erasures().find_last_position() };
     let first = branch.clone().save_changes(changes.clone());
     let range = InformedWrites { first, last_sequence: first.sequence, marker };
-    log.append_writes(create_informed_list(&[range]).as_slice());
+    log.append_writes(create_annotation_write(&[range]).as_slice());
+    assert!(log.entries.last().unwrap().outcome.is_effective());
     log.save_write("ana", first, changes);
     first
 }

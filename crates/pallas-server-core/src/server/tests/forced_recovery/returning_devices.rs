@@ -6,7 +6,7 @@ use pallas_wire::erasure::{BranchPosition, InformedWrites};
 
 use super::identities::revoke_key;
 use super::{force_recovery, split_devices};
-use crate::archive::create_informed_list;
+use crate::archive::create_annotation_write;
 use crate::server::tests::cluster::Cluster;
 
 #[test]
@@ -34,7 +34,7 @@ fn the_list_of_informed_writes_is_logged_before_their_device_may_offer_them() {
         cluster.wait_until_saved(device, &write);
     }
 
-    assert_eq!(cluster.get_log(spare)[1..], [create_informed_list(&[informed]).unwrap().write.id, write.id]);
+    assert_eq!(cluster.get_log(spare)[1..], [create_annotation_write(&[informed]).unwrap().write.id, write.id]);
 }
 
 fn is_salvage_pending(cluster: &mut Cluster, device: usize) -> bool {
