@@ -55,6 +55,8 @@ const MAX_PLAN_BYTES: usize = 1 << 20;
 pub struct Replay {
     pub(super) fork: Fork,
     format_level: FormatLevel,
+    /// Whether the site may lack the space for a write that is larger than a typical record.
+    pub(super) is_space_short: bool,
     origins: Origins,
     /// The pushed writes whose origins are not recorded yet.
     incoming: Vec<SalvagedWrite>,
@@ -112,7 +114,7 @@ impl Replay {
             self.evaluate_unsealed_writes(run_query)?;
         }
         if self.origins.has_unlogged_changes() {
-            return Ok(self.origins.take_writes());
+            return Ok(self.origins.take_writes(self.is_space_short));
         }
         if !self.queue.is_empty() {
             return self.plan_queued_writes(run_query);

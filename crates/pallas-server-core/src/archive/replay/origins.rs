@@ -19,6 +19,8 @@ use crate::erasure::SERVER_AUTHOR;
 
 /// A list of this many origins is no large write, so it does not wait for the space of bulk data.
 const MAX_ORIGINS_PER_WRITE: usize = 100;
+/// A list of this many needs no more space than a typical record.
+const MAX_ORIGINS_PER_SMALL_WRITE: usize = 2;
 
 /// Orders the changes of a branch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -299,18 +301,17 @@ impl Origins {
     /// Returns the writes that log all unlogged changes.
     ///
     /// The lowest rank is last. So if only some are saved, the next replay evaluates from that rank again.
-    pub fn take_writes(&mut self) -> Vec<AdmittedWrite> {
+    pub fn take_writes(&mut self, is_space_short: bool) -> Vec<AdmittedWrite> {
+        let max_count = if is_space_short { MAX_ORIGINS_PER_SMALL_WRITE } else { MAX_ORIGINS_PER_WRITE };
         let ids = std::mem::take(&mut self.unlogged_changes);
         let mut origins = Vec::from_iter(ids.into_iter().map(|id| (id, self.origins[&id].clone())));
         origins.sort_by_key(|(_, origin)| std::cmp::Reverse(origin.rank));
         let ids = std::mem::take(&mut self.unlogged_aliases);
         let aliases = Vec::from_iter(ids.into_iter().map(|alias| (alias, self.aliases[&alias])));
-        let alias_lists = aliases
-            .chunks(MAX_ORIGINS_PER_WRITE)
-            .map(|aliases| OriginList { aliases: aliases.into(), ..OriginList::default() });
-        let origin_lists = origins
-            .chunks(MAX_ORIGINS_PER_WRITE)
-            .map(|origins| OriginList { origins: origins.into(), ..OriginList::default() });
+        let alias_lists =
+            aliases.chunks(max_count).map(|aliases| OriginList { aliases: aliases.into(), ..OriginList::default() });
+        let origin_lists =
+            origins.chunks(max_count).map(|origins| OriginList { origins: origins.into(), ..OriginList::default() });
         alias_lists.chain(origin_lists).map(|list| self.create_write(&list)).collect()
     }
 

@@ -28,6 +28,8 @@ use super::replay::{Replay, SalvagedWrite, is_generated_by_salvage};
 use crate::membership::presence::Presence;
 
 const PASS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// With less free space, a long list of origins may never fit, although each of its writes would.
+const MIN_AMPLE_FREE_BYTES: u64 = 1 << 20;
 
 struct Pass {
     version: Version,
@@ -234,8 +236,12 @@ impl Salvager {
         if self.job.is_none()
             && self.unapplied_writes.is_empty()
             && context.is_due(self.retry_at)
-            && let Some((workspace, work)) = self.select_work(context.now, context.state.format_level)
+            && let Some((workspace, mut work)) = self.select_work(context.now, context.state.format_level)
         {
+            if let Work::PlanReplay(replay) = &mut work {
+                replay.is_space_short =
+                    context.state.space.is_some_and(|space| space.free_bytes < MIN_AMPLE_FREE_BYTES);
+            }
             let job = *self.job.insert(context.allocate_job());
             context.start_work(job, workspace, work);
         }

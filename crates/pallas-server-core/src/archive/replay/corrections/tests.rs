@@ -2,11 +2,12 @@ use pallas_codec::entry::Operation::{self, Delete, Increment, Patch, Put};
 use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::query::{ChangeFilter, Query, QueryResult};
+use pallas_wire::register::fork::Fork;
 use pallas_wire::write::{AdmittedWrite, Change, Write};
 
 use super::super::history::create_resolution_key;
 use super::super::test_replay::{read_stripes, salvage_source};
-use super::super::{SalvagedWrite, UnconditionalEdit, create_annotation_write};
+use super::super::{Replay, SalvagedWrite, UnconditionalEdit, create_annotation_write};
 use crate::erasure::test_log::{TestLog, create_key};
 
 /// A branch, and the log that a forced recovery has continued from its start.
@@ -119,6 +120,20 @@ fn the_positions_of_batches_are_aligned_with_the_writes_that_the_log_shares() {
     );
 
     site.assert_log_matches_branch();
+}
+
+#[test]
+fn no_list_of_origins_is_larger_than_a_record_while_space_is_short() {
+    let mut site = Site::with_count(0);
+    let batches = (0..50).map(|_| site.save_in_branch("ana", vec![create_change("1", Put, "{}")])).collect();
+    let mut replay = Replay::new(Fork { branch: 0, position: site.fork_position }, site.format_level);
+    replay.push_writes(batches);
+    replay.is_space_short = true;
+
+    let lists = replay.plan_writes(&|query| Ok(site.log.run_query(query))).unwrap();
+
+    let sizes = Vec::from_iter(lists.iter().map(|list| list.write.compute_max_segment_bytes()));
+    assert!(sizes.iter().max().is_some_and(|&size| size <= 1024), "{sizes:?}");
 }
 
 #[test]
