@@ -47,17 +47,12 @@ impl RecoveryRequest {
     /// Raises `generation` above each of `signed_generations`, to one whose branch id is unused (rule F1).
     ///
     /// A hash of the request selects that id, because another copy of the fleet directory may have signed more orders.
-    pub fn select_unused_generation(self, signed_generations: &[u16]) -> Option<Self> {
+    pub fn select_unused_generation(mut self, signed_generations: &[u16]) -> Option<Self> {
         let hash = u64::from_le_bytes(*Hash::compute(&FORMAT.encode(&self)).0.first_chunk()?);
-        self.select_generation_at(signed_generations, hash)
-    }
-
-    /// Selects the unused branch id at `index`, modulo their number.
-    pub fn select_generation_at(mut self, signed_generations: &[u16], index: u64) -> Option<Self> {
         let known_generations = signed_generations.iter().copied().chain([self.generation.checked_sub(1)?]);
         let mut branches = Vec::from_iter(1..=BranchId::MAX);
         branches.retain(|&branch| known_generations.clone().all(|known| known as BranchId != branch));
-        let branch = branches[index.checked_rem(branches.len() as u64)? as usize];
+        let branch = branches[hash.checked_rem(branches.len() as u64)? as usize];
         self.generation = find_generation(branch, known_generations.max()?.checked_add(1)?)?;
         Some(self)
     }

@@ -111,16 +111,36 @@ impl ErasureMonitor {
         entry.key.collection == ERASURE_COLLECTION || is_erased_in_other_branch
     }
 
-    /// Requires that each single entry which `marker` erases in `log` was issued before an erasure of its record.
+    /// Requires that each single entry which `marker` erases in `log` was issued before an erasure of its record,
+    /// and that the current value does not derive from it.
     pub(super) fn check_erased_positions(&self, environment: &mut Environment, log: &[LogEntry], marker: &LogEntry) {
         for entry in list_erased_positions(marker).into_iter().map(|position| &log[position.0 as usize - 1]) {
-            let erasures = self.served_at.iter().filter(|(id, _)| self.marker_writes[id] == entry.key);
-            let issued_at = self.issued_at.get(&entry.write_id).map(|&(_, time)| time);
-            let is_older = issued_at < erasures.map(|(_, &time)| time).max();
             let description =
                 format_args!("{:?} follows each erasure of {}, but is erased", entry.write_id, entry.key.id);
-            environment.require(Check::ErasedForGood, is_older, description);
+            environment.require(Check::ErasedForGood, self.may_precede_erasure(entry), description);
+            let is_replaced = log[entry.position.0 as usize..].iter().any(|later| {
+                (&later.key, later.outcome.is_effective()) == (&entry.key, true)
+                    && matches!(later.operation, Operation::Put | Operation::Delete)
+            });
+            let description = format_args!("the value of {} derives from the erased {entry:?}", entry.key.id);
+            environment.require(Check::ErasedForGood, is_replaced || !entry.outcome.is_effective(), description);
         }
+    }
+
+    /// Returns false if `entry` was issued after every erasure of its record in any branch.
+    fn may_precede_erasure(&self, entry: &LogEntry) -> bool {
+        let erasures = self.served_at.iter().filter(|(id, _)| self.marker_writes[id] == entry.key);
+        self.issued_at.get(&entry.write_id).map(|&(_, time)| time) < erasures.map(|(_, &time)| time).max()
+    }
+
+    /// Returns false if a write that `is_own` to `log` has created the record of `entry` again after an erasure, and no
+    /// erasure follows `entry` in time.
+    pub(super) fn may_be_erased(&self, log: &[LogEntry], entry: &LogEntry, is_own: impl Fn(WriteId) -> bool) -> bool {
+        let earlier_markers = iter_markers(&log[..entry.position.0 as usize]).filter(|(key, _)| **key == entry.key);
+        let Some((_, marker)) = earlier_markers.last() else { return true };
+        let mut later = log[marker.position.0 as usize..].iter().filter(|other| other.key == entry.key);
+        let creation = later.find(|other| other.outcome.is_effective() && other.operation == Operation::Put);
+        self.may_precede_erasure(entry) || creation.is_some_and(|creation| !is_own(creation.write_id))
     }
 
     /// Returns when the last erasure of `key` in `log`, or a salvaged marker that stands for it (rule E7), was first served.
@@ -131,12 +151,18 @@ impl ErasureMonitor {
     }
 
     /// Returns whether a salvage may omit the change of `key` from a batch or from a marker (rules E4 and E7):
-    /// `log` must have a marker of `key` other than `write_id`.
+    /// `log` must have a marker of `key` other than `write_id`, or a value that may follow the marker `write_id`.
     pub(super) fn may_omit_change(&self, log: &[LogEntry], write_id: WriteId, key: &RecordKey) -> bool {
+        let is_other_marker =
+            |entry: &LogEntry| entry.write_id != write_id && self.marker_writes.get(&entry.write_id) == Some(key);
+        let may_follow_marker = |entry: &LogEntry| {
+            let issued_at = self.issued_at.get(&entry.write_id);
+            (&entry.key, entry.value.is_empty()) == (key, false)
+                && self.marker_writes.contains_key(&write_id)
+                && issued_at.is_none_or(|(_, time)| Some(time) >= self.served_at.get(&write_id))
+        };
         key.collection == ERASABLE_COLLECTION
-            && log
-                .iter()
-                .any(|entry| entry.write_id != write_id && self.marker_writes.get(&entry.write_id) == Some(key))
+            && log.iter().any(|entry| is_other_marker(entry) || may_follow_marker(entry))
     }
 
     /// Requires that the `stored` entries of a server have no value whose erasure they call complete.

@@ -2,15 +2,15 @@
 //!
 //! Each branch has one log. A forced recovery starts the next from a sealed prefix of an earlier one.
 
+mod salvage;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
 use pallas_device_core::{ClientError, Consistency, Read, ReadOutput, ReadValue, RecordView, Source};
-use pallas_server_core::archive::is_generated_by_salvage;
-use pallas_server_core::erasure::SERVER_AUTHOR;
 use pallas_wire::client_message::ReadRefusal;
-use pallas_wire::collection::{ORIGIN_COLLECTION, is_reserved_collection};
+use pallas_wire::collection::ORIGIN_COLLECTION;
 use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::query::Query;
 use pallas_wire::record::LogReader;
@@ -39,8 +39,8 @@ struct IssuedWrite {
     predecessor: Option<WriteId>,
     changes: Vec<Change>,
     obligation: Obligation,
-    /// The newest branch at the time of the write.
-    branch: BranchId,
+    /// The number of orders before the write.
+    branch_index: usize,
 }
 
 impl IssuedWrite {
@@ -87,6 +87,8 @@ pub(crate) struct History {
     /// The writes that were issued after the revocation of their device had committed.
     pub forbidden_writes: Vec<WriteId>,
     logs: BTreeMap<BranchId, Log>,
+    /// The branch of each order, oldest first.
+    ordered_branches: Vec<BranchId>,
     /// The writes that salvage, and not their author, has offered to each branch.
     pub salvaged_writes: BTreeSet<(BranchId, WriteId)>,
     /// The writes that their author has offered to each branch.
@@ -101,10 +103,10 @@ impl History {
         predecessor: Option<WriteId>,
         changes: Vec<Change>,
     ) {
-        let branch = self.logs.keys().next_back().copied().unwrap_or_default();
+        let branch_index = self.ordered_branches.len();
         let previous = self
             .writes
-            .insert(id, IssuedWrite { device, branch, predecessor, changes, obligation: Obligation::Unaccepted });
+            .insert(id, IssuedWrite { device, branch_index, predecessor, changes, obligation: Obligation::Unaccepted });
         assert!(previous.is_none(), "write id {id} is issued twice");
     }
 
@@ -139,6 +141,7 @@ impl History {
             if parent.shared_length == 0 { log.shared_length } else { parent.shared_length.min(log.shared_length) };
         self.waive_writes(|id, _, _| !log.first_indexes.contains_key(&id) && !outbox_writes.contains(&id));
         self.logs.insert(branch, log);
+        self.ordered_branches.push(branch);
     }
 
     /// Checks the entries from `start_index` of the log that the server of `epoch` shows to its clients.
@@ -149,7 +152,7 @@ impl History {
         entries: &[LogEntry],
         start_index: usize,
     ) {
-        let is_forked = self.logs.keys().any(|&branch| branch > epoch.branch());
+        let is_forked = self.iter_branches().last() != Some(epoch.branch());
         let log = self.logs.entry(epoch.branch()).or_default();
         log.is_forked |= is_forked;
         let known_length = log.entries.len();
@@ -172,34 +175,37 @@ impl History {
         if entries.len() > start_index && !self.erasures.marker_writes.is_empty() {
             self.erasures.check_completions(environment, entries);
         }
-        entries
-            .iter()
-            .skip(known_length)
-            .for_each(|entry| self.append_entry(environment, epoch, entry, is_erased(entries, entry)));
+        let new_entries = entries.get(known_length..).unwrap_or_default();
+        for write in new_entries.chunk_by(|left, right| left.write_id == right.write_id) {
+            let mut has_correction = false;
+            for entry in write {
+                has_correction |= self.append_entry(environment, epoch, entry, is_erased(entries, entry));
+            }
+            if has_correction {
+                self.check_corrected_records(environment, epoch.branch(), write[0].write_id);
+            }
+        }
     }
 
-    fn append_entry(&mut self, environment: &mut Environment, epoch: Epoch, entry: &LogEntry, is_erased: bool) {
+    /// Returns whether salvage has generated `entry`.
+    fn append_entry(&mut self, environment: &mut Environment, epoch: Epoch, entry: &LogEntry, is_erased: bool) -> bool {
+        self.register_repeated_change(epoch.branch(), entry);
         self.check_salvaged_entry(environment, epoch.branch(), entry);
         let (log, id) = (self.logs.entry(epoch.branch()).or_default(), entry.write_id);
         let offset = log.entries.len() - log.push_entry(epoch, entry);
-        let write = self.writes.get(&id);
+        let (log, write) = (&self.logs[&epoch.branch()], self.writes.get(&id));
         if entry.outcome == Outcome::Lost && offset == 0 {
             environment.record_situation(Situation::OutboxPlaceholderLogged);
             let description = format_args!("the intact {id:?} is logged as lost");
-            return environment.require(
-                Check::NoDroppedWrite,
-                !write.is_some_and(IssuedWrite::is_required),
-                description,
-            );
+            environment.require(Check::NoDroppedWrite, !write.is_some_and(IssuedWrite::is_required), description);
+            return false;
         }
-        // The server logs a list of informed writes at the request of a device, and not in a plan.
+        // The server logs its annotations outside any plan.
         let is_salvaged =
             self.salvaged_writes.contains(&(epoch.branch(), id)) || entry.key.collection == ORIGIN_COLLECTION;
-        let change_count = write.map_or(0, |write| write.changes.len());
-        let is_restoration = offset >= change_count
-            && write.is_some_and(|write| write.changes.iter().any(|change| change.key == entry.key));
-        if is_salvaged && (is_generated_by_salvage(id) || is_restoration) {
-            return self.check_correction(environment, epoch.branch(), entry);
+        if is_salvaged && self.is_correction(epoch.branch(), entry, offset) {
+            self.check_correction(environment, epoch.branch(), entry);
+            return true;
         }
         let first_key = &log.entries[log.entries.len() - 1 - offset].key;
         let is_omitted = |change: &&Change| {
@@ -234,64 +240,12 @@ impl History {
             let description = format_args!("{id:?} of a revoked device is logged");
             environment.require(Check::Rule("I4"), !self.forbidden_writes.contains(&id), description);
         }
+        false
     }
 
-    /// Requires that `entry`, which salvage has generated (rule F8), neither is logged twice nor invents a record.
-    fn check_correction(&self, environment: &mut Environment, branch: BranchId, entry: &LogEntry) {
-        let log = &self.logs[&branch];
-        let (earlier, own) = log.entries.split_at(log.first_indexes[&entry.write_id]);
-        let is_once = own.iter().all(|other| other.write_id == entry.write_id);
-        let is_known = is_reserved_collection(&entry.key.collection)
-            || earlier.iter().chain(&own[..own.len() - 1]).any(|other| other.key == entry.key);
-        let description = format_args!("the correction {entry:?} is logged twice, or has a new key");
-        environment.require(Check::SavedExactlyOnce, is_once && is_known, description);
-        self.erasures.check_erased_positions(environment, &log.entries, entry);
-        // A write of this branch alone that has replaced the record decides its value.
-        let is_own_replacement = |other: &&LogEntry| {
-            (&other.key, other.outcome.is_effective()) == (&entry.key, true)
-                && matches!(other.operation, Operation::Put | Operation::Delete)
-                && !is_erased(&log.entries, other)
-                && !self.salvaged_writes.contains(&(branch, other.write_id))
-                && !self.is_logged_elsewhere(branch, other.write_id)
-        };
-        let is_replacement = entry.outcome.is_effective() && &*entry.device == SERVER_AUTHOR;
-        let last = earlier.iter().rfind(|other| other.key == entry.key && other.outcome.is_effective());
-        let newer = last
-            .filter(is_own_replacement)
-            .filter(|_| is_replacement && !self.is_logged_elsewhere(branch, entry.write_id));
-        let description = format_args!("the correction {:?} replaces the newer {newer:?}", entry.write_id);
-        environment.require(Check::Rule("F5"), newer.is_none(), description);
-    }
-
-    fn is_logged_elsewhere(&self, branch: BranchId, id: WriteId) -> bool {
-        self.logs.keys().any(|&other| other != branch && self.is_logged(other, id))
-    }
-
-    /// Requires that a salvaged `put` or `delete` replaces only writes that some other branch has too, or that are erased.
-    fn check_salvaged_entry(&self, environment: &mut Environment, branch: BranchId, entry: &LogEntry) {
-        let key = (branch, entry.write_id);
-        let is_replacement =
-            entry.outcome.is_effective() && matches!(entry.operation, Operation::Put | Operation::Delete);
-        let is_erasure = self.erasures.marker_writes.contains_key(&entry.write_id);
-        if !is_replacement || is_erasure || !self.salvaged_writes.contains(&key) || self.offered_writes.contains(&key) {
-            return;
-        }
-        // The server's updates of markers are not issued, and belong to the first branch that logs them.
-        let find_branch = |id: WriteId| {
-            let find_log = || self.logs.keys().copied().find(|&branch| self.is_logged(branch, id));
-            self.writes.get(&id).map(|write| write.branch).or_else(find_log)
-        };
-        let mut earlier = self.logs[&branch].entries.iter().filter(|other| other.key == entry.key);
-        let newer = earlier.find(|other| {
-            other.outcome.is_effective()
-                && find_branch(other.write_id) == Some(branch)
-                && find_branch(entry.write_id) < Some(branch)
-                && !self.salvaged_writes.contains(&(branch, other.write_id))
-                && !self.is_logged_elsewhere(branch, other.write_id)
-                && !is_erased(&self.logs[&branch].entries, other)
-        });
-        let description = format_args!("the salvaged {:?} replaces the newer {newer:?}", entry.write_id);
-        environment.require(Check::Rule("F5"), newer.is_none(), description);
+    /// Iterates over the branches in the order of their orders, which is not that of their ids.
+    fn iter_branches(&self) -> impl Iterator<Item = BranchId> {
+        std::iter::once(0).chain(self.ordered_branches.iter().copied())
     }
 
     /// Lists the writes of `branch` up to `position`.
@@ -302,8 +256,9 @@ impl History {
 
     /// Iterates over the entries of the branches that have been served concurrently with `branch`.
     pub fn iter_forked_entries(&self, branch: BranchId) -> impl Iterator<Item = &LogEntry> {
-        let logs = self.logs.iter().skip_while(|(_, log)| !log.is_forked);
-        logs.filter(move |&(&id, _)| id != branch)
+        let logs = self.iter_branches().filter_map(|id| self.logs.get_key_value(&id));
+        logs.skip_while(|(_, log)| !log.is_forked)
+            .filter(move |&(&id, _)| id != branch)
             .flat_map(|(_, log)| &log.entries[log.shared_length.min(log.entries.len())..])
     }
 

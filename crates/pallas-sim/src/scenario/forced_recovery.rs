@@ -142,8 +142,7 @@ impl Scenario<'_> {
     fn sign_order(&mut self, spare: usize, base: &RegisterValue) -> Option<()> {
         let revocations = self.list_signed_revocations();
         let machine = &mut self.world.servers[spare].process.as_mut()?.machine;
-        // The checks order the branches by their ids.
-        let request = machine.create_recovery_request().ok()?.select_generation_at(&self.signed_generations, 0)?;
+        let request = machine.create_recovery_request().ok()?.select_unused_generation(&self.signed_generations)?;
         self.signed_generations.push(request.generation);
         let surviving_nodes = self.world.devices.iter().filter(|node| !node.is_destroyed);
         let outbox_writes = Vec::from_iter(surviving_nodes.flat_map(|node| node.storage.list_outbox()));

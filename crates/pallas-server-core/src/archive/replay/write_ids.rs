@@ -40,7 +40,7 @@ pub(super) fn get_copy_prefix(copy_id: WriteId) -> [u8; COPY_PREFIX_BYTES] {
 }
 
 /// Returns the id under which the changes of `write_id` to `key` are logged on their own.
-pub(super) fn derive_write_id(write_id: WriteId, key: &RecordKey) -> WriteId {
+pub fn derive_write_id(write_id: WriteId, key: &RecordKey) -> WriteId {
     hash_write_id(format!("{write_id}\0{}\0{}", key.collection, key.id).as_bytes())
 }
 

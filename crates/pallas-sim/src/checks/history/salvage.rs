@@ -1,0 +1,167 @@
+//! What a salvage may add to a log, and what it must not replace (rules F5 and F8).
+
+use std::collections::BTreeSet;
+
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
+use pallas_server_core::archive::{derive_write_id, is_generated_by_salvage};
+use pallas_wire::collection::{RESOLVED_CONFLICT_COLLECTION, is_reserved_collection};
+use pallas_wire::ids::BranchId;
+use pallas_wire::record::LogReader;
+
+use super::{History, IssuedWrite, Obligation};
+use crate::checks::erasure::{ERASABLE_COLLECTION, is_erased};
+use crate::environment::Environment;
+use crate::violation::Check;
+
+/// Each value of the workload has one member, a number.
+fn parse_number(value: &[u8]) -> Option<u64> {
+    serde_json::from_slice::<serde_json::Map<_, _>>(value).ok()?.values().next()?.as_u64()
+}
+
+/// Returns whether `number` is the value of one of `entries` plus some of their increments.
+fn is_derivable(entries: &[&LogEntry], number: u64) -> bool {
+    let (increments, bases): (Vec<&LogEntry>, _) =
+        entries.iter().partition(|entry| entry.operation == Operation::Increment);
+    let mut sums = BTreeSet::from_iter(bases.iter().filter_map(|entry| parse_number(&entry.value)));
+    for amount in increments.iter().filter_map(|entry| parse_number(&entry.value)) {
+        sums.extend(Vec::from_iter(sums.iter().map(|sum| sum + amount).take_while(|&sum| sum <= number)));
+    }
+    sums.contains(&number)
+}
+
+/// Lists the entries of `key` among the first `length` of `log` that are not erased.
+fn list_intact_entries<'a>(log: &'a [LogEntry], length: usize, key: &RecordKey) -> Vec<&'a LogEntry> {
+    log[..length].iter().filter(|entry| entry.key == *key && !is_erased(log, entry)).collect()
+}
+
+impl History {
+    /// Treats `entry` as issued if salvage has logged it again under a derived id, after an erasure of its original.
+    pub(super) fn register_repeated_change(&mut self, branch: BranchId, entry: &LogEntry) {
+        let (id, log) = (entry.write_id, &self.logs[&branch].entries);
+        if entry.key.collection != ERASABLE_COLLECTION || self.writes.contains_key(&id) {
+            return;
+        }
+        let mut originals = log.iter().filter(|other| other.key == entry.key);
+        let original = originals.find(|other| derive_write_id(other.write_id, &entry.key) == id);
+        let original = original.filter(|original| original.value.is_empty() || is_erased(log, original));
+        let Some((&original_id, write)) = original.and_then(|entry| self.writes.get_key_value(&entry.write_id)) else {
+            return;
+        };
+        let changes = write.changes.iter().filter(|change| change.key == entry.key).cloned().collect();
+        self.writes
+            .insert(id, IssuedWrite { changes, predecessor: None, obligation: Obligation::Unaccepted, ..*write });
+        let issued_at = self.erasures.issued_at.get(&original_id).copied();
+        self.erasures.issued_at.extend(issued_at.map(|issued_at| (id, issued_at)));
+    }
+
+    /// Returns whether salvage may have generated the last entry of `branch`, which follows `offset` others of its write.
+    ///
+    /// Each salvage appends at most one change for each key of a write, and one for each change that overwrote a value.
+    pub(super) fn is_correction(&self, branch: BranchId, entry: &LogEntry, offset: usize) -> bool {
+        let Some(write) = self.writes.get(&entry.write_id) else { return is_generated_by_salvage(entry.write_id) };
+        let appended = self.logs[&branch].entries.iter().rev().take((offset + 1).saturating_sub(write.changes.len()));
+        let appended_count = appended.filter(|other| other.key == entry.key).count();
+        let change_count = write.changes.iter().filter(|change| change.key == entry.key).count();
+        let is_neutral_edit = (entry.operation, &entry.value[..]) == (Operation::Patch, b"{}");
+        change_count > 0
+            && (1..=(change_count + 1) * (self.logs.len() - 1)).contains(&appended_count)
+            && (is_neutral_edit || matches!(entry.operation, Operation::Put | Operation::Delete))
+    }
+
+    /// Requires that `entry`, the last of `branch`, is logged once, and has no value that is invented or erased.
+    pub(super) fn check_correction(&self, environment: &mut Environment, branch: BranchId, entry: &LogEntry) {
+        let log = &self.logs[&branch];
+        let (earlier, own) = log.entries.split_at(log.first_indexes[&entry.write_id]);
+        let is_once = own.iter().all(|other| other.write_id == entry.write_id);
+        let is_reserved = is_reserved_collection(&entry.key.collection);
+        let is_known = is_reserved || earlier.iter().chain(&own[..own.len() - 1]).any(|other| other.key == entry.key);
+        let description = format_args!("the correction {entry:?} is logged twice, or has a new key");
+        environment.require(Check::SavedExactlyOnce, is_once && is_known, description);
+        self.erasures.check_erased_positions(environment, &log.entries, entry);
+        let Some(number) = parse_number(&entry.value).filter(|_| !is_reserved) else { return };
+        let sources = list_intact_entries(&log.entries, log.entries.len() - 1, &entry.key);
+        // The salvage of a branch includes its own corrections, which may arrive before their sources.
+        let is_inherited = self.logs.iter().filter(|(other, _)| **other != branch).any(|(_, other)| {
+            other.entries.iter().any(|other| (other.write_id, &other.value) == (entry.write_id, &entry.value))
+        });
+        let has_source = is_inherited
+            || sources.iter().any(|source| (source.operation, &source.value) == (entry.operation, &entry.value))
+            || entry.operation == Operation::Put && is_derivable(&sources, number);
+        let description = format_args!("the value of the correction {entry:?} is invented or erased");
+        environment.require(Check::SavedExactlyOnce, has_source, description);
+    }
+
+    /// Requires that the last write of `branch`, which has a correction, keeps the effects of that branch's own writes.
+    pub(super) fn check_corrected_records(&self, environment: &mut Environment, branch: BranchId, id: WriteId) {
+        let (log, start_index) = (&self.logs[&branch].entries, self.logs[&branch].first_indexes[&id]);
+        let is_retry = log[start_index..].iter().any(|entry| {
+            entry.key.collection == RESOLVED_CONFLICT_COLLECTION && entry.value.ends_with(br#""is_retry":true}"#)
+        });
+        let changed = log[start_index..].iter().filter(|entry| entry.outcome.is_effective()).map(|entry| &entry.key);
+        for key in BTreeSet::from_iter(changed.filter(|key| !is_reserved_collection(&key.collection))) {
+            let [before, after] = [start_index, log.len()].map(|length| {
+                let Ok(state) = log.read_key_state(key, WritePosition(length as u64));
+                state.to_record().and_then(|record| parse_number(&record.value))
+            });
+            let sources = list_intact_entries(log, log.len(), key);
+            let is_own = |entry: &LogEntry| entry.outcome.is_effective() && self.is_own_write(branch, entry.write_id);
+            let (own, others): (Vec<&LogEntry>, _) = sources.iter().partition(|entry| is_own(entry));
+            let has_operation = |operation| own.iter().any(|entry| entry.operation == operation);
+            let is_replaced = has_operation(Operation::Put) || has_operation(Operation::Delete);
+            // An edit that knew of an erasure had no record to edit.
+            let is_erased_elsewhere =
+                after.is_none() && self.erasures.marker_writes.values().any(|erased| erased == key);
+            let is_kept = if own.is_empty() || before == after || !is_replaced && is_erased_elsewhere {
+                true
+            } else if is_replaced || has_operation(Operation::Patch) {
+                is_retry && after.is_some()
+            } else {
+                let own_sum = own.iter().filter_map(|entry| parse_number(&entry.value)).sum();
+                let others = Vec::from_iter(
+                    others.into_iter().filter(|entry| entry.write_id != id || !is_generated_by_salvage(id)),
+                );
+                after.and_then(|after| after.checked_sub(own_sum)).is_some_and(|rest| is_derivable(&others, rest))
+            };
+            let description = format_args!("the correction {id:?} replaces {before:?} by {after:?}, after {own:?}");
+            environment.require(Check::Rule("F5"), is_kept, description);
+        }
+    }
+
+    fn is_own_write(&self, branch: BranchId, id: WriteId) -> bool {
+        !self.salvaged_writes.contains(&(branch, id)) && !self.is_logged_elsewhere(branch, id)
+    }
+
+    fn is_logged_elsewhere(&self, branch: BranchId, id: WriteId) -> bool {
+        self.logs.keys().any(|&other| other != branch && self.is_logged(other, id))
+    }
+
+    /// Requires that a salvaged `put` or `delete` replaces only writes that some other branch has too, or that an erasure
+    /// rightly covers. [`Self::check_corrected_records`] judges a correction of `branch` as a whole.
+    pub(super) fn check_salvaged_entry(&self, environment: &mut Environment, branch: BranchId, entry: &LogEntry) {
+        let (id, log) = (entry.write_id, self.get_entries(branch));
+        let is_replacement =
+            entry.outcome.is_effective() && matches!(entry.operation, Operation::Put | Operation::Delete);
+        let is_exempt = self.erasures.marker_writes.contains_key(&id)
+            || is_generated_by_salvage(id) && !self.is_logged_elsewhere(branch, id)
+            || self.offered_writes.contains(&(branch, id));
+        if !is_replacement || is_exempt || !self.salvaged_writes.contains(&(branch, id)) {
+            return;
+        }
+        // The server's updates of markers are not issued, and belong to the first branch that logs them.
+        let find_branch_index = |id: WriteId| {
+            let find_log = || self.iter_branches().position(|branch| self.is_logged(branch, id));
+            self.writes.get(&id).map(|write| write.branch_index).or_else(find_log)
+        };
+        let branch_index = self.iter_branches().position(|other| other == branch);
+        let newer = log.iter().filter(|other| other.key == entry.key).find(|other| {
+            other.outcome.is_effective()
+                && find_branch_index(other.write_id) == branch_index
+                && find_branch_index(id) < branch_index
+                && self.is_own_write(branch, other.write_id)
+                && !(is_erased(log, other)
+                    && self.erasures.may_be_erased(log, other, |id| self.is_own_write(branch, id)))
+        });
+        let description = format_args!("the salvaged {id:?} replaces the newer {newer:?}");
+        environment.require(Check::Rule("F5"), newer.is_none(), description);
+    }
+}
