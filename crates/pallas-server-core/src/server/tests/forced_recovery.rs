@@ -7,7 +7,7 @@ mod returning_devices;
 
 use std::time::Duration;
 
-use pallas_codec::entry::WritePosition;
+use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_codec::signing::SigningKey;
 use pallas_device_core::storage::{Storage, Table};
 use pallas_wire::acceptor_message::AcceptorRequest;
@@ -19,6 +19,7 @@ use super::cluster::{Cluster, create_fleet_key};
 use super::write_path::create_random_write;
 use crate::AdministrationError;
 use crate::ServerState::{Electing, Serving, Standby};
+use crate::archive::is_generated_by_salvage;
 
 /// Returns the devices that a flood would destroy, and the others.
 fn split_devices(cluster: &Cluster) -> (Vec<usize>, Vec<usize>) {
@@ -39,6 +40,11 @@ fn force_recovery(cluster: &mut Cluster, survivors: &[usize]) -> usize {
     apply_new_order(cluster, spare);
     cluster.wait_for_state(spare, Serving);
     spare
+}
+
+/// Lists the writes in the log of `server` other than those that a salvage has generated, such as lists of origins.
+fn list_issued_writes(cluster: &Cluster, server: usize) -> Vec<WriteId> {
+    cluster.get_log(server).into_iter().filter(|&id| !is_generated_by_salvage(id)).collect()
 }
 
 fn apply_new_order(cluster: &mut Cluster, spare: usize) {
@@ -67,7 +73,7 @@ fn sealed_writes_and_outboxes_survive_and_returning_holders_supply_the_rest() {
     cluster.wait_until_sealed(spare);
     cluster.connect_devices(spare, &holders[..2]);
     cluster.run_for_seconds(5);
-    assert_eq!(cluster.get_log(spare), [sealed.id, in_outbox.id, lost.id]);
+    assert_eq!(list_issued_writes(&cluster, spare), [sealed.id, in_outbox.id, lost.id]);
 }
 
 #[test]

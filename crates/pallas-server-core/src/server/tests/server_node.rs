@@ -6,11 +6,10 @@ use bytes::Bytes;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::LogEntry;
 use pallas_codec::signing::SigningKey;
-use pallas_wire::execution::{QuerySource, answer_from_log};
+use pallas_wire::execution::answer_from_log;
 use pallas_wire::identity::{Peer, Role};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::ServerMessage;
-use pallas_wire::query::{Page, Query, QueryResult};
 use pallas_wire::time::Instant;
 
 use super::cluster::create_site;
@@ -40,7 +39,7 @@ pub struct ServerNode {
     pub closed_connections: Vec<ConnectionId>,
 }
 
-fn create_salvage_workspace() -> MemoryWorkspace<LogEntry> {
+fn create_workspace() -> MemoryWorkspace<LogEntry> {
     let mut workspace = MemoryWorkspace::<LogEntry>::new(MemoryFiles::default(), ENTRIES_PER_STRIPE);
     workspace.run_query = |log, query| Ok(answer_from_log(log, &query, &[], &Default::default()).result.unwrap());
     workspace
@@ -58,21 +57,12 @@ impl ServerNode {
             archive: ArchiveConfig { max_voter_count, max_ensemble_size: 8, ..ArchiveConfig::default() },
             random_seed: [index; 32],
         };
-        let mut workspace = MemoryWorkspace::<LogEntry>::new(MemoryFiles::default(), ENTRIES_PER_STRIPE);
-        // The scenarios test the order of write ids, so no record has a value or a history.
-        workspace.run_query = |log, query| {
-            Ok(match query {
-                Query::Receipt(id) => QueryResult::Receipt(log.find_receipt(id).ok().flatten()),
-                Query::Get { .. } => QueryResult::Record(None),
-                _ => QueryResult::Entries(Page { items: Vec::new(), next: None }),
-            })
-        };
         Self {
             machine: Server::new(now, config),
             peer,
             disk,
-            workspace,
-            salvage_workspace: create_salvage_workspace(),
+            workspace: create_workspace(),
+            salvage_workspace: create_workspace(),
             stop_reason: None,
             closed_connections: Vec::new(),
         }
@@ -111,7 +101,7 @@ impl ServerNode {
             }
             Effect::Archive(ArchiveEffect::Run { job, workspace: Workspace::Salvage, work }) => {
                 let result = if matches!(work, Work::DiscardScratch) {
-                    self.salvage_workspace = create_salvage_workspace();
+                    self.salvage_workspace = create_workspace();
                     Ok(WorkOutput::Done)
                 } else {
                     run_work(&mut self.salvage_workspace, &DATA_KEY, work)

@@ -6,7 +6,7 @@ use pallas_device_core::storage::Table;
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::register::RegisterValue;
 
-use super::{apply_new_order, force_recovery, split_devices, start_blocked_spare};
+use super::{apply_new_order, force_recovery, list_issued_writes, split_devices, start_blocked_spare};
 use crate::ServerState::{Restoring, Serving};
 use crate::local_copy::LocalValue;
 use crate::server::tests::cluster::Cluster;
@@ -22,11 +22,11 @@ fn a_source_of_salvage_stays_listed_until_its_writes_are_sealed_again() {
     let spare = force_recovery(&mut cluster, &survivors);
 
     cluster.connect_devices(spare, &flooded);
-    cluster.wait_until(|cluster| cluster.get_log(spare) == [write.id]);
+    cluster.wait_until(|cluster| list_issued_writes(cluster, spare) == [write.id]);
     let is_finished = |value: &RegisterValue| value.branches.iter().all(|branch| branch.missing_ranges.is_empty());
     let delay = cluster.wait_until(|cluster| is_finished(cluster.get_value(spare)));
 
-    assert_eq!(cluster.get_value(spare).archive.sealed.write.0, 1);
+    assert_eq!(cluster.get_value(spare).archive.sealed.write.0, cluster.get_log(spare).len() as u64);
     assert!(delay.as_secs() < 5, "the seal waited for its interval: {delay:?}");
 }
 
