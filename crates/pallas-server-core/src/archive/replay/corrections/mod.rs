@@ -14,6 +14,7 @@ use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::write::{AdmittedWrite, Authorization, Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Write};
 
+use super::effects::Effects;
 use super::history::{
     KeyEntry, Resolution, SalvageResolution, Source, create_resolution_key, is_listable, parse_resolution_key,
 };
@@ -164,8 +165,17 @@ impl Replay {
         }
         let is_erased_in_branch = history.key.collection == ATTACHMENT_COLLECTION
             || self.origins.iter_key_origins(&history.key).any(|(_, origin)| origin.is_erasure);
-        for (index, logged) in entries.iter().enumerate() {
+        let mut earlier_rivals = Effects::default();
+        for (index, logged @ KeyEntry { entry, .. }) in entries.iter().enumerate() {
+            let is_erased = history.erased_indexes.contains(&index);
+            if logged.is_rival() && !is_erased {
+                earlier_rivals.add_entry(entry);
+            }
             let Some((rank, outcome)) = logged.get_rank().zip(logged.get_branch_outcome()) else { continue };
+            // An outbox has replaced a value of this log, whatever became of its write in the branch.
+            if entry.outcome == Outcome::Overwrote && earlier_rivals.conflicts_with(entry.operation, &entry.value) {
+                continue;
+            }
             let copy_prefix = || get_copy_prefix(generate_copy_id(self.fork.branch, &logged.entry, WritePosition(0)));
             let own_copies = (!copies.is_empty()).then(copy_prefix).and_then(|prefix| copies.get(&prefix));
             let candidates = Vec::from_iter([index].iter().chain(own_copies.into_iter().flatten()).copied());
@@ -173,7 +183,6 @@ impl Replay {
                 && !rank
                     .get_exact_position()
                     .map_or(Ok(false), |position| self.is_resolved_in_branch(run_query, position))?;
-            let is_erased = history.erased_indexes.contains(&index);
             let has_effect =
                 history.expected.as_ref().map_or(logged.has_effect(), |state| state.applied_indexes.contains(&index));
             let is_as_in_branch = if is_erased { is_erased_in_branch } else { has_effect == outcome.is_effective() };

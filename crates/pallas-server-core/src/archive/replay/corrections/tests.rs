@@ -203,6 +203,22 @@ fn a_rival_of_one_record_leaves_the_others_of_its_batch_as_the_branch_showed_the
 }
 
 #[test]
+fn an_outbox_that_has_overwritten_a_value_of_this_log_stays_listed() {
+    let mut site = Site::with_count(0);
+    let change = Change { read_version: Some(WritePosition(1)), ..create_change("1", Put, r#"{"allergy":"none"}"#) };
+    let batch = site.save_in_branch("ben", vec![change]);
+    site.log.save_change("1", Put, r#"{"allergy":"penicillin"}"#);
+    site.log.append_writes(std::slice::from_ref(&batch.admitted));
+
+    site.salvage_source(vec![batch]);
+
+    assert_eq!(
+        list_conflicts(&site.log),
+        [("1".into(), Outcome::Overwrote, Some(r#"{"allergy":"penicillin"}"#.into()))]
+    );
+}
+
+#[test]
 fn a_guarded_batch_that_both_branches_have_takes_effect_once() {
     let mut site = Site::with_count(100);
     let creation = Change { if_version: Some(WritePosition(0)), ..create_change("2", Put, "{}") };
