@@ -48,6 +48,8 @@ pub(super) struct SharedState {
     pub format_level: FormatLevel,
     /// The names of the running servers that are too old for `format_level`.
     pub outdated_servers: Vec<Arc<str>>,
+    /// Whether a salvage may log further writes without the return of any device.
+    pub is_salvaging: bool,
     /// Whether a device has come or gone, or a value was committed, since the last evaluation of readiness.
     pub is_readiness_outdated: bool,
     /// What a survey of the erasures has asked to log.
@@ -103,6 +105,7 @@ impl SharedState {
             quorum_needs: Vec::new(),
             format_level: FormatLevel::V0_2,
             outdated_servers: Vec::new(),
+            is_salvaging: false,
             is_readiness_outdated: false,
             erasure_writes: Vec::new(),
             quarantine: Quarantine::default(),

@@ -93,6 +93,7 @@ pub(super) fn evaluate_readiness(
     if !context.state.outdated_servers.is_empty() {
         advice.push(Advice::UpgradeSpares { names: context.state.outdated_servers.clone() });
     }
+    advice.extend(context.state.is_salvaging.then_some(Advice::AwaitSalvage));
     advice.extend(list_storage_advice(&balances, context.state.space));
     let expected_rebuild_seconds =
         estimate_rebuild_time(presence, manifest, present).as_secs() + sleeper_wait_seconds.unwrap_or(0);

@@ -154,6 +154,10 @@ impl ExtentReader {
         std::mem::take(&mut self.batches).into_values().collect()
     }
 
+    pub fn has_batches(&self) -> bool {
+        !self.batches.is_empty()
+    }
+
     /// Adds a batch that is known to belong to this extent.
     pub fn insert_batch(&mut self, batch: EncryptedBatch) {
         let position = batch.batch.position;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use pallas_net::files;
@@ -74,6 +75,7 @@ impl LocalSalvage {
         let (ServerState::Serving | ServerState::Standby, Some(value)) = (server_state, value) else { return Ok(()) };
         let names = self.copy.list_other_branch_names(&value);
         if names != self.names {
+            self.set_seed_unrecorded(true);
             self.states = self.copy.verify_states(|name| names.contains(&name)).into();
             (self.names, self.changed_at, self.takeover_count) = (names, Instant::now(), 0);
             self.has_served = false;
@@ -88,6 +90,9 @@ impl LocalSalvage {
             let states = self.states.clone();
             self.call_server(move |server| server.salvage_local_states(&states))?;
             self.copy.set_unsalvaged_state_count(later.len());
+            let is_recorded =
+                |version| value.branches.iter().any(|state| state.version == version || state.succeeds(version));
+            self.set_seed_unrecorded(pending.iter().any(|&(version, _)| !is_recorded(version)));
             self.record_salvaged_states(&value, pending);
         } else {
             self.copy.set_unsalvaged_state_count(pending.len() + later.len());
@@ -103,6 +108,10 @@ impl LocalSalvage {
             }
         }
         Ok(())
+    }
+
+    fn set_seed_unrecorded(&self, is_unrecorded: bool) {
+        self.copy.has_unrecorded_seed.store(is_unrecorded && self.copy.seed_directory.is_some(), Ordering::Relaxed);
     }
 
     /// A failure is only logged, because it costs at most one more takeover.

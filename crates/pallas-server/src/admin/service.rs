@@ -3,9 +3,11 @@
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::{io, thread};
 
 use pallas_server_core::merge_policy::MergePolicy;
+use pallas_wire::status::archive::{Advice, ReadinessReport, Verdict};
 use serde::Serialize;
 
 use super::connection::ClientConnection;
@@ -56,6 +58,16 @@ impl AdminService {
             server,
             runtime: tokio::runtime::Handle::current(),
         }
+    }
+
+    fn check_readiness(&self) -> Result<ReadinessReport> {
+        // It is read first, because the archive reports the salvage from the time at which this turns false.
+        let has_unrecorded_seed = self.copy.has_unrecorded_seed.load(Ordering::Relaxed);
+        let mut report = self.archive.check_readiness()?;
+        if has_unrecorded_seed && report.verdict == Verdict::Ready {
+            (report.verdict, report.advice) = (Verdict::AtRisk, vec![Advice::AwaitSalvage]);
+        }
+        Ok(report)
     }
 
     pub fn start_listener(self, data_directory: &Path) -> io::Result<()> {
@@ -134,9 +146,7 @@ impl AdminService {
                 AdminRequest::TakeCopySnapshot { damaged_stripes } => {
                     send_response(stream, self.backup.take_snapshot(damaged_stripes).map_err(Into::into))
                 }
-                AdminRequest::CheckReadiness => {
-                    send_response(stream, self.archive.check_readiness().map_err(Into::into))
-                }
+                AdminRequest::CheckReadiness => send_response(stream, self.check_readiness()),
                 AdminRequest::BeginErasure { order, is_dry_run } => {
                     send_response(stream, self.eraser.begin_erasure(*order, is_dry_run))
                 }

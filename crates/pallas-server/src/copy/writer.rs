@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
@@ -52,6 +52,8 @@ pub(crate) struct CopyWriter {
     pub seed_directory: Option<PathBuf>,
     pub data_key: DataKey,
     unsalvaged_state_count: Arc<AtomicUsize>,
+    /// Whether the seed directory may have a state of another branch that the register does not record yet.
+    pub has_unrecorded_seed: Arc<AtomicBool>,
 }
 
 impl CopyWriter {
@@ -73,6 +75,7 @@ impl CopyWriter {
         Ok(Self {
             tasks,
             data_directory: data_directory.to_owned(),
+            has_unrecorded_seed: Arc::new(seed_directory.is_some().into()),
             seed_directory,
             data_key: data_key.clone(),
             unsalvaged_state_count: Arc::default(),

@@ -260,6 +260,8 @@ pub enum Advice {
     PlanStorage {
         days: u64,
     },
+    /// The server may have writes of another branch that the devices lack.
+    AwaitSalvage,
 }
 
 const ERASURE_HINT: &str = "`pallas erase` frees the space of what is no longer needed.";
@@ -277,6 +279,7 @@ impl std::fmt::Display for Advice {
             Self::UpgradeSpares { names } => {
                 write!(formatter, "Upgrade these spares, which are too old to rebuild the site: {}.", names.join(", "))
             }
+            Self::AwaitSalvage => write!(formatter, "Keep the old disk and the backup, and check again in a minute."),
             Self::AwaitRepair => {
                 write!(
                     formatter,

@@ -68,6 +68,8 @@ fn print_readiness(report: &ReadinessReport) {
             Verdict::Ready => "Ready: a spare could rebuild this site now.",
             Verdict::AtRisk if report.advice.iter().any(|advice| matches!(advice, Advice::UpgradeSpares { .. })) =>
                 "At risk: a running spare is too old to rebuild this site.",
+            Verdict::AtRisk if report.advice.contains(&Advice::AwaitSalvage) =>
+                "At risk: the devices may lack writes that the server has yet to salvage.",
             Verdict::AtRisk => "At risk: a spare could rebuild this site now, but the margin is too small.",
             Verdict::Blocked => "Blocked: a spare would have to wait for absent or sleeping devices.",
         }

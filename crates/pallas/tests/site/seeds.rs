@@ -157,3 +157,24 @@ fn a_standby_with_a_newer_seed_takes_over_and_salvages_it() {
     let _standby = start_seeded_spare(&mut site, "standby", "newer");
     wait_until("the newer backup is salvaged", || devices[0].read_confirmed("visits/99")["name"] == "Amina");
 }
+
+#[test]
+fn the_check_passes_only_once_the_batches_of_a_newer_seed_are_salvaged() {
+    let (mut site, primary, devices) = Site::start_with_server_arguments(7, "--seal-interval 1h");
+    devices[0].save_write("PUT", "notes/first", &json!({}));
+    site.run_command("backup --data-dir primary --output seed");
+    devices[0].save_write("PUT", "notes/unsealed", &json!({}));
+    site.run_command("backup --data-dir primary --output newer");
+    drop((primary, devices));
+    let mut spare = start_seeded_spare(&mut site, "spare", "seed");
+    let devices = start_new_devices(&mut site, &spare);
+    force_recovery(&site, &spare);
+    spare.kill();
+    fs::remove_dir_all(site.get_path("seed")).unwrap();
+    fs::rename(site.get_path("newer"), site.get_path("seed")).unwrap();
+
+    spare.start();
+
+    wait_until("the check passes", || crate::backups::is_successful(&site, "check --data-dir spare"));
+    assert_eq!(devices[0].read_confirmed("notes/unsealed"), json!({}));
+}

@@ -72,6 +72,8 @@ pub struct Salvager {
     unapplied_writes: BTreeSet<WriteId>,
     /// By source. It adds to the counts in the register.
     progress: BTreeMap<Version, Progress>,
+    /// Whether some unsealed batches are not pushed yet, because the outboxes go first.
+    pub has_deferred_batches: bool,
     /// When a stripe was last pulled, a write salvaged, or a source finished.
     pub last_progress_at: Option<Instant>,
 }
@@ -245,6 +247,9 @@ impl Salvager {
             let job = *self.job.insert(context.allocate_job());
             context.start_work(job, workspace, work);
         }
+        context.state.is_salvaging = self.has_deferred_batches
+            || self.get_current_plan().is_some()
+            || self.sources.values().any(|source| source.is_readable(context.now));
     }
 
     fn select_work(&mut self, now: Instant, format_level: FormatLevel) -> Option<(Workspace, Work)> {

@@ -81,6 +81,12 @@ impl SealedSource {
         }
     }
 
+    /// Returns whether more of the source is being pulled, or is about to be read.
+    pub fn is_readable(&self, now: Instant) -> bool {
+        !self.is_finished && !self.restore.as_ref().is_some_and(Restore::is_blocked)
+            || self.find_unread_segments(now + SETTLING_DELAY).is_some()
+    }
+
     /// Returns false once the log has all that can be read without the devices that are revoked, replaced or unknown.
     pub fn may_have_unread_writes(&self, now: Instant, presence: &Presence) -> bool {
         let Some(restore) = self.restore.as_ref().filter(|restore| restore.is_blocked()) else {

@@ -79,6 +79,7 @@ impl Salvage {
             self.has_unfinished_fork = false;
         }
         update_salvager(context, |salvager| salvager.set_branches(value));
+        self.report_deferred_batches(context);
     }
 
     /// The server's disk or seed directory may have batches whose holders never return.
@@ -115,6 +116,14 @@ impl Salvage {
                 let writes = source.take_writes(roster, &self.states, &mut self.write_counts);
                 update_salvager(context, |salvager| salvager.push_unsealed_writes(version, source.fork, writes));
             }
+        }
+        self.report_deferred_batches(context);
+    }
+
+    fn report_deferred_batches(&self, context: &mut Context) {
+        let are_deferred = self.sources.values().any(TailSource::has_deferred_batches);
+        if context.archive.salvager().has_deferred_batches != are_deferred {
+            update_salvager(context, |salvager| salvager.has_deferred_batches = are_deferred);
         }
     }
 

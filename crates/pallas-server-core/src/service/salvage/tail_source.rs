@@ -53,6 +53,7 @@ pub(super) struct TailSource {
     pub readers: Vec<ExtentReader>,
     pub fork: Fork,
     pub start_time: Instant,
+    is_started: bool,
     batches: BatchSequence,
 }
 
@@ -67,7 +68,11 @@ impl TailSource {
         }
         context.emit_effect(Effect::LoadBatches);
         let batches = BatchSequence::new(tail.extents[0].start, tail.previous_position);
-        Self { readers, fork: tail.fork, start_time, batches }
+        Self { readers, fork: tail.fork, start_time, is_started: false, batches }
+    }
+
+    pub fn has_deferred_batches(&self) -> bool {
+        !self.is_started || self.readers.iter().any(ExtentReader::has_batches)
     }
 
     /// Returns the writes of newly decoded batches, and again those whose positions have become known. The sealed
@@ -78,6 +83,7 @@ impl TailSource {
         states: &[Branch],
         write_counts: &mut BTreeMap<ExtentId, usize>,
     ) -> Vec<SalvagedWrite> {
+        self.is_started = true;
         let mut writes = Vec::new();
         for reader in &mut self.readers {
             for batch in reader.take_batches_when_idle(roster) {
