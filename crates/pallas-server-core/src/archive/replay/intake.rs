@@ -146,7 +146,9 @@ impl Replay {
         let logged = BTreeMap::from_iter(deletions.into_iter().chain(others).map(|entry| (&entry.key, entry)));
         // A logged marker lacks the deletions of the keys that it does not erase here. A missing one needs them all.
         if let Some(Change { key, .. }) = write.changes.last().filter(|_| is_marker_write(write)) {
-            let is_missing = logged.keys().all(|key| key.collection != ERASURE_COLLECTION);
+            // A lost stripe can take either part.
+            let is_missing = logged.keys().all(|key| key.collection != ERASURE_COLLECTION)
+                || is_shared && !salvaged.is_unsealed() && entries.len() < write.changes.len();
             return Ok(Vec::from_iter(is_missing.then(|| create_part(key, (write.changes.clone(), origins.clone())))));
         }
         let mut parts = BTreeMap::<&RecordKey, (Vec<Change>, Vec<Origin>)>::new();

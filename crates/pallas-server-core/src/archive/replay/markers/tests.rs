@@ -89,6 +89,19 @@ fn the_marker_of_a_lost_stripe_keeps_its_successors_and_rejects_older_pending_wr
 }
 
 #[test]
+fn a_marker_is_salvaged_if_a_lost_stripe_has_taken_only_its_deletion() {
+    let mut branch = TestLog::default();
+    branch.save_change("1", Put, r#"{"note":"old"}"#);
+    branch.erase_patient();
+    let mut log = branch.clone();
+    log.entries.remove(1);
+
+    salvage_branch(&mut log, &branch, branch.get_position());
+
+    assert!(log.entries.iter().any(|entry| entry.key == create_key("1") && entry.operation == Delete));
+}
+
+#[test]
 fn a_salvaged_erasure_of_deleted_attachments_keeps_a_listed_photo() {
     for (is_imported, is_edited) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut log = TestLog::default();
