@@ -7,6 +7,7 @@ use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
 use pallas_codec::signing::PublicKey;
 use pallas_server_core::archive::{Manifest, Segment};
+use pallas_wire::collection::ERASURE_COLLECTION;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::BranchId;
@@ -14,7 +15,6 @@ use pallas_wire::register::RegisterValue;
 use pallas_wire::stripe::{FragmentId, HolderId, Stripe, StripeContent};
 
 use super::FAULT_BOUND;
-use super::erasure::iter_markers;
 use super::history::History;
 use crate::environment::{Counter, Environment};
 use crate::fault::Fault;
@@ -158,7 +158,7 @@ impl ArchiveMonitor {
             // A salvage cannot read the stripe of an abandoned seal. It takes those writes from the tail.
             let is_abandoned = || self.manifests.values().all(|manifest| manifest.get_stripe(id.stripe).is_none());
             let is_redundant = || {
-                iter_markers(history.get_entries(branch)).next().is_some()
+                history.get_entries(branch).iter().any(|entry| entry.key.collection == ERASURE_COLLECTION)
                     && (self.stripe_entries.get(&id.stripe).is_some_and(|entries| entries.iter().all(is_salvaged))
                         || is_abandoned())
             };
