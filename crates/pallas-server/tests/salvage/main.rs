@@ -21,6 +21,18 @@ fn select_seeds() -> Range<u64> {
 
 #[test]
 fn a_record_that_only_one_branch_wrote_ends_as_that_branch_showed_it() {
+    assert_eq!(list_failed_seeds(select_seeds()), [0; 0], "failed seeds");
+}
+
+/// Known issue: in the first two seeds an erased value stays readable, in the third a record has conflicts that its
+/// branch lacks, and in the last a repeated salvage logs a further marker.
+#[test]
+#[should_panic(expected = "known seeds fail")]
+fn the_seeds_of_known_differences_pass() {
+    assert_eq!(list_failed_seeds([914000119, 914000997, 914000135, 914000748]), [0; 0], "known seeds fail");
+}
+
+fn list_failed_seeds(seeds: impl IntoIterator<Item = u64>) -> Vec<u64> {
     let fails = |&seed: &u64| {
         let run_seed = || {
             let branch = generate_branch(seed);
@@ -39,5 +51,5 @@ fn a_record_that_only_one_branch_wrote_ends_as_that_branch_showed_it() {
         };
         std::panic::catch_unwind(run_seed).inspect_err(|_| println!("seed {seed} has failed")).is_err()
     };
-    assert_eq!(Vec::from_iter(select_seeds().filter(fails)), [0; 0], "failed seeds");
+    seeds.into_iter().filter(fails).collect()
 }
