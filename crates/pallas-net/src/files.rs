@@ -68,6 +68,18 @@ pub fn list_directory(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
     Ok(paths)
 }
 
+/// Returns those paths of [`list_directory`] whose names satisfy `is_expected`. A missing `directory` has none.
+///
+/// A file manager or a copy adds files of its own, such as `.DS_Store`.
+pub fn list_expected_files(directory: &Path, is_expected: fn(&str) -> bool) -> Result<Vec<PathBuf>, FileError> {
+    let mut paths = match list_directory(directory) {
+        Err(error) if error.cause.kind() == io::ErrorKind::NotFound => Vec::new(),
+        result => result?,
+    };
+    paths.retain(|path| path.file_name().and_then(|name| name.to_str()).is_some_and(is_expected));
+    Ok(paths)
+}
+
 /// Deletes the files that interrupted writes have left in `directory`.
 pub fn remove_temporary_files(directory: &Path) -> Result<(), FileError> {
     let remove_files = || {

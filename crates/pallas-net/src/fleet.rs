@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::credential::Issuer;
 use crate::document::{Document, DocumentError};
 use crate::files::{self, FileError};
-use crate::issued::IssuedSubjects;
+use crate::issued::{IssuedSubjects, is_key_name};
 use crate::{Credential, CredentialError, validate_name};
 
 const FLEET_KEY_FILE: &str = "fleet-key";
@@ -204,13 +204,8 @@ impl FleetDirectory {
 
     /// Returns the revocations that this directory has signed for `site`.
     pub fn list_revocations(&self, site: &Site) -> Result<Vec<Revocation>, FleetError> {
-        let paths = match files::list_directory(&self.path.join(REVOKED_DIRECTORY)) {
-            Err(error) if error.cause.kind() == ErrorKind::NotFound => Vec::new(),
-            result => result?,
-        };
-        let is_key = |path: &&PathBuf| path.file_name().is_some_and(|name| name.len() == 2 * size_of::<PublicKey>());
-        let mut revocations: Vec<_> =
-            paths.iter().filter(is_key).map(|path| Revocation::read_from(path)).collect::<Result<_, _>>()?;
+        let paths = files::list_expected_files(&self.path.join(REVOKED_DIRECTORY), is_key_name)?;
+        let mut revocations: Vec<_> = paths.iter().map(|path| Revocation::read_from(path)).collect::<Result<_, _>>()?;
         revocations.retain(|revocation| revocation.verify(site).is_ok());
         Ok(revocations)
     }
@@ -223,7 +218,7 @@ impl FleetDirectory {
         let directory = self.get_site_directory(&request.site_name)?.join(ORDERS_DIRECTORY);
         files::create_private_directory(&directory)?;
         let mut signed_generations = Vec::new();
-        for path in files::list_directory(&directory)? {
+        for path in files::list_expected_files(&directory, |name| name.parse::<u16>().is_ok())? {
             signed_generations.push(RecoveryOrder::read_from(&path)?.request.generation);
         }
         let request = request.select_unused_generation(&signed_generations).ok_or(FleetError::GenerationsExhausted)?;

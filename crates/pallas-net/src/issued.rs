@@ -1,6 +1,5 @@
 //! The record of the credentials that a fleet key or an administrator has issued, by which `pallas revoke` finds a name.
 
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use pallas_codec::signing::PublicKey;
@@ -41,9 +40,11 @@ impl IssuedSubjects {
     }
 
     pub fn list_subjects(&self) -> Result<Vec<Subject>, DocumentError> {
-        match files::list_directory(&self.0) {
-            Err(error) if error.cause.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-            paths => paths?.iter().map(|path| Subject::read_from(path)).collect(),
-        }
+        files::list_expected_files(&self.0, is_key_name)?.iter().map(|path| Subject::read_from(path)).collect()
     }
+}
+
+/// Returns whether `name` is a public key in hexadecimal.
+pub(crate) fn is_key_name(name: &str) -> bool {
+    name.len() == 2 * size_of::<PublicKey>() && name.bytes().all(|byte| byte.is_ascii_hexdigit())
 }

@@ -4,7 +4,9 @@ use std::path::Path;
 
 use pallas_net::fleet::{FleetDirectory, FleetError};
 use pallas_net::{Credential, CredentialError, DataDirectory, DataDirectoryError};
+use pallas_wire::forced_recovery::RecoveryRequest;
 use pallas_wire::identity::Role;
+use pallas_wire::ids::CandidateId;
 
 use crate::harness::TestFleet;
 
@@ -20,6 +22,37 @@ fn keys_are_never_replaced() {
     assert!(matches!(fleet.create_site("north"), Err(FleetError::SiteExists(_))));
     assert!(matches!(fleet.create_site("../east"), Err(FleetError::InvalidSiteName(_))));
     assert_eq!(FleetDirectory::open(directory.path()).unwrap().list_sites().unwrap()[0], site);
+}
+
+#[test]
+fn a_file_that_a_file_manager_adds_blocks_no_revocation_and_no_recovery_order() {
+    let test_fleet = TestFleet::new();
+    let key = test_fleet.issue_credential("north", Role::Device).peer().key;
+    let TestFleet { fleet, directory } = test_fleet;
+    let site = fleet.get_site("north").unwrap();
+    let request = RecoveryRequest {
+        site_name: site.name.clone(),
+        genesis: Default::default(),
+        base: Default::default(),
+        is_rollback: false,
+        candidate: CandidateId([0; 16]),
+        generation: 1,
+        excluded: Default::default(),
+        lost_stripes: Default::default(),
+        sealed_position: Default::default(),
+        connected_device_count: 0,
+    };
+    let first_order = fleet.sign_recovery_request(request.clone()).unwrap();
+    fleet.record_revocation(&fleet.sign_revocation(&site, key).unwrap()).unwrap();
+    for subdirectory in ["sites/north/issued", "sites/north/recovery-orders", "revoked"] {
+        for name in [".DS_Store", "Thumbs.db", &format!("._{key}")] {
+            fs::write(directory.path().join(subdirectory).join(name), "metadata").unwrap();
+        }
+    }
+
+    assert_eq!(fleet.open_issued("north").unwrap().list_subjects().unwrap().len(), 1);
+    assert_eq!(fleet.list_revocations(&site).unwrap().len(), 1);
+    assert!(fleet.sign_recovery_request(request).unwrap().request.generation > first_order.request.generation);
 }
 
 #[test]
