@@ -313,6 +313,17 @@ mod tests {
     }
 
     #[test]
+    fn a_silent_spare_with_a_higher_epoch_counts_until_the_server_has_served_an_hour_later() {
+        let [early, late] = [3000, 0].map(|age_seconds| collect_report(1, ServerState::Serving, 2, age_seconds));
+        let carried = VerifiedReport { is_collected: false, ..late.clone() };
+        for state in [ServerState::Electing, ServerState::Restoring, ServerState::Standby] {
+            let spare = collect_report(2, state, 1 << 48, 4000);
+            assert_eq!(get_level(&[&late, &spare]), Level::Ok, "{state:?}");
+            assert!([&early, &carried].iter().all(|server| get_level(&[server, &spare]) > Level::Ok), "{state:?}");
+        }
+    }
+
+    #[test]
     fn an_old_report_that_is_carried_in_late_hides_no_trouble() {
         let (old, arrival_time) = (collect_report(1, ServerState::Serving, 2, 60), Duration::from_secs(NOW));
         let carried = VerifiedReport { arrival_time, is_collected: false, ..old };

@@ -1,11 +1,15 @@
 //! Which of a site's reports describes it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use pallas_wire::status::ServerState;
 
 use crate::finding::Level;
 use crate::report::VerifiedReport;
+
+/// A running server reports several times in this period.
+const MAX_SILENCE: Duration = Duration::from_secs(3600);
 
 /// Returns for each of `reports` whether its site has revoked its server.
 ///
@@ -28,8 +32,7 @@ pub fn find_revoked_reports(reports: &[VerifiedReport]) -> Vec<bool> {
 
 /// Selects among the `reports` of one site. It returns a healthy standby's only if its epoch's server has not reported.
 pub(crate) fn select_report<'a>(reports: &[&'a VerifiedReport]) -> Option<&'a VerifiedReport> {
-    let is_current =
-        |verified: &&VerifiedReport| !reports.iter().any(|other| other.compare_sequences(verified) == Some(true));
+    let is_current = |verified: &&VerifiedReport| !reports.iter().any(|other| is_superseded(verified, other));
     let current = Vec::from_iter(reports.iter().copied().filter(is_current));
     let find_newest = |predicate: fn(&VerifiedReport) -> bool| {
         let candidates = current.iter().copied().filter(|verified| predicate(verified));
@@ -52,6 +55,15 @@ pub(crate) fn select_report<'a>(reports: &[&'a VerifiedReport]) -> Option<&'a Ve
     let troubled = troubled.max_by_key(|verified| (verified.report.level, verified.arrival_time));
     // Of equal levels, the last is selected.
     [leader, standby, troubled].into_iter().flatten().max_by_key(|verified| verified.report.level)
+}
+
+/// A report of a higher epoch can be superseded too, because a spare may be switched off in the middle of a forced recovery.
+fn is_superseded(verified: &VerifiedReport, other: &VerifiedReport) -> bool {
+    other.compare_sequences(verified).unwrap_or_else(|| {
+        other.is_collected
+            && other.report.state == ServerState::Serving
+            && other.arrival_time > verified.arrival_time + MAX_SILENCE
+    })
 }
 
 fn is_healthy_standby(VerifiedReport { report, .. }: &VerifiedReport) -> bool {
