@@ -8,6 +8,7 @@ use pallas_wire::erasure::{ErasureIndex, ErasureMarker, ErasureTarget};
 use pallas_wire::identity::Access;
 
 use super::error::Result;
+use super::segment::Segment;
 use super::{RecordStore, SegmentListing, View};
 
 /// The current state of one marker.
@@ -35,7 +36,7 @@ impl RecordStore {
     }
 
     pub fn list_erasures(&self) -> Result<Vec<LoggedErasure>> {
-        self.read_view(read_erasures)
+        self.shared.run_with_repair(|| read_erasures(&self.shared.get_view()))
     }
 
     /// Lists the erasures in the segments of `listings`, whose stripes must be ingested, without installing them.
@@ -75,7 +76,13 @@ impl RecordStore {
         self.shared.publish_view(View { checkpoints: Default::default(), ..View::clone(&self.shared.get_view()) });
     }
 
+    /// An erasure needs only the size of a chunk, so it does not wait for deferred attachments.
     fn read_view<T>(&self, read: impl Fn(&View) -> Result<T>) -> Result<T> {
-        self.shared.run_with_repair(|| read(&self.shared.get_view()))
+        self.shared.run_with_repair(|| {
+            let view = self.shared.get_view();
+            let segments = view.segments.iter().map(Segment::replace_pending_chunks).collect();
+            // No other reader may find a placeholder in the checkpoints.
+            read(&View { segments, checkpoints: Default::default(), ..View::clone(&view) })
+        })
     }
 }

@@ -35,6 +35,8 @@ pub(super) enum Availability {
     Lost,
     /// An erasure has removed the stripe of this chunk. Its entry is a `delete`.
     Erased,
+    /// As `Pending`, for a reader that needs only the size. The value reads as zeros.
+    Placeholder,
 }
 
 #[derive(Clone)]
@@ -72,10 +74,17 @@ impl ExternalValue {
     }
 
     pub fn read_value(&self) -> Result<Bytes> {
-        if self.availability == Availability::Pending && !self.file.has_valid_root() {
-            return Err(StoreError::StripePending { hash: self.reference.stripe_hash });
+        match self.availability {
+            Availability::Pending if !self.file.has_valid_root() => {
+                Err(StoreError::StripePending { hash: self.reference.stripe_hash })
+            }
+            Availability::Placeholder => Ok(vec![0; self.reference.value_size as usize].into()),
+            _ => self.file.read_content(),
         }
-        self.file.read_content()
+    }
+
+    pub fn is_pending_attachment(&self) -> bool {
+        self.availability == Availability::Pending && self.reference.is_attachment
     }
 
     pub fn is_lost(&self) -> bool {

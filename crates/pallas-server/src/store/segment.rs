@@ -18,7 +18,7 @@ use super::block::{Block, EntryKey, Feed};
 use super::checkpoints::{Checkpoint, STATE_FORMAT};
 use super::dictionary::DictionaryPart;
 use super::error::{Result, StoreError};
-use super::external_value::ExternalValue;
+use super::external_value::{Availability, ExternalValue};
 use super::file_name::FileKind;
 use super::index_run::IndexRun;
 use super::layer::{Layer, Order};
@@ -31,7 +31,7 @@ pub(super) struct Segment {
     /// Whether a forced recovery has given up the entries at some of the positions.
     pub has_gaps: bool,
     /// The blocks with many entries and the standalone blocks. Their keys interleave, so each kind is a run of its own.
-    runs: Vec<BlockRun>,
+    runs: Arc<[BlockRun]>,
     pub dictionary_parts: Vec<DictionaryPart>,
     external_values: BTreeMap<WritePosition, ExternalValue>,
     /// The number of positions whose entry or external value is missing.
@@ -130,6 +130,26 @@ impl Segment {
         let (parts, values) = (self.dictionary_parts.clone(), self.list_external_values().cloned().collect());
         let segment = Self::assemble(self.positions.clone(), self.has_gaps, blocks, parts, values)?;
         Ok(Self { indexes: Mutex::new(self.indexes.lock().clone()), ..segment })
+    }
+
+    /// Returns this segment with zeros in place of the chunks of deferred attachments.
+    pub fn replace_pending_chunks(self: &Arc<Self>) -> Arc<Self> {
+        if !self.list_external_values().any(ExternalValue::is_pending_attachment) {
+            return self.clone();
+        }
+        let mut external_values = self.external_values.clone();
+        for value in external_values.values_mut().filter(|value| value.is_pending_attachment()) {
+            value.availability = Availability::Placeholder;
+        }
+        Arc::new(Self {
+            external_values,
+            positions: self.positions.clone(),
+            runs: self.runs.clone(),
+            dictionary_parts: self.dictionary_parts.clone(),
+            last_sequences: self.last_sequences.clone(),
+            indexes: Mutex::default(),
+            ..**self
+        })
     }
 
     /// Yields all entries of `block` with their values. It bypasses the caches.

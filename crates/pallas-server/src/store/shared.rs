@@ -81,6 +81,15 @@ impl SharedState {
             match operation() {
                 Err(StoreError::Damaged { file })
                     if repaired_files.insert(file) && self.repair_file(file, repaired_files)? => {}
+                // A deferred stripe may have arrived, and its file been damaged since.
+                Err(StoreError::StripePending { hash })
+                    if let file = (FileName { kind: FileKind::Value, id: hash })
+                        && repaired_files.insert(file)
+                        && let Some(stripe) = self.load_stripe(file) =>
+                {
+                    self.reingest_stripe(file, &stripe)?;
+                    self.files.caches.clear();
+                }
                 result => return result,
             }
         }
@@ -97,12 +106,16 @@ impl SharedState {
         self.ingester.ingest_stripe(&self.files, stripe, form)
     }
 
+    /// Returns the local stripe from which `file` is computed, if it is intact.
+    fn load_stripe(&self, file: FileName) -> Option<Bytes> {
+        let read_stripe = || self.stripe_source.read().as_ref().and_then(|source| source(file.id));
+        verify_stripe(file.id, FileKind::STRIPE_KINDS.contains(&file.kind).then(read_stripe)??)
+    }
+
     /// Deletes `file`, and returns whether it is or will be recomputed.
     fn repair_file(&self, file: FileName, repaired_files: &mut HashSet<FileName>) -> Result<bool> {
         tracing::warn!(%file, "a file of the record store is damaged");
-        let load_stripe = || self.stripe_source.read().as_ref().and_then(|source| source(file.id));
-        let stripe = FileKind::STRIPE_KINDS.contains(&file.kind).then(load_stripe).flatten();
-        let stripe = stripe.and_then(|stripe| verify_stripe(file.id, stripe));
+        let stripe = self.load_stripe(file);
         match &stripe {
             Some(stripe) => self.retry_after_repairs(repaired_files, &mut || self.reingest_stripe(file, stripe))?,
             None => self.files.remove_file(file)?,

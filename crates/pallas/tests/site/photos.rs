@@ -111,3 +111,42 @@ fn an_old_disk_supplies_its_photos_after_merges() {
     assert!((4 * PHOTO_BYTES..4 * PHOTO_BYTES * 105 / 100).contains(&restored_bytes), "{restored_bytes}");
     assert!(devices[1].read_attachment(&format_photo_key(0)) == Some(generate_photo(PHOTO_BYTES, 0)));
 }
+
+/// Returns a serving spare that has deferred the photos of the records 0 and 1.
+fn start_deferring_spare() -> (Site, Node, Vec<Node>) {
+    let (mut site, mut primary, devices) = Site::start(7);
+    save_photos(&primary, &devices[0], 0..2);
+    kill_and_wait_for_heartbeat_timeout(&mut primary);
+    let mut spare = site.create_server("spare", "--seal-interval 1s --defer-attachments");
+    spare.start();
+    assert!(get_restored_bytes(&spare) < PHOTO_BYTES / 10);
+    (site, spare, devices)
+}
+
+#[test]
+fn a_record_is_erased_while_its_attachment_is_deferred() {
+    let (site, spare, devices) = start_deferring_spare();
+
+    site.run_command("erase --fleet-dir fleet --site north --data-dir spare patients 0");
+
+    assert_eq!(devices[1].read_attachment(&format_photo_key(0)), None);
+    wait_until("every attachment is restored", || spare.get_status()["archive"]["deferred_attachments"].is_null());
+    wait_until("the erasure is complete", || {
+        let markers = devices[1].retry_get("/v1/records/_erasures?consistency=confirmed").1;
+        markers["items"][0]["value"]["is_complete"] == true
+    });
+    assert!(devices[2].read_attachment(&format_photo_key(1)) == Some(generate_photo(PHOTO_BYTES, 1)));
+}
+
+#[test]
+fn the_lost_file_of_an_attachment_that_was_deferred_is_computed_again() {
+    let (site, spare, devices) = start_deferring_spare();
+    wait_until("every attachment is restored", || spare.get_status()["archive"]["deferred_attachments"].is_null());
+
+    for entry in std::fs::read_dir(site.get_path("spare/records/values")).unwrap() {
+        std::fs::remove_file(entry.unwrap().path()).unwrap();
+    }
+
+    site.run_command("export --data-dir spare --output export");
+    assert!(devices[1].read_attachment(&format_photo_key(0)) == Some(generate_photo(PHOTO_BYTES, 0)));
+}
