@@ -478,6 +478,7 @@ fn a_repeated_header_may_have_another_case_but_no_other_order() {
 #[test]
 fn a_year_is_no_serial_date() {
     assert_refused("t.csv", "id,born\n1,30000\n2,1985\n", "--serial-dates born", "line 3: \"1985\" in column \"born\"");
+    assert_refused("t.csv", "id,born\n1,30000.0\n2,1985.0\n", "--serial-dates born", "line 3: \"1985.0\" in column");
 }
 
 #[test]
@@ -492,4 +493,56 @@ fn a_spreadsheets_spelling_in_an_export_needs_the_text_column() {
     writer.write_record(columns.format_header()).unwrap();
     writer.write_record(columns.format_row("t", &record).unwrap()).unwrap();
     assert_eq!(read_records("t.csv", writer.into_inner().unwrap(), ""), [r#"t/7 {"a":"FALSE"}"#]);
+}
+
+#[test]
+fn a_later_header_with_few_of_the_first_names_is_refused() {
+    for (first, later) in [
+        ("id,name,age,ward", "id,name,weight,village"),
+        ("id,name,age,ward", "ID,item,quantity"),
+        ("no,id,name,age", "id,name,age"),
+    ] {
+        assert_refused(
+            "t.csv",
+            &format!("{first}\n1,a,30,4\n2,b,41,5\n{later}\n3,c,70\n"),
+            "",
+            "line 4 looks like a header",
+        );
+    }
+    assert_eq!(read_records("t.csv", "prénom,id,âge\nAna,1,30\nPRÉNOM,ID,ÂGE\nBo,2,41\n", "").len(), 2);
+    assert_eq!(read_records("t.csv", "id,fever,cough\n1,fever,cough\n2,,cough\n", "").len(), 2);
+    assert_eq!(read_records("t.csv", "type,name,label\ntext,name,Your name\ninteger,age,Age\n", "--id name").len(), 2);
+}
+
+#[test]
+fn the_total_of_a_group_is_a_bad_row() {
+    for label in ["North Total", "Ward 3 Total", "Total (2 items)", "Sum", "Nord Ergebnis"] {
+        for suffix in ["", "South,Gauze,5\n"] {
+            let file = format!("ward,item,count\nNorth,Gauze,30\nNorth,Tape,41\n{label},,71\n{suffix}");
+            assert_refused("t.csv", &file, "--generate-ids", "line 4: ");
+        }
+    }
+    assert_refused("t.csv", "id,count\na,30\nb,41\n(2 rows)\n", "", "line 4: ");
+    assert_eq!(
+        read_records("t.csv", "test,value\nAlbumin,30\nBilirubin total,4\nTotal protein,70\n", "--id test").len(),
+        3
+    );
+}
+
+#[test]
+fn a_resaved_export_with_a_short_year_or_a_time_is_refused() {
+    let format_file = |cell| format!("_collection,_id,a\r\nt,7,{cell}\r\n");
+    for cell in ["1/31/26", "31.01.26", "31-Jan-26", "2/1/2026 10:05", "2/1/26 10:05:33 AM"] {
+        assert_refused("t.csv", &format_file(cell), "", "spreadsheet");
+    }
+    for cell in ["2026-02-01 10:05:33", "2026-01-31", "1.2.3", "1/2/26 tablets"] {
+        assert_eq!(read_records("t.csv", format_file(cell), ""), [format!(r#"t/7 {{"a":"{cell}"}}"#)]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug")]
+fn an_export_that_is_resaved_with_line_feeds_keeps_its_long_numbers() {
+    let result = read_changes("t.csv", "_collection,_id,a\nt,7,1.23457E+17\n", "");
+    assert!(result.is_err(), "open bug: the rounded number is imported");
 }

@@ -208,7 +208,7 @@ pub fn find_header_by_shape(
     }
 }
 
-fn normalize_name(name: &str) -> String {
+pub(super) fn normalize_name(name: &str) -> String {
     name.to_lowercase().replace([' ', '\u{a0}', '-', '_'], "")
 }
 
@@ -217,4 +217,9 @@ pub fn find_column(columns: &[String], names: &[&str]) -> Option<usize> {
         let exact_index = columns.iter().position(|column| column == name);
         exact_index.or_else(|| columns.iter().position(|column| normalize_name(column) == normalize_name(name)))
     })
+}
+
+/// A column such as `patient_id` or `patientId` refers to records, whose ids are text.
+pub fn is_reference_name(name: &str) -> bool {
+    name.ends_with("Id") || name.rsplit([' ', '_', '-']).next().is_some_and(|word| word.eq_ignore_ascii_case("id"))
 }

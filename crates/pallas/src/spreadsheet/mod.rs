@@ -13,8 +13,8 @@ use std::io::{self, BufReader, Cursor, Read};
 use csv::{ByteRecord, StringRecord};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
-pub use self::header::find_column;
-use self::header::{Dialect, HEADER_SEARCH_ROWS, find_header_by_key, find_header_by_shape};
+use self::header::{Dialect, HEADER_SEARCH_ROWS, find_header_by_key, find_header_by_shape, normalize_name};
+pub use self::header::{find_column, is_reference_name};
 use self::hxl::is_tag_row;
 use self::syntax::SyntaxFilter;
 
@@ -70,6 +70,7 @@ pub struct SpreadsheetReader<'a> {
     reader: csv::Reader<Box<dyn Read + Send + 'a>>,
     separator: u8,
     columns: Vec<String>,
+    normalized_names: HashSet<String>,
     /// The rows above the header, which a concatenated file repeats.
     titles: Vec<StringRecord>,
     lookahead: VecDeque<Result<Row, SpreadsheetError>>,
@@ -121,6 +122,7 @@ impl<'a> SpreadsheetReader<'a> {
         let mut reader = Self {
             reader: Dialect { terminator: b'\n', ..dialect }.create_reader(text),
             separator: dialect.separator,
+            normalized_names: header.iter().map(|name| normalize_name(name)).collect(),
             columns: header,
             titles: Vec::new(),
             lookahead: VecDeque::new(),
@@ -171,14 +173,20 @@ impl<'a> SpreadsheetReader<'a> {
         row.cells.iter().map(str::trim).eq(&self.columns)
     }
 
-    /// Returns the column that each filled cell of `row` names, if most do and one names the first column.
+    /// Returns the column that each filled cell of `row` names, if the row resembles a header.
+    ///
+    /// A cell that equals its column's name proves little, because forms save a checked box that way.
     fn match_header(&self, row: &Row) -> Option<Vec<(usize, Option<usize>)>> {
-        let first_name = self.columns.iter().find(|name| !name.is_empty())?;
-        row.cells.iter().find(|cell| cell.trim().eq_ignore_ascii_case(first_name))?;
-        let filled_cells = row.cells.iter().enumerate().filter(|(_, cell)| !is_blank(cell));
-        let matches = Vec::from_iter(filled_cells.map(|(index, cell)| (index, self.find_column(&[cell.trim()]))));
-        let column_count = HashSet::<usize>::from_iter(matches.iter().filter_map(|(_, column)| *column)).len();
-        (column_count > 1 && 2 * column_count > matches.len()).then_some(matches)
+        let filled_cells = || row.cells.iter().map(str::trim).enumerate().filter(|(_, cell)| !cell.is_empty());
+        filled_cells().find(|(_, cell)| self.normalized_names.contains(&normalize_name(cell)))?;
+        let matches = Vec::from_iter(filled_cells().map(|(index, cell)| (index, self.find_column(&[cell]))));
+        let named_columns = HashSet::<usize>::from_iter(matches.iter().filter_map(|(_, column)| *column));
+        let first_column = self.columns.iter().position(|name| !name.is_empty())?;
+        let is_aligned = |&(index, column): &(usize, Option<usize>)| column == Some(index);
+        let has_most_names = named_columns.contains(&first_column) && 2 * named_columns.len() > matches.len();
+        let has_only_moved_names = named_columns.len() == matches.len() && !matches.iter().all(is_aligned);
+        let has_id_name = matches.iter().any(|cell| is_aligned(cell) && is_reference_name(&self.columns[cell.0]));
+        (matches.len() > 1 && (has_most_names || has_only_moved_names || has_id_name)).then_some(matches)
     }
 
     fn read_any_row(&mut self) -> Result<Option<Row>, SpreadsheetError> {

@@ -126,6 +126,16 @@ pub fn is_scientific_notation(text: &str) -> bool {
 }
 
 /// A date needs a year of four digits, because no century can be assumed.
+/// Returns whether `cell` is a date with the year last, which may have two digits, and at most a time after it.
+pub fn has_local_date(cell: &str) -> bool {
+    let (date, time) = cell.trim().split_once(' ').unwrap_or((cell.trim(), ":"));
+    let text = date.replace(['/', '.'], "-");
+    let is_match = |format| Date::strptime(format, &text).is_ok();
+    let has_year_last = text.split('-').next().is_some_and(|field| field.len() <= 2);
+    let has_year = text.rsplit('-').next().is_some_and(|field| matches!(field.len(), 2 | 4));
+    has_year_last && has_year && time.contains(':') && ["%d-%m-%Y", "%m-%d-%Y", "%d-%b-%Y"].into_iter().any(is_match)
+}
+
 fn parse_date(cell: &str, order: DateOrder) -> Option<Date> {
     let fields: Vec<_> = cell.split(['-', '/', '.', ' ', ',']).filter(|field| !field.is_empty()).collect();
     let text = fields.join("-");

@@ -5,6 +5,7 @@ use anyhow::{Result, bail};
 use super::CsvOptions;
 use super::cell_type::{CellType, DateOrder, DecimalSeparator};
 use super::serial_dates::SerialDateEvidence;
+use crate::spreadsheet::is_reference_name;
 
 pub struct TypeInference {
     name: String,
@@ -84,9 +85,4 @@ fn suggests_decimal_comma(cell: &str) -> bool {
         && !value.contains(char::is_alphabetic)
         && !has_type(CellType::Number(DecimalSeparator::Point))
         && (has_type(CellType::Number(DecimalSeparator::Comma)) || has_type(CellType::Date(DateOrder::Dmy)))
-}
-
-/// A column such as `patient_id` or `patientId` refers to records, whose ids are text.
-fn is_reference_name(name: &str) -> bool {
-    name.ends_with("Id") || name.rsplit([' ', '_', '-']).next().is_some_and(|word| word.eq_ignore_ascii_case("id"))
 }

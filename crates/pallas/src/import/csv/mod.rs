@@ -14,7 +14,9 @@ use pallas_codec::entry::RecordKey;
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use self::cell_type::{CellType, DateOrder, DecimalSeparator, is_scientific_notation, normalize_cell, normalize_text};
+use self::cell_type::{
+    CellType, DateOrder, DecimalSeparator, has_local_date, is_scientific_notation, normalize_cell, normalize_text,
+};
 use self::footer::FooterDetector;
 use self::inference::TypeInference;
 use self::serial_dates::{DateSystem, refuse_year};
@@ -274,7 +276,8 @@ fn check_export_row(
         let is_exact = index < KEY_COLUMNS.len() || (!may_have_decimal_commas && is_json(cell));
         let is_respelled = match index {
             _ if is_resaved => {
-                is_scientific_notation(cell) || !is_exact && values.any(|json| json.trim_matches('"') != cell.trim())
+                is_scientific_notation(cell)
+                    || !is_exact && (has_local_date(cell) || values.any(|json| json.trim_matches('"') != cell.trim()))
             }
             0 | 1 => is_scientific_notation(cell),
             _ => {

@@ -48,7 +48,7 @@ impl DateSystem {
 /// Fails if `cell` of the column `name` may be a year, which as a serial number is a date of 1905.
 pub fn refuse_year(name: &str, cell: &str) -> Result<()> {
     ensure!(
-        !cell.trim().parse().is_ok_and(|year| (1900..2100).contains(&year)),
+        !parse_serial(cell).is_some_and(|year| year.fract() == 0.0 && (1900.0..2100.0).contains(&year)),
         "{cell:?} in column {name:?} may be a year rather than a serial date; write it as a full date"
     );
     Ok(())
