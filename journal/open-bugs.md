@@ -23,9 +23,3 @@ these by reading, and none has a test.
 
 Gaps in the checks: the simulator treats keyless markers as equivalent, and its signer never takes a falling branch id. The answers
 model does not check the value of `edit_position`, and runs level 4 only together with power losses.
-
-## A gap between the parts of a history
-
-`history_gap_keeps_deleted_record` needs each part to name its predecessor. Three ways were examined and none was built. A new member
-makes the import of 0.3.0 read that line as a plain record, with no message. A line of its own breaks programs that read each line as a
-write. Consecutive positions prove nothing in the export of one collection.

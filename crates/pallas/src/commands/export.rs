@@ -11,7 +11,7 @@ use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, is_reserv
 use pallas_wire::query::ChangeFilter;
 
 use crate::export::Format;
-use crate::export::line::ExportLine;
+use crate::export::line::{ExportLine, Predecessors};
 use crate::export::output::write_file;
 use crate::export::snapshot::{Scope, Snapshot};
 use crate::export::source::Source;
@@ -113,8 +113,8 @@ impl ExportCommand {
         } else {
             let mut write_line = |line: ExportLine<'_>| Ok(line.write_to(&mut output).map(|()| progress.inc(1))?);
             if self.history {
-                self.visit_history(snapshot, &scopes, |entry, base_version| {
-                    write_line(ExportLine::from_entry(entry, base_version))
+                self.visit_history(snapshot, &scopes, |entry, predecessors| {
+                    write_line(ExportLine::from_entry(entry, predecessors))
                 })?;
             } else {
                 snapshot.visit_records(&scopes, |name, record| write_line(ExportLine::from_record(name, record)))?;
@@ -160,7 +160,7 @@ impl ExportCommand {
         &self,
         snapshot: &mut Snapshot,
         scopes: &[Scope],
-        mut visit: impl FnMut(&LogEntry, Option<WritePosition>) -> Result<()>,
+        mut visit: impl FnMut(&LogEntry, Predecessors) -> Result<()>,
     ) -> Result<()> {
         // The default filter passes all but the chunks of attachments.
         let is_whole_site = self.collections.is_empty();

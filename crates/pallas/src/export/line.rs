@@ -14,6 +14,14 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+/// The positions of the last writes before a part of a history. Each is stated once, and lets an import notice a gap.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Predecessors {
+    pub in_record: Option<WritePosition>,
+    pub in_collection: Option<WritePosition>,
+    pub in_site: Option<WritePosition>,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct ExportLine<'a> {
     pub collection: Cow<'a, str>,
@@ -22,6 +30,12 @@ pub struct ExportLine<'a> {
     pub version: Option<WritePosition>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub position: Option<WritePosition>,
+    /// In a part of a site's history, the first imported write names the last one before the part.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub previous_position: Option<WritePosition>,
+    /// As `previous_position`, in a part of one collection's history.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub previous_collection_position: Option<WritePosition>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub write_id: Option<String>,
     /// A name, or a number in a trace.
@@ -49,9 +63,11 @@ impl<'a> ExportLine<'a> {
         Self { op: Some(change.operation), ..Self::from_value(&change.key.collection, &change.key.id, &change.value) }
     }
 
-    pub fn from_entry(entry: &'a LogEntry, base_version: Option<WritePosition>) -> Self {
+    pub fn from_entry(entry: &'a LogEntry, predecessors: Predecessors) -> Self {
         Self {
-            version: base_version,
+            version: predecessors.in_record,
+            previous_position: predecessors.in_site,
+            previous_collection_position: predecessors.in_collection,
             position: Some(entry.position),
             write_id: Some(entry.write_id.to_string()),
             device: Some((*entry.device).into()),
@@ -78,10 +94,19 @@ impl<'a> ExportLine<'a> {
                 "op" => has_content |= serde_json::from_str::<Operation>(json.get()).is_ok(),
                 "value_base64" => has_content = true,
                 "version" | "position" | "write_id" | "device" | "time_ms" | "outcome" => {}
+                "previous_position" | "previous_collection_position" => {}
                 _ => return false,
             }
         }
         key_member_count == 2 && has_content
+    }
+
+    pub fn get_predecessors(&self) -> Predecessors {
+        Predecessors {
+            in_record: self.position.and(self.version),
+            in_collection: self.previous_collection_position,
+            in_site: self.previous_position,
+        }
     }
 
     pub fn decode_value(&self) -> Result<Vec<u8>> {

@@ -9,6 +9,7 @@ use pallas_wire::collection::{
 };
 use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Page, Query, QueryResult, Record};
 
+use super::line::Predecessors;
 use super::source::Source;
 
 /// A collection and an id prefix.
@@ -130,21 +131,31 @@ impl Snapshot {
     }
 
     /// Visits the entries after position `start` that `filter` or one of `attachment_filters` matches, in commit order.
-    /// The first effective write of a record comes with the record's version at `start`. Enrolments are omitted.
+    /// The first imported write, and that of each record, comes with its predecessors at `start`. Enrolments are omitted.
     pub fn visit_entries(
         &mut self,
         filter: &ChangeFilter,
         attachment_filters: &[ChangeFilter],
         start: WritePosition,
-        mut visit: impl FnMut(&LogEntry, Option<WritePosition>) -> Result<()>,
+        mut visit: impl FnMut(&LogEntry, Predecessors) -> Result<()>,
     ) -> Result<()> {
+        let mut previous_position = None;
+        // An import notices missing chunks by their attachment.
+        let has_no_chunks = |filter: &&ChangeFilter| filter.collection.as_deref() != Some(CHUNK_COLLECTION);
+        for filter in std::iter::once(filter).chain(attachment_filters).filter(has_no_chunks) {
+            previous_position = previous_position.max(self.find_last_imported_write(filter, start)?);
+        }
         let create_cursor = |filter| ChangeCursor { filter, entries: VecDeque::new(), next: Some(start) };
         let mut cursors = Vec::from_iter(attachment_filters.iter().map(create_cursor));
         let mut read_page = self.source.scan_history(filter.clone(), start, self.position)?;
         let mut visited_keys = HashSet::new();
         let mut visit_entry = |snapshot: &mut Self, entry: &LogEntry| {
             let is_first = start.0 > 0 && entry.outcome.is_effective() && visited_keys.insert(entry.key.clone());
-            visit(entry, if is_first { snapshot.read_version(&entry.key, start)? } else { None })
+            let in_record = if is_first { snapshot.read_version(&entry.key, start)? } else { None };
+            let position = previous_position.take_if(|_| is_imported(entry));
+            let (in_collection, in_site) =
+                if filter.collection.is_some() { (position, None) } else { (None, position) };
+            visit(entry, Predecessors { in_record, in_collection, in_site })
         };
         while let page @ [_, ..] = &read_page(&mut self.source)?[..] {
             for entry in page.iter().filter(|entry| entry.key.collection != ENROLMENT_COLLECTION) {
@@ -158,6 +169,20 @@ impl Snapshot {
             visit_entry(self, &entry)?;
         }
         Ok(())
+    }
+
+    /// Searches backwards from position `end`, in ranges of growing length.
+    fn find_last_imported_write(&mut self, filter: &ChangeFilter, end: WritePosition) -> Result<Option<WritePosition>> {
+        let (mut end, mut range_length, mut found) = (end.min(self.position), 64, None);
+        while found.is_none() && end.0 > 0 {
+            let start = WritePosition(end.0.saturating_sub(range_length));
+            let mut read_page = self.source.scan_history(filter.clone(), start, end)?;
+            while let page @ [_, ..] = &read_page(&mut self.source)?[..] {
+                found = page.iter().rfind(|entry| is_imported(entry)).map(|entry| entry.position).or(found);
+            }
+            (end, range_length) = (start, 4 * range_length);
+        }
+        Ok(found)
     }
 
     /// Removes the earliest entry of all `cursors`, unless it is after `last_position`.
@@ -189,4 +214,8 @@ impl Snapshot {
         };
         Ok(page.items.first().filter(|record| record.id == key.id).map(|record| record.version))
     }
+}
+
+fn is_imported(entry: &LogEntry) -> bool {
+    entry.outcome.is_effective() && is_portable_collection(&entry.key.collection)
 }

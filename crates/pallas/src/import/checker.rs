@@ -9,6 +9,7 @@ use anyhow::{Result, bail};
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
 use pallas_wire::attachment::AttachmentKey;
+use pallas_wire::collection::get_owning_collection;
 use pallas_wire::record::validate_change;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -52,12 +53,23 @@ struct HistoryTracker {
     /// The index of the first file with each producer, by the hash of its id.
     producer_files: HashMap<u64, u32>,
     last_position: WritePosition,
+    /// The highest position of each collection and its attachments, by the hash of its name.
+    collection_positions: HashMap<u64, WritePosition>,
     /// Whether the current file has shown that it is from the site of an earlier one.
     is_same_site: bool,
     has_write_in_file: bool,
 }
 
 impl HistoryTracker {
+    /// Returns the position of a predecessor of `row` and the lower one at which the earlier rows end, if there is a gap.
+    fn find_gap(&self, row: &Row) -> Option<(WritePosition, WritePosition)> {
+        let (expected, actual) = match row.predecessors.in_site {
+            Some(position) => (position, self.collection_positions.values().max()?),
+            None => (row.predecessors.in_collection?, self.collection_positions.get(&hash_collection(row))?),
+        };
+        (expected > *actual).then_some((expected, *actual))
+    }
+
     /// Returns whether the write of `row` has occurred before.
     fn record_write(&mut self, file_index: u32, row: &Row) -> bool {
         let Some((device, time_ms)) = &row.origin else { return false };
@@ -66,6 +78,8 @@ impl HistoryTracker {
             self.is_same_site = true;
             return false;
         };
+        let collection_position = self.collection_positions.entry(hash_collection(row)).or_default();
+        *collection_position = position.max(*collection_position);
         let seed = xxh3_64_with_seed(&time_ms.to_le_bytes(), position.0);
         let is_repeated = !self.write_hashes.insert(xxh3_64_with_seed(write_id.as_bytes(), seed));
         let producer = write_id.trim_end_matches(|character: char| character.is_ascii_digit());
@@ -79,6 +93,10 @@ impl HistoryTracker {
         (self.last_position, self.has_write_in_file) = (highest, true);
         is_repeated
     }
+}
+
+fn hash_collection(row: &Row) -> u64 {
+    xxh3_64(get_owning_collection(&row.change.key).as_bytes())
 }
 
 impl RowChecker {
@@ -109,6 +127,7 @@ impl RowChecker {
     /// Fails if `row` may belong to another record than the earlier rows with its key. Returns whether it is new.
     fn check_repetition(&mut self, line: u64, row: &Row, allows_repeated_ids: bool) -> Result<bool> {
         let (key, file_index) = (&row.change.key, self.paths.len() as u32 - 1);
+        let history_gap = self.history.find_gap(row);
         let is_repeated_write = self.history.record_write(file_index, row);
         let current = PreviousRow {
             file_index,
@@ -123,6 +142,18 @@ impl RowChecker {
         {
             self.descriptors.push((key_hash, (hash_key(&RecordKey { collection, id }), file_index)));
         }
+        let record_gap = row.predecessors.in_record.and_then(|expected| {
+            let actual = self.previous_rows.get(&key_hash)?.exported_position;
+            (actual.0 > 0 && expected > actual).then_some((expected, actual))
+        });
+        if let Some((WritePosition(expected), WritePosition(actual))) = record_gap.or(history_gap) {
+            self.rejected_records.insert((key_hash, file_index));
+            bail!(
+                "a part of the history is missing: this write to id {:?} follows that at position {expected}, but the \
+                 earlier files end at position {actual}; pass all parts in their order",
+                key.id
+            );
+        }
         let previous = match self.previous_rows.entry(key_hash) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
@@ -134,21 +165,9 @@ impl RowChecker {
         let (is_same_file, has_history) =
             (previous.file_index == file_index, previous.is_history || current.is_history);
         let previous_position = previous.exported_position;
-        if let Some(base_version) =
-            row.base_version.filter(|&version| previous_position.0 > 0 && version > previous_position)
-        {
-            self.rejected_records.insert((key_hash, file_index));
-            bail!(
-                "a part of the history is missing: this write to id {:?} follows that at position {}, but the earlier \
-                 files end at position {}; pass all parts in their order",
-                key.id,
-                base_version.0,
-                previous_position.0
-            );
-        }
         let is_same_record = match has_history {
             true if !is_in_order || self.rejected_records.contains(&(key_hash, file_index)) => false,
-            true if row.base_version == Some(previous_position) => true,
+            true if row.predecessors.in_record == Some(previous_position) => true,
             true => is_same_file || row.is_edit() || (previous.is_history && self.history.is_same_site),
             false => previous.value_hash == current.value_hash,
         };

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use indexmap::IndexMap;
 use pallas_codec::entry::{Operation, Outcome, RecordKey};
 use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
+use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::{
     ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, ERASURE_COLLECTION, RESOLVED_CONFLICT_COLLECTION,
     is_portable_collection, is_reserved_collection,
@@ -24,7 +25,7 @@ pub fn convert_export_line(line: ExportLine<'_>, input: &Input, options: &RowOpt
         return Ok(None);
     }
     ensure!(is_portable_collection(&line.collection), "collection name {:?} is reserved", line.collection);
-    let value = line.decode_value()?;
+    let (value, predecessors) = (line.decode_value()?, line.get_predecessors());
     let key = RecordKey { collection: line.collection.into(), id: line.id.into() };
     let mut change = Change::new(key, line.op.unwrap_or(Operation::Put), value);
     if let Some(collection) = &options.collection {
@@ -38,13 +39,7 @@ pub fn convert_export_line(line: ExportLine<'_>, input: &Input, options: &RowOpt
         None => (format!("{device} ({})", input.get_stem().unwrap_or("-")).into(), 0),
     });
     let (exported_position, exported_write_id) = (line.position.or(line.version), line.write_id);
-    Ok(Some(Row {
-        exported_position,
-        exported_write_id,
-        base_version: line.position.and(line.version),
-        origin,
-        ..Row::new(change)
-    }))
+    Ok(Some(Row { exported_position, exported_write_id, predecessors, origin, ..Row::new(change) }))
 }
 
 /// Moves a record, or a part of one of its attachments, to `collection`.
@@ -55,7 +50,7 @@ fn rename_collection(Change { key, operation, value, .. }: &mut Change, collecti
         (&*key.collection, key.id.split_once('\0'))
     {
         key.id = format!("{collection}\0{suffix}");
-        if key.collection == ATTACHMENT_COLLECTION && *operation == Operation::Put {
+        if *operation == Operation::Put && Attachment::parse(key, value).is_some() {
             let mut descriptor: IndexMap<String, Value> = serde_json::from_slice(value)?;
             descriptor.insert("collection".to_owned(), collection.into());
             *value = serde_json::to_vec(&descriptor)?.into();

@@ -18,10 +18,11 @@ pub mod trace;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
@@ -35,6 +36,7 @@ use self::csv::{CsvOptions, Table};
 use self::generated_ids::IdAssignment;
 use self::input::Input;
 use crate::export::Format;
+use crate::export::line::Predecessors;
 
 /// How rows become records.
 #[derive(Args, Debug, Default)]
@@ -81,8 +83,7 @@ pub struct Row {
     /// The position of the write, or the version of the record, in the site that exported it.
     exported_position: Option<WritePosition>,
     exported_write_id: Option<String>,
-    /// The version that the record had in that site before this part of its history.
-    base_version: Option<WritePosition>,
+    predecessors: Predecessors,
     /// The device and time of a write from an exported history.
     pub origin: Option<(Arc<str>, i64)>,
     /// Present with --generate-ids.
@@ -105,7 +106,7 @@ impl Row {
             change,
             exported_position: None,
             exported_write_id: None,
-            base_version: None,
+            predecessors: Predecessors::default(),
             origin: None,
             content_hash: None,
         }
@@ -160,6 +161,27 @@ impl<'a> Source<'a> {
         let format = format.map_or_else(|| input.detect_format(), Ok)?;
         let table = (format == Format::Csv).then(|| Table::analyze(&input, options)).transpose()?;
         Ok(Self { ids: IdAssignment::new(&input, options).into(), input, options, table })
+    }
+
+    /// Fails if the parts of one table, such as `NAME.csv.001`, differ in their headers. A part may have none of its own.
+    pub fn check_table_parts(sources: &[Self]) -> Result<()> {
+        let mut first_parts = HashMap::new();
+        for Self { input, table, .. } in sources {
+            let Some(Table::Spreadsheet { columns, .. }) = table else { continue };
+            let Some(stem) = input.get_stem().filter(|stem| Format::from_path(Path::new(stem)).is_some()) else {
+                continue;
+            };
+            let names = Vec::from_iter(columns.iter().map(|(name, _)| name));
+            let (path, first_names) =
+                first_parts.entry((input.path.parent(), stem)).or_insert((&input.path, names.clone()));
+            ensure!(
+                names == *first_names,
+                "{} does not start with the header of {}; join the parts into one file",
+                input.path.display(),
+                path.display()
+            );
+        }
+        Ok(())
     }
 
     /// Returns the first good row of each file name among `sources`.

@@ -62,3 +62,16 @@ fn a_row_keeps_its_id_once_its_serial_date_is_converted() {
     assert_eq!(run_import(&site, arguments), [1, 0, 1]);
     assert_eq!(run_import(&site, arguments), [0, 1, 1]);
 }
+
+#[test]
+fn a_part_of_a_table_without_its_header_is_refused() {
+    let site = Site::create();
+    let header = "name,village,sex\n";
+    write_file(&site, "people.csv.000", format!("{header}Ana,Kisumu,F\nBo,Siaya,M\n"));
+    let (rows, command) =
+        ("Cy,Kisumu,M\nDi,Siaya,F\nEd,Siaya,M\n", "import --dry-run --generate-ids people.csv.000 people.csv.001");
+    write_file(&site, "people.csv.001", rows);
+    site.assert_command_fails(command, "does not start with the header");
+    write_file(&site, "people.csv.001", format!("{header}{rows}"));
+    assert_eq!(site.run_command(command).lines().count(), 5);
+}

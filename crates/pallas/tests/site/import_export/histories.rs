@@ -96,3 +96,48 @@ fn a_history_continues_the_attachments_of_an_export_of_records() {
 
     assert_eq!(devices[2].read_attachment("copy/1/attachments/photo"), Some(b"second".to_vec()));
 }
+
+#[test]
+fn a_missing_part_is_refused_although_no_later_part_edits_its_records() {
+    let (site, _primary, devices) = Site::start(7);
+    for key in ["stock/soap", "stock/recalled", "beds/1"] {
+        devices[0].save_write("PUT", key, &json!({}));
+    }
+    devices[0].save_write("DELETE", "stock/recalled", &Value::Null);
+    // The last write of `stock` is beyond the first range that the export searches.
+    (0..70).for_each(|index| drop(devices[0].save_write("PUT", &format!("visits/{index}"), &json!({}))));
+    devices[0].save_write("PUT", "stock/gauze", &json!({}));
+    devices[0].save_write("PUT", "beds/2", &json!({}));
+    for selection in ["", "--collection stock", "--collection beds --collection stock"] {
+        for (name, range) in [("a", "--as-of 3"), ("b", "--after 3 --as-of 74"), ("c", "--after 74")] {
+            site.run_command(&format!("export --data-dir primary --history {selection} {range} --output {name}"));
+        }
+        write_file(
+            &site,
+            "joined",
+            ["a", "c"].map(|name| std::fs::read_to_string(site.get_path(name)).unwrap()).concat(),
+        );
+        for files in ["a c", "joined"] {
+            site.assert_command_fails(&format!("import --dry-run {files}"), "a part of the history is missing");
+        }
+        for files in ["a b c", "b c", "c"] {
+            site.run_command(&format!("import --dry-run {files}"));
+        }
+    }
+    site.run_command("export --data-dir primary --history --collection beds --as-of 3 --output beds");
+    site.run_command("export --data-dir primary --history --collection stock --after 74 --output stock");
+    site.run_command("import --dry-run beds stock");
+}
+
+#[test]
+fn an_erasure_in_the_exported_collection_removes_no_attachment_from_its_copy() {
+    let (site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    devices[0].save_attachment("patients/1/attachments/photo", b"image".to_vec());
+    site.run_command("export --data-dir primary --history --output history");
+    site.run_command("erase --fleet-dir fleet --site north --data-dir primary patients 1");
+
+    run_import(&site, "--data-dir primary --collection copy history");
+
+    assert_eq!(devices[1].read_attachment("copy/1/attachments/photo"), Some(b"image".to_vec()));
+}
