@@ -207,10 +207,11 @@ impl Device {
     ) -> Result<Answer<Option<Attachment>>, ClientError> {
         let descriptor_key = create_valid_descriptor_key(key)?;
         let is_recreation_pending = self.wait_for_recreation(key.create_record_key(), consistency).await?;
-        let mut answer = self.get(ATTACHMENT_COLLECTION, &descriptor_key.id, consistency).await?;
+        let (reader, deferred_reads) = self.defer_reads();
+        let answer = reader.get(ATTACHMENT_COLLECTION, &descriptor_key.id, consistency).await?;
         if answer.value.is_some() && self.is_record_deleted(key.create_record_key(), consistency, answer.source).await?
         {
-            answer.value = None;
+            return answer.try_map(|_| Ok(None));
         } else if (&answer.value, answer.source) == (&None, Source::Local) {
             let key = key.clone();
             if self
@@ -222,7 +223,9 @@ impl Device {
         } else if answer.value.is_none() && is_recreation_pending {
             return Err(ClientError::Timeout);
         }
-        answer.try_map(|record| record.map(parse_descriptor).transpose())
+        let answer = answer.try_map(|record| record.map(parse_descriptor).transpose())?;
+        deferred_reads.record_reads().await;
+        Ok(answer)
     }
 
     /// Lists the descriptors of a record's attachments, in the order of their names.
@@ -235,16 +238,19 @@ impl Device {
         validate_record_key(collection, id)?;
         let consistency = options.consistency;
         let is_recreation_pending = self.wait_for_recreation(create_key(collection, id), consistency).await?;
-        let mut answer = self.list(ATTACHMENT_COLLECTION, &create_descriptor_prefix(collection, id), options).await?;
+        let (reader, deferred_reads) = self.defer_reads();
+        let mut answer = reader.list(ATTACHMENT_COLLECTION, &create_descriptor_prefix(collection, id), options).await?;
+        answer.is_complete &= !is_recreation_pending;
         if !answer.value.items.is_empty()
             && self.is_record_deleted(create_key(collection, id), consistency, answer.source).await?
         {
-            answer.value = Page { items: Vec::new(), next: None };
+            return answer.try_map(|_| Ok(Page { items: Vec::new(), next: None }));
         }
-        answer.is_complete &= !is_recreation_pending;
-        answer.try_map(|Page { items, next }| {
+        let answer = answer.try_map(|Page { items, next }| {
             Ok(Page { items: items.into_iter().map(parse_descriptor).collect::<Result<_, _>>()?, next })
-        })
+        })?;
+        deferred_reads.record_reads().await;
+        Ok(answer)
     }
 
     /// A server hides the attachments of a deleted record until it has saved the write that creates it again. Returns

@@ -1,6 +1,7 @@
 //! The API that apps call.
 
 mod attachments;
+mod deferred_reads;
 mod feeds;
 mod findings;
 mod indexes;
@@ -17,6 +18,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 pub use self::attachments::{
     ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey, AttachmentUpload, MAX_ATTACHMENT_BYTES,
 };
+pub use self::deferred_reads::DeferredReads;
+use self::deferred_reads::UnrecordedVersions;
 pub use self::feeds::ChangeFeed;
 pub use self::findings::list_figures;
 pub use self::reads::{Answer, ConflictPage, EntryPage, ListOptions, RecordPage};
@@ -32,6 +35,8 @@ pub struct Device {
     commands: mpsc::Sender<Command>,
     status: watch::Receiver<Status>,
     network: NetworkMonitor,
+    /// Set on a handle from [`Self::defer_reads`].
+    unrecorded_versions: Option<UnrecordedVersions>,
 }
 
 pub fn create_key(collection: &str, id: &str) -> RecordKey {
@@ -44,7 +49,7 @@ impl Device {
     /// Connections run on the caller's tokio runtime, which may be single-threaded; storage has a thread of its own.
     pub async fn open(options: DeviceOptions) -> Result<Self, OpenError> {
         let (commands, status, network) = start_driver(options).await?;
-        Ok(Self { commands, status, network })
+        Ok(Self { commands, status, network, unrecorded_versions: None })
     }
 
     /// Closes the device for all clones, and waits until its data directory can be opened again.

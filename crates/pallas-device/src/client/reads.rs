@@ -1,7 +1,5 @@
 //! Reads of records, lists and log entries.
 
-use std::sync::Arc;
-
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_device_core::{ClientError, Consistency, PartialPages, Read, ReadOutput, ReadValue, RecordView, Source};
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
@@ -174,17 +172,7 @@ impl Device {
     pub(super) async fn run_read(&self, read: Read) -> Result<Answer<ReadValue>, ClientError> {
         let ReadOutput { value, source, position, is_complete, shown_versions } =
             self.send_command(read.timeout + STORAGE_TIMEOUT, |responder| Command::Read(read, responder)).await?;
-        if !shown_versions.is_empty() {
-            // Cancelling this call drops `call_guard`. The app then never gets the answer, so it has not seen it.
-            let call_guard = Arc::new(());
-            let call = Arc::downgrade(&call_guard);
-            let record_read = self.call_engine(move |engine| match call.upgrade() {
-                Some(_) => Ok(engine.machine.record_read(&mut engine.store, &shown_versions)?),
-                None => Ok(()),
-            });
-            // A failed commit may still have stored the versions, so the app gets the answer in either case.
-            _ = record_read.await;
-        }
+        self.record_read(shown_versions).await;
         Ok(Answer { value, source, position, is_complete })
     }
 }

@@ -11,12 +11,13 @@ use axum::response::IntoResponse;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
 use pallas_device::{
-    Attachment, AttachmentKey, AttachmentUpload, ClientError, Consistency, Device, ListOptions, RecordKey,
+    Attachment, AttachmentKey, AttachmentUpload, ClientError, Consistency, DeferredReads, Device, ListOptions,
+    RecordKey,
 };
 use serde::Deserialize;
 use serde_json::json;
 
-use super::extract::{NoParameters, Path, Query, read_chunk};
+use super::extract::{NoParameters, Path, Query, Reader, read_chunk};
 use super::reads::{GetParameters, Limit};
 use super::representation::respond_with_page;
 use super::writes::{AwaitedState, WaitParameters};
@@ -109,7 +110,7 @@ pub struct AttachmentListParameters {
 }
 
 pub async fn list_attachments(
-    State(device): State<Device>,
+    Reader(device): Reader,
     Path(key): Path<RecordKey>,
     Query(AttachmentListParameters { after, limit, consistency }): Query<AttachmentListParameters>,
 ) -> ApiResult {
@@ -118,14 +119,16 @@ pub async fn list_attachments(
 }
 
 pub async fn get_attachment(
-    State(device): State<Device>,
+    Reader(device): Reader,
     Path(key): Path<AttachmentKey>,
     Query(parameters): Query<GetParameters>,
     request_headers: HeaderMap,
 ) -> ApiResult {
-    let attachment = device.get_attachment(&key, parameters.consistency).await?.value;
-    let attachment =
-        attachment.ok_or_else(|| ClientError::NotFound(format!("the record has no attachment {:?}", key.name)))?;
+    let (reader, deferred_reads) = device.defer_reads();
+    let Some(attachment) = reader.get_attachment(&key, parameters.consistency).await?.value else {
+        deferred_reads.record_reads().await;
+        return Err(ClientError::NotFound(format!("the record has no attachment {:?}", key.name)).into());
+    };
     let mut headers = create_download_headers(&attachment);
     let requested_range = parse_range(&request_headers, headers.typed_get(), attachment.size)?;
     let range = requested_range.clone().unwrap_or(0..attachment.size);
@@ -136,20 +139,30 @@ pub async fn get_attachment(
         let content_range = ContentRange::bytes(range.start as u64..range.end as u64, attachment.size as u64);
         headers.typed_insert(content_range.expect("`parse_range` returns no empty range"));
     }
-    Ok((status, headers, stream_range(device, attachment, range).await?).into_response())
+    Ok((status, headers, stream_range(device, attachment, range, deferred_reads).await?).into_response())
 }
 
 /// Reads the first chunk before the response starts, so that an attachment which is not cached gets a proper error.
-async fn stream_range(device: Device, attachment: Attachment, range: Range<usize>) -> ApiResult<Body> {
-    let state = (device, attachment, range, Duration::ZERO);
-    let mut chunks = Box::pin(stream::try_unfold(state, async |(device, attachment, mut range, timeout)| {
-        if range.is_empty() {
+/// `deferred_reads` count as seen with the last chunk of `range`.
+async fn stream_range(
+    device: Device,
+    attachment: Attachment,
+    range: Range<usize>,
+    deferred_reads: DeferredReads,
+) -> ApiResult<Body> {
+    let state = Some((device, attachment, range, deferred_reads, Duration::ZERO));
+    let mut chunks = Box::pin(stream::try_unfold(state, async |state| {
+        let Some((device, attachment, mut range, deferred_reads, timeout)) = state else {
             return Ok::<_, ClientError>(None);
-        }
+        };
         let mut chunk = read_chunk_with_retries(&device, &attachment, range.start, timeout).await?;
         chunk.truncate(range.len());
         range.start += chunk.len();
-        Ok(Some((chunk, (device, attachment, range, CHUNK_RETRY_TIMEOUT))))
+        if range.is_empty() {
+            deferred_reads.record_reads().await;
+            return Ok(Some((chunk, None)));
+        }
+        Ok(Some((chunk, Some((device, attachment, range, deferred_reads, CHUNK_RETRY_TIMEOUT)))))
     }));
     let first_chunk = chunks.try_next().await?;
     let chunks = chunks.inspect_err(|error| tracing::warn!(%error, "aborting a download"));

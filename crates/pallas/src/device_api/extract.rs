@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream, Bytes};
 use axum::extract::FromRequestParts;
+use axum::http::Method;
 use axum::http::request::Parts;
 use futures_util::TryStreamExt;
-use pallas_device::ClientError;
+use pallas_device::{ClientError, Device};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -56,6 +57,17 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
         let query = Vec::from_iter(pairs.filter(|pair| !OPTIONAL_EMPTY_PARAMETERS.contains(pair))).join("&");
         let uri = format!("/?{query}").parse().map_err(ApiError::from_invalid_request)?;
         Ok(Self(axum::extract::Query::try_from_uri(&uri).map_err(ApiError::from_invalid_request)?.0))
+    }
+}
+
+/// The device, for a handler that reads records. The response to `HEAD` has no body, so its reads do not count as seen.
+pub struct Reader(pub Device);
+
+impl FromRequestParts<Device> for Reader {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, device: &Device) -> ApiResult<Self> {
+        Ok(Self(if parts.method == Method::HEAD { device.defer_reads().0 } else { device.clone() }))
     }
 }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::extract::{NoParameters, Path, Query, read_settings};
+use super::extract::{NoParameters, Path, Query, Reader, read_settings};
 use super::reads::{Limit, PageParameters};
 use super::representation::{RecordBody, respond_with_page};
 use super::writes::WaitParameters;
@@ -145,16 +145,13 @@ pub async fn drop_index(
     wait.respond(&device, device.drop_index(&name).await?).await
 }
 
-pub async fn list_indexes(
-    State(device): State<Device>,
-    Query(page): Query<PageParameters<Option<String>>>,
-) -> ApiResult {
+pub async fn list_indexes(Reader(device): Reader, Query(page): Query<PageParameters<Option<String>>>) -> ApiResult {
     let options = ListOptions { after: page.after, limit: page.limit.into(), ..ListOptions::default() };
     Ok(respond_with_page(device.list_indexes(options).await?, RecordBody::from))
 }
 
 pub async fn query_index(
-    State(device): State<Device>,
+    Reader(device): Reader,
     Path(name): Path<String>,
     Query(parameters): Query<IndexParameters>,
 ) -> ApiResult {

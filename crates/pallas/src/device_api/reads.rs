@@ -1,15 +1,12 @@
 //! Reads of records, lists, history, changes and conflicts.
 
 use axum::Json;
-use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use pallas_device::{
-    Answer, ChangeFilter, ClientError, Consistency, Device, ListOptions, RecordKey, SortOrder, WritePosition,
-};
+use pallas_device::{Answer, ChangeFilter, ClientError, Consistency, ListOptions, RecordKey, SortOrder, WritePosition};
 use serde::Deserialize;
 
-use super::extract::{Path, Query};
+use super::extract::{Path, Query, Reader};
 use super::representation::{ConflictBody, EntryBody, RecordBody, SourcedBody, respond_with_page};
 use super::{ApiError, ApiResult};
 
@@ -64,7 +61,7 @@ impl ChangeParameters {
 }
 
 pub async fn get_record(
-    State(device): State<Device>,
+    Reader(device): Reader,
     Path(key): Path<RecordKey>,
     Query(parameters): Query<GetParameters>,
 ) -> ApiResult {
@@ -78,7 +75,7 @@ pub async fn get_record(
 }
 
 pub async fn list_records(
-    State(device): State<Device>,
+    Reader(device): Reader,
     Path(collection): Path<String>,
     Query(parameters): Query<ListParameters>,
 ) -> ApiResult {
@@ -88,7 +85,7 @@ pub async fn list_records(
 }
 
 pub async fn list_history(
-    State(device): State<Device>,
+    Reader(device): Reader,
     Path(key): Path<RecordKey>,
     Query(page): Query<PageParameters<WritePosition>>,
 ) -> ApiResult {
@@ -98,12 +95,12 @@ pub async fn list_history(
     ))
 }
 
-pub async fn list_changes(State(device): State<Device>, Query(page): Query<ChangeParameters>) -> ApiResult {
+pub async fn list_changes(Reader(device): Reader, Query(page): Query<ChangeParameters>) -> ApiResult {
     let answer = device.list_changes(page.create_filter(), page.after.unwrap_or_default(), page.limit.into()).await?;
     Ok(respond_with_page(answer, EntryBody::from))
 }
 
-pub async fn list_conflicts(State(device): State<Device>, Query(page): Query<ChangeParameters>) -> ApiResult {
+pub async fn list_conflicts(Reader(device): Reader, Query(page): Query<ChangeParameters>) -> ApiResult {
     let answer = device.list_conflicts(page.create_filter(), page.after.unwrap_or_default(), page.limit.into()).await?;
     Ok(respond_with_page(answer, ConflictBody::from))
 }

@@ -33,5 +33,6 @@ mod space;
 mod status;
 mod status_findings;
 mod system;
+mod unseen_reads;
 mod uploads;
 mod wrong_peers;
