@@ -10,9 +10,14 @@ use crate::options::OpenError;
 /// Two copies, because the outbox would be stranded without this key.
 const CURRENT_FILES: [&str; 2] = ["credential", "credential-copy"];
 
-/// Returns the credential of the last invitation that `directory` was opened with.
-pub fn find_current_credential(directory: &DataDirectory) -> Option<Credential> {
-    CURRENT_FILES.iter().find_map(|name| Credential::load(&directory.join(name), Role::Device).ok())
+/// The first credential that was replaced. A store of an earlier release takes its member key from it, and may fail to
+/// commit that key in the start that replaces the credential.
+const ORIGINAL_FILE: &str = "credential-original";
+
+/// Returns the first credential that was replaced in `directory`, or else that of its last invitation.
+pub fn find_original_credential(directory: &DataDirectory) -> Option<Credential> {
+    let mut names = [ORIGINAL_FILE].into_iter().chain(CURRENT_FILES);
+    names.find_map(|name| Credential::load(&directory.join(name), Role::Device).ok())
 }
 
 /// Returns the stored credential that stems from the same invitation as `new_credential`, or else `new_credential`.
@@ -31,6 +36,9 @@ pub fn load_or_save_credential(directory: &DataDirectory, new_credential: Creden
     };
     for replaced in copies.iter().flatten().filter(|copy| copy.peer().invitation != credential.peer().invitation) {
         replaced.save(&get_archive_path(directory, replaced))?;
+        if !directory.join(ORIGINAL_FILE).exists() {
+            replaced.save(&directory.join(ORIGINAL_FILE))?;
+        }
     }
     for (path, copy) in paths.iter().zip(&copies) {
         if copy.as_ref().is_none_or(|copy| copy.peer().key != credential.peer().key) {

@@ -9,7 +9,7 @@ use pallas_net::files::FileError;
 use pallas_net::{Credential, CredentialError, DataDirectory, DataDirectoryError, DeviceNetworkOptions, NetworkError};
 use pallas_wire::identity::Role;
 
-use crate::credential_files::{find_current_credential, load_or_save_credential};
+use crate::credential_files::{find_original_credential, load_or_save_credential};
 
 pub const DEFAULT_STORAGE_CAP_BYTES: u64 = 128_000_000;
 pub const MIN_STORAGE_CAP_BYTES: u64 = 1_000_000;
@@ -63,7 +63,7 @@ impl DeviceOptions {
     }
 
     /// Locks the data directory, and replaces an invitation with the device's own credential. Also returns the
-    /// key that the directory's last invitation gave.
+    /// key that the directory had before 0.4 first replaced its credential.
     pub(crate) fn open_directory(&mut self) -> Result<(DataDirectory, Option<SigningKey>), OpenError> {
         if self.storage_cap_bytes < MIN_STORAGE_CAP_BYTES {
             return Err(OpenError::StorageCapTooSmall(self.storage_cap_bytes));
@@ -77,10 +77,38 @@ impl DeviceOptions {
         }
         self.credential.require_role(Role::Device)?;
         let directory = DataDirectory::open(&self.data_directory, &self.credential, DIRECTORY_FORMAT_VERSION)?;
-        let previous_key = find_current_credential(&directory).map(|credential| credential.signing_key().clone());
+        let previous_key = find_original_credential(&directory).map(|credential| credential.signing_key().clone());
         if is_invitation {
             self.credential = load_or_save_credential(&directory, self.credential.clone())?;
         }
         Ok((directory, previous_key))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pallas_net::fleet::FleetDirectory;
+    use pallas_wire::identity::Access;
+
+    use super::*;
+
+    #[test]
+    fn the_previous_key_outlasts_a_start_that_replaces_the_credential_and_commits_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let fleet = FleetDirectory::create(&directory.path().join("fleet")).unwrap();
+        fleet.create_site("north").unwrap();
+        let administrator = fleet.issue_credential("north", Role::Administrator, "admin", Access::default()).unwrap();
+        let [first, second, third] =
+            [(); 3].map(|()| administrator.create_invitation("phone", Access::default()).unwrap());
+        let open_directory = |invitation: &Credential| {
+            let mut options = DeviceOptions::new(invitation.clone(), directory.path().join("phone"));
+            let previous_key = options.open_directory().unwrap().1.map(|key| key.public_key());
+            (options.credential.peer().key, previous_key)
+        };
+        let (member_key, _) = open_directory(&first);
+
+        for invitation in [&second, &second, &third, &third] {
+            assert_eq!(open_directory(invitation).1, Some(member_key));
+        }
     }
 }
