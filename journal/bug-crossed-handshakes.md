@@ -6,7 +6,7 @@ the devices voted and answered heartbeats, but discarded every read of a fragmen
 **Cause.** Each side used the connection with its own higher id, and the two sides had numbered them in opposite orders.
 
 **Fix.** The device chooses, and the server follows (rule S10). Whenever a member gains a further connection, the server
-reads a missing fragment on each, which devices of every release answer only on the one in use. The cost is one small
+[lists an empty page](bug-cancelled-session-probe.md) on each, which devices of every release answer only on the one in use. The cost is one small
 exchange on each connection.
 
 **Test.** `a_spare_rebuilds_although_each_side_takes_another_connection_for_the_newer`.

@@ -257,8 +257,8 @@ impl Leadership {
             }
             DeviceBody::Acceptor(response) => self.handle_response(context, member, response),
             DeviceBody::Holder(HolderResponse::Padding(_)) => self.link_prober.finish_probe(context, member),
-            DeviceBody::Holder(HolderResponse::Data { request_id, .. })
-                if self.roster.is_session_probe(connection, request_id) =>
+            DeviceBody::Holder(HolderResponse::Inventory { start, .. })
+                if self.roster.is_session_probe(connection, start) =>
             {
                 self.roster.finish_session_probe(context, connection, member)
             }

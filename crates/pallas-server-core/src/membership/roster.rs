@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use pallas_codec::hash::Hash;
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::client_message::ClientReply;
 use pallas_wire::compatibility::Feature;
@@ -72,8 +73,8 @@ pub struct Roster {
     epoch: Epoch,
     contacts: BTreeMap<Member, Contact>,
     members: BTreeMap<ConnectionId, Member>,
-    /// The request id of each unanswered session probe. A device answers only on the connection that it uses (rule S10).
-    session_probes: BTreeMap<ConnectionId, u64>,
+    /// The start of each unanswered session probe. A device answers only on the connection that it uses (rule S10).
+    session_probes: BTreeMap<ConnectionId, FragmentId>,
     /// Whether the server is in contact with a voter quorum, as its heartbeats state (rule S2).
     pub has_quorum: bool,
     /// Whether its heartbeats invite other candidates, whose disks may have what the devices lack (rule S2).
@@ -148,18 +149,18 @@ impl Roster {
         }
         let connections = self.list_connections(member);
         if connections.len() > 1 {
-            // Every release answers the read of a missing fragment. The archive's request ids count up from 1.
-            let request_id = u64::MAX - connection.0;
+            // Every release lists the empty page after its last fragment, and `CancelReads` does not discard that answer.
+            let mut start = FragmentId { stripe: Hash([u8::MAX; 32]), ..FragmentId::default() };
+            start.stripe.0[24..].copy_from_slice(&connection.0.to_be_bytes());
             for probed in connections {
-                let probe = HolderRequest::Read { request_id, id: FragmentId::default(), offset: 0, length: 0 };
-                self.session_probes.insert(probed, request_id);
-                context.send_fenced(probed, self.epoch, ServerBody::Holder(probe));
+                self.session_probes.insert(probed, start);
+                context.send_fenced(probed, self.epoch, ServerBody::Holder(HolderRequest::List { start }));
             }
         }
     }
 
-    pub fn is_session_probe(&self, connection: ConnectionId, request_id: u64) -> bool {
-        self.session_probes.get(&connection) == Some(&request_id)
+    pub fn is_session_probe(&self, connection: ConnectionId, start: FragmentId) -> bool {
+        self.session_probes.get(&connection) == Some(&start)
     }
 
     /// Returns false if the device may have moved to another of its connections.

@@ -16,6 +16,7 @@ use pallas_wire::message::{DeviceMessage, ServerBody, ServerMessage};
 use pallas_wire::query::Query;
 use pallas_wire::register::RegisterValue;
 use pallas_wire::time::Instant;
+use pallas_wire::transport::Priority;
 use pallas_wire::write::Write;
 
 use super::device_node::DeviceNode;
@@ -51,6 +52,8 @@ pub struct Cluster {
     pub sent_counts: BTreeMap<usize, usize>,
     /// How long each device takes to store a fragment of a stripe.
     pub store_delay: Option<Duration>,
+    /// The connection on which a device's transport discards the cancellable messages, as after a `CancelReads`.
+    pub cancelled_connection: Option<ConnectionId>,
     delayed_stores: VecDeque<(Instant, (ConnectionId, ServerMessage))>,
     links: BTreeMap<ConnectionId, Link>,
     /// Pairs of connections, in both directions, whose ids the device has in the opposite order.
@@ -207,7 +210,9 @@ impl Cluster {
             while let Some((connection, message)) = self.devices[device].acceptor.poll_message() {
                 *self.sent_counts.entry(device).or_default() += 1;
                 let connection = self.translate_id(connection);
-                if let Some(link) = self.links.get(&connection) {
+                let is_cancelled =
+                    self.cancelled_connection == Some(connection) && message.priority() == Priority::Cancellable;
+                if let Some(link) = self.links.get(&connection).filter(|_| !is_cancelled) {
                     let encoded = message.encode();
                     if let Some(sample) = CostSample::simulate(encoded.len() as u64, Duration::ZERO) {
                         self.servers[link.server].machine.record_link_cost(self.now, connection, sample);

@@ -42,3 +42,18 @@ fn a_device_saves_writes_after_the_newer_of_its_connections_has_ended() {
     let write = cluster.save_write(0);
     assert_eq!(cluster.get_log(0), [write.id]);
 }
+
+#[test]
+fn a_cancellation_of_reads_does_not_leave_the_server_on_the_unused_connection() {
+    let mut cluster = Cluster::start_site(DEVICE_COUNT as u8);
+    cluster.disconnect_devices(&[0]);
+    let unused = cluster.connect_twice(0, 0, true);
+    cluster.cancelled_connection = Some(ConnectionId(unused.0 - 1));
+    cluster.run_for_seconds(1);
+    cluster.cancelled_connection = None;
+
+    // A seal now needs device 0, which stores fragments only from the connection that it uses.
+    cluster.disconnect_devices(&[1, 2]);
+    cluster.save_write(0);
+    cluster.wait_until_sealed(0);
+}
