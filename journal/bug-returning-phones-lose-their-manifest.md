@@ -9,6 +9,6 @@ drain.
 **Fix.** The root and the pages are repaired during that period too. Until then, a returning device that has a value
 gets no newer one. That includes a voter, and any device with an older value while a spare lacks the statistics.
 A voter gets a proposal only if the others are no quorum, or have not committed it within 1 s: repair itself needs commits.
-If a flood follows within seconds, such a voter's older value is gone, and the rollback needs that of any other device.
+Such a voter [retains its older value](bug-needed-voter-loses-its-value.md).
 
 **Test.** `returning_devices_keep_their_value_until_they_hold_the_newer_manifest`, and `server/tests/returns.rs` for voters.

@@ -52,6 +52,8 @@ pub(crate) struct Session {
     pub incompatible_servers: Vec<Arc<str>>,
     /// The number of reports that the device has sent on this connection.
     pub report_count: u64,
+    /// The older value that the device has reported as retained. Only a rollback may adopt it (rule D3).
+    pub retained_value: Option<Arc<RegisterValue>>,
 }
 
 impl Session {
@@ -67,6 +69,7 @@ impl Session {
             other_servers: Vec::new(),
             incompatible_servers: Vec::new(),
             report_count: 0,
+            retained_value: None,
         }
     }
 
@@ -224,7 +227,9 @@ impl RosterContext for Context {
 /// Returns the size of `body` and its answer, if it is of a kind that goes to many devices at once.
 fn estimate_broadcast_bytes(body: &ServerBody) -> Option<u64> {
     match body {
-        ServerBody::Acceptor(AcceptorRequest::Accept(_) | AcceptorRequest::UpdateMembership(_)) => Some(6_000),
+        ServerBody::Acceptor(
+            AcceptorRequest::Accept(_) | AcceptorRequest::AcceptAndRetain(_) | AcceptorRequest::UpdateMembership(_),
+        ) => Some(6_000),
         ServerBody::Acceptor(AcceptorRequest::AdviseLink(_)) | ServerBody::Client(_) => Some(300),
         ServerBody::Acceptor(_) | ServerBody::Holder(_) => None,
     }

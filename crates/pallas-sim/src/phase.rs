@@ -64,7 +64,9 @@ impl Phase {
                     AcceptorRequest::FetchTail { .. } => Self::TailFetch,
                     AcceptorRequest::Append { .. } if committed?.version().epoch < *epoch => Self::TailRewrite,
                     AcceptorRequest::TrimTail(_) => Self::TailDeletion,
-                    AcceptorRequest::Accept(value) => Self::classify_proposal(value, committed?),
+                    AcceptorRequest::Accept(value) | AcceptorRequest::AcceptAndRetain(value) => {
+                        Self::classify_proposal(value, committed?)
+                    }
                     _ => return None,
                 },
                 ServerBody::Holder(HolderRequest::Read { .. }) => Self::StripePull,

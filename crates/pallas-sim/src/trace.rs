@@ -89,6 +89,9 @@ impl Display for Summary<'_, ServerMessage> {
                 write!(formatter, "Certify adopted {}", Summary(&certificate.membership.version))
             }
             ServerBody::Acceptor(AcceptorRequest::Accept(value)) => write!(formatter, "Accept {}", Summary(&**value)),
+            ServerBody::Acceptor(AcceptorRequest::AcceptAndRetain(value)) => {
+                write!(formatter, "AcceptAndRetain {}", Summary(&**value))
+            }
             ServerBody::Acceptor(AcceptorRequest::UpdateMembership(membership)) => {
                 write!(formatter, "UpdateMembership {}", Summary(&membership.version))
             }

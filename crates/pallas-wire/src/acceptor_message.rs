@@ -173,6 +173,9 @@ pub enum AcceptorRequest {
         /// Whether that device has the store id too, and so keeps the member's vote.
         is_copy: bool,
     },
+    /// [`Self::Accept`] for a device that lacks the manifest of this value. It retains the value that this replaces, unless
+    /// it has retained one already. The next [`Self::Accept`] deletes that (rule D3).
+    AcceptAndRetain(Arc<RegisterValue>),
 }
 
 /// A member's answer for every position of one extent (rule S5).
@@ -227,6 +230,13 @@ pub enum AcceptorResponse {
 }
 
 impl AcceptorRequest {
+    pub fn get_proposed_value(&self) -> Option<&Arc<RegisterValue>> {
+        match self {
+            Self::Accept(value) | Self::AcceptAndRetain(value) => Some(value),
+            _ => None,
+        }
+    }
+
     pub fn priority(&self) -> Priority {
         match self {
             Self::Append { fragments, .. } if !fragments.is_empty() => Priority::Write,

@@ -53,6 +53,8 @@ pub enum Feature {
     ExtentDeletion,
     /// `AcceptorResponse::IncompatibleServers`.
     IncompatibleServers,
+    /// `AcceptorRequest::AcceptAndRetain` and `DeviceMessage::RetainedValue`.
+    RetainedValues,
     /// `DeviceMessage::MemberReport`.
     MemberKeys,
     /// `ClientRequest::FindSharedPosition` and `ClientRequest::CheckSalvage`, with their answers.
@@ -68,7 +70,9 @@ impl Feature {
             | Self::BacklogTurns
             | Self::ErasedWrites
             | Self::ExtentDeletion => Release::V0_3,
-            Self::IncompatibleServers | Self::MemberKeys | Self::SharedPositions => Release::V0_4,
+            Self::IncompatibleServers | Self::RetainedValues | Self::MemberKeys | Self::SharedPositions => {
+                Release::V0_4
+            }
         }
     }
 }

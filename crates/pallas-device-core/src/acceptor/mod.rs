@@ -26,7 +26,7 @@ use pallas_wire::register::{Membership, RegisterValue, Version};
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
 
-use self::records::{MembershipRecord, OriginalStoreId, PromiseRecord, Record, ValueRecord};
+use self::records::{MembershipRecord, OriginalStoreId, PromiseRecord, Record, RetainedValue, ValueRecord};
 use self::succession::QuorumContact;
 use self::tail_store::TailStore;
 use crate::storage::{Storage, StorageError};
@@ -82,6 +82,7 @@ pub struct Acceptor {
     /// Whether the newest certificate has a recovery order, if it was verified since the start.
     pub(crate) has_recovery_order: bool,
     value: ValueRecord,
+    retained_value: Option<RetainedValue>,
     membership: MembershipRecord,
     tail: TailStore,
     sessions: BTreeMap<ConnectionId, Session>,
@@ -119,6 +120,7 @@ impl Acceptor {
             record: Record::load(storage)?,
             original_store_id: OriginalStoreId::load_if_intact(storage)?.map(|original| original.0),
             value: Record::load(storage)?,
+            retained_value: Record::load_if_intact(storage)?,
             membership: Record::load(storage)?,
             tail: Record::load(storage)?,
             is_in_background: false,
@@ -241,7 +243,12 @@ impl Acceptor {
         match message {
             ServerMessage::Probe(probe) => {
                 session.claim.candidate = probe.candidate;
-                session.probed_at = Some(now);
+                if session.probed_at.replace(now).is_none()
+                    && session.peer.supports(Feature::RetainedValues)
+                    && let Some(RetainedValue(value)) = &self.retained_value
+                {
+                    self.messages.push_back((connection, DeviceMessage::RetainedValue(value.clone())));
+                }
                 let server_key = session.peer.key;
                 let report = self.create_report(now, server_key, &probe);
                 self.messages.push_back((connection, self.create_report_message(connection, report)));
@@ -332,7 +339,8 @@ impl Acceptor {
                 self.report_standbys(now, connection, claim.epoch);
                 Some(AcceptorResponse::Heartbeat)
             }
-            AcceptorRequest::Accept(value) => Some(self.accept_value(storage, value)?),
+            AcceptorRequest::Accept(value) => Some(self.accept_value(storage, value, false)?),
+            AcceptorRequest::AcceptAndRetain(value) => Some(self.accept_value(storage, value, true)?),
             AcceptorRequest::UpdateMembership(membership) => {
                 self.update_membership(storage, &membership)?;
                 None
@@ -370,6 +378,7 @@ impl Acceptor {
         &mut self,
         storage: &mut dyn Storage,
         value: Arc<RegisterValue>,
+        retains_older_value: bool,
     ) -> Result<AcceptorResponse, StorageError> {
         let version = value.version();
         if version > self.get_value_version() || Mutation::AcceptOlderValue.is_enabled() {
@@ -378,7 +387,14 @@ impl Acceptor {
                 result => result?,
             }
             self.update_membership(storage, &value.membership)?;
-            self.value = Some(value);
+            let replaced_value = self.value.replace(value);
+            if !retains_older_value {
+                self.retained_value
+                    .take()
+                    .map_or(Ok(()), |_| storage.delete(RetainedValue::TABLE, RetainedValue::KEY))?;
+            } else if let (None, Some(replaced_value)) = (&self.retained_value, replaced_value) {
+                self.retained_value.insert(RetainedValue(replaced_value)).store(storage)?;
+            }
         }
         Ok(AcceptorResponse::Accepted(version))
     }

@@ -82,3 +82,11 @@ pub(super) struct OriginalStoreId(pub StoreId);
 impl Record for OriginalStoreId {
     const KEY: &'static [u8] = b"original store id";
 }
+
+/// An older value whose manifest this device may hold. It exists only while the device lacks that of the newest (rule D3).
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct RetainedValue(pub Arc<RegisterValue>);
+
+impl Record for RetainedValue {
+    const KEY: &'static [u8] = b"retained value";
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::acceptor_message::{AcceptorRequest, TailTrim};
+use pallas_wire::compatibility::Feature;
 use pallas_wire::ids::{BranchId, Member};
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::register::branch::Branch;
@@ -71,6 +72,8 @@ pub struct Proposer {
     pending_trims: BTreeMap<Member, (Version, TailTrim)>,
     /// The voters, and the members with a pending trim, that must keep their older value for now.
     withheld_members: BTreeSet<Member>,
+    /// The members that were told to retain their older value, because a commit needed their vote.
+    retaining_members: BTreeSet<Member>,
     adopted_version: Version,
 }
 
@@ -88,6 +91,7 @@ impl Proposer {
             deferred_voters: VecDeque::new(),
             pending_trims: BTreeMap::new(),
             withheld_members: BTreeSet::new(),
+            retaining_members: BTreeSet::new(),
         }
     }
 
@@ -171,6 +175,15 @@ impl Proposer {
         })
     }
 
+    /// Returns whether `member` has retained an older value, and may still lack the manifest of the newest.
+    fn needs_retained_value(&self, context: &Context, roster: &Roster, member: Member) -> bool {
+        let has_reported_value = |(connection, other)| {
+            other == member && context.sessions.get(&connection).is_some_and(|session| session.retained_value.is_some())
+        };
+        (!context.archive.has_statistics() || context.archive.must_keep_value(&context.presence, member))
+            && (self.retaining_members.contains(&member) || roster.iter_connections().any(has_reported_value))
+    }
+
     /// Returns whether the newest value is committed, or can be, without the voters that must keep theirs.
     fn can_withhold_from_voters(&self, context: &Context, roster: &Roster) -> bool {
         self.proposal.as_ref().is_none_or(|Proposal { value, proposed_at, .. }| {
@@ -199,7 +212,16 @@ impl Proposer {
             && self.unproposed_branches.is_empty();
         let is_recipient = value.membership.is_voter(&member) || is_witness;
         if is_recipient && self.proposal_count > 0 && self.get_accepted_version(&member) < value.version() {
-            roster.send_request(context, member, AcceptorRequest::Accept(value.clone()));
+            let must_retain = (self.must_keep_value(context, roster, member)
+                || self.needs_retained_value(context, roster, member))
+                && roster.supports_feature(context, member, Feature::RetainedValues);
+            if must_retain {
+                self.retaining_members.insert(member);
+                roster.send_request(context, member, AcceptorRequest::AcceptAndRetain(value));
+            } else {
+                self.retaining_members.remove(&member);
+                roster.send_request(context, member, AcceptorRequest::Accept(value));
+            }
         }
     }
 
@@ -219,6 +241,8 @@ impl Proposer {
     fn send_due_trim(&mut self, context: &mut Context, roster: &Roster, member: Member) {
         if let Some(&(version, trim)) = self.pending_trims.get(&member)
             && version <= self.get_accepted_version(&member)
+            // The retained value may list the batches.
+            && !self.needs_retained_value(context, roster, member)
         {
             self.pending_trims.remove(&member);
             roster.send_request(context, member, AcceptorRequest::TrimTail(trim));
@@ -257,6 +281,9 @@ impl Proposer {
         for member in Vec::from_iter(released.copied()) {
             self.withheld_members.remove(&member);
             self.send_value(context, roster, member);
+        }
+        for member in Vec::from_iter(self.pending_trims.keys().copied()) {
+            self.send_due_trim(context, roster, member);
         }
         let value = self.newest_value().clone();
         self.witnesses.retain(|witness| roster.is_online(witness) && !value.membership.is_voter(witness));

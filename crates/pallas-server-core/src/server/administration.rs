@@ -82,7 +82,9 @@ impl Server {
             self.find_rollback_value(value, &lost_stripes).map(|local| local.version())
         };
         let (is_rollback, base) = (rollback_version.is_some(), rollback_version.unwrap_or(value.version()));
-        let values = self.discovery.local_values.complete.get(&base).map(AsRef::as_ref).into_iter().chain([value]);
+        let retained_base = self.discovery.iter_retained_values(&self.context).find(|value| value.version() == base);
+        let base_value = self.discovery.local_values.complete.get(&base).or(retained_base);
+        let values = base_value.map(AsRef::as_ref).into_iter().chain([value]);
         let memberships =
             self.discovery.membership.as_deref().into_iter().chain(values.clone().map(|value| &value.membership));
         let voters = memberships.flat_map(|membership| membership.voter_sets.iter().flatten());
@@ -139,6 +141,7 @@ impl Server {
     fn find_older_version(&self, value: &RegisterValue) -> Result<Version, AdministrationError> {
         let versions = self.iter_value_versions().map(|(_, reported)| reported);
         versions
+            .chain(self.discovery.iter_retained_values(&self.context).map(|retained| retained.version()))
             .filter(|&reported| Version::default() < reported && reported < value.version())
             .chain(self.iter_older_local_values(value).map(|local| local.version()))
             .max()

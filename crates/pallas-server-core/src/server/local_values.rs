@@ -99,6 +99,7 @@ impl Server {
     /// Returns a position up to which a rollback from `value` to `base` keeps every write.
     pub(super) fn find_rollback_position(&self, value: &RegisterValue, base: Version) -> WritePosition {
         let known = self.discovery.local_values.complete.values().chain(&self.discovery.older_value);
+        let known = known.chain(self.discovery.iter_retained_values(&self.context));
         let prefixes =
             known.filter(|known| known.version() <= base && known.version().epoch.branch() == base.epoch.branch());
         let sealed = prefixes.map(|known| known.archive.sealed.write).max().unwrap_or_default();

@@ -222,6 +222,9 @@ impl Server {
                     self.handle_report(connection, report);
                 }
             }
+            DeviceMessage::RetainedValue(value) => {
+                self.context.sessions.entry(connection).and_modify(|session| session.retained_value = Some(value));
+            }
             DeviceMessage::Prefetched(response) => self.standby.on_response(&self.context, connection, response),
             DeviceMessage::Refusal(refusal) => self.handle_refusal(connection, refusal),
             DeviceMessage::Fenced { epoch, body: DeviceBody::Acceptor(AcceptorResponse::Promised(promise)) } => {

@@ -165,6 +165,16 @@ impl Discovery {
         }
     }
 
+    /// Iterates over the older values that the connected devices have retained beside their newest.
+    pub fn iter_retained_values<'a>(
+        &self,
+        context: &'a Context,
+    ) -> impl Iterator<Item = &'a Arc<RegisterValue>> + use<'a> {
+        let genesis = self.genesis();
+        let values = context.sessions.values().filter_map(|session| session.retained_value.as_ref());
+        values.filter(move |value| Some(value.membership.genesis) == genesis)
+    }
+
     /// Asks the device with the newest value for it, unless that value is known or a request is outstanding.
     pub fn fetch_newest_value(&mut self, context: &mut Context, order: Option<&RecoveryOrder>) {
         if self.value_request.is_some_and(|asked| context.sessions.contains_key(&asked)) {
@@ -174,7 +184,9 @@ impl Discovery {
         self.value.take_if(|value| order.is_some_and(|order| order.request.excludes_version(value.version())));
         if let Some(order) = order.filter(|_| self.value.is_none()) {
             let mut local_values = self.local_values.complete.values();
-            self.value = local_values.rfind(|local| !order.request.excludes_version(local.version())).cloned();
+            let local_value = local_values.rfind(|local| !order.request.excludes_version(local.version()));
+            let retained_value = self.iter_retained_values(context).find(|value| value.version() == order.request.base);
+            self.value = retained_value.or(local_value).cloned();
         }
         let known_version = self.value.as_deref().map(RegisterValue::version).unwrap_or_default();
         self.value_request = context

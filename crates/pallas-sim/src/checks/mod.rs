@@ -48,7 +48,7 @@ impl Monitor {
                 AcceptorRequest::CertifyAbridged(abridged) => {
                     self.register.record_abridged_certificate(environment, abridged)
                 }
-                AcceptorRequest::Accept(value) => {
+                AcceptorRequest::Accept(value) | AcceptorRequest::AcceptAndRetain(value) => {
                     if let Some(parent) = self.register.record_proposal(environment, value)
                         && environment.fuzzing_probability.is_none()
                     {

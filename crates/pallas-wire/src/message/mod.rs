@@ -5,6 +5,8 @@
 
 pub mod exchange_role;
 
+use std::sync::Arc;
+
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::versioned::{DecodeError, Format};
 use serde::de::DeserializeOwned;
@@ -60,6 +62,8 @@ pub enum DeviceMessage {
     Prefetched(Option<HolderResponse>),
     /// The [`Self::Report`] of a store whose member key is not that of its credential.
     MemberReport(DeviceReport, Box<MemberKeyProof>),
+    /// The value of `AcceptorRequest::AcceptAndRetain`. It precedes the first report of a connection.
+    RetainedValue(Arc<RegisterValue>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -94,7 +98,7 @@ impl ServerMessage {
     pub fn to_outgoing(&self) -> OutgoingMessage {
         let is_compressible = matches!(self, Self::Fenced { body: ServerBody::Client(_), .. });
         let is_repetitive = is_compressible
-            || matches!(self, Self::Fenced { body: ServerBody::Acceptor(AcceptorRequest::Accept(_)), .. });
+            || matches!(self, Self::Fenced { body: ServerBody::Acceptor(request), .. } if request.get_proposed_value().is_some());
         OutgoingMessage {
             plain: encode_plain(self),
             is_compressible,
@@ -106,7 +110,9 @@ impl ServerMessage {
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
         let message = decode_frame(encoded)?;
-        if let Self::Fenced { body: ServerBody::Acceptor(AcceptorRequest::Accept(value)), .. } = &message {
+        if let Self::Fenced { body: ServerBody::Acceptor(request), .. } = &message
+            && let Some(value) = request.get_proposed_value()
+        {
             check_value(value)?;
         }
         Ok(message)
@@ -116,7 +122,7 @@ impl ServerMessage {
 impl DeviceMessage {
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Report(_) | Self::MemberReport(..) | Self::Refusal(_) => Priority::Control,
+            Self::Report(_) | Self::MemberReport(..) | Self::RetainedValue(_) | Self::Refusal(_) => Priority::Control,
             Self::Prefetched(response) => response.as_ref().map_or(Priority::Bulk, HolderResponse::priority),
             Self::Fenced { body: DeviceBody::Acceptor(response), .. } => response.priority(),
             Self::Fenced { body: DeviceBody::Holder(response), .. } => response.priority(),
@@ -144,6 +150,9 @@ impl DeviceMessage {
         if let Self::Report(report) | Self::MemberReport(report, _) = &message
             && let Some(value) = &report.value
         {
+            check_value(value)?;
+        }
+        if let Self::RetainedValue(value) = &message {
             check_value(value)?;
         }
         Ok(message)
