@@ -81,6 +81,9 @@ impl Replay {
         if receipt.is_some_and(|receipt| receipt.outcome == Outcome::Lost) {
             return Ok(());
         }
+        if receipt.is_some() && self.is_salvaged_by_earlier_release(salvaged) {
+            return Ok(());
+        }
         if receipt.is_none_or(|receipt| receipt.position > self.fork.position) {
             self.record_origins(salvaged, receipt.is_none());
         }
@@ -93,6 +96,15 @@ impl Replay {
             self.record_write(run_query, &part, missing)?;
         }
         Ok(())
+    }
+
+    /// Releases before 0.4 logged no origins. Without those of the sealed writes, no outcome of the logged batch write
+    /// `salvaged` can be evaluated, so it stays as it is.
+    fn is_salvaged_by_earlier_release(&self, salvaged: &SalvagedWrite) -> bool {
+        self.has_finished_source
+            && !self.origins.has_sealed_origin
+            && salvaged.is_unsealed()
+            && salvaged.list_change_ids().into_iter().all(|id| self.origins.find_origin(id).is_none())
     }
 
     fn record_origins(&mut self, salvaged: &SalvagedWrite, is_missing: bool) {

@@ -57,6 +57,8 @@ pub struct Replay {
     format_level: FormatLevel,
     /// Whether the site may lack the space for a write that is larger than a typical record.
     pub(super) is_space_short: bool,
+    /// Whether the register says that sealed writes of the branch have been salvaged.
+    pub(super) has_finished_source: bool,
     origins: Origins,
     /// The pushed writes whose origins are not recorded yet.
     incoming: Vec<SalvagedWrite>,

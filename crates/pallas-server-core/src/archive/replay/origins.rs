@@ -126,6 +126,8 @@ pub(super) struct Origins {
     marker_ranks: BTreeMap<WriteId, Rank>,
     /// The first write of each producer without a store tag, by the tag that its store would adopt.
     first_untagged_writes: BTreeMap<[u8; 3], (WriteId, WritePosition)>,
+    /// Whether a sealed source has stated any origin.
+    pub has_sealed_origin: bool,
     unlogged_changes: BTreeSet<ChangeId>,
     unlogged_aliases: BTreeSet<WriteId>,
     /// The position of the last list that has been read.
@@ -228,6 +230,7 @@ impl Origins {
         while self.later_positions.remove(&WritePosition(self.complete_position.0 + 1)) {
             self.complete_position.0 += 1;
         }
+        self.has_sealed_origin |= origin.conditions.is_none();
         if origin.is_erasure {
             self.marker_ranks.insert(id.write_id, origin.rank);
         }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_wire::compatibility::FormatLevel;
+use pallas_wire::ids::BranchId;
 use pallas_wire::register::branch::{Branch, SalvageCounts};
 use pallas_wire::register::fork::Fork;
 use pallas_wire::register::{RegisterValue, Version};
@@ -56,6 +57,8 @@ struct Progress {
 #[derive(Default)]
 pub struct Salvager {
     sources: BTreeMap<Version, SealedSource>,
+    /// The branches of which a finished source has had sealed writes that the log lacked.
+    finished_branches: BTreeSet<BranchId>,
     pass: Option<Pass>,
     next_pass_check_at: Instant,
     /// Whether the salvage workspace may hold files.
@@ -111,6 +114,11 @@ impl Salvager {
             let source = previous_sources.remove(&branch.version).unwrap_or_else(create_source);
             self.sources.insert(branch.version, source);
         }
+        let finished = value.branches.iter().filter(|state| {
+            let has_own_writes = !state.is_base() && state.archive.sealed.write > state.fork_position;
+            state.missing_ranges.is_empty() && (has_own_writes || state.counts.write_count > 0)
+        });
+        self.finished_branches = finished.map(|state| value.find_fork(state).branch).collect();
         self.progress.retain(|version, _| !previous_sources.contains_key(version));
         self.pass.take_if(|pass| !self.sources.contains_key(&pass.version));
     }
@@ -241,6 +249,7 @@ impl Salvager {
             && let Some((workspace, mut work)) = self.select_work(context.now, context.state.format_level)
         {
             if let Work::PlanReplay(replay) = &mut work {
+                replay.has_finished_source = self.finished_branches.contains(&replay.fork.branch);
                 replay.is_space_short =
                     context.state.space.is_some_and(|space| space.free_bytes < MIN_AMPLE_FREE_BYTES);
             }

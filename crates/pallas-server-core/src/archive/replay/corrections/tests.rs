@@ -219,6 +219,26 @@ fn an_outbox_that_has_overwritten_a_value_of_this_log_stays_listed() {
 }
 
 #[test]
+fn the_batches_that_a_release_without_origins_has_salvaged_stay_as_they_are() {
+    let mut site = Site::with_count(100);
+    let creation = Change { if_version: Some(WritePosition(0)), ..create_change("2", Put, "{}") };
+    site.save_in_branch("ana", vec![creation.clone()]);
+    let batch = site.save_in_branch("ben", vec![creation, create_change("1", Increment, r#"{"count":-30}"#)]);
+    site.log = site.branch.clone();
+    let mut replay = Replay::new(Fork { branch: 0, position: site.fork_position }, site.format_level);
+    replay.push_writes(vec![batch]);
+    replay.finish_source();
+
+    while replay.has_work() {
+        replay.has_finished_source = true;
+        let planned = replay.plan_writes(&|query| Ok(site.log.run_query(query))).unwrap();
+        site.log.append_writes(&planned);
+    }
+
+    site.assert_log_matches_branch();
+}
+
+#[test]
 fn a_guarded_batch_that_both_branches_have_takes_effect_once() {
     let mut site = Site::with_count(100);
     let creation = Change { if_version: Some(WritePosition(0)), ..create_change("2", Put, "{}") };
