@@ -1,6 +1,6 @@
 # Polling hidden stations
 
-Polling is not in the product. It is `experiments/hidden-stations` in [a patch of 0.3.0](../experiments/timed-bursts/run). [Its results](#results) say what it still lacks.
+Polling is not in the product. It is `experiments/hidden-stations` in [a patch of 0.3.0](../experiments/timed-bursts/run). [Its results](#results) say what it still lacks. [Time slots](uplink-slots.md) were tried again later, for small sites.
 
 ## Problem
 
