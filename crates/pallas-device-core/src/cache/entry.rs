@@ -209,6 +209,7 @@ impl CacheEntry {
     /// Drops the value, and keeps only how new it was.
     pub fn forget_state(&mut self) {
         self.snapshot.position = std::mem::take(&mut self.state).version().unwrap_or(self.snapshot.position);
+        self.is_deleted = false;
     }
 
     /// Returns what an answer with this entry shows, unless `marks` already say so.

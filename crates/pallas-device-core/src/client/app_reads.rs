@@ -251,6 +251,10 @@ impl Client {
         if !self.can_overlay(&read.query, &observation) {
             return Ok(Transition::BackOff(None));
         }
+        let deleted_keys = self.find_outdated_deletions(storage, &read.query, &observation)?;
+        if !deleted_keys.is_empty() {
+            return Ok(Transition::fetch_keys(observation, deleted_keys));
+        }
         let mut overtaken_keys = self.find_overtaken_keys(storage, &observation)?;
         observation.entries.retain(|key, _| !overtaken_keys.contains(key));
         self.store_states(storage, &observation)?;

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
+use pallas_wire::attachment::Attachment;
+use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::query::{Page, Query, QueryError, QueryResult, Record, RecordUpdate, Selection};
 
 use super::view::{FetchedEntries, PageQuery};
 use crate::Source;
-use crate::cache::{CacheEntry, PageRange, Selector, Snapshot, create_id_row};
+use crate::cache::{CacheEntry, CachedState, PageRange, Selector, Snapshot, create_id_row};
 
 #[derive(Debug)]
 pub(super) struct Observation {
@@ -49,6 +51,8 @@ pub(super) enum Evidence {
     Page { range: Box<PageRange>, ids: BTreeSet<String>, position: WritePosition },
     /// The position of the last entry of each record in a page of log entries.
     Entries(BTreeMap<RecordKey, WritePosition>),
+    /// At `position`, the record under `key` had a listed attachment, so it was not deleted.
+    Attachment { key: RecordKey, position: WritePosition },
 }
 
 impl Evidence {
@@ -58,6 +62,9 @@ impl Evidence {
                 entry.snapshot.position < *position && !ids.contains(&entry.key.id) && range.find_row(entry).is_some()
             }
             Self::Entries(positions) => positions.get(&entry.key).is_some_and(|&last| entry.snapshot.position < last),
+            Self::Attachment { key, position } => {
+                entry.key == *key && entry.state == CachedState::Missing && entry.snapshot.position < *position
+            }
         }
     }
 
@@ -122,4 +129,23 @@ impl Observation {
         };
         Ok(Self { result, snapshot, source, entries, evidence })
     }
+
+    /// Returns the keys of the records of which the answer has an attachment.
+    pub fn list_attached_records(&self) -> BTreeSet<RecordKey> {
+        self.entries.values().filter_map(|entry| parse_record_key(&entry.key, entry.state.value()?)).collect()
+    }
+
+    /// Yields all that the answer proves about the records that it does not contain.
+    pub fn list_evidence(&self) -> impl Iterator<Item = Evidence> {
+        let position = self.snapshot.position;
+        let attachments =
+            self.list_attached_records().into_iter().map(move |key| Evidence::Attachment { key, position });
+        self.evidence.clone().into_iter().chain(attachments)
+    }
+}
+
+/// Returns the key of the attachment's record if `value` under `key` is a descriptor.
+pub(super) fn parse_record_key(key: &RecordKey, value: &[u8]) -> Option<RecordKey> {
+    let attachment = (key.collection == ATTACHMENT_COLLECTION).then(|| Attachment::parse(key, value))??;
+    Some(attachment.key.create_record_key())
 }

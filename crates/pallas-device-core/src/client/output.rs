@@ -25,10 +25,12 @@ impl Client {
             return Ok(output);
         }
         let mut versions = Vec::new();
-        for mut shown in entries.into_values().filter(|entry| match &evidence {
-            Some(Evidence::Page { ids, .. }) => ids.contains(&entry.key.id),
-            Some(Evidence::Entries(_)) => false,
-            None => true,
+        for mut shown in entries.into_values().filter(|entry| match (&evidence, &read.query) {
+            (Some(Evidence::Page { range, ids, .. }), _) => {
+                entry.key.collection == range.selector.collection() && ids.contains(&entry.key.id)
+            }
+            (_, Query::Get { key }) => entry.key == *key,
+            _ => evidence.is_none(),
         }) {
             let cached = self.cache.load_entry(storage, &shown.key)?;
             shown.is_deleted = cached.is_deleted && shown.state == cached.state;

@@ -159,7 +159,7 @@ impl Client {
             return Ok(None);
         }
         let Reads { sent, last_id, recent_evidence, .. } = &mut self.reads;
-        recent_evidence.extend(observation.evidence.clone().map(|evidence| (*last_id, evidence)));
+        recent_evidence.extend(observation.list_evidence().map(|evidence| (*last_id, evidence)));
         let oldest_id = sent.keys().take(1).chain(self.app_reads.keys().take(1)).min();
         while recent_evidence
             .pop_front_if(|(last_id, _)| oldest_id.is_none_or(|oldest_id| oldest_id > last_id))

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey};
-use pallas_wire::collection::INDEX_COLLECTION;
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, INDEX_COLLECTION};
 use pallas_wire::index::IndexDefinition;
 use pallas_wire::query::{Conflict, Page, Query, QueryResult};
 use pallas_wire::record::apply_operations;
@@ -80,13 +80,14 @@ impl Client {
         Ok((cached.as_ref() != Some(definition) && !observation.entries.contains_key(&key)).then_some(key))
     }
 
-    /// Stores the records that `observation` contains.
+    /// Stores the records that `observation` contains. Descriptors come last, because they depend on their records.
     pub(super) fn store_states(
         &mut self,
         storage: &mut dyn Storage,
         observation: &Observation,
     ) -> Result<(), StorageError> {
-        observation.entries.values().try_for_each(|entry| self.store_state(storage, entry))
+        let entries = observation.entries.values().sorted_by_key(|entry| entry.key.collection == ATTACHMENT_COLLECTION);
+        entries.into_iter().try_for_each(|entry| self.store_state(storage, entry))
     }
 
     /// Stores the states of other records that follow from `observation`, which answers `query`.
@@ -140,6 +141,7 @@ impl Client {
         if entry.state == CachedState::Missing && has_existed && !was_deleted {
             self.record_deletion(storage, &entry)?;
         }
+        self.apply_known_deletion(storage, &entry)?;
         let is_known = predicted.state != CachedState::Unknown;
         if is_known && predicted.state.value() == entry.state.value() {
             return Ok(());
@@ -261,7 +263,8 @@ impl Client {
                 None => unresolved.outdated.push(entry.key),
             }
         }
-        self.record_logged_deletions(storage, log_entries).map(|()| unresolved)
+        unresolved.outdated.extend(self.record_logged_deletions(storage, log_entries, entries)?);
+        Ok(unresolved)
     }
 
     /// Returns the state after `log_entries`, if they replace the record or continue exactly where `entry` ends.

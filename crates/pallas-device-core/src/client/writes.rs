@@ -203,13 +203,13 @@ impl Client {
 
     /// Moves sealed writes from the outbox into the cache (rules W3 and W4), and returns whether more are due.
     pub(super) fn release_sealed_writes(&mut self, storage: &mut dyn Storage) -> Result<bool, StorageError> {
-        let Some(session) = &mut self.session else { return Ok(false) };
+        let Some(session) = &self.session else { return Ok(false) };
         let sealed_position = session.sealed_position;
         let mut change_count = 0;
         for index in self.outbox.indexes().start..session.upload.saved_end_index() {
             let Some(receipt) = self.outbox.get_receipt(index) else { break };
             if receipt.position > sealed_position && !Mutation::ReleaseUnsealedWrite.is_enabled() {
-                session.watch_sealed_position(receipt.position);
+                self.session.iter_mut().for_each(|session| session.watch_sealed_position(receipt.position));
                 break;
             }
             if self.cache.is_awaiting_position(receipt.position) {
@@ -234,8 +234,10 @@ impl Client {
                         .find_replacement_position()
                         .filter(|&position| position > entry.marks.deleted_position);
                     entry.marks.version = entry.marks.version.max(put_position.unwrap_or_default());
-                    entry.overlay_writes(&[record_write]);
+                    entry.overlay_writes(std::slice::from_ref(&record_write));
                 })?;
+                self.apply_own_deletion(storage, &key, &record_write)?;
+                self.apply_known_deletion(storage, &entry)?;
                 change_count += entry.state.value().map_or(0, |value| value.len() as u64 / RELEASED_BYTES_PER_CHANGE);
             }
             // A memo could otherwise outlive both the write and its evicted record.
