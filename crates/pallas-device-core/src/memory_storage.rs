@@ -18,6 +18,8 @@ pub struct MemoryStorage {
     pub cache_capacity_bytes: Option<u64>,
     /// The size of the receipts and idempotency keys above which [`Storage::has_excess_history`] holds.
     pub history_capacity_bytes: Option<u64>,
+    /// The size of the outbox above which [`Storage::has_excess_outbox`] holds.
+    pub outbox_share_bytes: Option<u64>,
     /// See [`Storage::get_directory_id`].
     pub directory_id: u128,
     pub needs_fsync: bool,
@@ -75,6 +77,10 @@ impl Storage for MemoryStorage {
 
     fn get_directory_id(&self) -> u128 {
         self.directory_id
+    }
+
+    fn has_excess_outbox(&self) -> bool {
+        self.outbox_share_bytes.is_some_and(|share_bytes| self.sum_value_bytes(Table::Outbox) > share_bytes)
     }
 
     fn has_excess_history(&self) -> bool {

@@ -132,6 +132,11 @@ pub trait Storage {
         0
     }
 
+    /// Returns whether the outbox exceeds its share, so that the release of its writes frees space for other tables.
+    fn has_excess_outbox(&self) -> bool {
+        false
+    }
+
     /// Returns whether receipts and idempotency keys exceed their share, and take the reserves of other tables.
     fn has_excess_history(&self) -> bool {
         false

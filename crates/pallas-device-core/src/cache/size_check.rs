@@ -1,10 +1,14 @@
-//! Measures a subscription that did not fit before it is loaded again, because a load evicts the other records.
+//! Measures the pages of a subscription without storing them, because a page that does not fit evicts the other records
+//! and stops a subscription.
 
 use pallas_wire::index::IndexCursor;
 
 use super::format::FORMAT;
 use super::{Cache, CacheEntry, Slot};
 use crate::storage::{Storage, StorageError, Table};
+
+/// Covers the row of a subscription's progress.
+const PROGRESS_BYTES: u64 = 1 << 10;
 
 /// The pages that have been read, and not stored.
 #[derive(Clone, Debug, Default)]
@@ -42,6 +46,22 @@ impl Cache {
             subscription.size_check = next.map(|next| SizeCheck { after: Some(next), byte_count, evictable_bytes });
         }
         Ok(())
+    }
+
+    /// Returns whether `entries` fit even if the rows that they replace free no space.
+    pub fn has_space_for_page<'a>(
+        &mut self,
+        storage: &mut dyn Storage,
+        entries: impl Iterator<Item = &'a CacheEntry>,
+    ) -> Result<bool, StorageError> {
+        let mut byte_count = PROGRESS_BYTES;
+        for entry in entries {
+            let marks = self.load_entry(storage, &entry.key)?.marks;
+            byte_count +=
+                self.measure_entry(storage, &CacheEntry { subscription_mask: u64::MAX, marks, ..entry.clone() });
+        }
+        let excess_bytes = byte_count.saturating_sub(storage.available_bytes(Table::Subscribed));
+        Ok(excess_bytes == 0 || excess_bytes <= self.sum_evictable_bytes(storage)?)
     }
 
     fn sum_evictable_bytes(&mut self, storage: &mut dyn Storage) -> Result<u64, StorageError> {

@@ -99,8 +99,8 @@ pub struct Subscription {
     pub read_id: Option<ReadId>,
     pub next_poll_time: Instant,
     poll_interval: Duration,
-    /// Whether the records did not fit, and the delay before the next attempt has yet to pass.
-    pub(super) needs_backoff: bool,
+    /// No read is sent before this time, in any session. `None` from a load that did not fit until the next poll.
+    pub(super) reload_time: Option<Instant>,
     /// The number of consecutive loads that did not fit.
     pub(super) failed_load_count: u32,
     /// Set from a load that did not fit until the next one may start.
@@ -119,7 +119,7 @@ impl Subscription {
             read_id: None,
             next_poll_time: Instant::default(),
             poll_interval: Duration::ZERO,
-            needs_backoff: false,
+            reload_time: Some(Instant::default()),
             failed_load_count: 0,
             size_check: None,
             omitted_copies: BTreeMap::new(),
@@ -201,18 +201,16 @@ impl Subscription {
     /// Stops the subscription after its load number `failed_load_count` did not fit. It must hold no record.
     pub(super) fn record_overflow(&mut self, failed_load_count: u32) {
         self.reset_progress();
-        (self.failed_load_count, self.needs_backoff) = (failed_load_count, true);
+        (self.failed_load_count, self.reload_time) = (failed_load_count, None);
         (self.size_check, self.error) = (Some(SizeCheck::default()), Some(ClientError::StorageFull));
     }
 
     /// Postpones the next read, and returns true, if the last one has found that the records do not fit.
     pub fn postpone_while_full(&mut self, now: Instant) -> bool {
-        // A new session resets `next_poll_time`.
-        self.needs_backoff &= self.next_poll_time == Instant::default();
-        if self.needs_backoff {
-            self.next_poll_time = now + RELOAD_INTERVAL * (1 << self.failed_load_count.min(MAX_INTERVAL_DOUBLINGS));
-        }
-        self.needs_backoff
+        let interval = RELOAD_INTERVAL * (1 << self.failed_load_count.min(MAX_INTERVAL_DOUBLINGS));
+        let reload_time = *self.reload_time.get_or_insert(now + interval);
+        self.next_poll_time = self.next_poll_time.max(reload_time);
+        now < reload_time
     }
 
     pub fn create_query(&self) -> Query {

@@ -59,29 +59,36 @@ impl Cache {
         Ok(store_row(storage, Table::ClientState, SELECTIONS_KEY, &Vec::from_iter(selections))?)
     }
 
-    /// Returns whether an index subscription has yet to reach `position`. Until then, only the outbox shows that an edit
-    /// at that position may have moved a record into it.
-    pub fn is_awaiting_position(&self, position: WritePosition) -> bool {
-        let mut states = self.subscriptions.values().filter_map(Subscription::get_state);
-        states.any(|(selector, snapshot)| selector.index().is_some() && snapshot.position < position)
-    }
-
-    /// Returns whether a prefix subscription has yet to deliver the record under `key`, whose state `write` leaves
-    /// unknown. Until then, only the outbox shows that the record exists.
-    pub fn is_awaiting_record(
+    /// Returns the mask of the subscriptions that must reach the saved `writes` before those leave the outbox. Until then,
+    /// only the outbox shows that one may have moved its record into an index, or that a record of unknown state exists.
+    pub fn find_awaited_subscriptions(
         &mut self,
         storage: &mut dyn Storage,
-        key: &RecordKey,
-        write: &RecordWrite,
-    ) -> Result<bool, StorageError> {
-        let is_behind = |snapshot: Snapshot| write.receipt.is_some_and(|receipt| snapshot.position < receipt.position);
-        let mut states = self.subscriptions.values().filter_map(Subscription::get_state);
-        if !states.any(|(selector, snapshot)| selector.covers_key(key) && is_behind(snapshot)) {
-            return Ok(false);
+        writes: &BTreeMap<RecordKey, RecordWrite>,
+    ) -> Result<u64, StorageError> {
+        let mut awaited_mask = 0;
+        for (key, write) in writes {
+            let mut prefix_mask = 0;
+            for (slot, subscription) in &self.subscriptions {
+                let Some((selector, snapshot)) = subscription.get_state() else { continue };
+                if write.receipt.is_none_or(|receipt| receipt.position <= snapshot.position) {
+                    continue;
+                }
+                if selector.index().is_some() && selector.collection() == key.collection {
+                    awaited_mask |= slot.mask();
+                } else if selector.covers_key(key) {
+                    prefix_mask |= slot.mask();
+                }
+            }
+            if prefix_mask & !awaited_mask != 0 {
+                let mut entry = self.load_entry(storage, key)?;
+                entry.overlay_writes(std::slice::from_ref(write));
+                if entry.state == CachedState::Unknown {
+                    awaited_mask |= prefix_mask;
+                }
+            }
         }
-        let mut entry = self.load_entry(storage, key)?;
-        entry.overlay_writes(std::slice::from_ref(write));
-        Ok(entry.state == CachedState::Unknown)
+        Ok(awaited_mask)
     }
 
     /// A permanent `error` resets the subscription, which then neither answers queries nor holds back the outbox.
@@ -237,7 +244,8 @@ impl Cache {
         if let Some(slot) = self.find_slot(name) {
             let subscription = self.get_subscription_mut(slot);
             if Some(&subscription.selection) == selection.as_ref() {
-                (subscription.error, subscription.next_poll_time, subscription.needs_backoff) = Default::default();
+                (subscription.error, subscription.next_poll_time) = Default::default();
+                subscription.reload_time = Some(Instant::default());
                 return Ok(());
             }
             self.store_inferred_states(storage)?;

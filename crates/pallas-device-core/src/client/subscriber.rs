@@ -102,6 +102,17 @@ impl Client {
                 }
             }
         }
+        // The subscription keeps its older records until the outbox has returned the space that it took.
+        if storage.has_excess_outbox()
+            && !observation.entries.is_empty()
+            && !self.cache.has_space_for_page(storage, observation.entries.values())?
+            && !self.is_outbox_awaiting(storage, slot)?
+        {
+            let subscription = self.cache.get_subscription_mut(slot);
+            subscription.error = Some(ClientError::StorageFull);
+            subscription.schedule_poll(now, false);
+            return Ok(());
+        }
         self.store_subscription_page(now, storage, slot, query, &observation)
     }
 

@@ -11,7 +11,7 @@ use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Wr
 
 use super::Client;
 use super::overlay::read_record_writes;
-use crate::cache::{CacheEntry, RecordWrite, split_write};
+use crate::cache::{CacheEntry, RecordWrite, Slot, split_write};
 use crate::idempotency::RequestDigests;
 use crate::outbox::lacks_read_version;
 use crate::storage::{Storage, StorageError, Table};
@@ -212,18 +212,13 @@ impl Client {
                 self.session.iter_mut().for_each(|session| session.watch_sealed_position(receipt.position));
                 break;
             }
-            if self.cache.is_awaiting_position(receipt.position) {
-                break;
-            }
             if change_count >= MAX_RELEASED_CHANGES {
                 return Ok(true);
             }
             let write = self.outbox.read_write(storage, index)?;
             let record_writes = split_write(index, &write, Some(receipt));
-            for (key, record_write) in &record_writes {
-                if self.cache.is_awaiting_record(storage, key, record_write)? {
-                    return Ok(false);
-                }
+            if self.cache.find_awaited_subscriptions(storage, &record_writes)? != 0 {
+                break;
             }
             for (key, record_write) in record_writes {
                 if self.access.check(|access| access.can_get_key(&key)).is_err() {
@@ -247,6 +242,14 @@ impl Client {
             change_count += write.position_count();
         }
         Ok(false)
+    }
+
+    /// Returns whether the oldest write cannot leave the outbox before the subscription in `slot` has advanced.
+    pub(super) fn is_outbox_awaiting(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<bool, StorageError> {
+        let index = self.outbox.indexes().start;
+        let Some(receipt) = self.outbox.get_receipt(index) else { return Ok(false) };
+        let writes = split_write(index, &self.outbox.read_write(storage, index)?, Some(receipt));
+        Ok(slot.is_in_mask(self.cache.find_awaited_subscriptions(storage, &writes)?))
     }
 
     fn find_receipt(&self, storage: &dyn Storage, index: u64) -> Result<Option<Receipt>, StorageError> {

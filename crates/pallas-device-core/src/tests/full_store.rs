@@ -3,6 +3,7 @@
 use pallas_codec::entry::Operation::{Delete, Patch, Put};
 use pallas_codec::entry::{Outcome, RecordKey};
 use pallas_wire::query::{Query, Selection};
+use pallas_wire::write::Change;
 use serde_json::{Value, json};
 
 use super::fixture::{COLLECTION, Fixture, create_change, create_key};
@@ -130,6 +131,68 @@ fn a_subscription_that_did_not_fit_evicts_nothing_until_it_fits() {
     fixture.exchange_messages();
     fixture.disconnect();
     assert_eq!(count_records(&mut fixture, "a"), Ok(260));
+}
+
+#[test]
+fn reconnections_do_not_postpone_the_reload_of_a_subscription_that_did_not_fit() {
+    let mut fixture = Fixture::create_online();
+    save_records(&mut fixture, "a", 20);
+    set_free_bytes(&mut fixture, 1000);
+    subscribe_to_prefix(&mut fixture, "a");
+    (0..3).for_each(|_| fixture.run_round_trip());
+    fixture.storage.capacity_bytes = None;
+    for expected_error in [Some(ClientError::StorageFull), Some(ClientError::StorageFull), None] {
+        fixture.connect();
+        fixture.advance_time(std::time::Duration::ZERO);
+        fixture.now = fixture.now + std::time::Duration::from_secs(4);
+        (0..3).for_each(|_| fixture.run_round_trip());
+        assert_eq!(fixture.client.list_subscriptions()[0].error, expected_error);
+    }
+}
+
+/// Returns a subscriber of 20 records that has no space for 5 new ones, because the saved `change` fills its outbox.
+fn create_subscriber_with_full_outbox(change: Change) -> Fixture {
+    let mut fixture = Fixture::create_online();
+    save_records(&mut fixture, "a", 20);
+    set_subscription(&mut fixture, "ward", Some("a"));
+    fixture.disconnect();
+    fixture.submit_changes(vec![change]).unwrap();
+    set_free_bytes(&mut fixture, 200);
+    fixture.storage.outbox_share_bytes = Some(0);
+    save_records(&mut fixture, "aa", 5);
+    fixture.server.save_change(create_change("ab", Put, json!({"text": "x".repeat(100)})));
+    fixture.connect();
+    (0..4).for_each(|_| fixture.run_round_trip());
+    fixture
+}
+
+fn generate_text_value() -> Value {
+    json!({"text": String::from_iter((0..1000u32).map(|index| index.wrapping_mul(2_654_435_761).to_string()))})
+}
+
+#[test]
+fn a_subscription_waits_for_the_space_that_the_outbox_has_taken() {
+    let mut fixture = create_subscriber_with_full_outbox(create_change("b", Put, generate_text_value()));
+    assert_eq!(fixture.client.list_subscriptions()[0].error, Some(ClientError::StorageFull));
+    fixture.disconnect();
+    assert_eq!(count_records(&mut fixture, "a"), Ok(20));
+
+    fixture.connect();
+    fixture.seal_log();
+    fixture.disconnect();
+    assert_eq!(count_records(&mut fixture, "a"), Ok(26));
+    assert_eq!(fixture.client.list_subscriptions()[0].error, None);
+}
+
+#[test]
+fn a_subscription_does_not_wait_for_an_outbox_that_waits_for_it() {
+    let mut fixture = create_subscriber_with_full_outbox(create_change("ab", Patch, generate_text_value()));
+    fixture.announce_seal();
+    for _ in 0..4 {
+        fixture.now = fixture.now + std::time::Duration::from_secs(5);
+        fixture.run_round_trip();
+    }
+    assert_eq!(fixture.client.get_status().outbox_write_count, 0);
 }
 
 #[test]

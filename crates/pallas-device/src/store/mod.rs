@@ -187,6 +187,11 @@ impl Storage for Store {
         self.files.directory_id
     }
 
+    fn has_excess_outbox(&self) -> bool {
+        let usage = self.get_quota().get_usage();
+        usage.outbox_bytes > usage.get_outbox_share_bytes()
+    }
+
     fn has_excess_history(&self) -> bool {
         self.get_quota().has_excess_history()
     }
