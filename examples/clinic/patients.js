@@ -69,6 +69,7 @@ async function listPatients(limit) {
 /** @param {Patient} patient */
 function openCard(patient) {
   const { id, value, version } = patient;
+  editForm.dataset.recordId = id;
   openDialog(editForm);
   getElement("edited-card").textContent = describePatient(patient).details;
   for (const field of FIELDS) {

@@ -10,7 +10,6 @@ const RETRY_INTERVAL_MS = 1000;
 
 const newForm = getForm("new-item");
 const countForm = getForm("count-item");
-let countedId = "";
 /** The submissions whose item was new. Their retries find it in the list. @type {Set<string>} */
 const checkedSubmissionIds = new Set();
 
@@ -51,7 +50,7 @@ async function decrementCount(item) {
 
 /** @param {StockItem} item */
 function openCountForm(item) {
-  countedId = item.id;
+  countForm.dataset.recordId = item.id;
   getElement("counted-item").textContent = getItemName(item);
   openDialog(countForm);
 }
@@ -73,7 +72,7 @@ handleSubmit(newForm, async (submission) => {
 });
 
 handleSubmit(countForm, ({ id }, sign) =>
-  incrementCount(countedId, Number(sign) * countForm.quantity.valueAsNumber, id),
+  incrementCount(String(countForm.dataset.recordId), Number(sign) * countForm.quantity.valueAsNumber, id),
 );
 
 // Enter would choose the first submit button.

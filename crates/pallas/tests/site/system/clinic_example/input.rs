@@ -98,19 +98,7 @@ fn each_patient_keeps_a_distinct_card_after_lost_answers() {
     let (mut site, _primary, _devices) = Site::start(7);
     let [first, second] = [Tablet::start(&mut site), Tablet::start(&mut site)];
     first.browser.wait_for_text("Online. 0 pending");
-    let submit_and_lose_answer = |inputs: &[(&str, &str)]| {
-        first.browser.evaluate_expression(
-            "(original => void (window.isLost = false, window.fetch = async (url, options) => {
-                const response = await original(url, options);
-                if (options.method !== 'PUT') return response;
-                Object.assign(window, {fetch: original, isLost: true});
-                throw new TypeError();
-            }))(window.fetch)",
-        );
-        first.submit_form("new-patient", inputs);
-        wait_until("the answer is lost", || first.browser.evaluate_expression("isLost") == true);
-        first.browser.wait_for_text("It may have stored this entry.");
-    };
+    let submit_and_lose_answer = |inputs: &[(&str, &str)]| first.submit_and_lose_answer("new-patient", inputs);
     first.fill_input("#new-patient [name=name]", " \u{200b} ");
     assert_eq!(first.evaluate_on_element("#new-patient", "element.checkValidity()"), false);
     submit_and_lose_answer(&[("name", "Ana Ríos"), ("born", "1990"), ("note", "Dose 2\n5 days")]);
@@ -153,4 +141,28 @@ fn a_decrement_counts_once_after_a_double_tap_and_after_a_restart_of_the_device(
     tablet.device.start();
     tablet.wait_for_rows("#stock", &["ORS: 8 (saved)"]);
     wait_until("the message is gone", || tablet.evaluate_on_element("#error", "element.textContent") == "");
+}
+
+#[test]
+#[ignore = "needs Python, chromium and chromedriver"]
+fn an_unanswered_count_is_added_once_although_its_dialog_was_closed() {
+    let (mut site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "stock/ors", &json!({"name": "ORS", "count": 0}));
+    let tablet = Tablet::start(&mut site);
+    tablet.wait_for_rows("#stock", &["ORS: 0 (saved)"]);
+    tablet.click_element("#stock button + button");
+    tablet.submit_and_lose_answer("count-item", &[("quantity", "10")]);
+    tablet.click_element("#count-item .cancel");
+    for (expected_count, has_notice) in [(10, true), (20, false)] {
+        tablet.click_element("#stock button + button");
+        tablet.submit_form("count-item", &[("quantity", "10")]);
+        wait_until("the dialog closes", || {
+            tablet.browser.evaluate_expression("!document.querySelector('dialog[open]')") == true
+        });
+        tablet.device.save_write("PUT", "barrier/1", &json!({}));
+        assert_eq!(tablet.device.read_confirmed("stock/ors")["count"], expected_count);
+        if has_notice {
+            tablet.browser.wait_for_text("If it is a separate entry, enter it again.");
+        }
+    }
 }

@@ -100,6 +100,21 @@ impl Tablet {
         self.evaluate_on_element(&format!("#{id} button"), "element.click(), element.click()");
     }
 
+    /// As [`Self::submit_form`], but the page does not get the response to its write.
+    pub fn submit_and_lose_answer(&self, id: &str, inputs: &[(&str, &str)]) {
+        self.browser.evaluate_expression(
+            "(original => void (window.isLost = false, window.fetch = async (url, options) => {
+                const response = await original(url, options);
+                if (!new Headers(options.headers).has('Idempotency-Key')) return response;
+                Object.assign(window, {fetch: original, isLost: true});
+                throw new TypeError();
+            }))(window.fetch)",
+        );
+        self.submit_form(id, inputs);
+        wait_until("the answer is lost", || self.browser.evaluate_expression("isLost") == true);
+        self.browser.wait_for_text("It may have stored this entry.");
+    }
+
     pub fn is_on_screen(&self, selector: &str) -> bool {
         let expression = "(({top, bottom, right}) => top >= 0 && top < bottom && bottom <= innerHeight && right <= innerWidth)(element.getBoundingClientRect())";
         self.evaluate_on_element(selector, expression) == true
