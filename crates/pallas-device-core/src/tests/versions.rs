@@ -2,15 +2,16 @@
 
 use pallas_codec::entry::Operation::{Increment, Patch, Put};
 use pallas_codec::entry::Outcome::{Applied, Conflict, Overwrote};
-use pallas_codec::entry::{Outcome, WritePosition};
+use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
 use pallas_wire::client_message::ClientRequest;
 use pallas_wire::query::Query;
-use pallas_wire::write::Change;
+use pallas_wire::write::{Change, Write};
 use serde_json::{Value, json};
 
 use super::fixture::{COLLECTION, Fixture, create_change, create_key};
 use super::subscriptions::subscribe_to_prefix;
 use crate::memory_storage::MemoryStorage;
+use crate::storage::Table;
 use crate::{Consistency, Read, ReadOutput, ReadValue, RecordView};
 
 /// Returns a device that has read version 1 of a record of another device.
@@ -215,6 +216,43 @@ fn known_issue_a_disk_image_of_a_store_is_another_author() {
     (fixture.storage, fixture.server.needs_level_4) = (image, true);
     fixture.restart();
     fixture.submit_write("a", Patch, json!({"allergy": 2}));
+    assert_eq!(save_outbox(&mut fixture), Overwrote);
+}
+
+#[test]
+#[should_panic(expected = "left: Applied")]
+fn known_issue_a_copy_of_a_store_of_0_3_is_another_author() {
+    let mut fixture = create_reader();
+    fixture.submit_write("b", Put, json!({}));
+    // Release 0.3 stores neither a tag nor the id of its directory.
+    fixture.storage.entries.remove(&(Table::ClientState, b"store tag".to_vec())).unwrap();
+    let copy = MemoryStorage { directory_id: 1, ..fixture.storage.clone() };
+    fixture.restart();
+    fixture.submit_write("a", Patch, json!({"allergy": 1}));
+    save_outbox(&mut fixture);
+
+    (fixture.storage, fixture.server.needs_level_4) = (copy, true);
+    fixture.restart();
+    fixture.submit_write("a", Patch, json!({"allergy": 2}));
+    assert_eq!(save_outbox(&mut fixture), Overwrote);
+}
+
+#[test]
+#[should_panic(expected = "left: Applied")]
+fn known_issue_an_upgraded_store_overwrites_a_namesakes_write_that_precedes_its_backlog() {
+    let mut fixture = create_reader();
+    fixture.server.needs_level_4 = true;
+    let store_tag = fixture.submit_write("a", Put, json!({"bed": 2})).producer.get_store_tag();
+    let own_untagged_producer = *ProducerId::get_untagged_range(store_tag).start();
+    for (producer, change) in [
+        (ProducerId([2; 12]), create_change("a", Patch, json!({"allergy": 1}))),
+        (own_untagged_producer, create_change("b", Put, json!({}))),
+    ] {
+        let id = WriteId { producer, sequence: 1 };
+        fixture
+            .server
+            .save_write(Write { id, previous_producer_write: None, time_ms: 0, changes: vec![change] }, "own");
+    }
     assert_eq!(save_outbox(&mut fixture), Overwrote);
 }
 
