@@ -57,15 +57,22 @@ struct Simulation {
     reads: BTreeMap<ReadId, (Read, BTreeMap<String, usize>)>,
 }
 
-/// Runs `seed` three times. In the second run the server's pages are short, so that a subscription loads in several steps.
-/// In the third, each restart is a power loss, and the rules of format level 4 apply.
+/// Runs `seed` four times. In the second run the server's pages are short, so that a subscription loads in several steps.
+/// The last two have the rules of format level 4, and in the third each restart is a power loss.
 pub(crate) fn check_answers(seed: u64, is_tracing: bool) -> Result<(), Violation> {
-    run_simulation(seed, u32::MAX, false, is_tracing)?;
-    run_simulation(seed, 1 + (seed % 3) as u32, false, is_tracing)?;
-    run_simulation(seed, 1 << (seed % 4), true, is_tracing)
+    run_simulation(seed, u32::MAX, FormatLevel::V0_3, false, is_tracing)?;
+    run_simulation(seed, 1 + (seed % 3) as u32, FormatLevel::V0_3, false, is_tracing)?;
+    run_simulation(seed, 1 << (seed % 4), FormatLevel::V0_4, true, is_tracing)?;
+    run_simulation(seed, 2 << (seed % 4), FormatLevel::V0_4, false, is_tracing)
 }
 
-fn run_simulation(seed: u64, max_page_items: u32, has_power_losses: bool, is_tracing: bool) -> Result<(), Violation> {
+fn run_simulation(
+    seed: u64,
+    max_page_items: u32,
+    format_level: FormatLevel,
+    has_power_losses: bool,
+    is_tracing: bool,
+) -> Result<(), Violation> {
     let (mut rng, mut storage) = (ChaCha8Rng::seed_from_u64(seed), MemoryStorage::default());
     storage.cache_capacity_bytes = choose_value(&mut rng, &[None, None, Some(150), Some(300)]);
     let mut simulation = Simulation {
@@ -75,7 +82,7 @@ fn run_simulation(seed: u64, max_page_items: u32, has_power_losses: bool, is_tra
         is_tracing,
         max_page_items,
         synced_storage: has_power_losses.then(|| storage.clone()),
-        format_level: if has_power_losses { FormatLevel::V0_4 } else { FormatLevel::V0_3 },
+        format_level,
         storage,
         oracle: Oracle::default(),
         sealed_position: WritePosition(0),
