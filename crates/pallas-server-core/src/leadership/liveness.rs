@@ -52,7 +52,6 @@ impl Leadership {
             context.archive.on_member_failed(context.now, &mut context.presence, member);
             context.archive.require_confirmation(context.now, &mut context.presence, member);
         }
-        context.presence.clear_revocation(member);
         self.authorize_device(context, connection, member);
         context.presence.replace_earlier_stores(member);
         let membership = &self.value().membership;
@@ -79,6 +78,10 @@ impl Leadership {
 
     /// Repeats every request that `member` may have lost with a connection, or failed for lack of storage.
     pub(super) fn resend_requests(&mut self, context: &mut Context, member: Member) {
+        // The connection that has become active may have another credential than the previous one.
+        for (connection, _) in self.roster.iter_connections().filter(|&(_, other)| other == member) {
+            self.update_member_credential(context, connection, member);
+        }
         if self.proposer.newest_value().membership.is_voter(&member) {
             self.roster.send_heartbeat_if_due(context, member);
         }

@@ -373,18 +373,30 @@ impl Leadership {
 
     /// Blocks and notifies the device on `connection` if it is revoked, and otherwise marks its invitation as used.
     pub(super) fn authorize_device(&mut self, context: &mut Context, connection: ConnectionId, member: Member) {
+        self.update_member_credential(context, connection, member);
         let is_revoked = self.is_revoked(context, connection);
         if is_revoked {
-            context.archive.on_member_revoked(context.now, &mut context.presence, member);
             self.roster.send_reply(context, connection, ClientReply::Revoked);
             self.reconfiguration.blocked_connections.insert(connection);
-        } else if let Some(session) = context.sessions.get(&connection) {
-            context.presence.record_credential(member, &session.peer);
         }
         match (&mut self.phase, context.sessions.get(&connection)) {
             (Phase::Serving(service), _) if is_revoked => service.revoke_connection(connection),
             (Phase::Serving(service), Some(session)) => service.record_enrolment(&session.peer),
             _ => {}
+        }
+    }
+
+    /// Gives `member` the credential of `connection`, and its revocation state, if that is its active connection. Its
+    /// other connections may be dead ones under an earlier credential.
+    pub(super) fn update_member_credential(&self, context: &mut Context, connection: ConnectionId, member: Member) {
+        if !self.roster.is_active(connection, &member) {
+            return;
+        }
+        if self.is_revoked(context, connection) {
+            context.archive.on_member_revoked(context.now, &mut context.presence, member);
+        } else if let Some(session) = context.sessions.get(&connection) {
+            context.presence.clear_revocation(member);
+            context.presence.record_credential(member, &session.peer);
         }
     }
 

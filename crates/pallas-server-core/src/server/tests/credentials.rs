@@ -1,10 +1,13 @@
 //! A store outlives its credential (rule I2).
 
+use std::time::Duration;
+
 use pallas_codec::signing::PublicKey;
 use pallas_wire::compatibility::Release;
 use pallas_wire::identity::Revocation;
 
 use super::cluster::{Cluster, create_fleet_key, create_site};
+use super::device_node::DeviceNode;
 use crate::ServerState::{Electing, Serving};
 
 fn revoke_key(cluster: &mut Cluster, server: usize, key: PublicKey) {
@@ -169,5 +172,58 @@ fn an_absent_device_is_listed_and_revoked_by_its_last_credential() {
         assert_eq!(is_lost(&cluster), Some(false));
         revoke_key(&mut cluster, server, if revokes_invitation { invitation } else { key });
         assert_eq!(is_lost(&cluster), Some(true));
+    }
+}
+
+/// Returns whether the holder whose recorded credential is that of device 0 is lost.
+fn is_first_device_lost(cluster: &Cluster) -> Option<bool> {
+    let (holders, key) = (cluster.servers[0].machine.list_holders(), cluster.devices[0].peer.key.to_string());
+    holders.iter().find(|holder| holder.key == key).map(|holder| holder.is_lost)
+}
+
+#[test]
+fn a_dead_connection_under_a_revoked_credential_does_not_revoke_its_member() {
+    for is_revoked_first in [false, true] {
+        let mut cluster = Cluster::start_site(7);
+        let old_key = cluster.devices[0].peer.key;
+        if is_revoked_first {
+            revoke_key(&mut cluster, 0, old_key);
+        }
+        // The server keeps the connection of the previous run.
+        cluster.devices[0].replace_credential();
+        cluster.connect_devices(0, &[0]);
+        cluster.run_for_seconds(5);
+
+        revoke_key(&mut cluster, 0, if is_revoked_first { PublicKey([7; 32]) } else { old_key });
+
+        assert_eq!(is_first_device_lost(&cluster), Some(false), "is_revoked_first: {is_revoked_first}");
+        cluster.save_write(0);
+        let new_key = cluster.devices[0].peer.key;
+        revoke_key(&mut cluster, 0, new_key);
+        assert_eq!(is_first_device_lost(&cluster), Some(true));
+    }
+}
+
+#[test]
+fn a_member_is_revoked_while_its_active_connection_has_a_revoked_credential() {
+    for is_newer_revoked in [false, true] {
+        let mut cluster = Cluster::start_site(12);
+        let mut copy = DeviceNode::new(0);
+        copy.restart_with(cluster.devices[0].storage.clone());
+        copy.replace_credential();
+        cluster.devices.push(copy);
+        let revoked_key = cluster.devices[if is_newer_revoked { 12 } else { 0 }].peer.key;
+        revoke_key(&mut cluster, 0, revoked_key);
+        let count_lost = |cluster: &Cluster| {
+            cluster.servers[0].machine.list_holders().iter().filter(|holder| holder.is_lost).count()
+        };
+
+        cluster.connect_devices(0, &[12]);
+        cluster.run_for(Duration::from_millis(200));
+        assert_eq!(count_lost(&cluster), usize::from(is_newer_revoked));
+        cluster.disconnect_devices(&[12]);
+        cluster.run_for_seconds(1);
+
+        assert_eq!(count_lost(&cluster), usize::from(!is_newer_revoked));
     }
 }
