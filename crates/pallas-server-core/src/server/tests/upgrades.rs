@@ -16,6 +16,7 @@ use super::cluster::{Cluster, create_site};
 use super::device_node::DeviceNode;
 use super::erasure::erase_records;
 use super::identity::revoke_key;
+use crate::ServerState::Serving;
 
 /// Returns a site with an erased record at version 1, and its key. Device 0 runs 0.2, and is disconnected.
 fn create_site_after_erasure() -> (Cluster, RecordKey) {
@@ -42,8 +43,13 @@ fn request_markers(cluster: &mut Cluster) {
 
 /// Offers a `put` that is dated after the erasure, by an app that has read the record before it.
 fn offer_put(cluster: &mut Cluster, key: &RecordKey) -> Write {
-    let mut write = Write { time_ms: 1, ..cluster.devices[0].create_write("{}") };
-    (write.changes[0].key, write.changes[0].read_version) = (key.clone(), Some(WritePosition(1)));
+    offer_dated_put(cluster, key, 1, Some(WritePosition(1)))
+}
+
+/// The erasure is dated 0.
+fn offer_dated_put(cluster: &mut Cluster, key: &RecordKey, time_ms: i64, read_version: Option<WritePosition>) -> Write {
+    let mut write = Write { time_ms, ..cluster.devices[0].create_write("{}") };
+    (write.changes[0].key, write.changes[0].read_version) = (key.clone(), read_version);
     cluster.devices[0].offer_write(&write);
     write
 }
@@ -101,6 +107,65 @@ fn an_interrupted_backlog_of_release_0_2_still_precedes_the_marker() {
 
     assert!(!has_taken_effect(&mut cluster, &old_write));
     assert!(has_taken_effect(&mut cluster, &new_write));
+}
+
+/// Lets device 0 apply the marker, with or without an unfinished backlog, and then replaces the server with a spare.
+fn create_spare_after_erasure(has_backlog: bool) -> (Cluster, RecordKey, usize) {
+    let (mut cluster, key) = create_site_after_erasure();
+    reconnect_device(&mut cluster);
+    request_markers(&mut cluster);
+    let writes = vec![cluster.devices[0].create_write("{}")];
+    cluster.devices[0].send_request(ClientRequest::Offer { writes, is_outbox_start: true, has_backlog });
+    cluster.run_for_seconds(5);
+    cluster.isolate_server(0);
+    let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
+    cluster.wait_for_state(spare, Serving);
+    cluster.run_for_seconds(1);
+    (cluster, key, spare)
+}
+
+/// A known issue: the spare receives the same messages as from a device that knows of the marker and has a slow clock.
+#[test]
+#[should_panic(expected = "the erased record has returned")]
+fn a_backlog_of_release_0_2_that_a_succession_interrupts_still_precedes_the_marker() {
+    let (mut cluster, key, _) = create_spare_after_erasure(true);
+
+    let write = offer_dated_put(&mut cluster, &key, -1, None);
+
+    assert!(!has_taken_effect(&mut cluster, &write), "the erased record has returned");
+}
+
+#[test]
+fn a_device_of_release_0_2_creates_an_erased_record_again_after_a_succession() {
+    for read_version in [None, Some(WritePosition(1))] {
+        let (mut cluster, key, _) = create_spare_after_erasure(false);
+
+        let write = offer_dated_put(&mut cluster, &key, 1, read_version);
+
+        assert!(has_taken_effect(&mut cluster, &write), "read_version: {read_version:?}");
+    }
+}
+
+#[test]
+fn a_slow_clock_of_release_0_2_is_outvoted_once_the_device_has_finished_a_backlog_in_the_epoch() {
+    let (mut cluster, key, spare) = create_spare_after_erasure(false);
+    cluster.save_write(0);
+    cluster.disconnect_devices(&[0]);
+    cluster.connect_devices(spare, &[0]);
+    cluster.run_for_seconds(1);
+
+    let write = offer_dated_put(&mut cluster, &key, -1, None);
+
+    assert!(has_taken_effect(&mut cluster, &write));
+}
+
+#[test]
+fn a_slow_clock_of_release_0_2_is_outvoted_in_the_first_backlog_after_a_succession() {
+    let (mut cluster, key, _) = create_spare_after_erasure(false);
+
+    let write = offer_dated_put(&mut cluster, &key, -1, None);
+
+    assert!(has_taken_effect(&mut cluster, &write), "the write has lost its value");
 }
 
 #[test]
