@@ -5,6 +5,7 @@
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::stripe::Stripe;
 
+use super::planner::get_min_target_count;
 use crate::archive::config::ArchiveConfig;
 use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
@@ -38,8 +39,11 @@ pub struct Layout {
     /// The k of a large stripe.
     pub data_count: u8,
     device_count: usize,
+    min_fragment_bytes: u64,
     awake_share: f64,
     /// The ratio of fragment bytes to stored bytes that the idle storage pays for.
+    affordable_expansion: f64,
+    /// The same, within the configured limit on spreading.
     max_expansion: f64,
     /// The fragment bytes that each stripe may take, however small it is.
     stripe_budget_bytes: f64,
@@ -56,7 +60,9 @@ impl Layout {
         let layout = Self {
             data_count: redundancy.choose_data_count(context.config, u64::MAX, device_count),
             device_count,
+            min_fragment_bytes: context.config.min_fragment_bytes.max(1),
             awake_share: (context.presence.estimate_awake_count().max(1.0) / device_count.max(1) as f64).min(1.0),
+            affordable_expansion,
             max_expansion: affordable_expansion.min(context.config.max_expansion),
             stripe_budget_bytes: (affordable_expansion * mean_stripe_bytes)
                 .min(context.config.max_expansion * mean_stripe_bytes.max(MIN_BUDGETED_STRIPE_BYTES)),
@@ -149,15 +155,31 @@ impl Layout {
             .min(MAX_SPREAD_COUNT)
     }
 
+    /// Returns the n of `stripe`.
+    ///
+    /// Nothing codes an attachment again, so one from a smaller site keeps its low k, and each of its fragments is large. It
+    /// gets the extra fragments of a low k only from idle storage.
+    pub fn get_target_count(&self, stripe: &Stripe) -> usize {
+        let target_count = self.redundancy.get_target_count(stripe.data_count);
+        let size = u64::from(stripe.content.size);
+        let site_data_count = u64::from(self.data_count).min(size / self.min_fragment_bytes);
+        if size < MIN_BUDGETED_STRIPE_BYTES as u64 || site_data_count < 2 * u64::from(stripe.data_count) {
+            return target_count;
+        }
+        let min_count = self.redundancy.get_base_count(stripe.data_count).max(get_min_target_count(stripe.data_count));
+        let affordable_count = (self.affordable_expansion * f64::from(stripe.data_count)) as usize;
+        target_count.min(affordable_count.max(self.count_affordable_fragments(stripe)).max(min_count))
+    }
+
     /// Returns the limit on the fragments of `stripe`. Spreading does not use up those that cover another shift.
     pub fn get_max_count(&self, stripe: &Stripe) -> usize {
-        let target_count = self.redundancy.get_target_count(stripe.data_count);
+        let target_count = self.get_target_count(stripe);
         let spread_count = if self.redundancy.is_scarce() {
             0
         } else {
             self.count_affordable_fragments(stripe).min(self.device_count)
         };
-        self.redundancy.get_max_count(stripe.data_count) + spread_count.saturating_sub(target_count)
+        self.redundancy.get_max_count(target_count) + spread_count.saturating_sub(target_count)
     }
 
     /// Returns how many more devices should get a fragment of `stripe`, which has `fragment_count` on `holder_count`.

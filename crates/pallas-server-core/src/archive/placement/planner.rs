@@ -200,7 +200,7 @@ impl Planner {
     /// Returns whether `stripe` is far enough below its targets to be worth a repair.
     pub fn needs_repair(&self, stripe: &Stripe) -> bool {
         let holders = || stripe.locations.iter().filter_map(|location| self.get_device(location.holder));
-        let target_count = self.redundancy.get_target_count(stripe.data_count);
+        let target_count = self.layout.get_target_count(stripe);
         let is_narrow = holders().count() < target_count - target_count / 8;
         let stable_target = get_stable_target(target_count);
         let lacks_stable = holders().filter(|device| device.is_stable).count() < stable_target - stable_target / 16;
@@ -241,7 +241,7 @@ impl Planner {
 
     /// Returns n, less the extra fragments that the stable devices hold if they are few.
     pub fn get_target_holder_count(&self, stripe: &Stripe) -> usize {
-        let target_count = self.redundancy.get_target_count(stripe.data_count);
+        let target_count = self.layout.get_target_count(stripe);
         let stable_share = if self.stable_count > 0 { get_stable_target(target_count) } else { 0 };
         (target_count - stable_share.saturating_sub(self.stable_count)).min(self.devices.len())
     }
@@ -290,7 +290,7 @@ impl Planner {
         excluded: &BTreeSet<HolderId>,
     ) -> Vec<HolderId> {
         let (redundancy, data_count) = (self.redundancy, usize::from(stripe.data_count));
-        let target_count = redundancy.get_target_count(stripe.data_count);
+        let target_count = self.layout.get_target_count(stripe);
         let (may_be_colocated, target_holder_count) = (self.may_be_colocated(), self.get_target_holder_count(stripe));
         let present_coverage = self.plan_present_coverage(stripe);
         let (layout, max_count) = (self.is_spreading.then_some(self.layout), self.layout.get_max_count(stripe));
@@ -370,4 +370,9 @@ impl Planner {
 
 pub(super) fn get_stable_target(target_count: usize) -> usize {
     target_count * STABLE_EIGHTHS / 8
+}
+
+/// Returns the lowest n with which the stable devices survive f losses alone, and so do the others.
+pub(super) fn get_min_target_count(data_count: u8) -> usize {
+    ((usize::from(data_count) + FAULT_BOUND) * 8).div_ceil(STABLE_EIGHTHS)
 }

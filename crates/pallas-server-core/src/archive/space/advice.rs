@@ -15,8 +15,9 @@ pub fn advise_storage(balances: &Balances, growth_bytes: u64) -> Option<Advice> 
     let current_count = balances.devices.len();
     let used_sizes = balances.devices.iter().map(|device| device.capacity_bytes - device.free_bytes);
     // Repair first gives a device with new space its share of the existing history.
-    let average_bytes =
-        balances.stored_bytes() * balances.redundancy.get_max_count(1) as u64 / current_count.max(1) as u64;
+    let average_bytes = balances.stored_bytes()
+        * balances.redundancy.get_max_count(balances.redundancy.get_target_count(1)) as u64
+        / current_count.max(1) as u64;
     let repaired_bytes = used_sizes.max()?.min(average_bytes);
     let is_sufficient = |added_cap_bytes: u64, new_count: usize, new_cap_bytes: u64| {
         let mut balances = balances.clone();

@@ -77,10 +77,10 @@ impl Redundancy {
         compute_count(data_count).max(compute_count(1) - 1 + usize::from(data_count))
     }
 
-    /// Returns the limit on the fragments of a stripe, including those added to cover another shift.
-    pub fn get_max_count(&self, data_count: u8) -> usize {
+    /// Returns the limit on the fragments of a stripe with n = `target_count`, including those added to cover another shift.
+    pub fn get_max_count(&self, target_count: usize) -> usize {
         let surplus_factor = ((self.compute_capacity_ratio() - MERGE_HEADROOM) / FULL_EXPANSION).clamp(1.0, 2.0);
-        (self.get_target_count(data_count) as f64 * surplus_factor) as usize
+        (target_count as f64 * surplus_factor) as usize
     }
 
     fn compute_capacity_ratio(&self) -> f64 {

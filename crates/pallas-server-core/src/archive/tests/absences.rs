@@ -257,14 +257,15 @@ fn a_spare_that_lacks_the_root_names_its_holders() {
 }
 
 #[test]
-#[should_panic(expected = "open bug")]
 fn a_grown_site_does_not_fill_its_new_devices_with_copies_of_old_stripes() {
     let mut site = Site::start_with(create_config(), 7, 3_000_000);
     site.seal_stripes(10);
     site.add_devices(23, 3_000_000);
     site.run_for(5 * MINUTE);
     site.seal_stripes(30);
+    // The next scan drops the fragments that only idle storage had paid for.
+    site.run_for(site.config.scan_interval + SECOND);
     let stripe = get_first_stripe(&site);
     let expansion = stripe.locations.len() / usize::from(stripe.data_count);
-    assert!(expansion <= 10, "open bug: the first stripe has an expansion of {expansion}");
+    assert!(expansion <= 10, "the first stripe has an expansion of {expansion}");
 }

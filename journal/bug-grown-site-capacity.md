@@ -1,0 +1,10 @@
+# A grown site stored half of what a new one does
+
+Case `grown_site_capacity`, found by a model tester (report "Placement").
+
+- **Symptom.** A site that grew from 7 to 30 devices took about 150 attachments, and a new one of the same devices 310.
+- **Cause.** Merges reuse the stripes of attachments, so those kept k = 1. A low k gets extra fragments, which made 19 full copies.
+- **Fix.** If the site would now choose at least twice the k, a stripe of 64 KiB or more gets those extra fragments only from idle storage. It keeps enough that the stable devices, and the others, each survive two losses: 8 copies at k = 1.
+- **Test.** `a_grown_site_does_not_fill_its_new_devices_with_copies_of_old_stripes`.
+- **Rejected.** Coding such stripes again would free more, but needs a job that replaces a stripe under the same hash.
+- **Cost.** On a well-filled site these stripes have fewer holders, so a rebuild with few devices online waits for them more often.
