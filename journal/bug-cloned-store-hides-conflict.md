@@ -10,5 +10,4 @@ reported as a conflict.
 
 **Test.** `a_copy_of_a_store_is_another_author_across_restarts`.
 
-**Not covered.** A disk image keeps both values. The server could see that two producers name one predecessor, but the log does
-not store predecessors, and the writes of the second copy already have their ids by then.
+A disk image keeps both values, and needed [a further fix](bug-disk-image-hides-conflict.md).

@@ -27,6 +27,21 @@ impl ProducerId {
         self
     }
 
+    /// Returns an id that also has the low 3 bytes of the outbox index of the producer's first write.
+    pub fn with_first_index(mut self, first_index: u64) -> Self {
+        self.0[5..8].copy_from_slice(&first_index.to_be_bytes()[5..]);
+        self
+    }
+
+    pub fn get_first_index(self) -> u64 {
+        u32::from_be_bytes([0, self.0[5], self.0[6], self.0[7]]).into()
+    }
+
+    /// Returns random bytes that distinguish the producers of one store.
+    pub fn get_opening_tag(self) -> [u8; 3] {
+        [self.0[9], self.0[10], self.0[11]]
+    }
+
     pub fn has_store_tag(self) -> bool {
         self.0.starts_with(&Self::STORE_MARKER)
     }

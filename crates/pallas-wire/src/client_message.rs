@@ -148,6 +148,8 @@ pub enum ClientReply {
     SharedPosition(BranchPosition),
     /// A salvage may still log sealed writes of another branch.
     SalvagePending,
+    /// Two stores write under this store tag. Only a device of 0.4 has one (rule W1).
+    StoreTagShared([u8; 3]),
 }
 
 /// How often a device on a congested link may start an *exchange*, in which it sends all its waiting requests together.

@@ -55,6 +55,8 @@ pub enum Feature {
     IncompatibleServers,
     /// `AcceptorRequest::AcceptAndRetain` and `DeviceMessage::RetainedValue`.
     RetainedValues,
+    /// `ClientReply::StoreTagShared`.
+    SharedStoreTags,
     /// `DeviceMessage::MemberReport`.
     MemberKeys,
     /// `ClientRequest::FindSharedPosition` and `ClientRequest::CheckSalvage`, with their answers.
@@ -70,9 +72,11 @@ impl Feature {
             | Self::BacklogTurns
             | Self::ErasedWrites
             | Self::ExtentDeletion => Release::V0_3,
-            Self::IncompatibleServers | Self::RetainedValues | Self::MemberKeys | Self::SharedPositions => {
-                Release::V0_4
-            }
+            Self::IncompatibleServers
+            | Self::RetainedValues
+            | Self::SharedStoreTags
+            | Self::MemberKeys
+            | Self::SharedPositions => Release::V0_4,
         }
     }
 }

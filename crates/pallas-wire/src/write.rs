@@ -181,6 +181,8 @@ pub enum Authorization {
     /// [`Self::PermittedIfContiguous`], and that of [`Self::PermittedWithin`] if `resolvable_collections` is set.
     PermittedForStore {
         resolvable_collections: Option<BTreeSet<String>>,
+        /// Whether another store has the same tag. The author is then only the write's producer.
+        is_tag_shared: bool,
     },
     /// A write of another branch, whose changes at these indexes had the outcome `overwrote` there, and have it here too
     /// if the write takes effect (rule F8). Needs format level 4.
@@ -194,8 +196,10 @@ impl Authorization {
     pub fn upgrade_rules(self, format_level: FormatLevel) -> Self {
         match self {
             _ if format_level < FormatLevel::V0_4 => self,
-            Self::Permitted => Self::PermittedForStore { resolvable_collections: None },
-            Self::PermittedWithin(names) => Self::PermittedForStore { resolvable_collections: Some(names) },
+            Self::Permitted => Self::PermittedForStore { resolvable_collections: None, is_tag_shared: false },
+            Self::PermittedWithin(names) => {
+                Self::PermittedForStore { resolvable_collections: Some(names), is_tag_shared: false }
+            }
             _ => self,
         }
     }

@@ -37,7 +37,8 @@ impl Outbox {
         if let Some(last_index) = outbox.indexes().last() {
             outbox.head.last_write_id = Some(outbox.get_write_id(last_index));
         }
-        outbox.producer = outbox.producer.with_store_tag(outbox.load_store_tag(storage)?);
+        outbox.producer =
+            outbox.producer.with_store_tag(outbox.load_store_tag(storage)?).with_first_index(outbox.head.end_index);
         if stored_head != Some(outbox.head) {
             outbox.store_head(storage)?;
         }
@@ -54,6 +55,15 @@ impl Outbox {
         };
         let store_tag = producer.get_store_tag();
         store_row(storage, Table::ClientState, STORE_TAG_KEY, &(directory_id, store_tag)).map(|()| store_tag)
+    }
+
+    /// Has the next opening take a new tag, if `shared_tag` is that of this one. Another store uses it too.
+    pub fn replace_store_tag(&self, storage: &mut dyn Storage, shared_tag: [u8; 3]) -> Result<(), StorageError> {
+        if shared_tag != self.producer.get_store_tag() {
+            return Ok(());
+        }
+        let row = (storage.get_directory_id(), self.producer.get_opening_tag());
+        store_row(storage, Table::ClientState, STORE_TAG_KEY, &row)
     }
 
     /// Walks backwards, because each write names the id of its predecessor, which may be unreadable.

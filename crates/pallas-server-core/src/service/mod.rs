@@ -20,6 +20,7 @@ mod producer_table;
 mod reads;
 mod recent_deletions;
 mod salvage;
+mod shared_tags;
 mod space_budget;
 mod tail_space;
 mod upload_turns;
@@ -354,6 +355,9 @@ impl Service {
         }
         for (connection, shared) in self.admission.informed_outboxes.take_due_replies(&self.admission.producers) {
             roster.send_reply(context, connection, ClientReply::SharedPosition(shared));
+        }
+        for (connection, store_tag) in self.admission.tag_notices.drain(..) {
+            roster.send_reply(context, connection, ClientReply::StoreTagShared(store_tag));
         }
         let is_drained = replicator.is_drained()
             && self.unapplied.is_empty()

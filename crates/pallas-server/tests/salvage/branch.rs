@@ -193,7 +193,7 @@ impl Generator {
         let producer = ProducerId([device as u8; 12]).with_store_tag([device as u8; 3]);
         let id = WriteId { producer, sequence: self.sequences[device] };
         let write = Write { id, previous_producer_write: None, time_ms: self.get_time_ms(), changes };
-        let authorization = Authorization::PermittedForStore { resolvable_collections: None };
+        let authorization = Authorization::PermittedForStore { resolvable_collections: None, is_tag_shared: false };
         self.save_write(AdmittedWrite { write, device: DEVICE_NAMES[device].into(), authorization });
     }
 

@@ -112,7 +112,7 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         for marker in changes.iter().filter(|change| is_resolution(admitted, change)) {
             let Some(conflict) = self.find_resolved_conflict(marker)? else { return Ok(Some(Outcome::Conflict)) };
             if let Authorization::PermittedWithin(collections)
-            | Authorization::PermittedForStore { resolvable_collections: Some(collections) } =
+            | Authorization::PermittedForStore { resolvable_collections: Some(collections), .. } =
                 &admitted.authorization
                 && conflict.outcome != Outcome::Lost
                 && !collections.contains(get_owning_collection(&conflict.key))

@@ -33,7 +33,7 @@ pub(super) struct OpenRecord {
     /// The authors of the writes that took effect since the record was opened.
     committed_writes: Authorship,
     /// The device, producer and version for which [`Self::has_only_own_writes`] has last found the log to pass.
-    checked_reader: Option<(String, ProducerId, WritePosition)>,
+    checked_reader: Option<(String, ProducerId, bool, WritePosition)>,
     /// The position of the last `delete` among `committed_writes`.
     deletion_position: Option<WritePosition>,
 }
@@ -106,7 +106,8 @@ impl OpenRecord {
             return Ok(false);
         }
         // A backlog of conditional puts would otherwise repeat the search for each of them.
-        let checked_reader = Some((reader.device.to_owned(), reader.producer, reader.read_version));
+        let checked_reader =
+            Some((reader.device.to_owned(), reader.producer, reader.is_tag_shared, reader.read_version));
         let mut as_of = log.get_last_position();
         while as_of > reader.read_version && self.checked_reader != checked_reader {
             let RecordReplay { document, provenance } = RecordReplay::new(log.read_key_state(key, as_of)?);

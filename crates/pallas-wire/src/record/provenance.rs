@@ -8,7 +8,7 @@ use pallas_codec::entry::{LogEntry, ProducerId, WritePosition};
 use serde::{Deserialize, Serialize};
 
 use super::document::{Depth, Diff, Document, MemberDiff};
-use crate::write::{AdmittedWrite, Rules};
+use crate::write::{AdmittedWrite, Authorization, Rules};
 
 /// An object remembers at least this many removed members by name. It merges further removals into one, so that its
 /// provenance does not grow with its history.
@@ -19,6 +19,7 @@ const MIN_RETAINED_REMOVALS: usize = 256;
 pub(super) struct Reader<'a> {
     pub device: &'a str,
     pub producer: ProducerId,
+    pub is_tag_shared: bool,
     pub rules: Rules,
     pub read_version: WritePosition,
     /// The first write of the author's last untagged producer, or 0.
@@ -31,6 +32,10 @@ impl<'a> Reader<'a> {
         Self {
             device: &admitted.device,
             producer: admitted.write.id.producer,
+            is_tag_shared: matches!(
+                admitted.authorization,
+                Authorization::PermittedForStore { is_tag_shared: true, .. }
+            ),
             rules: admitted.get_rules(),
             read_version: WritePosition(0),
             last_opening_position,
@@ -53,6 +58,8 @@ pub(super) struct Authorship {
     /// The writes whose ids have a store tag, and the others.
     tagged: NewestTags,
     pub untagged: NewestTags,
+    /// All writes, by [`ProducerId::get_opening_tag`].
+    openings: NewestTags,
 }
 
 /// Some writes, reduced to the newest ones of two different results of [`ProducerId::get_store_tag`].
@@ -85,6 +92,7 @@ impl Authorship {
             last_tag: write_id.producer.get_store_tag(),
             ..NewestTags::default()
         };
+        let writes = Self { openings: NewestTags { last_tag: write_id.producer.get_opening_tag(), ..tags }, ..writes };
         match write_id.producer.has_store_tag() {
             true => Self { tagged: tags, ..writes },
             false => Self { untagged: tags, ..writes },
@@ -92,10 +100,13 @@ impl Authorship {
     }
 
     pub fn has_unseen_write(&self, reader: Reader<'_>) -> bool {
-        let Reader { device, producer, rules, read_version, last_opening_position } = reader;
+        let Reader { device, producer, is_tag_shared, rules, read_version, last_opening_position } = reader;
         let store_tag = producer.get_store_tag();
         let is_namesake_unseen = match rules {
             Rules::V0_1 | Rules::V0_2 => false,
+            Rules::V0_4 if is_tag_shared => {
+                self.openings.get_other_tag_position(producer.get_opening_tag()) > read_version
+            }
             // Before the store's last untagged producer, only the name identifies its writes.
             Rules::V0_4 if producer.has_store_tag() => {
                 self.tagged.get_other_tag_position(store_tag) > read_version
@@ -120,6 +131,7 @@ impl Authorship {
             other_device_position: self.get_other_device_position(device).max(other.get_other_device_position(device)),
             tagged: self.tagged.merge_writes(other.tagged),
             untagged: self.untagged.merge_writes(other.untagged),
+            openings: self.openings.merge_writes(other.openings),
         };
     }
 }

@@ -13,6 +13,7 @@ mod device_library;
 mod device_openapi;
 mod device_sleep;
 mod device_upgrade;
+mod disk_images;
 mod enrolment;
 mod erasure;
 mod forced_recovery;

@@ -6,14 +6,14 @@ mod chunks;
 use std::collections::{BTreeMap, HashMap};
 
 use pallas_codec::entry::WriteId;
-use pallas_wire::compatibility::FormatLevel;
+use pallas_wire::compatibility::{Feature, FormatLevel};
 use pallas_wire::erasure::{ErasureIndex, is_marker_write};
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::record::validate_key;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
-use pallas_wire::write::{AdmittedWrite, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
+use pallas_wire::write::{AdmittedWrite, Authorization, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
 
 use self::bulk_shares::BulkShares;
 pub use self::bulk_shares::compute_bulk_share;
@@ -29,6 +29,7 @@ use super::informed_outboxes::InformedOutboxes;
 use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
 use super::producer_table::ProducerTable;
 use super::recent_deletions::RecentDeletions;
+use super::shared_tags::SharedTags;
 use crate::effect::Source;
 use crate::tail::{Chunk, encode_large_write};
 
@@ -58,6 +59,9 @@ pub struct Selection {
 #[derive(Debug)]
 pub struct Admission {
     pub producers: ProducerTable,
+    shared_tags: SharedTags,
+    /// The connections that have yet to learn that a store tag of their offers is shared.
+    pub tag_notices: Vec<(ConnectionId, [u8; 3])>,
     pub enrolments: Enrolments,
     pub queues: OfferQueues,
     pub grants: Grants,
@@ -87,6 +91,8 @@ impl Admission {
     pub fn new(last_writes: &[WriteId], erasures: ErasureIndex, may_have_gaps: bool) -> Self {
         Self {
             producers: ProducerTable::new(last_writes),
+            shared_tags: SharedTags::new(last_writes),
+            tag_notices: Vec::new(),
             enrolments: Enrolments::default(),
             queues: OfferQueues::default(),
             grants: Grants::default(),
@@ -169,7 +175,15 @@ impl Admission {
             return Err(LimitExceeded);
         }
         let offered = writes.into_iter().enumerate().map(|(index, write)| {
-            let authorization = authorize_write(&peer.access, &write).upgrade_rules(format_level);
+            let mut authorization = authorize_write(&peer.access, &write).upgrade_rules(format_level);
+            if self.shared_tags.record_write(write.id)
+                && peer.supports(Feature::SharedStoreTags)
+                && let Authorization::PermittedForStore { is_tag_shared, .. } = &mut authorization
+            {
+                *is_tag_shared = true;
+                let notice = (connection, write.id.producer.get_store_tag());
+                self.tag_notices.extend((self.tag_notices.last() != Some(&notice)).then_some(notice));
+            }
             let admitted = AdmittedWrite { write, device: peer.name.clone(), authorization };
             let mut offered = OfferedWrite::new(admitted, is_outbox_start && index == 0);
             offered.is_granted = is_granted;

@@ -1,0 +1,41 @@
+//! Finds the store tags under which two stores write, as copies of a disk image do (rule W1).
+//!
+//! The producers of one store have disjoint ranges of outbox indexes. Those of two copies overlap once both have written.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pallas_codec::entry::{ProducerId, WriteId};
+
+#[derive(Debug, Default)]
+pub struct SharedTags {
+    /// The end index of each tagged producer. The ids sort by tag, and then by first index.
+    end_indexes: BTreeMap<ProducerId, u64>,
+    shared_tags: BTreeSet<[u8; 3]>,
+}
+
+impl SharedTags {
+    pub fn new(last_writes: &[WriteId]) -> Self {
+        let mut tags = Self::default();
+        last_writes.iter().for_each(|&id| _ = tags.record_write(id));
+        tags
+    }
+
+    /// Returns whether another store uses the tag of `id`.
+    pub fn record_write(&mut self, WriteId { producer, sequence }: WriteId) -> bool {
+        if !producer.has_store_tag() {
+            return false;
+        }
+        let (store_tag, first_index) = (producer.get_store_tag(), producer.get_first_index());
+        let end_index = first_index.saturating_add(sequence).max(self.end_indexes.remove(&producer).unwrap_or(0));
+        let has_same_tag = |(other, _): &(&ProducerId, &u64)| other.get_store_tag() == store_tag;
+        let previous = self.end_indexes.range(..producer).next_back().filter(has_same_tag);
+        let next = self.end_indexes.range(producer..).next().filter(has_same_tag);
+        if previous.is_some_and(|(_, &previous_end)| previous_end > first_index)
+            || next.is_some_and(|(next, _)| next.get_first_index() < end_index)
+        {
+            self.shared_tags.insert(store_tag);
+        }
+        self.end_indexes.insert(producer, end_index);
+        self.shared_tags.contains(&store_tag)
+    }
+}
