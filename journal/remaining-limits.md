@@ -12,5 +12,6 @@ A model developer examined these for 0.4.0.
 | Suspicion | Result |
 |---|---|
 | A lasting receive error hangs the server | Not reproduced. On a socket whose every receive fails, quinn's loop yields after Tokio's task budget, so timers still run. It does keep one core busy. A socket that pauses was written, and dropped because its test passed without it |
+| Bulk writes stall with `--seal-size` above 64 MiB | Not reproduced. A bulk write that waits for its share of the tail requests a seal (`needs_early_seal`). With `--seal-size 1GiB --seal-interval 1h`, 7 real devices saved nine attachments of 10 MB, and the server sealed after about every 35 MB |
 | A device reports a repair after ENOSPC | Not reproduced in 9,000 openings with a disk that fills at random: `a_lack_of_space_is_not_taken_for_damage` |
 | Erased values in attachment chunks in transit | By reading: an answer with a chunk passes [the same check](bug-erasure-during-slow-read.md) as any other, and rule E4 empties each later part of an erased upload |
