@@ -1,6 +1,6 @@
 # Two copies of a disk image overwrote each other silently
 
-A model developer left it open in the fix of [copied directories](bug-cloned-store-hides-conflict.md).
+A model developer left it open in the fix of [copied directories](bug-cloned-store-hides-conflict.md). A model tester found the same with a copied directory of 0.3.0 (case `copies_share_tag_after_upgrade`).
 
 - **Symptom.** One copy's patch replaced the other's unread value as `applied`.
 - **Cause.** An image keeps the directory's creation time, so both copies kept the store tag, which identifies an author.

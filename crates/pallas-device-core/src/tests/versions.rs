@@ -11,7 +11,6 @@ use serde_json::{Value, json};
 use super::fixture::{COLLECTION, Fixture, create_change, create_key};
 use super::subscriptions::subscribe_to_prefix;
 use crate::memory_storage::MemoryStorage;
-use crate::storage::Table;
 use crate::{Consistency, Read, ReadOutput, ReadValue, RecordView};
 
 /// Returns a device that has read version 1 of a record of another device.
@@ -203,38 +202,6 @@ fn a_copy_of_a_store_is_another_author_across_restarts() {
             assert_eq!(save_outbox(&mut fixture), expected, "directory {directory_id}");
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "left: Applied")]
-fn known_issue_a_disk_image_of_a_store_is_another_author() {
-    let mut fixture = create_reader();
-    let image = fixture.storage.clone();
-    fixture.submit_write("a", Patch, json!({"allergy": 1}));
-    save_outbox(&mut fixture);
-
-    (fixture.storage, fixture.server.needs_level_4) = (image, true);
-    fixture.restart();
-    fixture.submit_write("a", Patch, json!({"allergy": 2}));
-    assert_eq!(save_outbox(&mut fixture), Overwrote);
-}
-
-#[test]
-#[should_panic(expected = "left: Applied")]
-fn known_issue_a_copy_of_a_store_of_0_3_is_another_author() {
-    let mut fixture = create_reader();
-    fixture.submit_write("b", Put, json!({}));
-    // Release 0.3 stores neither a tag nor the id of its directory.
-    fixture.storage.entries.remove(&(Table::ClientState, b"store tag".to_vec())).unwrap();
-    let copy = MemoryStorage { directory_id: 1, ..fixture.storage.clone() };
-    fixture.restart();
-    fixture.submit_write("a", Patch, json!({"allergy": 1}));
-    save_outbox(&mut fixture);
-
-    (fixture.storage, fixture.server.needs_level_4) = (copy, true);
-    fixture.restart();
-    fixture.submit_write("a", Patch, json!({"allergy": 2}));
-    assert_eq!(save_outbox(&mut fixture), Overwrote);
 }
 
 #[test]
