@@ -78,6 +78,9 @@ impl HistoryTracker {
             self.is_same_site = true;
             return false;
         };
+        // An erasure logs writes that no import reads, so two parts need not have adjacent positions.
+        let highest_position = row.predecessors.in_site.and_then(|_| self.collection_positions.values().max().copied());
+        self.is_same_site |= highest_position.is_some() && highest_position == row.predecessors.in_site;
         let collection_position = self.collection_positions.entry(hash_collection(row)).or_default();
         *collection_position = position.max(*collection_position);
         let seed = xxh3_64_with_seed(&time_ms.to_le_bytes(), position.0);

@@ -497,11 +497,7 @@ fn a_spreadsheets_spelling_in_an_export_needs_the_text_column() {
 
 #[test]
 fn a_later_header_with_few_of_the_first_names_is_refused() {
-    for (first, later) in [
-        ("id,name,age,ward", "id,name,weight,village"),
-        ("id,name,age,ward", "ID,item,quantity"),
-        ("no,id,name,age", "id,name,age"),
-    ] {
+    for (first, later) in [("id,name,age,ward", "id,name,weight,village"), ("no,id,name,age", "id,name,age")] {
         assert_refused(
             "t.csv",
             &format!("{first}\n1,a,30,4\n2,b,41,5\n{later}\n3,c,70\n"),
@@ -545,4 +541,26 @@ fn a_resaved_export_with_a_short_year_or_a_time_is_refused() {
 fn an_export_that_is_resaved_with_line_feeds_keeps_its_long_numbers() {
     let result = read_changes("t.csv", "_collection,_id,a\nt,7,1.23457E+17\n", "");
     assert!(result.is_err(), "open bug: the rounded number is imported");
+}
+
+#[test]
+fn data_that_resembles_a_header_or_a_total_is_kept() {
+    let countries = |header| format!("{header},name\nIN,India\nID,Indonesia\nIE,Ireland\n");
+    assert_eq!(read_records("t.csv", countries("id"), "").len(), 3);
+    assert_refused("t.csv", &countries("ID"), "", "line 3 could be the header");
+    assert_eq!(read_records("t.csv", countries("ID"), "--header-line 1").len(), 3);
+    let boxes = "Fever,Cough,Rash\n,Cough,\nFever,Cough,\n,Cough,Rash\n";
+    assert_eq!(read_records("t.csv", boxes, "--generate-ids --header-line 1").len(), 3);
+    let prices = "test,year,price\nAlbumin,2026,30\nTotal protein,2026,45\nUrea,2026,12\n";
+    assert_eq!(read_records("t.csv", prices, "--id test").len(), 3);
+}
+
+#[test]
+#[should_panic(expected = "open bug")]
+fn a_part_of_a_history_has_only_the_members_that_release_0_3_knows() {
+    let change = Change::new(RecordKey { collection: "t".into(), id: "1".into() }, Operation::Put, "{}");
+    let mut line = ExportLine::from_change(&change);
+    line.previous_position = Some(WritePosition(1));
+    let text = serde_json::to_string(&line).unwrap();
+    assert!(!text.contains("previous_position"), "open bug: release 0.3 imports {text} as a plain record");
 }

@@ -71,6 +71,8 @@ pub struct SpreadsheetReader<'a> {
     separator: u8,
     columns: Vec<String>,
     normalized_names: HashSet<String>,
+    /// Whether the user has named the line of the header.
+    has_stated_header: bool,
     /// The rows above the header, which a concatenated file repeats.
     titles: Vec<StringRecord>,
     lookahead: VecDeque<Result<Row, SpreadsheetError>>,
@@ -98,7 +100,9 @@ impl<'a> SpreadsheetReader<'a> {
         header_line: Option<u64>,
     ) -> Result<Self, SpreadsheetError> {
         let key_column_name = key_column_names.first().unwrap_or(&"");
-        Self::open(input, key_column_name, |text| find_header_by_shape(text, key_column_names, header_line))
+        let reader =
+            Self::open(input, key_column_name, |text| find_header_by_shape(text, key_column_names, header_line))?;
+        Ok(Self { has_stated_header: header_line.is_some(), ..reader })
     }
 
     fn open(
@@ -123,6 +127,7 @@ impl<'a> SpreadsheetReader<'a> {
             reader: Dialect { terminator: b'\n', ..dialect }.create_reader(text),
             separator: dialect.separator,
             normalized_names: header.iter().map(|name| normalize_name(name)).collect(),
+            has_stated_header: false,
             columns: header,
             titles: Vec::new(),
             lookahead: VecDeque::new(),
@@ -186,7 +191,14 @@ impl<'a> SpreadsheetReader<'a> {
         let has_most_names = named_columns.contains(&first_column) && 2 * named_columns.len() > matches.len();
         let has_only_moved_names = named_columns.len() == matches.len() && !matches.iter().all(is_aligned);
         let has_id_name = matches.iter().any(|cell| is_aligned(cell) && is_reference_name(&self.columns[cell.0]));
-        (matches.len() > 1 && (has_most_names || has_only_moved_names || has_id_name)).then_some(matches)
+        let may_be_checked_boxes = matches.iter().all(is_aligned) && !has_id_name && !self.has_all_names(&matches);
+        (named_columns.len() > 1 && !may_be_checked_boxes && (has_most_names || has_only_moved_names || has_id_name))
+            .then_some(matches)
+    }
+
+    fn has_all_names(&self, matches: &[(usize, Option<usize>)]) -> bool {
+        let named_indexes = (0..self.columns.len()).filter(|&index| !self.columns[index].is_empty());
+        named_indexes.map(|index| (index, Some(index))).eq(matches.iter().copied())
     }
 
     fn read_any_row(&mut self) -> Result<Option<Row>, SpreadsheetError> {
@@ -226,13 +238,18 @@ impl<'a> SpreadsheetReader<'a> {
             }
             let previous_title_line = self.possible_title_line.take();
             let header_matches = self.match_header(&row);
-            if header_matches.iter().flatten().any(|(index, column)| Some(*index) != *column) {
+            if header_matches.as_ref().is_some_and(|matches| !self.has_all_names(matches)) {
                 return Err(SpreadsheetError::DifferentHeader { line: row.line });
             }
             if header_matches.is_some() || self.is_header(&row) {
                 self.is_first_row = true;
                 previous_title_line.map_or(Ok(()), |line| Err(SpreadsheetError::AmbiguousTitle { line }))?;
                 continue;
+            }
+            // Another table may share only the name of its first column, but `ID` is also the code of a country.
+            if !self.has_stated_header && row.cells[0].trim() == self.columns[0] && is_reference_name(&self.columns[0])
+            {
+                return Err(SpreadsheetError::AmbiguousHeader { line: row.line });
             }
             if self.titles.contains(&row.cells) && self.is_header_ahead() {
                 continue;

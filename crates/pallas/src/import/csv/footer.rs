@@ -57,13 +57,15 @@ impl FooterDetector {
         }
         let mut values = list_filled_cells(cells).skip(1).peekable();
         let has_only_numbers = values.peek().is_some() && !values.any(|cell| cell.contains(char::is_alphabetic));
-        let has_sum = numbers.iter().zip(&self.sums).any(|(number, sums)| {
-            number
-                .is_some_and(|number| sums.iter().any(|sum| (number - sum).abs() < sum.abs() * RELATIVE_SUM_TOLERANCE))
-        });
+        let is_sum = |(number, sums): (&Option<f64>, &[f64; 2])| {
+            number.map(|number| sums.iter().any(|sum| (number - sum).abs() <= sum.abs() * RELATIVE_SUM_TOLERANCE))
+        };
+        let verdicts = Vec::from_iter(numbers.iter().zip(&self.sums).filter_map(is_sum));
+        let has_sum = verdicts.contains(&true) && numbers.iter().flatten().any(|&number| number != 0.0);
         if !is_total_label(&label) {
             // The total of an outer group, or an average, matches neither sum.
-            return has_only_numbers && (has_sum || self.has_seen_total && cells.iter().any(str::is_empty));
+            let has_only_sums = has_sum && !verdicts.contains(&false);
+            return has_only_numbers && (has_only_sums || self.has_seen_total && cells.iter().any(str::is_empty));
         }
         let Some(next_cells) = next_cells else { return true };
         let precedes_note = list_filled_cells(next_cells).count() == 1;

@@ -141,3 +141,20 @@ fn an_erasure_in_the_exported_collection_removes_no_attachment_from_its_copy() {
 
     assert_eq!(devices[1].read_attachment("copy/1/attachments/photo"), Some(b"image".to_vec()));
 }
+
+#[test]
+fn the_parts_of_a_history_continue_each_other_across_erasures() {
+    let (site, primary, devices) = Site::start(7);
+    let erase_record =
+        |id| site.run_command(&format!("erase --fleet-dir fleet --site north --data-dir primary patients {id}"));
+    ["1", "2"].into_iter().for_each(|id| drop(devices[0].save_write("PUT", &format!("patients/{id}"), &json!({}))));
+    erase_record(1);
+    let position = primary.get_status()["saved_position"].take();
+    site.run_command(&format!("export --data-dir primary --history --as-of {position} --output first"));
+    erase_record(2);
+    site.run_command(&format!("export --data-dir primary --history --after {position} --output second"));
+
+    run_import(&site, "--data-dir primary --collection copy first second");
+
+    assert_eq!(devices[1].retry_get("/v1/records/copy/2?consistency=confirmed").0, 404);
+}
