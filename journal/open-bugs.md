@@ -11,10 +11,11 @@ these by reading, and none has a test.
 - A spare waits if other apps have filled the disks of nearly all devices. The [patch of 0.3.0](../experiments/timed-bursts/run) has a
   preallocated reserve for that.
 - `check` cannot see a spare that is off, nor silent damage before an audit ([status-limits.md](status-limits.md)).
-- Bulk writes may stall with `--seal-size` above 64 MiB.
 - A large upload can take the unreserved space, so that a growing subscription is dropped. A resumable upload has no abort.
 - A photo is never imported if a device edits its record between an interruption and the resumption. The import lists it.
 - A history that continues an imported one can erase the bytes of a photo that stays listed.
+- A returning voter before 0.4 whose vote a commit needs still replaces its older register value.
+- Writes that already wait on the server when a second copy of a disk image first writes can overwrite it with no conflict. A snapshot of a running process is not detected.
 - An upgrade can change the outcomes that 0.3.0 salvaged from a branch without sealed writes.
 - A record that a salvaged marker spares also keeps what uninformed devices wrote to it after the recovery.
 - A device that took part in a forced recovery does not wait for its own saved write.
