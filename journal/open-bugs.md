@@ -27,6 +27,6 @@ these by reading, and none has a test.
 - A fork's later enrolment may take an invitation from its earlier owner.
 - With `--generate-ids`, `log.csv.001` imports as new records after an upgrade from 0.2.0 or 0.3.0.
 
-Time slots settle six of the seven known seeds with hidden stations, but are [not in the product](uplink-slots.md).
+[Four bugs of the salvage](open-salvage-bugs.md) have known causes. Time slots settle six of the seven known seeds with hidden stations, but are [not in the product](uplink-slots.md).
 
 Gaps in the checks: the simulator treats keyless markers as equivalent. The answers model does not check the value of `edit_position`.

@@ -1,0 +1,65 @@
+"""Expected: once an erasure is salvaged, no read returns the erased value (ERA-1, ERA-2).
+Actual: the marker spares a record to which an informed outbox has written, also if that write has failed. If the recovered
+site has patched the record, no correction removes the erased value. It stays in the record, its history and its conflicts.
+"""
+
+import json
+import time
+
+from support import FAST_SEAL, Site, check_equal, kill_nodes, poll_value, require_equal
+
+ERASED_TEXT = "erased-diagnosis"
+CONTROL_IDS, RECORD_IDS = ["no-outbox-write", "no-patch"], ["creation", "upload"]
+
+with Site(FAST_SEAL) as site:
+    primary, (author, other, *_) = site.start_primary_and_devices(7)
+    for record_id in CONTROL_IDS + RECORD_IDS:
+        other.save_write("PUT", f"patients/{record_id}", {"name": "Ana", "diagnosis": ERASED_TEXT})
+    site.run_command("backup", "--data-dir", primary.data_directory, "--output", site.root / "backup")
+    signer = ["--fleet-dir", site.root / "fleet", "--site", "north"]
+    for record_id in CONTROL_IDS + RECORD_IDS:
+        site.run_command("erase", "patients", record_id, *signer, "--data-dir", primary.data_directory)
+    other.save_write("PUT", "notes/last", {"number": 1})
+    author.read_confirmed("notes/last")
+    time.sleep(0.5)  # The server's status may lag behind the receipt.
+    primary.wait_until_sealed()
+    kill_nodes(*(node for node in site.nodes if node is not author))
+    for record_id in ("no-patch", "creation"):
+        author.enqueue_write("PUT", f"patients/{record_id}?if_version=0", {"name": "Ben"})
+    author.enqueue_write("PUT", "patients/upload/attachments/photo", b"new photo")
+    last_write_id = author.enqueue_write("PUT", "notes/outbox", {})
+    author.kill()
+
+    spare = site.create_server("spare")
+    spare.command += ["--seed-dir", str(site.root / "backup")]
+    spare.start()
+    doctor, *_ = site.start_devices(7, "new")
+    require_equal("state of the spare", "serving", site.recover_server(spare))
+    for record_id in ("no-outbox-write", *RECORD_IDS):
+        doctor.save_write("PATCH", f"patients/{record_id}", {"ward": 2})
+    author.start()
+    author.wait_until_saved(last_write_id)
+    spare.kill()
+    spare.command[-1] = str(primary.data_directory)
+    spare.start()
+    last_value = poll_value(lambda: doctor.read_confirmed("notes/last"), {"number": 1}, 120)
+    require_equal("salvaged last write", {"number": 1}, last_value)
+    check_code = poll_value(
+        lambda: site.capture_command("check", "--data-dir", spare.data_directory).returncode, 0, 120
+    )
+    require_equal("exit code of check", 0, check_code)
+    time.sleep(3)
+
+    def list_erased_reads(record_id: str) -> list[str]:
+        """Name the reads of `record_id` that return ERASED_TEXT."""
+        reads = {
+            "record": doctor.read_confirmed(f"patients/{record_id}"),
+            "history": doctor.read_pages(f"/v1/records/patients/{record_id}/history"),
+            "conflicts": [item for item in doctor.read_pages("/v1/conflicts") if item["id"] == record_id],
+        }
+        return [name for name, result in reads.items() if ERASED_TEXT in json.dumps(result)]
+
+    for record_id in CONTROL_IDS:
+        require_equal(f"reads of {record_id} with the erased value", [], list_erased_reads(record_id))
+    for record_id in RECORD_IDS:
+        check_equal(f"reads of {record_id} with the erased value", [], list_erased_reads(record_id))
