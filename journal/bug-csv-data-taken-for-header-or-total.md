@@ -10,3 +10,7 @@ fixes for later headers and totals, which caused them.
 | "Total protein" was a total if one number equalled its column's sum | Every number must |
 
 **Test.** `data_that_resembles_a_header_or_a_total_is_kept`.
+
+The first version of this fix let a zero match a sum of zero, and took a checked box "National ID" for an id column
+(`csv_good_rows_refused_after_second_fix`). The same test covers both. `ID,item,quantity` below the header `id` cannot be told from `ID,Indonesia`,
+so that case of the earlier test is now an expected failure.

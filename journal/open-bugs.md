@@ -16,6 +16,7 @@ these by reading, and none has a test.
 - A history that continues an imported one can erase the bytes of a photo that stays listed.
 - A returning voter before 0.4 whose vote a commit needs still replaces its older register value.
 - Writes that already wait on the server when a second copy of a disk image first writes can overwrite it with no conflict. A snapshot of a running process is not detected.
+- `revoke NAME` refuses an absent device whose name also has an unused credential, which stops the case `replacement_phone_erases_pending_photo` in its setup.
 - An upgrade can change the outcomes that 0.3.0 salvaged from a branch without sealed writes.
 - A record that a salvaged marker spares also keeps what uninformed devices wrote to it after the recovery.
 - A device that took part in a forced recovery does not wait for its own saved write.

@@ -551,6 +551,8 @@ fn data_that_resembles_a_header_or_a_total_is_kept() {
     assert_eq!(read_records("t.csv", countries("ID"), "--header-line 1").len(), 3);
     let boxes = "Fever,Cough,Rash\n,Cough,\nFever,Cough,\n,Cough,Rash\n";
     assert_eq!(read_records("t.csv", boxes, "--generate-ids --header-line 1").len(), 3);
+    assert_eq!(read_records("t.csv", "id,name,National ID,Passport\n2,Bo,National ID,Passport\n", "").len(), 1);
+    assert_eq!(read_records("t.csv", "id,deaths,cases\nHumla,0,12\nJumla,0,45\nMugu,1,30\n", "").len(), 3);
     let prices = "test,year,price\nAlbumin,2026,30\nTotal protein,2026,45\nUrea,2026,12\n";
     assert_eq!(read_records("t.csv", prices, "--id test").len(), 3);
 }
@@ -563,4 +565,11 @@ fn a_part_of_a_history_has_only_the_members_that_release_0_3_knows() {
     line.previous_position = Some(WritePosition(1));
     let text = serde_json::to_string(&line).unwrap();
     assert!(!text.contains("previous_position"), "open bug: release 0.3 imports {text} as a plain record");
+}
+
+#[test]
+#[should_panic(expected = "open bug")]
+fn a_later_header_that_shares_only_its_id_in_another_letter_case_is_refused() {
+    let result = read_changes("t.csv", "id,name,age,ward\n1,a,30,4\n2,b,41,5\nID,item,quantity\n3,c,70\n", "");
+    assert!(result.is_err(), "open bug: the second table is imported under the first one's names");
 }

@@ -190,7 +190,11 @@ impl<'a> SpreadsheetReader<'a> {
         let is_aligned = |&(index, column): &(usize, Option<usize>)| column == Some(index);
         let has_most_names = named_columns.contains(&first_column) && 2 * named_columns.len() > matches.len();
         let has_only_moved_names = named_columns.len() == matches.len() && !matches.iter().all(is_aligned);
-        let has_id_name = matches.iter().any(|cell| is_aligned(cell) && is_reference_name(&self.columns[cell.0]));
+        let is_id_column = |index: usize| {
+            normalize_name(&self.columns[index]) == "id"
+                || index == first_column && is_reference_name(&self.columns[index])
+        };
+        let has_id_name = matches.iter().any(|cell| is_aligned(cell) && is_id_column(cell.0));
         let may_be_checked_boxes = matches.iter().all(is_aligned) && !has_id_name && !self.has_all_names(&matches);
         (named_columns.len() > 1 && !may_be_checked_boxes && (has_most_names || has_only_moved_names || has_id_name))
             .then_some(matches)

@@ -60,11 +60,11 @@ impl FooterDetector {
         let is_sum = |(number, sums): (&Option<f64>, &[f64; 2])| {
             number.map(|number| sums.iter().any(|sum| (number - sum).abs() <= sum.abs() * RELATIVE_SUM_TOLERANCE))
         };
-        let verdicts = Vec::from_iter(numbers.iter().zip(&self.sums).filter_map(is_sum));
-        let has_sum = verdicts.contains(&true) && numbers.iter().flatten().any(|&number| number != 0.0);
+        let is_proof = |column: (&Option<f64>, &[f64; 2])| *column.0 != Some(0.0) && is_sum(column) == Some(true);
+        let has_sum = numbers.iter().zip(&self.sums).any(is_proof);
         if !is_total_label(&label) {
             // The total of an outer group, or an average, matches neither sum.
-            let has_only_sums = has_sum && !verdicts.contains(&false);
+            let has_only_sums = has_sum && numbers.iter().zip(&self.sums).filter_map(is_sum).all(|is_sum| is_sum);
             return has_only_numbers && (has_only_sums || self.has_seen_total && cells.iter().any(str::is_empty));
         }
         let Some(next_cells) = next_cells else { return true };
