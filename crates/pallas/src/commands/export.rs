@@ -6,13 +6,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_codec::entry::WritePosition;
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, is_reserved_collection};
 use pallas_wire::query::ChangeFilter;
 
 use crate::export::Format;
-use crate::export::line::{ExportLine, Predecessors};
+use crate::export::line::{ExportLine, write_history_item, write_part_header};
 use crate::export::output::write_file;
+use crate::export::part::{HistoryItem, PartHeader, PartVisitor, Predecessor};
 use crate::export::snapshot::{Scope, Snapshot};
 use crate::export::source::Source;
 use crate::export::table::{Columns, HISTORY_COLUMNS, MAX_COLUMN_COUNT, format_history_row};
@@ -110,15 +111,13 @@ impl ExportCommand {
         let mut output = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, output);
         if format == Format::Csv {
             self.write_table(snapshot, &scopes, &mut output, &progress)?;
+        } else if self.history {
+            self.write_history(snapshot, &scopes, &mut output, &progress)?;
         } else {
-            let mut write_line = |line: ExportLine<'_>| Ok(line.write_to(&mut output).map(|()| progress.inc(1))?);
-            if self.history {
-                self.visit_history(snapshot, &scopes, |entry, predecessors| {
-                    write_line(ExportLine::from_entry(entry, predecessors))
-                })?;
-            } else {
-                snapshot.visit_records(&scopes, |name, record| write_line(ExportLine::from_record(name, record)))?;
-            }
+            snapshot.visit_records(&scopes, |collection, record| {
+                progress.inc(1);
+                Ok(ExportLine::from_record(collection, record).write_to(&mut output)?)
+            })?;
         }
         output.flush()?;
         Ok(progress.position())
@@ -134,10 +133,12 @@ impl ExportCommand {
         let mut writer = csv::Writer::from_writer(output);
         if self.history {
             writer.write_record(HISTORY_COLUMNS)?;
-            self.visit_history(snapshot, scopes, |entry, _| {
-                progress.inc(1);
-                Ok(writer.write_record(format_history_row(entry))?)
-            })?;
+            for filters in self.group_filters(scopes) {
+                snapshot.visit_entries(&filters, self.get_start(snapshot), snapshot.position, |_, entry| {
+                    progress.inc(1);
+                    Ok(writer.write_record(format_history_row(entry))?)
+                })?;
+            }
         } else {
             let mut columns = Columns::default();
             snapshot.visit_records(scopes, |_, record| {
@@ -156,24 +157,44 @@ impl ExportCommand {
         Ok(writer.flush()?)
     }
 
-    fn visit_history(
+    fn write_history(
         &self,
         snapshot: &mut Snapshot,
         scopes: &[Scope],
-        mut visit: impl FnMut(&LogEntry, Predecessors) -> Result<()>,
+        output: &mut impl Write,
+        progress: &ProgressBar,
     ) -> Result<()> {
+        let (groups, after) = (self.group_filters(scopes), self.get_start(snapshot));
+        if after.0 > 0 {
+            let predecessors = groups.iter().map(|filters| Predecessor::read(snapshot, filters, after));
+            write_part_header(&PartHeader { after, predecessors: predecessors.collect::<Result<_>>()? }, output)?;
+        }
+        let mut part = PartVisitor::new(after, |item| {
+            progress.inc(matches!(item, HistoryItem::Write(..)).into());
+            write_history_item(item, output)
+        });
+        groups.iter().try_for_each(|filters| {
+            snapshot
+                .visit_entries(filters, after, snapshot.position, |snapshot, entry| part.visit_entry(snapshot, entry))
+        })
+    }
+
+    fn get_start(&self, snapshot: &Snapshot) -> WritePosition {
+        WritePosition(self.after.unwrap_or(0)).min(snapshot.position)
+    }
+
+    /// Returns the filters of `scopes`, in groups whose entries share one order.
+    fn group_filters(&self, scopes: &[Scope]) -> Vec<Vec<ChangeFilter>> {
         // The default filter passes all but the chunks of attachments.
         let is_whole_site = self.collections.is_empty();
         let scopes = scopes.iter().filter(|(collection, _)| !is_whole_site || collection == CHUNK_COLLECTION).cloned();
         let filters = scopes.map(|(collection, id_prefix)| ChangeFilter { collection: Some(collection), id_prefix });
         let filters = Vec::from_iter(is_whole_site.then(ChangeFilter::default).into_iter().chain(filters));
         // The deletion of a record removes only the attachments before it, so they share one order.
-        for group in filters
+        filters
             .chunk_by(|_, next| matches!(next.collection.as_deref(), Some(ATTACHMENT_COLLECTION | CHUNK_COLLECTION)))
-        {
-            snapshot.visit_entries(&group[0], &group[1..], WritePosition(self.after.unwrap_or(0)), &mut visit)?;
-        }
-        Ok(())
+            .map(Vec::from)
+            .collect()
     }
 }
 

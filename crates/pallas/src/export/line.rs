@@ -14,14 +14,14 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-/// The positions of the last writes before a part of a history. Each is stated once, and lets an import notice a gap.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Predecessors {
-    pub in_record: Option<WritePosition>,
-    pub in_collection: Option<WritePosition>,
-    pub in_site: Option<WritePosition>,
-}
+use super::part::{HistoryItem, PartHeader};
 
+/// The collection of the lines that describe what precedes a part of a history, and their ids.
+pub const CONTEXT_COLLECTION: &str = "_export";
+pub const HEADER_ID: &str = "header";
+pub const DEPENDENCY_ID: &str = "dependency";
+
+/// No member may be added, because every earlier release imports a line with an unknown member as a plain record.
 #[derive(Default, Serialize, Deserialize)]
 pub struct ExportLine<'a> {
     pub collection: Cow<'a, str>,
@@ -30,12 +30,6 @@ pub struct ExportLine<'a> {
     pub version: Option<WritePosition>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub position: Option<WritePosition>,
-    /// In a part of a site's history, the first imported write names the last one before the part.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub previous_position: Option<WritePosition>,
-    /// As `previous_position`, in a part of one collection's history.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub previous_collection_position: Option<WritePosition>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub write_id: Option<String>,
     /// A name, or a number in a trace.
@@ -63,11 +57,8 @@ impl<'a> ExportLine<'a> {
         Self { op: Some(change.operation), ..Self::from_value(&change.key.collection, &change.key.id, &change.value) }
     }
 
-    pub fn from_entry(entry: &'a LogEntry, predecessors: Predecessors) -> Self {
+    fn from_entry(entry: &'a LogEntry) -> Self {
         Self {
-            version: predecessors.in_record,
-            previous_position: predecessors.in_site,
-            previous_collection_position: predecessors.in_collection,
             position: Some(entry.position),
             write_id: Some(entry.write_id.to_string()),
             device: Some((*entry.device).into()),
@@ -94,19 +85,10 @@ impl<'a> ExportLine<'a> {
                 "op" => has_content |= serde_json::from_str::<Operation>(json.get()).is_ok(),
                 "value_base64" => has_content = true,
                 "version" | "position" | "write_id" | "device" | "time_ms" | "outcome" => {}
-                "previous_position" | "previous_collection_position" => {}
                 _ => return false,
             }
         }
         key_member_count == 2 && has_content
-    }
-
-    pub fn get_predecessors(&self) -> Predecessors {
-        Predecessors {
-            in_record: self.position.and(self.version),
-            in_collection: self.previous_collection_position,
-            in_site: self.previous_position,
-        }
     }
 
     pub fn decode_value(&self) -> Result<Vec<u8>> {
@@ -125,4 +107,24 @@ impl<'a> ExportLine<'a> {
         line.push(b'\n');
         output.write_all(&line)
     }
+}
+
+pub fn write_part_header(header: &PartHeader, output: &mut impl Write) -> Result<()> {
+    write_context(HEADER_ID, header, output)
+}
+
+pub fn write_history_item(item: HistoryItem<'_>, output: &mut impl Write) -> Result<()> {
+    match item {
+        HistoryItem::Write(entry, version) => {
+            Ok(ExportLine { version, ..ExportLine::from_entry(entry) }.write_to(output)?)
+        }
+        HistoryItem::Dependency(entry) => write_context(DEPENDENCY_ID, &ExportLine::from_entry(entry), output),
+    }
+}
+
+/// The line has the form of a write without effect, which earlier releases and other readers of a history skip.
+fn write_context(id: &str, content: &impl Serialize, output: &mut impl Write) -> Result<()> {
+    let value = serde_json::to_vec(content)?;
+    let line = ExportLine::from_value(CONTEXT_COLLECTION, id, &value);
+    Ok(ExportLine { op: Some(Operation::Put), outcome: Some(Outcome::Refused), ..line }.write_to(output)?)
 }

@@ -2,6 +2,7 @@
 
 pub mod line;
 pub mod output;
+pub mod part;
 pub mod snapshot;
 pub mod source;
 pub mod table;
@@ -9,6 +10,8 @@ pub mod table;
 use std::path::Path;
 
 use clap::ValueEnum;
+use pallas_codec::entry::RecordKey;
+use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, MAX_ATTACHMENT_BYTES};
 
 /// The extensions of backup copies, unfinished downloads, checksums and signatures, without trailing digits.
 const DERIVED_FILE_EXTENSIONS: [&str; 13] =
@@ -42,4 +45,10 @@ impl Format {
             _ => None,
         }
     }
+}
+
+/// Stops one chunk beyond the largest attachment, whatever size `attachment` states.
+pub fn list_chunk_keys(attachment: &Attachment) -> impl Iterator<Item = RecordKey> + Clone {
+    let offsets = (0..attachment.size.min(MAX_ATTACHMENT_BYTES + 1)).step_by(ATTACHMENT_CHUNK_BYTES);
+    offsets.map(|offset| attachment.create_chunk_key(offset))
 }

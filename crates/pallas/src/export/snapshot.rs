@@ -1,15 +1,15 @@
 //! Reads the records or the history of a site, as they were at one position.
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use anyhow::{Result, bail, ensure};
 use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
+use pallas_wire::attachment::{Attachment, create_descriptor_prefix};
 use pallas_wire::collection::{
     ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, is_portable_collection, is_reserved_collection,
 };
 use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Page, Query, QueryResult, Record};
 
-use super::line::Predecessors;
 use super::source::Source;
 
 /// A collection and an id prefix.
@@ -106,12 +106,17 @@ impl Snapshot {
     }
 
     /// Visits the records of each scope in id order.
-    pub fn visit_records(
+    pub fn visit_records(&mut self, scopes: &[Scope], visit: impl FnMut(&str, &Record) -> Result<()>) -> Result<()> {
+        self.visit_records_as_of(scopes, self.position, visit)
+    }
+
+    fn visit_records_as_of(
         &mut self,
         scopes: &[Scope],
+        as_of: WritePosition,
         mut visit: impl FnMut(&str, &Record) -> Result<()>,
     ) -> Result<()> {
-        let (limit, as_of) = (MAX_PAGE_ITEMS, Some(self.position));
+        let (limit, as_of) = (MAX_PAGE_ITEMS, Some(as_of));
         for (collection, prefix) in scopes {
             visit_pages!(
                 self.source,
@@ -130,33 +135,18 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Visits the entries after position `start` that `filter` or one of `attachment_filters` matches, in commit order.
-    /// The first imported write, and that of each record, comes with its predecessors at `start`. Enrolments are omitted.
+    /// Visits the entries after position `start` and up to `end` that one of `filters` matches, in commit order. All
+    /// filters but the first are those of attachments. Enrolments are omitted.
     pub fn visit_entries(
         &mut self,
-        filter: &ChangeFilter,
-        attachment_filters: &[ChangeFilter],
+        filters: &[ChangeFilter],
         start: WritePosition,
-        mut visit: impl FnMut(&LogEntry, Predecessors) -> Result<()>,
+        end: WritePosition,
+        mut visit_entry: impl FnMut(&mut Self, &LogEntry) -> Result<()>,
     ) -> Result<()> {
-        let mut previous_position = None;
-        // An import notices missing chunks by their attachment.
-        let has_no_chunks = |filter: &&ChangeFilter| filter.collection.as_deref() != Some(CHUNK_COLLECTION);
-        for filter in std::iter::once(filter).chain(attachment_filters).filter(has_no_chunks) {
-            previous_position = previous_position.max(self.find_last_imported_write(filter, start)?);
-        }
         let create_cursor = |filter| ChangeCursor { filter, entries: VecDeque::new(), next: Some(start) };
-        let mut cursors = Vec::from_iter(attachment_filters.iter().map(create_cursor));
-        let mut read_page = self.source.scan_history(filter.clone(), start, self.position)?;
-        let mut visited_keys = HashSet::new();
-        let mut visit_entry = |snapshot: &mut Self, entry: &LogEntry| {
-            let is_first = start.0 > 0 && entry.outcome.is_effective() && visited_keys.insert(entry.key.clone());
-            let in_record = if is_first { snapshot.read_version(&entry.key, start)? } else { None };
-            let position = previous_position.take_if(|_| is_imported(entry));
-            let (in_collection, in_site) =
-                if filter.collection.is_some() { (position, None) } else { (None, position) };
-            visit(entry, Predecessors { in_record, in_collection, in_site })
-        };
+        let mut cursors = Vec::from_iter(filters[1..].iter().map(create_cursor));
+        let mut read_page = self.source.scan_history(filters[0].clone(), start, end)?;
         while let page @ [_, ..] = &read_page(&mut self.source)?[..] {
             for entry in page.iter().filter(|entry| entry.key.collection != ENROLMENT_COLLECTION) {
                 while let Some(earlier) = self.pop_earliest_entry(&mut cursors, entry.position)? {
@@ -165,24 +155,10 @@ impl Snapshot {
                 visit_entry(self, entry)?;
             }
         }
-        while let Some(entry) = self.pop_earliest_entry(&mut cursors, self.position)? {
+        while let Some(entry) = self.pop_earliest_entry(&mut cursors, end)? {
             visit_entry(self, &entry)?;
         }
         Ok(())
-    }
-
-    /// Searches backwards from position `end`, in ranges of growing length.
-    fn find_last_imported_write(&mut self, filter: &ChangeFilter, end: WritePosition) -> Result<Option<WritePosition>> {
-        let (mut end, mut range_length, mut found) = (end.min(self.position), 64, None);
-        while found.is_none() && end.0 > 0 {
-            let start = WritePosition(end.0.saturating_sub(range_length));
-            let mut read_page = self.source.scan_history(filter.clone(), start, end)?;
-            while let page @ [_, ..] = &read_page(&mut self.source)?[..] {
-                found = page.iter().rfind(|entry| is_imported(entry)).map(|entry| entry.position).or(found);
-            }
-            (end, range_length) = (start, 4 * range_length);
-        }
-        Ok(found)
     }
 
     /// Removes the earliest entry of all `cursors`, unless it is after `last_position`.
@@ -206,7 +182,7 @@ impl Snapshot {
     }
 
     /// Returns `None` if the record did not exist at position `as_of`.
-    fn read_version(&mut self, key: &RecordKey, as_of: WritePosition) -> Result<Option<WritePosition>> {
+    pub(super) fn read_version(&mut self, key: &RecordKey, as_of: WritePosition) -> Result<Option<WritePosition>> {
         let (collection, prefix, as_of) = (key.collection.clone(), key.id.clone(), Some(as_of));
         let query = Query::List { collection, prefix, after: None, limit: 1, order: Default::default(), as_of };
         let QueryResult::Records(page) = self.source.run_query(query)?.result? else {
@@ -214,8 +190,31 @@ impl Snapshot {
         };
         Ok(page.items.first().filter(|record| record.id == key.id).map(|record| record.version))
     }
-}
 
-fn is_imported(entry: &LogEntry) -> bool {
-    entry.outcome.is_effective() && is_portable_collection(&entry.key.collection)
+    /// Returns the last effective write to the record `key` up to position `as_of`. An erased write is a deletion.
+    pub(super) fn read_last_write(&mut self, key: &RecordKey, as_of: WritePosition) -> Result<Option<LogEntry>> {
+        // The first write of most records is already beyond `as_of`.
+        let (mut cursor, mut limit, mut last_write) = (Some(WritePosition(0)), 1, None);
+        while let Some(after) = cursor.filter(|&after| after < as_of) {
+            let query = Query::History { key: key.clone(), after, limit };
+            let QueryResult::Entries(page) = self.source.run_query(query)?.result? else {
+                bail!("the server's answer does not match the query");
+            };
+            let is_match = |entry: &LogEntry| entry.position <= as_of && entry.outcome.is_effective();
+            (cursor, limit, last_write) =
+                (page.next, MAX_PAGE_ITEMS, page.items.into_iter().rfind(is_match).or(last_write));
+        }
+        Ok(last_write)
+    }
+
+    /// Returns the attachments that the record `key` listed at position `as_of`.
+    pub(super) fn list_attachments(&mut self, key: &RecordKey, as_of: WritePosition) -> Result<Vec<Attachment>> {
+        let scope = (ATTACHMENT_COLLECTION.to_owned(), create_descriptor_prefix(&key.collection, &key.id));
+        let mut attachments = Vec::new();
+        self.visit_records_as_of(&[scope], as_of, |_, record| {
+            attachments.extend(serde_json::from_slice::<Attachment>(&record.value));
+            Ok(())
+        })?;
+        Ok(attachments)
+    }
 }

@@ -9,14 +9,14 @@ use anyhow::{Result, bail};
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
 use pallas_wire::attachment::AttachmentKey;
-use pallas_wire::collection::get_owning_collection;
 use pallas_wire::record::validate_change;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::coverage::{Coverage, check_continuity};
 use super::generated_ids::{IdAssignment, IdGenerator};
 use super::input::Input;
 use super::plan::parse_descriptor;
-use super::{Row, RowOptions, hash_key};
+use super::{Row, RowKind, RowOptions, hash_key};
 
 /// The last accepted row of a record.
 #[derive(Clone, Copy)]
@@ -40,6 +40,7 @@ pub struct RowChecker {
     ids: Arc<IdAssignment>,
     id_generator: IdGenerator,
     history: HistoryTracker,
+    coverage: Coverage,
     /// The records that have the key of a different, earlier one.
     rejected_records: HashSet<FileRecord>,
     /// The hash of the key of each attachment's descriptor, and its record.
@@ -53,23 +54,12 @@ struct HistoryTracker {
     /// The index of the first file with each producer, by the hash of its id.
     producer_files: HashMap<u64, u32>,
     last_position: WritePosition,
-    /// The highest position of each collection and its attachments, by the hash of its name.
-    collection_positions: HashMap<u64, WritePosition>,
     /// Whether the current file has shown that it is from the site of an earlier one.
     is_same_site: bool,
     has_write_in_file: bool,
 }
 
 impl HistoryTracker {
-    /// Returns the position of a predecessor of `row` and the lower one at which the earlier rows end, if there is a gap.
-    fn find_gap(&self, row: &Row) -> Option<(WritePosition, WritePosition)> {
-        let (expected, actual) = match row.predecessors.in_site {
-            Some(position) => (position, self.collection_positions.values().max()?),
-            None => (row.predecessors.in_collection?, self.collection_positions.get(&hash_collection(row))?),
-        };
-        (expected > *actual).then_some((expected, *actual))
-    }
-
     /// Returns whether the write of `row` has occurred before.
     fn record_write(&mut self, file_index: u32, row: &Row) -> bool {
         let Some((device, time_ms)) = &row.origin else { return false };
@@ -78,11 +68,6 @@ impl HistoryTracker {
             self.is_same_site = true;
             return false;
         };
-        // An erasure logs writes that no import reads, so two parts need not have adjacent positions.
-        let highest_position = row.predecessors.in_site.and_then(|_| self.collection_positions.values().max().copied());
-        self.is_same_site |= highest_position.is_some() && highest_position == row.predecessors.in_site;
-        let collection_position = self.collection_positions.entry(hash_collection(row)).or_default();
-        *collection_position = position.max(*collection_position);
         let seed = xxh3_64_with_seed(&time_ms.to_le_bytes(), position.0);
         let is_repeated = !self.write_hashes.insert(xxh3_64_with_seed(write_id.as_bytes(), seed));
         let producer = write_id.trim_end_matches(|character: char| character.is_ascii_digit());
@@ -98,8 +83,9 @@ impl HistoryTracker {
     }
 }
 
-fn hash_collection(row: &Row) -> u64 {
-    xxh3_64(get_owning_collection(&row.change.key).as_bytes())
+/// Returns the exported position of the last row with `key`, if that states one.
+fn get_position(previous_rows: &HashMap<u128, PreviousRow>, key: &RecordKey) -> Option<WritePosition> {
+    previous_rows.get(&hash_key(key)).map(|row| row.exported_position).filter(|position| position.0 > 0)
 }
 
 impl RowChecker {
@@ -117,8 +103,11 @@ impl RowChecker {
             .map(|(key_hash, _)| *key_hash)
     }
 
-    /// Returns `None` for a write that an overlapping part of the same history has already supplied.
+    /// Returns `None` for the header of a part, and for a write that an earlier part of the same history has supplied.
     pub(super) fn complete_row(&mut self, line: u64, mut row: Row, options: &RowOptions) -> Result<Option<Row>> {
+        if let RowKind::PartHeader(header) = &row.kind {
+            return self.coverage.start_part(header, |key| get_position(&self.previous_rows, key)).map(|()| None);
+        }
         if let Some(content_hash) = row.content_hash {
             row.change.key.id = self.ids.generate_id(&mut self.id_generator, content_hash.current);
         }
@@ -130,8 +119,9 @@ impl RowChecker {
     /// Fails if `row` may belong to another record than the earlier rows with its key. Returns whether it is new.
     fn check_repetition(&mut self, line: u64, row: &Row, allows_repeated_ids: bool) -> Result<bool> {
         let (key, file_index) = (&row.change.key, self.paths.len() as u32 - 1);
-        let history_gap = self.history.find_gap(row);
-        let is_repeated_write = self.history.record_write(file_index, row);
+        let is_dependency = matches!(row.kind, RowKind::Dependency);
+        let is_repeated_write = !is_dependency && self.history.record_write(file_index, row);
+        self.coverage.add_row(row);
         let current = PreviousRow {
             file_index,
             line,
@@ -145,19 +135,13 @@ impl RowChecker {
         {
             self.descriptors.push((key_hash, (hash_key(&RecordKey { collection, id }), file_index)));
         }
-        let record_gap = row.predecessors.in_record.and_then(|expected| {
-            let actual = self.previous_rows.get(&key_hash)?.exported_position;
-            (actual.0 > 0 && expected > actual).then_some((expected, actual))
-        });
-        if let Some((WritePosition(expected), WritePosition(actual))) = record_gap.or(history_gap) {
-            self.rejected_records.insert((key_hash, file_index));
-            bail!(
-                "a part of the history is missing: this write to id {:?} follows that at position {expected}, but the \
-                 earlier files end at position {actual}; pass all parts in their order",
-                key.id
-            );
+        if let Some(expected) = row.previous_position {
+            check_continuity(expected, get_position(&self.previous_rows, key)).inspect_err(|_| {
+                self.rejected_records.insert((key_hash, file_index));
+            })?;
         }
         let previous = match self.previous_rows.entry(key_hash) {
+            Entry::Occupied(_) if is_dependency => return Ok(false),
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 entry.insert(current);
@@ -170,7 +154,7 @@ impl RowChecker {
         let previous_position = previous.exported_position;
         let is_same_record = match has_history {
             true if !is_in_order || self.rejected_records.contains(&(key_hash, file_index)) => false,
-            true if row.predecessors.in_record == Some(previous_position) => true,
+            true if row.previous_position == Some(previous_position) => true,
             true => is_same_file || row.is_edit() || (previous.is_history && self.history.is_same_site),
             false => previous.value_hash == current.value_hash,
         };

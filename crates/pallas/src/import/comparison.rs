@@ -7,7 +7,7 @@ use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_server::admin::AdminClient;
 use pallas_server::admin::record_history::RecordSummary;
-use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, MAX_ATTACHMENT_BYTES};
+use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::is_reserved_collection;
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::write::Change;
@@ -19,7 +19,8 @@ use super::column_update::convert_to_update;
 use super::lookup::{KEYS_PER_MESSAGE, request_for_keys};
 use super::plan::{Action, Plan, parse_descriptor};
 use super::resumption::{compute_row_fingerprint, count_committed_rows};
-use super::{Row, hash_key};
+use super::{Row, RowKind, hash_key};
+use crate::export::list_chunk_keys;
 use crate::spreadsheet::find_column;
 
 const MAX_BATCH_BYTES: usize = 64 << 20;
@@ -55,6 +56,8 @@ struct RecordComparison {
     row_fingerprints: Vec<u128>,
     /// The rows lack the record's creation, so they do not determine its value.
     starts_with_edit: bool,
+    /// Whether the only row is a [`RowKind::Dependency`].
+    is_dependency: bool,
     /// Whether the rows keep the members that they do not name.
     updates_columns: bool,
     /// Whether the rows leave the value as it is. Not computed for a history.
@@ -77,8 +80,9 @@ impl RecordComparison {
     /// Returns the action, and the number of the record's first rows that the site already has.
     fn decide_action(&self, existing_records: ExistingRecords) -> (Action, usize) {
         let is_deleted = self.site_state == SiteState::Deleted;
-        let may_replace = existing_records == ExistingRecords::Replace
-            || (existing_records == ExistingRecords::RestoreDeleted && is_deleted);
+        let may_replace = !self.is_dependency
+            && (existing_records == ExistingRecords::Replace
+                || (existing_records == ExistingRecords::RestoreDeleted && is_deleted));
         match self.histories.as_deref() {
             Some(Histories { site, files }) if site == files => (Action::Unchanged, 0),
             _ if self.is_erased && !self.is_equal => (Action::Erased, 0),
@@ -247,8 +251,7 @@ impl<'a> Comparison<'a> {
             if !self.plan.get_action(key).is_write() || self.records[&hash_key(key)].ends_with_deletion() {
                 continue;
             }
-            let offsets = (0..attachment.size.min(MAX_ATTACHMENT_BYTES + 1)).step_by(ATTACHMENT_CHUNK_BYTES);
-            let chunk_keys = offsets.map(|offset| attachment.create_chunk_key(offset));
+            let chunk_keys = list_chunk_keys(attachment);
             let mut chunks = chunk_keys.clone().filter_map(|key| self.records.get(&hash_key(&key)));
             let is_erased = chunks.any(RecordComparison::ends_with_deletion);
             let absent_keys = chunk_keys.filter(|key| !self.records.contains_key(&hash_key(key)));
@@ -301,11 +304,13 @@ impl<'a> Comparison<'a> {
                 last_deletion_number: 0,
                 row_fingerprints: Vec::new(),
                 starts_with_edit: row.is_edit(),
+                is_dependency: true,
                 updates_columns,
                 is_equal,
                 histories: None,
             });
             record.is_erased |= summary.is_erased && (logged_flags.next() != Some(true) || row.origin.is_some());
+            record.is_dependency &= matches!(row.kind, RowKind::Dependency);
             // Only the last of several puts decides the value.
             record.is_equal = is_equal && (record.is_equal || !updates_columns);
             self.row_count += 1;

@@ -3,6 +3,7 @@
 pub mod checker;
 mod column_update;
 pub mod comparison;
+mod coverage;
 pub mod csv;
 mod exported;
 pub mod generated_ids;
@@ -36,7 +37,7 @@ use self::csv::{CsvOptions, Table};
 use self::generated_ids::IdAssignment;
 use self::input::Input;
 use crate::export::Format;
-use crate::export::line::Predecessors;
+use crate::export::part::PartHeader;
 
 /// How rows become records.
 #[derive(Args, Debug, Default)]
@@ -83,11 +84,22 @@ pub struct Row {
     /// The position of the write, or the version of the record, in the site that exported it.
     exported_position: Option<WritePosition>,
     exported_write_id: Option<String>,
-    predecessors: Predecessors,
+    /// The exported position of the record's last write before this part of a history.
+    previous_position: Option<WritePosition>,
+    kind: RowKind,
     /// The device and time of a write from an exported history.
     pub origin: Option<(Arc<str>, i64)>,
     /// Present with --generate-ids.
     content_hash: Option<ContentHash>,
+}
+
+#[derive(Debug)]
+enum RowKind {
+    Write,
+    /// A write from before a part of a history. It counts only if neither an earlier row nor the site has its record.
+    Dependency,
+    /// Only the [`RowChecker`] sees it.
+    PartHeader(Box<PartHeader>),
 }
 
 /// A hash of a row that depends on no other row.
@@ -106,7 +118,8 @@ impl Row {
             change,
             exported_position: None,
             exported_write_id: None,
-            predecessors: Predecessors::default(),
+            previous_position: None,
+            kind: RowKind::Write,
             origin: None,
             content_hash: None,
         }

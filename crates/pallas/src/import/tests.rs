@@ -559,16 +559,6 @@ fn data_that_resembles_a_header_or_a_total_is_kept() {
 
 #[test]
 #[should_panic(expected = "open bug")]
-fn a_part_of_a_history_has_only_the_members_that_release_0_3_knows() {
-    let change = Change::new(RecordKey { collection: "t".into(), id: "1".into() }, Operation::Put, "{}");
-    let mut line = ExportLine::from_change(&change);
-    line.previous_position = Some(WritePosition(1));
-    let text = serde_json::to_string(&line).unwrap();
-    assert!(!text.contains("previous_position"), "open bug: release 0.3 imports {text} as a plain record");
-}
-
-#[test]
-#[should_panic(expected = "open bug")]
 fn a_later_header_that_shares_only_its_id_in_another_letter_case_is_refused() {
     let result = read_changes("t.csv", "id,name,age,ward\n1,a,30,4\n2,b,41,5\nID,item,quantity\n3,c,70\n", "");
     assert!(result.is_err(), "open bug: the second table is imported under the first one's names");

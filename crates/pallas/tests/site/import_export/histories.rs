@@ -158,3 +158,104 @@ fn the_parts_of_a_history_continue_each_other_across_erasures() {
 
     assert_eq!(devices[1].retry_get("/v1/records/copy/2?consistency=confirmed").0, 404);
 }
+
+#[test]
+fn a_part_of_a_history_has_only_the_members_that_release_0_3_knows() {
+    const KNOWN_MEMBERS: &str = "collection id version position write_id device time_ms op outcome value value_base64";
+    let (site, _primary, devices) = Site::start(7);
+    ["soap", "salt"].into_iter().for_each(|id| drop(devices[0].save_write("PUT", &format!("stock/{id}"), &json!({}))));
+    for selection in ["", "--collection stock"] {
+        let arguments = format!("--data-dir primary --history --after 1 {selection}");
+        for line in site.run_command(&format!("export {arguments}")).lines() {
+            let members: serde_json::Map<String, Value> = serde_json::from_str(line).unwrap();
+            assert!(members.keys().all(|name| KNOWN_MEMBERS.split(' ').any(|known| known == name)), "{line}");
+        }
+        let lines = export_members(&site, &arguments, &["id", "outcome"]);
+        assert_eq!(lines, [json!(["header", "refused"]), json!(["salt", "applied"])]);
+    }
+}
+
+#[test]
+fn every_gap_after_records_or_in_one_of_several_collections_is_refused() {
+    let (site, _primary, devices) = Site::start(7);
+    let writes = ["PUT stock/a", "PUT stock/b", "PUT visits/1", "DELETE stock/a", "PUT visits/2", "DELETE visits/2"];
+    for (method, key) in writes.map(|write| write.split_once(' ').unwrap()) {
+        devices[0].save_write(method, key, &if method == "PUT" { json!({}) } else { Value::Null });
+    }
+    for selection in ["", "--collection stock --collection visits"] {
+        for position in 1..=writes.len() {
+            for (name, range) in
+                [("records", "--as-of"), ("history", "--history --as-of"), ("part", "--history --after")]
+            {
+                site.run_command(&format!(
+                    "export --data-dir primary {selection} {range} {position} -o {name}{position}"
+                ));
+            }
+        }
+        for (end, after) in (1..=writes.len()).flat_map(|end| (end..=writes.len()).map(move |after| (end, after))) {
+            for (name, option) in [("history", ""), ("records", ""), ("records", "--collection copy")] {
+                let command = format!("import --dry-run {option} {name}{end} part{after}");
+                // The last two writes leave the records as they were.
+                if end == after || (name, end, after) == ("records", 4, 6) {
+                    site.run_command(&command);
+                } else {
+                    site.assert_command_fails(&command, "a part of the history is missing");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn an_export_at_any_position_and_the_later_history_give_the_attachments_of_the_site() {
+    let (site, primary, devices) = Site::start(7);
+    let ids = ["restored", "deleted"];
+    devices[0].save_attachment("patients/restored/attachments/photo", b"early".to_vec());
+    for id in ids {
+        devices[0].save_write("PUT", &format!("patients/{id}"), &json!({}));
+        devices[0].save_write("DELETE", &format!("patients/{id}"), &Value::Null);
+    }
+    devices[0].save_attachment("patients/deleted/attachments/photo", b"late".to_vec());
+    devices[0].save_write("PUT", "patients/restored", &json!({}));
+    for position in 1..primary.get_status()["saved_position"].as_u64().unwrap() {
+        site.run_command(&format!(
+            "export --data-dir primary --collection patients --history --after {position} -o part"
+        ));
+        for (name, option) in [("records", ""), ("history", "--history")] {
+            site.run_command(&format!(
+                "export --data-dir primary --collection patients {option} --as-of {position} -o {name}"
+            ));
+            let arguments = format!("--data-dir primary --collection {name}{position} {name} part");
+            run_import(&site, &arguments);
+            let photos = ids.map(|id| devices[1].read_attachment(&format!("{name}{position}/{id}/attachments/photo")));
+            assert_eq!(photos, [Some(b"early".to_vec()), None], "{arguments}");
+            assert_eq!(run_import(&site, &arguments)[0], 0, "{arguments}");
+        }
+    }
+}
+
+#[test]
+fn a_deletion_before_a_part_overwrites_no_record() {
+    let (site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "copy/1", &json!({"name": "Ana"}));
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    devices[0].save_write("DELETE", "patients/1", &Value::Null);
+    devices[0].save_attachment("patients/1/attachments/photo", b"late".to_vec());
+    site.run_command("export --data-dir primary --history --after 3 --output part");
+    assert_eq!(run_import(&site, "--data-dir primary --collection copy --overwrite part")[0], 0);
+}
+
+#[test]
+fn a_history_continues_an_export_of_a_record_that_it_erases() {
+    let (site, primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    devices[0].save_attachment("patients/1/attachments/photo", b"image".to_vec());
+    let position = primary.get_status()["saved_position"].take();
+    site.run_command("export --data-dir primary --output records");
+    site.run_command("erase --fleet-dir fleet --site north --data-dir primary patients 1");
+    site.run_command(&format!("export --data-dir primary --history --after {position} --output part"));
+
+    run_import(&site, "--data-dir primary --collection copy records part");
+
+    assert_eq!(site.run_command("export --data-dir primary --collection copy"), "");
+}
