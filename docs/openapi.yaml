@@ -143,6 +143,7 @@ paths:
       operationId: putAttachment
       summary: Create or replace an attachment in one request
       parameters:
+        - $ref: "#/components/parameters/idempotency_key"
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_ms"
       requestBody: {content: {"*/*": {}}}
@@ -154,6 +155,7 @@ paths:
       operationId: deleteAttachment
       summary: Delete an attachment
       parameters:
+        - $ref: "#/components/parameters/idempotency_key"
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_ms"
       responses:

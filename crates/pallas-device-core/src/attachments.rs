@@ -4,13 +4,15 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WriteId};
+use pallas_codec::hash::Hash;
 use pallas_wire::attachment::{Attachment, AttachmentKey};
 use pallas_wire::write::Change;
 use serde::{Deserialize, Serialize};
 
+use crate::idempotency::RequestDigests;
 use crate::recent_uploads::{delete_upload_state, load_upload_state, store_upload_state};
 use crate::storage::{Storage, StorageError};
-use crate::{ClientError, Device, WriteRequest};
+use crate::{ClientError, Device};
 
 const MAX_OPEN_UPLOADS: usize = 1024;
 
@@ -44,10 +46,18 @@ impl UploadState {
 pub enum UploadStep {
     Begin,
     Append,
+    /// Appends after discarding the parts from the same offset on.
+    Rewrite,
     Finish,
     /// Aborts instead if a request that began later has replaced or deleted the attachment.
     FinishUnlessSuperseded,
     Abort,
+}
+
+impl UploadStep {
+    pub fn is_finish(self) -> bool {
+        matches!(self, Self::Finish | Self::FinishUnlessSuperseded)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -57,6 +67,16 @@ pub struct UploadPart {
     pub attachment: Attachment,
     pub chunk: Bytes,
     pub time_ms: i64,
+    /// For the last part: the idempotency key of the upload, and the hash of all its bytes.
+    pub idempotency: Option<(String, Hash)>,
+}
+
+impl UploadPart {
+    fn compute_digests(&self) -> Option<RequestDigests> {
+        let (idempotency_key, content_hash) = self.idempotency.as_ref()?;
+        let content = Attachment { upload_id: content_hash.to_string(), ..self.attachment.clone() };
+        Some(RequestDigests::compute(idempotency_key, &[content.create_change(content.key.create_descriptor_key())]))
+    }
 }
 
 #[derive(Debug)]
@@ -93,8 +113,15 @@ impl Device {
     pub fn submit_upload_part(
         &mut self,
         storage: &mut dyn Storage,
-        UploadPart { step, attachment, chunk, time_ms }: UploadPart,
+        part: UploadPart,
     ) -> Result<Option<WriteId>, ClientError> {
+        if let Some(write_id) = self.find_repeated_upload(storage, &part)? {
+            // An overlapping request has finished first. If the abort does not fit, the upload expires instead.
+            let abort = UploadPart { step: UploadStep::Abort, idempotency: None, ..part };
+            _ = ClientError::split_storage_error(self.submit_upload_part(storage, abort))?;
+            return Ok(Some(write_id));
+        }
+        let (digests, UploadPart { step, attachment, chunk, time_ms, .. }) = (part.compute_digests(), part);
         let (progress_key, size) = (attachment.create_progress_key(), attachment.size);
         let progress = self.client.load_overlaid_entry(storage, &progress_key)?;
         let stored = match progress.state.value() {
@@ -113,7 +140,7 @@ impl Device {
         let is_own_upload = |upload: &OpenUpload| upload.upload_id == attachment.upload_id;
         let is_superseded = step == UploadStep::FinishUnlessSuperseded
             && self.open_uploads.0.iter().any(|upload| is_own_upload(upload) && upload.is_superseded);
-        let is_last_part = !matches!(step, UploadStep::Begin | UploadStep::Append);
+        let is_last_part = !matches!(step, UploadStep::Begin | UploadStep::Append | UploadStep::Rewrite);
         let final_write = is_last_part.then(|| self.client.get_next_write_id());
         let state = UploadState { attachment: attachment.clone(), final_write };
         let changes = if step == UploadStep::Abort || is_superseded {
@@ -128,7 +155,7 @@ impl Device {
             let descriptor = is_last_part.then(|| attachment.create_change(attachment.key.create_descriptor_key()));
             chunk_change.into_iter().chain([progress]).chain(descriptor).collect()
         };
-        self.submit_write(storage, WriteRequest { changes, time_ms, idempotency_key: None })?;
+        self.submit_changes(storage, changes, time_ms, digests)?;
         match step {
             // Nobody resumes these.
             UploadStep::FinishUnlessSuperseded | UploadStep::Abort => delete_upload_state(storage, &attachment)?,
@@ -136,10 +163,23 @@ impl Device {
         }
         match step {
             UploadStep::Begin => self.open_uploads.insert_upload(&attachment),
-            UploadStep::Append => {}
+            UploadStep::Append | UploadStep::Rewrite => {}
             _ => self.open_uploads.0.retain(|upload| !is_own_upload(upload)),
         }
         Ok(final_write)
+    }
+
+    /// Returns the write that has finished an upload with the idempotency key of `part`. Fails if the content differs.
+    pub fn find_repeated_upload(
+        &self,
+        storage: &dyn Storage,
+        part: &UploadPart,
+    ) -> Result<Option<WriteId>, ClientError> {
+        part.compute_digests().map_or(Ok(None), |digests| self.client.idempotency_keys.find_write(storage, digests))
+    }
+
+    pub fn has_idempotency_key(&self, storage: &dyn Storage, key: &str) -> Result<bool, StorageError> {
+        self.client.idempotency_keys.has_key(storage, key)
     }
 
     /// Returns whether the device knows that the record under `key` is deleted, which hides its attachments.

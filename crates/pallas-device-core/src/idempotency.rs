@@ -7,8 +7,8 @@ use pallas_codec::hash::Hash;
 use pallas_wire::write::Change;
 use serde::{Deserialize, Serialize};
 
-use super::ClientError;
 use super::rows::{load_row, try_store_row};
+use super::{ClientError, WriteRequest};
 use crate::storage::{Storage, StorageError, Table};
 
 pub const REMEMBERED_IDEMPOTENCY_KEY_COUNT: u64 = 10_000;
@@ -31,6 +31,12 @@ impl RequestDigests {
             |data: &[u8]| *Hash::compute(data).0.first_chunk().expect("a hash is longer than a digest");
         let encoded_changes = postcard::to_stdvec(changes).expect("postcard supports every field of a change");
         Self { key: compute_digest(key.as_bytes()), changes: compute_digest(&encoded_changes) }
+    }
+}
+
+impl WriteRequest {
+    pub(crate) fn compute_digests(&self) -> Option<RequestDigests> {
+        self.idempotency_key.as_ref().map(|key| RequestDigests::compute(key, &self.changes))
     }
 }
 
@@ -62,14 +68,22 @@ impl IdempotencyKeys {
 
     /// Returns the write that an earlier request with the same key created.
     pub fn find_write(&self, storage: &dyn Storage, digests: RequestDigests) -> Result<Option<WriteId>, ClientError> {
-        let Some(&number) = self.numbers.get(&digests.key) else { return Ok(None) };
-        match load_slot(storage, number)?.filter(|row| row.digests.key == digests.key) {
+        match self.find_row(storage, digests.key)? {
             Some(row) if row.digests.changes != digests.changes => Err(ClientError::InvalidRequest(format!(
                 "the idempotency key was used for write {}, which has other content; use a new key",
                 row.write_id
             ))),
             row => Ok(row.map(|row| row.write_id)),
         }
+    }
+
+    pub fn has_key(&self, storage: &dyn Storage, key: &str) -> Result<bool, StorageError> {
+        Ok(self.find_row(storage, RequestDigests::compute(key, &[]).key)?.is_some())
+    }
+
+    fn find_row(&self, storage: &dyn Storage, key: Digest) -> Result<Option<Row>, StorageError> {
+        let Some(&number) = self.numbers.get(&key) else { return Ok(None) };
+        Ok(load_slot(storage, number)?.filter(|row| row.digests.key == key))
     }
 
     /// Removes the oldest key if `is_expired` accepts its write.

@@ -159,10 +159,20 @@ impl Device {
 
     /// Appends a write to the outbox (rule W1). It is accepted once the transaction has committed.
     pub fn submit_write(&mut self, storage: &mut dyn Storage, request: WriteRequest) -> Result<WriteId, ClientError> {
-        let descriptor_changes = Vec::from_iter(
-            request.changes.iter().filter(|change| change.key.collection == ATTACHMENT_COLLECTION).cloned(),
-        );
-        let write_id = self.client.submit_write(storage, request)?;
+        let digests = request.compute_digests();
+        self.submit_changes(storage, request.changes, request.time_ms, digests)
+    }
+
+    fn submit_changes(
+        &mut self,
+        storage: &mut dyn Storage,
+        changes: Vec<pallas_wire::write::Change>,
+        time_ms: i64,
+        digests: Option<idempotency::RequestDigests>,
+    ) -> Result<WriteId, ClientError> {
+        let descriptor_changes =
+            Vec::from_iter(changes.iter().filter(|change| change.key.collection == ATTACHMENT_COLLECTION).cloned());
+        let write_id = self.client.submit_changes(storage, changes, time_ms, digests)?;
         descriptor_changes.iter().for_each(|change| self.open_uploads.record_change(change));
         Ok(write_id)
     }

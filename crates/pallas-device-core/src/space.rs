@@ -69,6 +69,20 @@ impl SpaceUsage {
         }
     }
 
+    /// Returns the space that the outbox has taken beyond its share, and returns when it drains.
+    pub fn get_excess_outbox_bytes(&self) -> u64 {
+        self.outbox_bytes.saturating_sub(self.get_outbox_share_bytes())
+    }
+
+    /// Returns what subscribed records may borrow from the reserve for seals until the outbox has drained. Half of its
+    /// share stays, and the space to seal the tail.
+    pub fn get_borrowable_bytes(&self) -> u64 {
+        let kept_bytes = (self.get_share_bytes(SEAL_PERCENT) / 2).max(MIN_SEAL_BYTES) + self.tail_bytes;
+        let drained = Self { free_bytes: self.free_bytes + self.get_excess_outbox_bytes(), ..*self };
+        let spare_bytes = self.get_available_bytes(Table::Fragments).saturating_sub(kept_bytes);
+        spare_bytes.min(drained.get_available_bytes(Table::Subscribed))
+    }
+
     pub fn get_outbox_share_bytes(&self) -> u64 {
         self.get_share_bytes(OUTBOX_PERCENT)
     }

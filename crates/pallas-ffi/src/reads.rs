@@ -194,8 +194,32 @@ impl Device {
         })
     }
 
+    /// For a caller that may fail to pass an answer on to the app.
+    pub fn defer_reads(&self) -> DeferredReads {
+        let (reader, reads) = self.0.defer_reads();
+        DeferredReads { reader, reads }
+    }
+
     pub fn follow_changes(&self, filter: ChangeFilter, after: WritePosition) -> ChangeFeed {
         ChangeFeed(Feed::new(self.0.follow_changes(filter, after)))
+    }
+}
+
+#[derive(uniffi::Object)]
+pub struct DeferredReads {
+    reader: pallas_device::Device,
+    reads: pallas_device::DeferredReads,
+}
+
+#[uniffi::export]
+impl DeferredReads {
+    /// Returns a handle whose reads count as seen only after `record_reads`.
+    pub fn get_reader(&self) -> Device {
+        Device(self.reader.clone())
+    }
+
+    pub fn record_reads(&self) {
+        self.reads.try_record_reads();
     }
 }
 

@@ -7,6 +7,7 @@ import asyncio
 import json
 import sys
 from collections.abc import Awaitable
+from concurrent.futures import ThreadPoolExecutor
 
 import pallas
 from pallas import Change, ConnectionState, Consistency, Operation, Outcome, RecordKey, Source
@@ -102,6 +103,26 @@ async def verify_cancelled_calls_lose_no_entry(device: pallas.Device) -> None:
         assert (await feed.next_entry() if call.cancelled() else call.result()).position == position
 
 
+async def verify_only_returned_reads_count_as_seen(device: pallas.Device) -> None:
+    """A precondition of version 0 disregards a saved creation only if a read has shown it as pending."""
+    for step_count in range(1, 8):
+        key = RecordKey(collection="cards", id=str(step_count))
+        await device.suspend_network()
+        write_id = await device.put(key.collection, key.id, "{}")
+        call = asyncio.create_task(device.get(key.collection, key.id))
+        for _ in range(step_count):
+            await asyncio.sleep(0)
+            # The event loop is blocked until the storage thread has finished its queue.
+            with ThreadPoolExecutor() as executor:
+                executor.submit(asyncio.run, device.list_subscriptions()).result()
+        call.cancel()
+        await asyncio.wait([call])
+        await device.resume_network()
+        await wait_for_outcome(device, write_id)
+        write_id = await device.write([Change(key=key, operation=Operation.PUT, value="{}", if_version=0)])
+        assert await wait_for_outcome(device, write_id) == (Outcome.CONFLICT if call.cancelled() else Outcome.APPLIED)
+
+
 async def save_write_from_scheduled_job(device: pallas.Device) -> None:
     await device.suspend_network()
     await device.put("notes", "n-1", "{}")
@@ -139,6 +160,7 @@ async def main(credential_path: str, data_directory: str, probe_addresses: str) 
     assert (await device.list_findings())[0].headline == "Work is being saved."
     assert "Work is being saved." in await device.render_status_page()
     assert (await log.next_record()).target.startswith("pallas")
+    await verify_only_returned_reads_count_as_seen(device)
     await save_write_from_scheduled_job(device)
 
     await device.shutdown()

@@ -59,7 +59,7 @@ pub struct Client {
     missing_writes: MissingWrites,
     cache: Cache,
     overlay: Overlay,
-    idempotency_keys: IdempotencyKeys,
+    pub(crate) idempotency_keys: IdempotencyKeys,
     session: Option<Session>,
     /// No server has been offered a write at or above this outbox index, except in the current session.
     offered_end_index: u64,

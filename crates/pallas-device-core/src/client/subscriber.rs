@@ -1,6 +1,7 @@
 //! Keeps the subscriptions current while the device has a server.
 
 use pallas_wire::client_message::SiteState;
+use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::time::Instant;
 
@@ -52,7 +53,23 @@ impl Client {
                 let read_id = self.send_read(self.cache.subscriptions[&slot].create_query(), Purpose::Subscription);
                 self.cache.get_subscription_mut(slot).read_id = Some(read_id);
             }
-            Err(error) => self.cache.record_failure(now, storage, slot, error)?,
+            Err(error) => {
+                self.reset_blocking_subscription(storage, slot)?;
+                self.cache.record_failure(now, storage, slot, error)?
+            }
+        }
+        Ok(())
+    }
+
+    /// Resets a subscription that lacks the definition of its index if a full outbox waits for it, because that definition
+    /// may have no space until the outbox drains.
+    fn reset_blocking_subscription(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
+        let definitions = self.cache.find_slot(INDEX_COLLECTION).map(|slot| &self.cache.subscriptions[&slot]);
+        if definitions.is_some_and(|definitions| definitions.error == Some(ClientError::StorageFull))
+            && self.is_outbox_awaiting(storage, slot)?
+        {
+            self.cache.release_entries(storage, slot)?;
+            self.cache.get_subscription_mut(slot).error = Some(ClientError::StorageFull);
         }
         Ok(())
     }
@@ -88,7 +105,8 @@ impl Client {
             && subscription.progress.as_ref().is_some_and(|progress| progress.selector.index() != Some(index))
         {
             // The subscription starts anew once the device has the new definition.
-            subscription.schedule_poll(now, false);
+            self.reset_blocking_subscription(storage, slot)?;
+            self.cache.get_subscription_mut(slot).schedule_poll(now, false);
             return Ok(());
         }
         if let (Some(_), Some(Evidence::Page { range, .. })) = (&subscription.size_check, &observation.evidence) {

@@ -30,9 +30,18 @@ const TRIMMED_ROWS_PER_WRITE: usize = 2;
 
 impl Client {
     pub fn submit_write(&mut self, storage: &mut dyn Storage, request: WriteRequest) -> Result<WriteId, ClientError> {
-        let WriteRequest { mut changes, time_ms, idempotency_key } = request;
+        let digests = request.compute_digests();
+        self.submit_changes(storage, request.changes, request.time_ms, digests)
+    }
+
+    pub(crate) fn submit_changes(
+        &mut self,
+        storage: &mut dyn Storage,
+        mut changes: Vec<Change>,
+        time_ms: i64,
+        digests: Option<RequestDigests>,
+    ) -> Result<WriteId, ClientError> {
         validate_changes(&changes)?;
-        let digests = idempotency_key.map(|key| RequestDigests::compute(&key, &changes));
         if let Some(digests) = digests
             && let Some(write_id) = self.idempotency_keys.find_write(storage, digests)?
         {
@@ -220,6 +229,8 @@ impl Client {
             if self.cache.find_awaited_subscriptions(storage, &record_writes)? != 0 {
                 break;
             }
+            // The records of a subscription may need the space of the write.
+            storage.delete(Table::Outbox, &index.to_be_bytes())?;
             for (key, record_write) in record_writes {
                 if self.access.check(|access| access.can_get_key(&key)).is_err() {
                     continue;

@@ -2,6 +2,8 @@
 
 use pallas_codec::entry::Operation::{Delete, Patch, Put};
 use pallas_codec::entry::{Outcome, RecordKey};
+use pallas_wire::collection::INDEX_COLLECTION;
+use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{Query, Selection};
 use pallas_wire::write::Change;
 use serde_json::{Value, json};
@@ -193,6 +195,36 @@ fn a_subscription_does_not_wait_for_an_outbox_that_waits_for_it() {
         fixture.run_round_trip();
     }
     assert_eq!(fixture.client.get_status().outbox_write_count, 0);
+}
+
+#[test]
+fn a_full_outbox_drains_after_a_subscribed_index_is_redefined() {
+    let mut fixture = Fixture::create_online();
+    let define_index = |fixture: &mut Fixture, text| {
+        let key = RecordKey { collection: INDEX_COLLECTION.into(), id: "texts".into() };
+        let definition = json!({"collection": COLLECTION, "field": "text", "text": text});
+        fixture.server.save_change(Change::new(key, Put, definition.to_string()));
+    };
+    define_index(&mut fixture, "folded");
+    save_records(&mut fixture, "a", 20);
+    let selection = Selection::Index { name: "texts".into(), condition: IndexCondition::Prefix("x".into()) };
+    fixture.client.set_subscription(&mut fixture.storage, "ward", Some(selection)).unwrap();
+    fixture.exchange_messages();
+    fixture.disconnect();
+    fixture.submit_write("a0", Put, generate_text_value());
+    set_free_bytes(&mut fixture, 200);
+    fixture.storage.outbox_share_bytes = Some(0);
+    define_index(&mut fixture, "words");
+
+    fixture.connect();
+    for _ in 0..12 {
+        fixture.now = fixture.now + std::time::Duration::from_secs(5);
+        fixture.run_round_trip();
+        fixture.announce_seal();
+    }
+
+    assert_eq!(fixture.client.get_status().outbox_write_count, 0);
+    assert_eq!(fixture.client.list_subscriptions()[0].position, Some(fixture.server.get_position()));
 }
 
 #[test]

@@ -3,10 +3,12 @@
 //! An attachment is a run of immutable chunks and a descriptor, all ordinary writes. The descriptor comes last, so by
 //! rule W2 it is saved and visible only after every chunk, and an interrupted transfer repeats at most one chunk.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WriteId};
+use pallas_codec::hash::Hash;
 use pallas_device_core::recent_uploads::load_upload_state;
 use pallas_device_core::{ClientError, Consistency, Read, RecordView, Source, UploadPart, UploadState, UploadStep};
 pub use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey, MAX_ATTACHMENT_BYTES};
@@ -15,6 +17,7 @@ use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::query::{Page, Query};
 use pallas_wire::record::validate_key;
 use pallas_wire::write::{Change, MAX_SMALL_ATTACHMENT_BYTES};
+use tokio::sync::oneshot;
 
 use super::writes::{get_time_ms, refuse_reserved_collection};
 use super::{Answer, Device, ListOptions, create_key};
@@ -31,9 +34,38 @@ pub struct AttachmentUpload {
     buffer: Vec<u8>,
     /// The total size that has passed [`Self::declare_size`].
     declared_bytes: usize,
+    /// The end offset and hash of each chunk that a failed or cancelled call may have stored.
+    attempted_chunks: BTreeSet<(usize, Hash)>,
+    idempotent_request: Option<Box<IdempotentRequest>>,
+}
+
+#[derive(Clone)]
+struct IdempotentRequest {
+    key: String,
+    content_hasher: blake3::Hasher,
+    /// Whether `key` already has a write, so that the bytes are only hashed.
+    is_repeated: bool,
+}
+
+/// Aborts the upload when it is dropped, unless that has ended.
+struct AbortGuard(Option<AttachmentUpload>);
+
+impl Drop for AbortGuard {
+    fn drop(&mut self) {
+        let Some(upload) = self.0.take() else { return };
+        let part = upload.create_part(UploadStep::Abort);
+        let submit_part = move |engine: &mut Engine| engine.machine.submit_upload_part(&mut engine.store, part);
+        // If the queue is full, the upload expires instead.
+        _ = upload.device.commands.try_send(Command::create_call(submit_part, oneshot::channel().0));
+    }
 }
 
 impl AttachmentUpload {
+    fn new(device: Device, stored: UploadState, declared_bytes: usize) -> Self {
+        let (buffer, attempted_chunks, idempotent_request) = Default::default();
+        Self { device, stored, buffer, declared_bytes, attempted_chunks, idempotent_request }
+    }
+
     /// The `upload_id` for [`Device::resume_attachment`].
     pub fn upload_id(&self) -> &str {
         &self.stored.attachment.upload_id
@@ -59,19 +91,25 @@ impl AttachmentUpload {
     }
 
     /// Adds `data`, and moves each chunk that it completes to the outbox. A call that fails or is cancelled leaves
-    /// [`Self::stored_bytes`] as it was, so it can be repeated.
+    /// [`Self::stored_bytes`] as it was, and the next call replaces its bytes.
     pub async fn append_bytes(&mut self, mut data: &[u8]) -> Result<(), ClientError> {
         self.stored.check_size(self.stored_bytes() + data.len())?;
         self.declare_size(self.stored_bytes() + data.len()).await?;
+        let added_bytes = data;
         if self.buffer.len() + data.len() >= ATTACHMENT_CHUNK_BYTES {
             let mut updated = self.clone();
             while let Some(part) = data.split_off(..ATTACHMENT_CHUNK_BYTES - updated.buffer.len()) {
                 updated.buffer.extend_from_slice(part);
-                updated.submit_buffer(UploadStep::Append).await?;
+                let (end_offset, hash) = (updated.stored_bytes(), Hash::compute(&updated.buffer));
+                let is_changed = self.attempted_chunks.iter().any(|other| other.0 == end_offset && other.1 != hash);
+                self.attempted_chunks.insert((end_offset, hash));
+                updated.submit_buffer(if is_changed { UploadStep::Rewrite } else { UploadStep::Append }).await?;
+                updated.attempted_chunks.retain(|other| other.0 > end_offset);
             }
             *self = updated;
         }
         self.buffer.extend_from_slice(data);
+        self.idempotent_request.iter_mut().for_each(|request| _ = request.content_hasher.update(added_bytes));
         Ok(())
     }
 
@@ -96,7 +134,7 @@ impl AttachmentUpload {
             Ok(()) => self.end_upload(UploadStep::FinishUnlessSuperseded).await.map_err(Error::from),
             Err(error) => Err(error),
         };
-        if result.is_err() {
+        if result.is_err() && !self.is_repeated() {
             // If this write fails too, the upload expires instead.
             _ = self.end_upload(UploadStep::Abort).await;
         }
@@ -110,16 +148,32 @@ impl AttachmentUpload {
         Ok(self.stored.final_write.expect("`step` ends the upload"))
     }
 
-    async fn submit_buffer(&mut self, step: UploadStep) -> Result<(), ClientError> {
-        let attachment = Attachment { size: self.stored_bytes(), ..self.stored.attachment.clone() };
-        let part = UploadPart {
+    fn is_repeated(&self) -> bool {
+        self.idempotent_request.as_ref().is_some_and(|request| request.is_repeated)
+    }
+
+    fn create_part(&self, step: UploadStep) -> UploadPart {
+        let request = self.idempotent_request.as_ref().filter(|_| step.is_finish());
+        UploadPart {
             step,
-            attachment: attachment.clone(),
+            attachment: Attachment { size: self.stored_bytes(), ..self.stored.attachment.clone() },
             chunk: self.buffer.clone().into(),
             time_ms: get_time_ms(),
+            idempotency: request.map(|request| (request.key.clone(), Hash(request.content_hasher.finalize().into()))),
+        }
+    }
+
+    async fn submit_buffer(&mut self, step: UploadStep) -> Result<(), ClientError> {
+        let (part, is_repeated) = (self.create_part(step), self.is_repeated());
+        let attachment = part.attachment.clone();
+        let submit_part = move |engine: &mut Engine| match is_repeated {
+            true => engine.machine.find_repeated_upload(&engine.store, &part),
+            false => engine.machine.submit_upload_part(&mut engine.store, part),
         };
-        let submit_part = move |engine: &mut Engine| engine.machine.submit_upload_part(&mut engine.store, part);
         let final_write = self.device.call_when_space_is_free(true, submit_part).await?;
+        if step.is_finish() && final_write.is_none() {
+            return Err(ClientError::InvalidRequest("the idempotency key has expired during the request".into()));
+        }
         self.stored = UploadState { attachment, final_write };
         self.buffer.clear();
         Ok(())
@@ -134,9 +188,12 @@ impl Device {
         content_type: &str,
         data: &[u8],
     ) -> Result<WriteId, ClientError> {
-        let mut upload = self.begin_sized_attachment(key, content_type, data.len()).await?;
+        let mut upload = self.begin_sized_attachment(key, content_type, data.len(), None).await?;
+        let mut guard = AbortGuard(Some(upload.clone()));
         let result = upload.append_bytes(data).await;
-        upload.finish_or_abort(result).await
+        let result = upload.finish_or_abort(result).await;
+        guard.0 = None;
+        result
     }
 
     /// Starts an upload that takes its bytes in parts, and can be resumed after a restart.
@@ -145,15 +202,17 @@ impl Device {
         key: AttachmentKey,
         content_type: &str,
     ) -> Result<AttachmentUpload, ClientError> {
-        self.begin_sized_attachment(key, content_type, 0).await
+        self.begin_sized_attachment(key, content_type, 0, None).await
     }
 
     /// Like [`Self::begin_attachment`], but fails before it writes anything unless `min_size` bytes can be stored.
+    /// An upload with a repeated `idempotency_key` writes nothing, and finishes with the write of the first.
     pub async fn begin_sized_attachment(
         &self,
         key: AttachmentKey,
         content_type: &str,
         min_size: usize,
+        idempotency_key: Option<String>,
     ) -> Result<AttachmentUpload, ClientError> {
         create_valid_descriptor_key(&key)?;
         self.check_attachment_size(min_size, 0).await?;
@@ -161,8 +220,14 @@ impl Device {
         let upload_id = format!("{:032x}", rand::random::<u128>());
         let attachment = Attachment { key, content_type: content_type.into(), size: 0, upload_id };
         let stored = UploadState { attachment, final_write: None };
-        let mut upload =
-            AttachmentUpload { device: self.clone(), stored, buffer: Vec::new(), declared_bytes: min_size };
+        let mut upload = AttachmentUpload::new(self.clone(), stored, min_size);
+        if let Some(key) = idempotency_key {
+            let create_request = move |engine: &mut Engine| {
+                let is_repeated = engine.machine.has_idempotency_key(&engine.store, &key)?;
+                Ok(Box::new(IdempotentRequest { key, content_hasher: blake3::Hasher::new(), is_repeated }))
+            };
+            upload.idempotent_request = Some(self.call_engine(create_request).await?);
+        }
         upload.submit_buffer(UploadStep::Begin).await?;
         Ok(upload)
     }
@@ -192,11 +257,21 @@ impl Device {
         let stored = stored
             .filter(|stored: &UploadState| stored.attachment.key == key)
             .ok_or_else(|| ClientError::NotFound(format!("attachment {:?} has no upload {upload_id:?}", key.name)))?;
-        Ok(AttachmentUpload { device: self.clone(), stored, buffer: Vec::new(), declared_bytes: 0 })
+        Ok(AttachmentUpload::new(self.clone(), stored, 0))
     }
 
     pub async fn delete_attachment(&self, key: &AttachmentKey) -> Result<WriteId, ClientError> {
-        self.submit_write(vec![Change::new(create_valid_descriptor_key(key)?, Operation::Delete, "")], None).await
+        self.delete_attachment_once(key, None).await
+    }
+
+    /// A repeated `idempotency_key` returns the id of the first write and adds none.
+    pub async fn delete_attachment_once(
+        &self,
+        key: &AttachmentKey,
+        idempotency_key: Option<String>,
+    ) -> Result<WriteId, ClientError> {
+        let deletion = Change::new(create_valid_descriptor_key(key)?, Operation::Delete, "");
+        self.submit_write(vec![deletion], idempotency_key).await
     }
 
     /// Reads an attachment's descriptor.

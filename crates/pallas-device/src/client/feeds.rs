@@ -140,7 +140,7 @@ mod tests {
             commands,
             status: watch::channel(Default::default()).1,
             network: Default::default(),
-            unrecorded_versions: None,
+            read_recording: Default::default(),
         };
         let mut feed = device.follow_changes(ChangeFilter::default(), WritePosition(0));
         for expected_limit in [256, 128] {
@@ -159,7 +159,7 @@ mod tests {
     async fn follow_across_epochs(position: u64, first_epoch: u64, second_epoch: u64) -> Result<(), ClientError> {
         let (commands, mut receiver) = mpsc::channel(1);
         let (status_sender, status) = watch::channel(Status { epoch: first_epoch, ..Status::default() });
-        let device = Device { commands, status, network: Default::default(), unrecorded_versions: None };
+        let device = Device { commands, status, network: Default::default(), read_recording: Default::default() };
         let mut feed = device.follow_changes(ChangeFilter::default(), WritePosition(position));
         let run_device = async {
             while let Some(Command::Host(_, responder)) = receiver.recv().await {

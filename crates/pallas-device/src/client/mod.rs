@@ -6,6 +6,8 @@ mod feeds;
 mod findings;
 mod indexes;
 mod reads;
+#[cfg(test)]
+mod tests;
 mod writes;
 
 use std::time::Duration;
@@ -19,7 +21,7 @@ pub use self::attachments::{
     ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey, AttachmentUpload, MAX_ATTACHMENT_BYTES,
 };
 pub use self::deferred_reads::DeferredReads;
-use self::deferred_reads::UnrecordedVersions;
+use self::deferred_reads::ReadRecording;
 pub use self::feeds::ChangeFeed;
 pub use self::findings::list_figures;
 pub use self::reads::{Answer, ConflictPage, EntryPage, ListOptions, RecordPage};
@@ -35,8 +37,7 @@ pub struct Device {
     commands: mpsc::Sender<Command>,
     status: watch::Receiver<Status>,
     network: NetworkMonitor,
-    /// Set on a handle from [`Self::defer_reads`].
-    unrecorded_versions: Option<UnrecordedVersions>,
+    read_recording: ReadRecording,
 }
 
 pub fn create_key(collection: &str, id: &str) -> RecordKey {
@@ -49,7 +50,7 @@ impl Device {
     /// Connections run on the caller's tokio runtime, which may be single-threaded; storage has a thread of its own.
     pub async fn open(options: DeviceOptions) -> Result<Self, OpenError> {
         let (commands, status, network) = start_driver(options).await?;
-        Ok(Self { commands, status, network, unrecorded_versions: None })
+        Ok(Self { commands, status, network, read_recording: ReadRecording::Queued })
     }
 
     /// Closes the device for all clones, and waits until its data directory can be opened again.
@@ -150,33 +151,5 @@ impl Device {
         };
         let result = tokio::time::timeout(timeout, exchange).await;
         result.map_err(|_| StorageError::Io(format!("no response within {} s", timeout.as_secs())))?
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use pallas_net::fleet::FleetDirectory;
-    use pallas_wire::identity::{Access, Role};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_panic_on_the_storage_thread_becomes_an_error_and_the_device_opens_again() {
-        let directory = tempfile::tempdir().unwrap();
-        let fleet = FleetDirectory::create(&directory.path().join("fleet")).unwrap();
-        fleet.create_site("north").unwrap();
-        let credential = fleet.issue_credential("north", Role::Device, "phone", Access::default()).unwrap();
-        let mut options = DeviceOptions::new(credential, directory.path().join("phone"));
-        (options.network.listen, options.network.multicast) = (([127, 0, 0, 1], 0).into(), false);
-        let device = Device::open(options.clone()).await.unwrap();
-        device.put("notes", "1", "{}").await.unwrap();
-
-        let result = device.call_engine::<()>(|_| panic!("injected fault")).await;
-
-        for error in [result.unwrap_err(), device.put("notes", "2", "{}").await.unwrap_err()] {
-            assert!(error.to_string().contains("stopped after a panic: injected fault"), "{error}");
-        }
-        assert!(device.get_status().storage.error.is_some());
-        assert_eq!(Device::open(options).await.unwrap().get_status().pending_writes, 1);
     }
 }

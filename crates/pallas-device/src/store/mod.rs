@@ -35,6 +35,10 @@ pub struct Store {
     log: LogStorage<DirectoryDisk>,
     /// The bytes of all rows at the last commit.
     committed_bytes: u64,
+    /// See [`Quota::released_bytes`].
+    released_bytes: u64,
+    /// The key of the outbox row that the open transaction has deleted last. Its receipt takes a part of its space.
+    released_key: Option<Vec<u8>>,
     next_scrub_time: Instant,
 }
 
@@ -66,7 +70,7 @@ impl Store {
 
     fn from_log(files: &Rc<StoreFiles>, log: LogStorage<DirectoryDisk>) -> Self {
         let (committed_bytes, next_scrub_time) = (log.table_bytes().iter().sum(), Instant::now() + FIRST_SCRUB_DELAY);
-        Self { files: files.clone(), log, committed_bytes, next_scrub_time }
+        Self { files: files.clone(), log, committed_bytes, released_bytes: 0, released_key: None, next_scrub_time }
     }
 
     /// Reads the epoch of a store that cannot be opened, because its repair needs space.
@@ -114,6 +118,7 @@ impl Store {
         Quota {
             cap_bytes: self.files.cap_bytes,
             table_bytes: self.log.table_bytes(),
+            released_bytes: self.released_bytes,
             written_bytes: self.committed_bytes + self.log.transaction_bytes(),
             free_disk_bytes: self.files.get_free_disk_bytes().saturating_sub(self.log.transaction_bytes()),
         }
@@ -129,6 +134,7 @@ impl Drop for Store {
 impl Transaction for Store {
     fn commit(&mut self) -> Result<(), StorageError> {
         self.committed_bytes = self.log.table_bytes().iter().sum();
+        (self.released_bytes, self.released_key) = (0, None);
         self.files.record_result(self.log.commit())
     }
 }
@@ -146,14 +152,24 @@ impl Storage for Store {
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
         let encoded = self.files.codec.encode_value(table, value);
         let (old_bytes, new_bytes) = (self.log.measure_stored_row(table, key), measure_row(table, key, encoded.len()));
-        if !self.get_quota().has_space_for_row(table, old_bytes, new_bytes) {
+        let replaces_write =
+            table == Table::Receipts && self.released_key.as_deref() == Some(key) && !self.get_quota().is_disk_full();
+        if !replaces_write && !self.get_quota().has_space_for_row(table, old_bytes, new_bytes) {
             return Err(StorageError::Full);
+        }
+        if table == Table::Subscribed {
+            self.released_bytes = self.released_bytes.saturating_sub(new_bytes.saturating_sub(old_bytes));
         }
         self.log.set_row(table, key, Some(encoded.into()));
         Ok(())
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) -> Result<(), StorageError> {
+        if table == Table::Outbox {
+            let excess_bytes = self.get_quota().get_usage().get_excess_outbox_bytes();
+            self.released_bytes += excess_bytes.min(self.log.measure_stored_row(table, key));
+            self.released_key = Some(key.to_vec());
+        }
         self.log.delete(table, key)
     }
 
@@ -188,8 +204,7 @@ impl Storage for Store {
     }
 
     fn has_excess_outbox(&self) -> bool {
-        let usage = self.get_quota().get_usage();
-        usage.outbox_bytes > usage.get_outbox_share_bytes()
+        self.get_quota().get_usage().get_excess_outbox_bytes() > 0
     }
 
     fn has_excess_history(&self) -> bool {

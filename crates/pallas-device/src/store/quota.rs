@@ -28,6 +28,8 @@ pub struct Quota {
     pub written_bytes: u64,
     /// The free space of the file system, less the rows of the open transaction.
     pub free_disk_bytes: u64,
+    /// What the open transaction has freed of the outbox's excess, less the growth of [`Table::Subscribed`] since.
+    pub released_bytes: u64,
 }
 
 impl Quota {
@@ -112,7 +114,11 @@ impl Quota {
 
     /// Returns whether a row of `new_bytes` may replace one of `old_bytes` in the open transaction.
     pub fn has_space_for_row(&self, table: Table, old_bytes: u64, new_bytes: u64) -> bool {
-        let available_bytes = self.get_available_bytes(table);
+        let mut available_bytes = self.get_available_bytes(table);
+        // A page waits for a full outbox to drain, but the record of a read or of a released write cannot.
+        if table == Table::Subscribed {
+            available_bytes = available_bytes.max(self.released_bytes).max(self.get_usage().get_borrowable_bytes());
+        }
         let fits_until_commit = self.written_bytes + new_bytes + self.get_overhead_bytes()
             <= self.cap_bytes + self.garbage_reserve_bytes() / 2
             && new_bytes + MIN_FREE_DISK_BYTES <= self.free_disk_bytes;

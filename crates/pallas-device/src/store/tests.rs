@@ -193,3 +193,35 @@ fn a_full_copy_on_write_disk_has_space_for_an_overwrite_but_not_for_growth() {
     open_store(directory.path());
     assert!(directory.path().join(overwrite_reserve::FILE_NAME).exists());
 }
+
+#[test]
+fn subscribed_rows_borrow_space_from_a_full_outbox_and_leave_some_for_a_seal() {
+    let directory = TempDir::new().unwrap();
+    let mut store = open_store(directory.path());
+    store.put(Table::Subscribed, b"loaded", &[7; 1_000_000]).unwrap();
+    fill_table(&mut store, Table::Outbox, 20_000);
+    store.put(Table::Fragments, b"sealed", &[7; 50_000]).unwrap();
+    assert_eq!(store.available_bytes(Table::Subscribed), 0);
+
+    assert!(fill_table(&mut store, Table::Subscribed, 1000) > 200);
+    assert!(store.available_bytes(Table::Fragments) >= CAP_BYTES / 100 * 4);
+
+    fill_table(&mut store, Table::Fragments, 1000);
+    store.delete(Table::Outbox, &0_u32.to_be_bytes()).unwrap();
+    assert_eq!(store.put(Table::Subscribed, b"released", &[7; 19_000]), Ok(()));
+    assert_eq!(store.put(Table::Subscribed, b"other", &[7; 30_000]), Err(StorageError::Full));
+}
+
+#[test]
+fn a_full_store_keeps_the_receipt_of_a_released_write() {
+    let directory = TempDir::new().unwrap();
+    let mut store = open_store(directory.path());
+    fill_table(&mut store, Table::Outbox, 20_000);
+    store.put(Table::Fragments, b"sealed", &[7; 200_000]).unwrap();
+    let [released_key, other_key] = [0, 1].map(u32::to_be_bytes);
+
+    store.delete(Table::Outbox, &released_key).unwrap();
+
+    assert_eq!(store.put(Table::Receipts, &other_key, &[7; 40]), Err(StorageError::Full));
+    assert_eq!(store.put(Table::Receipts, &released_key, &[7; 40]), Ok(()));
+}

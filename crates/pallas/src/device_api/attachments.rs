@@ -20,7 +20,7 @@ use serde_json::json;
 use super::extract::{NoParameters, Path, Query, Reader, read_chunk};
 use super::reads::{GetParameters, Limit};
 use super::representation::respond_with_page;
-use super::writes::{AwaitedState, WaitParameters};
+use super::writes::{AwaitedState, IdempotencyKey, WaitParameters};
 use super::{ApiError, ApiResult};
 
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
@@ -47,11 +47,13 @@ pub async fn put_attachment(
     State(device): State<Device>,
     Path(key): Path<AttachmentKey>,
     Query(wait): Query<WaitParameters>,
+    IdempotencyKey(idempotency_key): IdempotencyKey,
     headers: HeaderMap,
     body: Body,
 ) -> ApiResult {
     let body = UploadBody(body.into_data_stream());
-    let mut upload = device.begin_sized_attachment(key, get_content_type(&headers)?, body.get_min_size()).await?;
+    let mut upload =
+        device.begin_sized_attachment(key, get_content_type(&headers)?, body.get_min_size(), idempotency_key).await?;
     // A task of its own outlasts the request, so that a client that disconnects leaves no chunks behind.
     let task = tokio::spawn(async move {
         let result = append_body(&mut upload, 0, body).await;
@@ -97,8 +99,9 @@ pub async fn delete_attachment(
     State(device): State<Device>,
     Path(key): Path<AttachmentKey>,
     Query(wait): Query<WaitParameters>,
+    IdempotencyKey(idempotency_key): IdempotencyKey,
 ) -> ApiResult {
-    wait.respond(&device, device.delete_attachment(&key).await?).await
+    wait.respond(&device, device.delete_attachment_once(&key, idempotency_key).await?).await
 }
 
 #[derive(Default, Deserialize)]

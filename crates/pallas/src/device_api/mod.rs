@@ -62,7 +62,7 @@ pub fn create_router(device: Device, data_directory: &Path, access: AccessArgume
         .route("/v1/openapi.yaml", get(OPENAPI_DESCRIPTION))
         .fallback(report_unknown_path);
     let authenticated_routes = authenticated_routes.method_not_allowed_fallback(report_unknown_method);
-    Ok(access.guard_routes(data_directory, authenticated_routes, public_routes)?.with_state(device))
+    Ok(access.guard_routes(data_directory, authenticated_routes, public_routes)?.with_state(device.commit_reads()))
 }
 
 fn create_attachment_routes() -> Router<Device> {

@@ -72,7 +72,7 @@ pub struct WriteListParameters {
     limit: Limit,
 }
 
-pub struct IdempotencyKey(Option<String>);
+pub struct IdempotencyKey(pub Option<String>);
 
 impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
     type Rejection = ApiError;

@@ -220,3 +220,27 @@ fn a_record_outside_an_index_subscription_is_neither_missing_nor_current() {
     assert_eq!(list_members(nurse, WARD_QUERY, "id"), ["cached", "moved"]);
     assert_eq!(list_members(doctor, WARD_QUERY, "id"), ["moved"]);
 }
+
+#[test]
+fn a_repeated_request_for_an_attachment_returns_its_first_write() {
+    const PATH: &str = "/v1/records/patients/p/attachments/photo";
+    let (_site, _primary, devices) = Site::start(7);
+    let send_request = |method, idempotency_key, data: &[u8]| {
+        let request = devices[0].build_request(method, &format!("{PATH}?wait=saved"));
+        let response = request.header("idempotency-key", idempotency_key).body(data.to_vec()).send().unwrap();
+        (response.status().as_u16(), response.json::<Value>().unwrap())
+    };
+    let mut photo = vec![1; 2 * ATTACHMENT_CHUNK_BYTES + 7];
+    let first_responses = [send_request("PUT", "put", &photo), send_request("DELETE", "delete", &[])];
+    let last_position = send_request("PUT", "replacement", b"new").1["position"].clone();
+
+    assert_eq!([send_request("PUT", "put", &photo), send_request("DELETE", "delete", &[])], first_responses);
+    photo[0] = 2;
+    assert_eq!(send_request("PUT", "put", &photo).0, 400);
+
+    assert_eq!(
+        devices[1].build_request("GET", &format!("{PATH}?consistency=confirmed")).send().unwrap().text().unwrap(),
+        "new"
+    );
+    assert_eq!(devices[0].save_write("PUT", "notes/1", &json!({}))["position"], last_position.as_u64().unwrap() + 1);
+}
