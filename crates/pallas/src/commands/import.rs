@@ -15,6 +15,7 @@ use pallas_server::admin::{AdminClient, SegmentLayout};
 use crate::export::Format;
 use crate::import::checker::RowChecker;
 use crate::import::comparison::{Comparison, ExistingRecords};
+use crate::import::csv::parts::check_table_parts;
 use crate::import::generated_ids::adopt_existing_ids;
 use crate::import::input::{Input, open_file};
 use crate::import::loader::{Destination, Loader};
@@ -94,7 +95,7 @@ impl ImportCommand {
             Source::open(Input::open(&path)?, format, &self.rows).with_context(|| path.display().to_string())
         };
         let mut sources: Vec<_> = self.list_files()?.into_iter().map(open_source).collect::<Result<_>>()?;
-        Source::check_table_parts(&sources)?;
+        check_table_parts(&sources)?;
         client.as_mut().filter(|_| !self.dry_run).map(wait_for_other_import).transpose()?;
         if let Some(client) = client.as_mut().filter(|_| self.rows.generate_ids) {
             adopt_existing_ids(client, &mut sources, &self.rows)?;

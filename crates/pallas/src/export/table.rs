@@ -1,7 +1,7 @@
 //! Records as CSV rows, and back.
 //!
 //! A cell holds a string as it is, and any other value as JSON. The last column lists the strings of its row that would
-//! otherwise be read back as JSON or as a missing member.
+//! otherwise be read back as JSON or as a missing member, and the cells that would be taken for rounded numbers.
 
 use std::borrow::Cow;
 
@@ -35,7 +35,7 @@ pub struct Columns {
     has_text_column: bool,
 }
 
-/// The cell of each member, and the names of the members that belong in [`TEXT_COLUMN`].
+/// The cell of each member, and the names and cells that belong in [`TEXT_COLUMN`].
 struct Cells {
     by_member: IndexMap<String, String>,
     text_members: Vec<String>,
@@ -51,6 +51,8 @@ impl Cells {
             }
             cells.by_member.insert(name, text.map_or_else(|| json.get().to_owned(), |text| guard_text(&text)));
         }
+        let all_cells = cells.by_member.values().chain([&record.id]);
+        cells.text_members.extend(all_cells.filter(|cell| may_be_rounded(cell)).cloned());
         Ok(cells)
     }
 }
@@ -132,7 +134,7 @@ pub fn parse_export_row(header: &[String], cells: &StringRecord) -> Result<(Reco
     Ok((key, join_members(members)))
 }
 
-/// Returns the names in the [`TEXT_COLUMN`] of `cells`.
+/// Returns the names and cells in the [`TEXT_COLUMN`] of `cells`.
 pub fn parse_text_members(header: &[String], cells: &StringRecord) -> Result<IndexSet<String>> {
     match header.iter().zip(cells).find(|(name, _)| *name == TEXT_COLUMN) {
         None | Some((_, "")) => Ok(IndexSet::new()),
@@ -142,6 +144,13 @@ pub fn parse_text_members(header: &[String], cells: &StringRecord) -> Result<Ind
 
 pub fn is_spreadsheet_boolean(text: &str) -> bool {
     matches!(text, "TRUE" | "FALSE")
+}
+
+/// A spreadsheet rounds a number of 12 or more digits, and saves it as in `1.23457E+17`.
+pub fn may_be_rounded(cell: &str) -> bool {
+    const MIN_EXPONENT: u32 = 11;
+    let exponent = cell.split_once('+').and_then(|(_, exponent)| exponent.parse::<u32>().ok());
+    exponent >= Some(MIN_EXPONENT) && is_json(cell)
 }
 
 /// A reader trims the header, so a name that is empty or has white space around it is written as JSON.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Result, bail, ensure};
+use jiff::civil::Date;
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_server::admin::AdminClient;
@@ -13,6 +14,7 @@ use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::write::Change;
 use rayon::prelude::*;
 use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 
 use super::checker::RowChecker;
 use super::column_update::convert_to_update;
@@ -281,6 +283,7 @@ impl<'a> Comparison<'a> {
         self.batch_bytes = 0;
         let summaries = self.client.summarize_records(rows.iter().map(|row| row.change.key.clone()).collect())?;
         let existing_rows = rows.iter().zip(&summaries).filter(|(_, summary)| summary.value_hash.is_some());
+        self.check_local_dates(existing_rows.clone().map(|(row, _)| row))?;
         let updates = Vec::from_iter(existing_rows.map(|(row, _)| row).filter(|row| self.updates_columns(row)));
         for row in updates.iter().step_by(updates.len() / NAME_SAMPLE_COUNT + 1) {
             self.check_column_names(&row.change)?;
@@ -334,6 +337,28 @@ impl<'a> Comparison<'a> {
             }
             if let Some(histories) = &mut record.histories {
                 histories.files.push(fingerprint);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if one of `rows` would replace a date of its record with a spreadsheet's spelling of a date.
+    fn check_local_dates<'r>(&mut self, rows: impl Iterator<Item = &'r Row>) -> Result<()> {
+        let may_replace = matches!(self.existing_records, ExistingRecords::UpdateColumns | ExistingRecords::Replace);
+        let rows = Vec::from_iter(rows.filter(|row| may_replace && !row.local_date_members.is_empty()));
+        let values =
+            request_for_keys(rows.iter().map(|row| row.change.key.clone()), |keys| self.client.read_values(keys))?;
+        for (row, value) in rows.into_iter().zip(values) {
+            let members: HashMap<String, &RawValue> = serde_json::from_slice(value.as_deref().unwrap_or(b"{}"))?;
+            let is_date =
+                |json: &&RawValue| json.get().get(..11).is_some_and(|text| Date::strptime("\"%F", text).is_ok());
+            if let Some(name) = row.local_date_members.iter().find(|name| members.get(*name).is_some_and(is_date)) {
+                bail!(
+                    "a spreadsheet may have changed the date {} of id {:?} in column {name:?}; have it read the export's \
+                     columns as text, or pass --text {name:?} to import the cell as it is",
+                    members[name],
+                    row.change.key.id
+                );
             }
         }
         Ok(())

@@ -19,11 +19,10 @@ pub mod trace;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{HashMap, HashSet};
-use std::path::Path;
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use clap::Args;
 use indicatif::ProgressBar;
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
@@ -91,6 +90,8 @@ pub struct Row {
     pub origin: Option<(Arc<str>, i64)>,
     /// Present with --generate-ids.
     content_hash: Option<ContentHash>,
+    /// The members of a CSV export whose text may be a date that a spreadsheet has respelled.
+    local_date_members: Vec<String>,
 }
 
 #[derive(Debug)]
@@ -122,6 +123,7 @@ impl Row {
             kind: RowKind::Write,
             origin: None,
             content_hash: None,
+            local_date_members: Vec::new(),
         }
     }
 
@@ -174,27 +176,6 @@ impl<'a> Source<'a> {
         let format = format.map_or_else(|| input.detect_format(), Ok)?;
         let table = (format == Format::Csv).then(|| Table::analyze(&input, options)).transpose()?;
         Ok(Self { ids: IdAssignment::new(&input, options).into(), input, options, table })
-    }
-
-    /// Fails if the parts of one table, such as `NAME.csv.001`, differ in their headers. A part may have none of its own.
-    pub fn check_table_parts(sources: &[Self]) -> Result<()> {
-        let mut first_parts = HashMap::new();
-        for Self { input, table, .. } in sources {
-            let Some(Table::Spreadsheet { columns, .. }) = table else { continue };
-            let Some(stem) = input.get_stem().filter(|stem| Format::from_path(Path::new(stem)).is_some()) else {
-                continue;
-            };
-            let names = Vec::from_iter(columns.iter().map(|(name, _)| name));
-            let (path, first_names) =
-                first_parts.entry((input.path.parent(), stem)).or_insert((&input.path, names.clone()));
-            ensure!(
-                names == *first_names,
-                "{} does not start with the header of {}; join the parts into one file",
-                input.path.display(),
-                path.display()
-            );
-        }
-        Ok(())
     }
 
     /// Returns the first good row of each file name among `sources`.

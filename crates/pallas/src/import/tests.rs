@@ -486,13 +486,17 @@ fn a_spreadsheets_spelling_in_an_export_needs_the_text_column() {
     for row in ["7,FALSE", "1.23457E+17,x"] {
         assert_refused("t.csv", &format!("_collection,_id,a\nt,{row}\n"), "", "spreadsheet");
     }
-    let record = create_record("7", br#"{"a":"FALSE"}"#);
+    assert_eq!(read_records("t.csv", export_table("7", r#"{"a":"FALSE"}"#), ""), [r#"t/7 {"a":"FALSE"}"#]);
+}
+
+fn export_table(id: &str, value: &str) -> Vec<u8> {
+    let record = create_record(id, value.as_bytes());
     let mut columns = Columns::default();
     columns.add_record(&record).unwrap();
     let mut writer = ::csv::Writer::from_writer(Vec::new());
     writer.write_record(columns.format_header()).unwrap();
     writer.write_record(columns.format_row("t", &record).unwrap()).unwrap();
-    assert_eq!(read_records("t.csv", writer.into_inner().unwrap(), ""), [r#"t/7 {"a":"FALSE"}"#]);
+    writer.into_inner().unwrap()
 }
 
 #[test]
@@ -537,17 +541,19 @@ fn a_resaved_export_with_a_short_year_or_a_time_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "open bug")]
 fn an_export_that_is_resaved_with_line_feeds_keeps_its_long_numbers() {
-    let result = read_changes("t.csv", "_collection,_id,a\nt,7,1.23457E+17\n", "");
-    assert!(result.is_err(), "open bug: the rounded number is imported");
+    for cells in ["1.23457E+17,", "-1.23456789012346E+017,", "1.2345678901234568e+17,", r#"1.23457E+11,"[""a""]""#] {
+        assert_refused("t.csv", &format!("_collection,_id,a,_text\nt,7,{cells}\n"), "", "spreadsheet");
+    }
+    let value = r#"{"a":6.022E+23,"b":"1.23457E+17","c":1.5E-05}"#;
+    assert_eq!(read_records("t.csv", export_table("1E+12", value), ""), [format!("t/1E+12 {value}")]);
 }
 
 #[test]
 fn data_that_resembles_a_header_or_a_total_is_kept() {
     let countries = |header| format!("{header},name\nIN,India\nID,Indonesia\nIE,Ireland\n");
     assert_eq!(read_records("t.csv", countries("id"), "").len(), 3);
-    assert_refused("t.csv", &countries("ID"), "", "line 3 could be the header");
+    assert_eq!(read_records("t.csv", countries("ID"), "").len(), 3);
     assert_eq!(read_records("t.csv", countries("ID"), "--header-line 1").len(), 3);
     let boxes = "Fever,Cough,Rash\n,Cough,\nFever,Cough,\n,Cough,Rash\n";
     assert_eq!(read_records("t.csv", boxes, "--generate-ids --header-line 1").len(), 3);
@@ -558,8 +564,30 @@ fn data_that_resembles_a_header_or_a_total_is_kept() {
 }
 
 #[test]
-#[should_panic(expected = "open bug")]
 fn a_later_header_that_shares_only_its_id_in_another_letter_case_is_refused() {
-    let result = read_changes("t.csv", "id,name,age,ward\n1,a,30,4\n2,b,41,5\nID,item,quantity\n3,c,70\n", "");
-    assert!(result.is_err(), "open bug: the second table is imported under the first one's names");
+    for ids in [["1", "2"], ["KE", "UG"], ["ors", "zinc"]] {
+        for header in ["ID,item,quantity", "id,sku,litres", "Id,sku,litres", "code,item,litres"] {
+            let file = format!("id,name,age,ward\n{},a,30,4\n{},b,41,5\n{header}\n3,c,70\n", ids[0], ids[1]);
+            assert_refused("t.csv", &file, "", "line 4 could be the header of another table");
+            assert_eq!(read_records("t.csv", &file, "--header-line 1").len(), 4);
+        }
+    }
+    for file in
+        ["id,name\nid,litres\n3,70\n", "name,id\na,1\nsku,ID\nc,3\n", "id,2026-01-31\nors,1\nid,2026-02-28\nzinc,2\n"]
+    {
+        assert_refused("t.csv", file, "", "could be the header of another table");
+    }
+}
+
+#[test]
+fn an_id_that_spells_the_name_of_its_column_is_data() {
+    for file in [
+        "id,label,type\nid,Record number,text\nage,Age,integer\n",
+        "id,language\nhu,Hungarian\nid,Indonesian\n",
+        "ID,state,counties\nHI,Hawaii,5\nID,Idaho\n",
+        "ID,state,counties\nID,Idaho,44\nIL,Illinois,102",
+        "id,document\nPASSPORT,Passport\nID,Identity card\n",
+    ] {
+        assert_eq!(read_records("t.csv", file, "").len(), 2, "{file:?}");
+    }
 }

@@ -1,11 +1,12 @@
 //! Finds the separator and the header among the first rows of a CSV file.
 
+use std::collections::HashSet;
 use std::io::Read;
 
 use csv::{ByteRecord, ReaderBuilder, Terminator};
 
 use super::syntax::detect_terminator;
-use super::{SpreadsheetError, compute_start_line};
+use super::{Row, SpreadsheetError, compute_start_line};
 
 /// The first occurs in no text. It wins for a file of one column, whose cells may contain unquoted commas.
 const SEPARATORS: &[u8] = b"\x1f,;\t|";
@@ -58,6 +59,10 @@ enum RowKind {
 }
 
 impl SampleRow {
+    fn from_row(row: &Row) -> Self {
+        Self { line: row.line, cells: row.cells.iter().map(|cell| cell.trim().to_owned()).collect() }
+    }
+
     fn get_filled_cell(&self, index: usize) -> Option<&str> {
         self.cells.get(index).map(String::as_str).filter(|cell| !cell.is_empty())
     }
@@ -98,8 +103,7 @@ impl SampleRow {
     }
 
     fn count_common_names(&self) -> usize {
-        let is_common = |name: &String| COLUMN_NAMES.split(' ').any(|common| common == name);
-        self.iter_filled_cells().map(normalize_name).filter(is_common).count()
+        self.iter_filled_cells().filter(|cell| is_common_name(cell)).count()
     }
 
     /// Returns whether nothing shows that this row is the header, and not a title of the same width above `next`.
@@ -162,6 +166,25 @@ impl SampleRow {
     }
 }
 
+pub fn is_common_name(cell: &str) -> bool {
+    let name = normalize_name(cell);
+    COLUMN_NAMES.split(' ').any(|common| common == name)
+}
+
+/// Returns whether `row` has only names, one of them above a number or a date of `next_row`.
+pub(super) fn has_name_above_value(row: &Row, next_row: &Row) -> bool {
+    SampleRow::from_row(row).has_name_above_values(&[&SampleRow::from_row(next_row)])
+}
+
+/// Returns whether several, and most, of the filled cells of `row` are distinct common names of columns.
+pub(super) fn has_mostly_common_names(row: &Row) -> bool {
+    let cells = row.cells.iter().map(str::trim).filter(|cell| !cell.is_empty());
+    !cells.clone().any(is_value) && {
+        let name_count = HashSet::<&str>::from_iter(cells.clone().filter(|cell| is_common_name(cell))).len();
+        name_count > 1 && 2 * name_count > cells.count()
+    }
+}
+
 fn is_value(cell: &str) -> bool {
     cell.contains(|character: char| character.is_ascii_digit()) && !cell.contains(char::is_alphabetic)
 }
@@ -208,7 +231,7 @@ pub fn find_header_by_shape(
     }
 }
 
-pub(super) fn normalize_name(name: &str) -> String {
+pub fn normalize_name(name: &str) -> String {
     name.to_lowercase().replace([' ', '\u{a0}', '-', '_'], "")
 }
 

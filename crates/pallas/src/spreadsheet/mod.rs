@@ -13,8 +13,11 @@ use std::io::{self, BufReader, Cursor, Read};
 use csv::{ByteRecord, StringRecord};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
-use self::header::{Dialect, HEADER_SEARCH_ROWS, find_header_by_key, find_header_by_shape, normalize_name};
-pub use self::header::{find_column, is_reference_name};
+use self::header::{
+    Dialect, HEADER_SEARCH_ROWS, find_header_by_key, find_header_by_shape, has_mostly_common_names,
+    has_name_above_value,
+};
+pub use self::header::{find_column, is_common_name, is_reference_name, normalize_name};
 use self::hxl::is_tag_row;
 use self::syntax::SyntaxFilter;
 
@@ -55,6 +58,11 @@ pub enum SpreadsheetError {
     AmbiguousTitle { line: u64 },
     #[error("line {line} looks like a header with other columns; save each table as a file of its own")]
     DifferentHeader { line: u64 },
+    #[error(
+        "line {line} could be the header of another table; save each table as a file of its own, or pass --header-line \
+         {header_line} if it is data"
+    )]
+    PossibleHeader { line: u64, header_line: u64 },
 }
 
 /// A data row, with one cell for each column.
@@ -63,6 +71,8 @@ pub struct Row {
     /// The line on which the row starts, from 1.
     pub line: u64,
     pub cells: StringRecord,
+    /// Whether the row ends without a line break.
+    is_unterminated: bool,
 }
 
 /// An iterator over the data rows of a CSV file.
@@ -71,6 +81,10 @@ pub struct SpreadsheetReader<'a> {
     separator: u8,
     columns: Vec<String>,
     normalized_names: HashSet<String>,
+    header_line: u64,
+    /// The column whose name the header of another table is likely to share, and its cell in the last data row.
+    id_index: Option<usize>,
+    previous_id: Option<String>,
     /// Whether the user has named the line of the header.
     has_stated_header: bool,
     /// The rows above the header, which a concatenated file repeats.
@@ -83,8 +97,6 @@ pub struct SpreadsheetReader<'a> {
     /// Whether the last row ended with a carriage return, and whether the header did.
     has_carriage_return: bool,
     header_has_carriage_return: bool,
-    /// Whether the last row ended without a line break.
-    is_unterminated: bool,
 }
 
 impl<'a> SpreadsheetReader<'a> {
@@ -127,6 +139,9 @@ impl<'a> SpreadsheetReader<'a> {
             reader: Dialect { terminator: b'\n', ..dialect }.create_reader(text),
             separator: dialect.separator,
             normalized_names: header.iter().map(|name| normalize_name(name)).collect(),
+            header_line: 0,
+            id_index: is_reference_name(&header[0]).then_some(0).or_else(|| find_column(&header, &["id"])),
+            previous_id: None,
             has_stated_header: false,
             columns: header,
             titles: Vec::new(),
@@ -135,12 +150,12 @@ impl<'a> SpreadsheetReader<'a> {
             is_first_row: true,
             has_carriage_return: false,
             header_has_carriage_return: true,
-            is_unterminated: false,
         };
         loop {
             let row = reader.read_any_row()?.ok_or_else(report_missing_column)?;
             if reader.is_header(&row) {
                 reader.check_unique_columns(row.line)?;
+                reader.header_line = row.line;
                 reader.header_has_carriage_return = reader.has_carriage_return;
                 return Ok(reader);
             }
@@ -216,23 +231,47 @@ impl<'a> SpreadsheetReader<'a> {
                 line: self.reader.position().line() + 1 - count_lines(&record),
             });
         }
-        self.is_unterminated = strip_suffix(&mut record, LAST_CELL_MARKER.as_bytes());
+        let is_unterminated = strip_suffix(&mut record, LAST_CELL_MARKER.as_bytes());
         // In a file with plain line feeds, a carriage return at the end of a quoted cell is data.
         self.has_carriage_return = self.header_has_carriage_return && strip_suffix(&mut record, b"\r");
         let cells = StringRecord::from_byte_record(record).map_err(|_| SpreadsheetError::NotUtf8 { line })?;
-        Ok(Some(Row { line, cells }))
+        Ok(Some(Row { line, cells, is_unterminated }))
     }
 
     /// Returns whether a repeated header follows within as many rows as the first one has titles.
     fn is_header_ahead(&mut self) -> bool {
-        while self.lookahead.len() < self.titles.len()
+        self.fill_lookahead(self.titles.len());
+        self.lookahead.iter().flatten().any(|row| self.is_header(row))
+    }
+
+    fn fill_lookahead(&mut self, row_count: usize) {
+        while self.lookahead.len() < row_count
             && let Some(row) = self.read_any_row().transpose()
         {
             if !row.as_ref().is_ok_and(|row| row.cells.iter().all(is_blank)) {
                 self.lookahead.push_back(row);
             }
         }
-        self.lookahead.iter().flatten().any(|row| self.is_header(row))
+    }
+
+    /// Returns whether `row`, which shares at most the name of the id with the header, may be that of another table.
+    fn may_be_header(&mut self, row: &Row) -> bool {
+        let get_id = |index| row.cells.get(index).unwrap_or_default().trim();
+        let has_id_name = |&index: &usize| normalize_name(get_id(index)) == normalize_name(&self.columns[index]);
+        let Some(index) = self.id_index.filter(has_id_name) else {
+            return has_mostly_common_names(row) && self.is_above_value(row);
+        };
+        // `ID` is also the code of a country. A table has at least one row before the next one starts.
+        let is_like_ids = self
+            .previous_id
+            .as_ref()
+            .is_none_or(|previous| is_similar_code(get_id(index), previous, &self.columns[index]));
+        !is_like_ids || row.cells.iter().any(is_common_name) || self.is_above_value(row)
+    }
+
+    fn is_above_value(&mut self, row: &Row) -> bool {
+        self.fill_lookahead(1);
+        matches!(self.lookahead.front(), Some(Ok(next_row)) if has_name_above_value(row, next_row))
     }
 
     fn read_data_row(&mut self) -> Result<Option<Row>, SpreadsheetError> {
@@ -250,17 +289,16 @@ impl<'a> SpreadsheetReader<'a> {
                 previous_title_line.map_or(Ok(()), |line| Err(SpreadsheetError::AmbiguousTitle { line }))?;
                 continue;
             }
-            // Another table may share only the name of its first column, but `ID` is also the code of a country.
-            if !self.has_stated_header && row.cells[0].trim() == self.columns[0] && is_reference_name(&self.columns[0])
-            {
-                return Err(SpreadsheetError::AmbiguousHeader { line: row.line });
-            }
             if self.titles.contains(&row.cells) && self.is_header_ahead() {
                 continue;
             }
             if std::mem::take(&mut self.is_first_row) && is_tag_row(&self.columns, &row.cells) {
                 continue;
             }
+            if !self.has_stated_header && self.may_be_header(&row) {
+                return Err(SpreadsheetError::PossibleHeader { line: row.line, header_line: self.header_line });
+            }
+            self.previous_id = self.id_index.map(|index| row.cells.get(index).unwrap_or_default().trim().to_owned());
             let has_same_shape = |title: &StringRecord| title.iter().map(is_blank).eq(row.cells.iter().map(is_blank));
             let has_one_cell = self.columns.len() > 1 && row.cells.iter().skip(1).all(is_blank);
             self.possible_title_line =
@@ -268,7 +306,7 @@ impl<'a> SpreadsheetReader<'a> {
             if !row.cells.iter().skip(self.columns.len()).all(is_blank) {
                 return Err(SpreadsheetError::ExtraCell { line: row.line });
             }
-            if self.is_unterminated && !self.columns.iter().skip(row.cells.len()).all(String::is_empty) {
+            if row.is_unterminated && !self.columns.iter().skip(row.cells.len()).all(String::is_empty) {
                 return Err(SpreadsheetError::TruncatedRow { line: row.line });
             }
             row.cells.truncate(self.columns.len());
@@ -303,6 +341,13 @@ fn strip_suffix(record: &mut ByteRecord, suffix: &[u8]) -> bool {
     record.truncate(record.len() - 1);
     record.push_field(&last_cell);
     true
+}
+
+/// Returns whether `id` has the length and letter case of `previous_id`, or both are in capitals and `column_name` is not.
+fn is_similar_code(id: &str, previous_id: &str, column_name: &str) -> bool {
+    let get_case = |character: char| (character.is_uppercase(), character.is_lowercase());
+    id.chars().map(get_case).eq(previous_id.chars().map(get_case))
+        || [id, previous_id, column_name].map(|text| text.chars().all(char::is_uppercase)) == [true, true, false]
 }
 
 fn is_blank(cell: &str) -> bool {

@@ -3,6 +3,7 @@
 mod cell_type;
 mod footer;
 mod inference;
+pub mod parts;
 mod serial_dates;
 
 use std::borrow::Cow;
@@ -24,10 +25,12 @@ use super::exported::convert_export_line;
 use super::input::{Input, Text};
 use super::{BadRow, ContentHash, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions};
 use crate::export::table::{
-    HISTORY_COLUMNS, KEY_COLUMNS, is_export_header, is_json, is_spreadsheet_boolean, join_members, parse_column_name,
-    parse_export_row, parse_history_row, parse_text_members,
+    HISTORY_COLUMNS, KEY_COLUMNS, is_export_header, is_json, is_spreadsheet_boolean, join_members, may_be_rounded,
+    parse_column_name, parse_export_row, parse_history_row, parse_text_members,
 };
-use crate::spreadsheet::{SpreadsheetError, SpreadsheetReader};
+use crate::spreadsheet::{SpreadsheetError, SpreadsheetReader, normalize_name};
+
+const UNNAMED_COLUMN_PREFIX: &str = "column_";
 
 #[derive(Args, Debug, Default)]
 pub struct CsvOptions {
@@ -72,6 +75,8 @@ pub enum Table {
         id_indexes: Vec<usize>,
         serial_date_indexes: Vec<usize>,
         columns: Vec<(String, CellType)>,
+        /// The normalized names that no cell of their column repeats, as the checked box of a form would.
+        header_only_names: Vec<String>,
     },
 }
 
@@ -104,7 +109,7 @@ impl Table {
             [find_columns(&reader, &options.csv.text_columns)?, id_indexes.clone()].concat()
         };
         let create_inference = |(index, name): (usize, &String)| {
-            let name = if name.is_empty() { format!("column_{}", index + 1) } else { name.clone() };
+            let name = if name.is_empty() { format!("{UNNAMED_COLUMN_PREFIX}{}", index + 1) } else { name.clone() };
             TypeInference::new(name, text_indexes.contains(&index), &options.csv)
         };
         let mut inferences: Vec<_> = reader.columns().iter().enumerate().map(create_inference).collect();
@@ -112,8 +117,14 @@ impl Table {
         for index in find_columns(&reader, &options.csv.plain_number_columns)? {
             inferences[index].serial_dates = None;
         }
+        let mut names = reader.columns().to_vec();
         // The next pass reports the bad rows.
         for row in reader.take_while(|row| !matches!(row, Err(SpreadsheetError::Io(_)))).flatten() {
+            names
+                .iter_mut()
+                .zip(&row.cells)
+                .filter(|(name, cell)| *name == cell.trim())
+                .for_each(|(name, _)| name.clear());
             let cells = convert_serial_dates(&row.cells, &serial_date_indexes, options);
             inferences.iter_mut().zip(&*cells).for_each(|(inference, cell)| inference.add_cell(row.line, cell));
         }
@@ -123,7 +134,8 @@ impl Table {
             .into_iter()
             .map(|inference| inference.choose_type(may_have_decimal_commas))
             .collect::<Result<_>>()?;
-        Ok(Self::Spreadsheet { collection, id_indexes, serial_date_indexes, columns })
+        let header_only_names = names.iter().filter(|name| !name.is_empty()).map(|name| normalize_name(name)).collect();
+        Ok(Self::Spreadsheet { collection, id_indexes, serial_date_indexes, columns, header_only_names })
     }
 
     /// Describes each column whose cells do not stay text.
@@ -182,6 +194,7 @@ impl Table {
                 error @ (SpreadsheetError::Io(_)
                 | SpreadsheetError::UnclosedQuote { .. }
                 | SpreadsheetError::DifferentHeader { .. }
+                | SpreadsheetError::PossibleHeader { .. }
                 | SpreadsheetError::AmbiguousTitle { .. }),
             ) => Some(Err(error.into())),
             Err(error) => Some(Ok(Err(BadRow(error.to_string())))),
@@ -189,13 +202,14 @@ impl Table {
     }
 
     fn convert_row(&self, header: &[String], cells: &csv::StringRecord, options: &RowOptions) -> Result<Row> {
-        let Self::Spreadsheet { collection, id_indexes, serial_date_indexes, columns } = self else {
+        let Self::Spreadsheet { collection, id_indexes, serial_date_indexes, columns, .. } = self else {
             if let Self::Export { is_resaved, may_have_decimal_commas } = *self {
                 check_export_row(header, cells, is_resaved, may_have_decimal_commas, options)?;
             }
             let (key, value) = parse_export_row(header, cells)?;
             let collection = super::parse_collection(options.collection.as_ref().unwrap_or(&key.collection))?;
-            return Ok(Row::create_put(RecordKey { collection, ..key }, value));
+            let local_date_members = list_local_date_members(header, cells, options);
+            return Ok(Row { local_date_members, ..Row::create_put(RecordKey { collection, ..key }, value) });
         };
         serial_date_indexes.iter().try_for_each(|&index| refuse_year(&columns[index].0, &cells[index]))?;
         let (unconverted_cells, cells) = (cells, convert_serial_dates(cells, serial_date_indexes, options));
@@ -255,7 +269,7 @@ fn convert_serial_dates<'a>(
 }
 
 /// Fails if a cell of an export may be a spreadsheet's spelling of another value. Unless the file `is_resaved`, only
-/// a rounded id and a boolean count.
+/// a rounded number and a boolean count.
 fn check_export_row(
     header: &[String],
     cells: &csv::StringRecord,
@@ -263,8 +277,10 @@ fn check_export_row(
     may_have_decimal_commas: bool,
     options: &RowOptions,
 ) -> Result<()> {
-    let is_text_column = |name: &String| options.csv.text_columns.iter().any(|text| text == name || text == "*");
-    for (index, (name, cell)) in header.iter().zip(cells).enumerate().filter(|(_, (name, _))| !is_text_column(name)) {
+    let text_members = parse_text_members(header, cells)?;
+    for (index, (name, cell)) in
+        header.iter().zip(cells).enumerate().filter(|(_, (name, _))| !is_text_column(name, options))
+    {
         let types = [
             CellType::Boolean,
             CellType::Number(DecimalSeparator::Point),
@@ -275,14 +291,13 @@ fn check_export_row(
         let mut values = types.into_iter().filter_map(|cell_type| cell_type.convert_cell(cell));
         let is_exact = index < KEY_COLUMNS.len() || (!may_have_decimal_commas && is_json(cell));
         let is_respelled = match index {
+            _ if may_be_rounded(cell) => !text_members.contains(cell),
             _ if is_resaved => {
                 is_scientific_notation(cell)
                     || !is_exact && (has_local_date(cell) || values.any(|json| json.trim_matches('"') != cell.trim()))
             }
             0 | 1 => is_scientific_notation(cell),
-            _ => {
-                is_spreadsheet_boolean(cell) && !parse_text_members(header, cells)?.contains(&*parse_column_name(name))
-            }
+            _ => is_spreadsheet_boolean(cell) && !text_members.contains(&*parse_column_name(name)),
         };
         ensure!(
             !is_respelled,
@@ -291,6 +306,16 @@ fn check_export_row(
         );
     }
     Ok(())
+}
+
+fn list_local_date_members(header: &[String], cells: &csv::StringRecord, options: &RowOptions) -> Vec<String> {
+    let members = header.iter().zip(cells).skip(KEY_COLUMNS.len());
+    let dates = members.filter(|(name, cell)| !is_text_column(name, options) && has_local_date(cell));
+    dates.map(|(name, _)| parse_column_name(name).into()).collect()
+}
+
+fn is_text_column(name: &str, options: &RowOptions) -> bool {
+    options.csv.text_columns.iter().any(|text| text == name || text == "*")
 }
 
 fn find_id_columns(reader: &SpreadsheetReader<'_>, options: &RowOptions) -> Result<Vec<usize>> {

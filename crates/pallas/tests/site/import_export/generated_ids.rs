@@ -66,12 +66,37 @@ fn a_row_keeps_its_id_once_its_serial_date_is_converted() {
 #[test]
 fn a_part_of_a_table_without_its_header_is_refused() {
     let site = Site::create();
-    let header = "name,village,sex\n";
-    write_file(&site, "people.csv.000", format!("{header}Ana,Kisumu,F\nBo,Siaya,M\n"));
-    let (rows, command) =
-        ("Cy,Kisumu,M\nDi,Siaya,F\nEd,Siaya,M\n", "import --dry-run --generate-ids people.csv.000 people.csv.001");
-    write_file(&site, "people.csv.001", rows);
-    site.assert_command_fails(command, "does not start with the header");
-    write_file(&site, "people.csv.001", format!("{header}{rows}"));
-    assert_eq!(site.run_command(command).lines().count(), 5);
+    let (header, rows) = ("name,village,sex\n", "Cy,Kisumu,M\nDi,Siaya,F\nEd,Siaya,M\n");
+    for names in ["t.csv.000 t.csv.001", "t.000.csv t.001.csv", "t-9.csv t-10.csv", "t.aa.csv t.ab.csv", "xaa xab"] {
+        let ((first, second), command) =
+            (names.split_once(' ').unwrap(), format!("import --dry-run --generate-ids {names}"));
+        write_file(&site, first, format!("{header}Ana,Kisumu,F\nBo,Siaya,M\n"));
+        write_file(&site, second, rows);
+        for option in ["", "--header-line 1", "--collection people"] {
+            site.assert_command_fails(&format!("{command} {option}"), "does not start with the header");
+        }
+        write_file(&site, second, format!("{header}{rows}"));
+        assert_eq!(site.run_command(&command).lines().count(), 5);
+    }
+    write_file(&site, "form.1.csv", "name,Fever,Cough\nAna,Fever,Cough\n");
+    write_file(&site, "form.2.csv", "Bo,Fever,Cough\nCy,Fever,\n");
+    site.assert_command_fails(
+        "import --dry-run --generate-ids form.1.csv form.2.csv",
+        "does not start with the header",
+    );
+}
+
+#[test]
+fn numbered_tables_with_headers_of_their_own_are_imported() {
+    let site = Site::create();
+    for (first, second, table) in [
+        ("stock.csv.2025", "stock.csv.2026", "item,count,lot\nzinc,6,b\n"),
+        ("stock.2025.csv", "stock.2026.csv", "Litres,Item\n6,fuel\n"),
+        ("Sheet1.csv", "Sheet2.csv", "tank,litres\nnorth,6\n"),
+        ("Sheet1.csv", "Sheet2.csv", "name,village\nAna,Kisumu\n"),
+    ] {
+        write_file(&site, first, "item,count\nors,5\n");
+        write_file(&site, second, table);
+        assert_eq!(site.run_command(&format!("import --dry-run --generate-ids {first} {second}")).lines().count(), 2);
+    }
 }

@@ -174,3 +174,10 @@ fn an_export_of_records_has_only_the_current_attachments() {
     run_import(&site, "--data-dir primary --collection copies cards.ndjson");
     assert_eq!(devices[1].get_text("/v1/records/copies/1/attachments/photo"), "new photo");
 }
+
+#[test]
+fn the_header_of_another_table_is_not_skipped_as_a_bad_row() {
+    let site = Site::create();
+    write_file(&site, "t.csv", "id,name,age\n1,Ana,30\nid,item,quantity\n2,soap,70\n");
+    site.assert_command_fails("import --dry-run --skip-bad-rows t.csv", "line 3 could be the header");
+}
