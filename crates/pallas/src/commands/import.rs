@@ -16,7 +16,7 @@ use crate::export::Format;
 use crate::import::checker::RowChecker;
 use crate::import::comparison::{Comparison, ExistingRecords};
 use crate::import::csv::parts::check_table_parts;
-use crate::import::generated_ids::adopt_existing_ids;
+use crate::import::generated_ids::{adopt_existing_ids, has_collection};
 use crate::import::input::{Input, open_file};
 use crate::import::loader::{Destination, Loader};
 use crate::import::resumption::wait_for_other_import;
@@ -92,7 +92,14 @@ impl ImportCommand {
             None => None,
         };
         let open_source = |path: PathBuf| {
-            Source::open(Input::open(&path)?, format, &self.rows).with_context(|| path.display().to_string())
+            let mut input = Input::open(&path)?;
+            if let Some(client) = client.as_mut().filter(|_| self.rows.collection.is_none())
+                && let Some(collection) = input.derive_former_collection()
+                && has_collection(client, &collection)?
+            {
+                input.collection = Some(collection);
+            }
+            Source::open(input, format, &self.rows).with_context(|| path.display().to_string())
         };
         let mut sources: Vec<_> = self.list_files()?.into_iter().map(open_source).collect::<Result<_>>()?;
         check_table_parts(&sources)?;

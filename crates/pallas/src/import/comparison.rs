@@ -9,7 +9,7 @@ use pallas_codec::hash::Hash;
 use pallas_server::admin::AdminClient;
 use pallas_server::admin::record_history::RecordSummary;
 use pallas_wire::attachment::Attachment;
-use pallas_wire::collection::is_reserved_collection;
+use pallas_wire::collection::{CHUNK_COLLECTION, is_reserved_collection};
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::write::Change;
 use rayon::prelude::*;
@@ -19,8 +19,8 @@ use serde_json::value::RawValue;
 use super::checker::RowChecker;
 use super::column_update::convert_to_update;
 use super::lookup::{KEYS_PER_MESSAGE, request_for_keys};
-use super::plan::{Action, Plan, parse_descriptor};
-use super::resumption::{compute_row_fingerprint, count_committed_rows};
+use super::plan::{Action, Plan, hash_upload, parse_descriptor};
+use super::resumption::{compute_row_fingerprint, count_committed_rows, has_committed_all_rows};
 use super::{Row, RowKind, hash_key};
 use crate::export::list_chunk_keys;
 use crate::spreadsheet::find_column;
@@ -125,6 +125,8 @@ pub struct Comparison<'a> {
     attachments: BTreeMap<RecordKey, Attachment>,
     /// The records of the site that have several rows, between which an earlier run may have stopped.
     resumable_keys: Vec<RecordKey>,
+    /// The hashes of the key and the upload of each chunk that the site has and a row deletes.
+    deleted_chunks: Vec<(u128, u128)>,
     row_count: u64,
     plan: Plan,
 }
@@ -140,6 +142,7 @@ impl<'a> Comparison<'a> {
             start_position,
             attachments,
             resumable_keys,
+            deleted_chunks: Vec::new(),
             row_count,
             batch,
             batch_bytes,
@@ -152,7 +155,7 @@ impl<'a> Comparison<'a> {
     pub fn add_row(&mut self, row: Row) -> Result<()> {
         if let Some(attachment) = parse_descriptor(&row.change) {
             self.attachments.insert(row.change.key.clone(), attachment.clone());
-            self.owner_keys.insert(self.plan.add_attachment(&row.change.key, attachment));
+            self.owner_keys.insert(self.plan.add_attachment(&row, attachment));
         }
         self.batch_bytes += row.measure_bytes();
         self.batch.push(row);
@@ -213,12 +216,56 @@ impl<'a> Comparison<'a> {
                 self.plan.resume_record(key_hash, count);
             }
         }
+        self.resume_attachments(may_restore)?;
         for key_hash in checker.list_rejected_descriptors() {
             self.plan.add_record(key_hash, Action::Keep, 0, self.start_position);
         }
         self.check_attachment_chunks(skips_bad_rows)?;
+        self.keep_listed_chunks();
         self.plan.updates_columns = self.existing_records == ExistingRecords::UpdateColumns;
         Ok(self.plan)
+    }
+
+    /// Completes each attachment that an interrupted run has begun, if a device has only edited its record since.
+    fn resume_attachments(&mut self, may_restore: bool) -> Result<()> {
+        let attachments = Vec::from_iter(self.attachments.iter().filter(|(key, attachment)| {
+            self.records[&hash_key(key)].site_state == SiteState::NeverExisted
+                && self.plan.get_action(key) == Action::Keep
+                && self.records.contains_key(&hash_key(&attachment.key.create_record_key()))
+        }));
+        let progress_keys = attachments.iter().map(|(_, attachment)| attachment.create_progress_key());
+        let uploads = request_for_keys(progress_keys, |keys| self.client.summarize_records(keys))?;
+        let begun = attachments.iter().zip(&uploads).filter(|(_, upload)| upload.value_hash.is_some());
+        let owners = begun.map(|((key, attachment), _)| (hash_key(key), attachment.key.create_record_key()));
+        let histories =
+            request_for_keys(owners.clone().map(|(_, key)| key), |keys| self.client.list_fingerprints(keys))?;
+        for ((descriptor_hash, owner_key), history) in owners.zip(histories) {
+            if has_committed_all_rows(&history, &self.records[&hash_key(&owner_key)].row_fingerprints, may_restore) {
+                self.plan.resumed_descriptors.insert(descriptor_hash);
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes no chunk of an attachment that may stay listed. The exporting site hides an erased attachment by a
+    /// marker, which no import reads.
+    fn keep_listed_chunks(&mut self) {
+        let descriptors = HashMap::<_, _>::from_iter(self.attachments.iter().map(|entry| (hash_key(entry.0), entry)));
+        for &(chunk_hash, upload_hash) in &self.deleted_chunks {
+            let Some(descriptor_hash) = self.plan.find_owner(upload_hash) else {
+                // Files that have the chunk's creation but no descriptor show that the upload was abandoned.
+                if self.records[&chunk_hash].decide_action(self.existing_records).0 == Action::Replace {
+                    self.plan.add_record(chunk_hash, Action::Keep, 0, self.start_position);
+                }
+                continue;
+            };
+            let (key, last_version) = descriptors[&descriptor_hash];
+            let is_current = hash_key(&last_version.create_progress_key()) == upload_hash
+                && !self.records[&descriptor_hash].ends_with_deletion();
+            if is_current && self.plan.get_action(key) == Action::Unchanged {
+                self.plan.add_record(descriptor_hash, Action::MissingChunks, 0, self.start_position);
+            }
+        }
     }
 
     /// Returns for each deleted attachment of an existing record, by the hash of its key, the position at which that
@@ -320,6 +367,9 @@ impl<'a> Comparison<'a> {
             record.last_row_number = self.row_count;
             if row.change.operation == Operation::Delete {
                 record.last_deletion_number = self.row_count;
+                if row.change.key.collection == CHUNK_COLLECTION && record.site_state == SiteState::Present {
+                    self.deleted_chunks.push((key_hash, hash_upload(&row.change.key)));
+                }
             }
             if record.site_state == SiteState::NeverExisted {
                 continue;

@@ -122,9 +122,15 @@ fn read_row_ids(client: &mut AdminClient, sources: &[&mut Source<'_>], name_hash
     Ok(rows)
 }
 
-fn has_collection(client: &mut AdminClient, collection: &String) -> Result<bool> {
-    let result = client.run_query(Query::Collections { after: None, limit: PAGE_ITEM_COUNT })?.result?;
-    Ok(!matches!(result, QueryResult::Collections(Page { items, next: None }) if !items.contains(collection)))
+pub fn has_collection(client: &mut AdminClient, collection: &String) -> Result<bool> {
+    let mut after = None;
+    loop {
+        match client.run_query(Query::Collections { after, limit: PAGE_ITEM_COUNT })?.result? {
+            QueryResult::Collections(page) if page.items.contains(collection) => return Ok(true),
+            QueryResult::Collections(Page { next: next @ Some(_), .. }) => after = next,
+            _ => return Ok(false),
+        }
+    }
 }
 
 fn find_former_ids(client: &mut AdminClient, rows: &[RowIds]) -> Result<HashMap<String, String>> {

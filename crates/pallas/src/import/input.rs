@@ -21,6 +21,8 @@ pub struct Input {
     pub size_bytes: u64,
     /// Whether the first JSON row is a FHIR resource.
     pub(super) is_fhir: OnceLock<bool>,
+    /// Replaces the collection that the name gives.
+    pub collection: Option<String>,
     file: File,
     is_pipe: bool,
 }
@@ -44,7 +46,14 @@ impl Input {
             let mut pipe = std::mem::replace(&mut file, tempfile::tempfile()?);
             io::copy(&mut pipe, &mut file).with_context(|| format!("cannot read {}", path.display()))?;
         }
-        Ok(Self { path: path.to_owned(), size_bytes: file.metadata()?.len(), is_fhir: OnceLock::new(), file, is_pipe })
+        Ok(Self {
+            path: path.to_owned(),
+            size_bytes: file.metadata()?.len(),
+            is_fhir: OnceLock::new(),
+            collection: None,
+            file,
+            is_pipe,
+        })
     }
 
     /// Starts to read from the beginning. Only one reader may be in use at a time.
@@ -82,11 +91,25 @@ impl Input {
 
     /// Returns the stem without its format and its trailing numbers and dates, as in `Patient.000` or `stock.2026-01`.
     pub fn derive_collection(&self) -> Result<String> {
-        let mut name = self.get_stem().context("the input names no collection; pass --collection NAME")?;
-        let is_suffix = |last: &str| !last.contains(char::is_alphabetic) || Format::from_extension(last).is_some();
-        while let Some((prefix, _)) = name.rsplit_once('.').filter(|(_, last)| is_suffix(last)) {
-            name = prefix;
-        }
-        super::parse_collection(name)
+        let stem = self.get_stem().context("the input names no collection; pass --collection NAME")?;
+        let name = strip_suffixes(stem, |last| is_number(last) || Format::from_extension(last).is_some());
+        super::parse_collection(self.collection.as_deref().unwrap_or(name))
     }
+
+    /// Returns the collection that releases before 0.4.0 derived, if it is another: `log.csv` for `log.csv.001`.
+    pub fn derive_former_collection(&self) -> Option<String> {
+        let name = strip_suffixes(self.get_stem()?, is_number);
+        (name != self.derive_collection().ok()?).then(|| name.to_owned())
+    }
+}
+
+fn strip_suffixes(mut name: &str, is_suffix: impl Fn(&str) -> bool) -> &str {
+    while let Some((prefix, _)) = name.rsplit_once('.').filter(|(_, last)| is_suffix(last)) {
+        name = prefix;
+    }
+    name
+}
+
+fn is_number(suffix: &str) -> bool {
+    !suffix.contains(char::is_alphabetic)
 }

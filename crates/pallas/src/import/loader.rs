@@ -117,9 +117,9 @@ impl Loader {
             Destination::Site if !key_hashes.is_empty() => {
                 let start = client.run_query(Query::Position)?.position;
                 // Until its descriptor is committed, only this record lets an erasure find the chunks of an upload.
-                let created_rows =
-                    rows.iter().filter(|(action, row)| *action == Action::Create && row.origin.is_none());
-                let progress_changes = created_rows.filter_map(|(_, row)| plan.create_progress_change(&row.change.key));
+                // It also shows a resumed run that the attachment came with its record.
+                let written_rows = rows.iter().filter(|(action, row)| action.is_write() && row.origin.is_none());
+                let progress_changes = written_rows.flat_map(|(_, row)| plan.take_progress_changes(&row.change.key));
                 let mut progress_rows =
                     Vec::from_iter(progress_changes.map(|change| (Action::Create, Row::new(change))));
                 stage_rows(client, progress_rows.iter_mut().chain(&mut rows))?;

@@ -1,6 +1,6 @@
 //! What an import does to each record. An attachment is written only if its record is that of the files.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_wire::attachment::{Attachment, get_progress_id};
@@ -58,13 +58,22 @@ pub struct Plan {
     records: HashMap<u128, RecordPlan>,
     /// Maps an upload to its descriptor, and a descriptor to its record.
     owners: HashMap<u128, u128>,
-    /// By the hash of the key of their first chunk.
+    /// The attachments from exports of records that have no progress record yet, by the hash of their first chunk's key.
     attachments: HashMap<u128, Attachment>,
+    /// Maps a record to its keys in `attachments`.
+    first_chunks: HashMap<u128, Vec<u128>>,
+    /// The descriptors that are written although a device has edited their record since an interrupted run.
+    pub(super) resumed_descriptors: HashSet<u128>,
     pub(super) updates_columns: bool,
 }
 
 pub fn parse_descriptor(change: &Change) -> Option<Attachment> {
     (change.key.collection == ATTACHMENT_COLLECTION).then(|| serde_json::from_slice(&change.value).ok())?
+}
+
+/// Returns the hash of the progress key of the upload that `chunk_key` belongs to.
+pub(super) fn hash_upload(chunk_key: &RecordKey) -> u128 {
+    hash_key(&RecordKey { collection: chunk_key.collection.clone(), id: get_progress_id(chunk_key).into() })
 }
 
 impl Plan {
@@ -83,18 +92,26 @@ impl Plan {
     }
 
     /// Returns the key of the attachment's record.
-    pub(super) fn add_attachment(&mut self, descriptor_key: &RecordKey, attachment: Attachment) -> RecordKey {
-        self.owners.insert(hash_key(&attachment.create_progress_key()), hash_key(descriptor_key));
-        let owner_key = attachment.key.create_record_key();
-        self.attachments.insert(hash_key(&attachment.create_chunk_key(0)), attachment);
-        self.owners.insert(hash_key(descriptor_key), hash_key(&owner_key));
+    pub(super) fn add_attachment(&mut self, descriptor: &Row, attachment: Attachment) -> RecordKey {
+        let (descriptor_hash, owner_key) = (hash_key(&descriptor.change.key), attachment.key.create_record_key());
+        self.owners.insert(hash_key(&attachment.create_progress_key()), descriptor_hash);
+        self.owners.insert(descriptor_hash, hash_key(&owner_key));
+        if descriptor.origin.is_none() {
+            let chunk_hash = hash_key(&attachment.create_chunk_key(0));
+            self.first_chunks.entry(hash_key(&owner_key)).or_default().push(chunk_hash);
+            self.attachments.insert(chunk_hash, attachment);
+        }
         owner_key
     }
 
-    /// Returns the progress record of the upload whose first chunk has `key`.
-    pub(super) fn create_progress_change(&self, key: &RecordKey) -> Option<Change> {
-        let attachment = (key.collection == CHUNK_COLLECTION).then(|| self.attachments.get(&hash_key(key)))??;
-        Some(attachment.create_change(attachment.create_progress_key()))
+    /// Returns the progress records of the new uploads whose record or first chunk has `key`, each only once.
+    pub(super) fn take_progress_changes(&mut self, key: &RecordKey) -> Vec<Change> {
+        let key_hash = hash_key(key);
+        let chunk_hashes = self.first_chunks.remove(&key_hash).into_iter().flatten().chain([key_hash]);
+        let attachments = Vec::from_iter(chunk_hashes.filter_map(|hash| self.attachments.remove(&hash)));
+        let uploads =
+            attachments.iter().filter(|upload| self.get_action(&upload.create_chunk_key(0)) == Action::Create);
+        uploads.map(|upload| upload.create_change(upload.create_progress_key())).collect()
     }
 
     pub(super) fn find_owner(&self, key_hash: u128) -> Option<u128> {
@@ -105,13 +122,12 @@ impl Plan {
         // A file that has changed since the comparison may have a new key.
         let action = self.records.get(&hash_key(key)).map_or(Action::Keep, |record| record.action);
         let start_hash = match &*key.collection {
-            CHUNK_COLLECTION => {
-                hash_key(&RecordKey { collection: key.collection.clone(), id: get_progress_id(key).into() })
-            }
+            CHUNK_COLLECTION => hash_upload(key),
             ATTACHMENT_COLLECTION => hash_key(key),
             _ => return action,
         };
-        let owner_hashes = std::iter::successors(self.owners.get(&start_hash), |hash| self.owners.get(hash)).take(2);
+        let get_owner = |hash: &u128| self.owners.get(hash).filter(|_| !self.resumed_descriptors.contains(hash));
+        let owner_hashes = std::iter::successors(get_owner(&start_hash), |hash| get_owner(hash)).take(2);
         let mut owners = owner_hashes.filter_map(|hash| self.records.get(hash));
         owners.find(|owner| action.is_write() && owner.action.is_refusal()).map_or(action, |owner| owner.action)
     }

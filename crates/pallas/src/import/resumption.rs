@@ -38,11 +38,27 @@ pub fn count_committed_rows(
     row_fingerprints: &[u128],
     may_restore: bool,
 ) -> Option<usize> {
-    let is_same_write =
-        |(write, row): (&WriteSummary, &u128)| [write.fingerprint, write.untimed_fingerprint].contains(row);
     (site_history.len().saturating_sub(row_fingerprints.len())..site_history.len())
-        .filter(|&start| start == 0 || (may_restore && site_history[start - 1].is_deletion))
+        .filter(|&start| is_run_start(site_history, start, may_restore))
         .map(|start| &site_history[start..])
         .find(|suffix| suffix.iter().zip(row_fingerprints).all(is_same_write))
         .map(<[_]>::len)
+}
+
+/// Returns whether all `row_fingerprints` are committed, and no deletion has followed them.
+pub fn has_committed_all_rows(site_history: &[WriteSummary], row_fingerprints: &[u128], may_restore: bool) -> bool {
+    let first_end = site_history.iter().rposition(|write| write.is_deletion).map_or(0, |index| index + 1);
+    (first_end.max(row_fingerprints.len())..=site_history.len()).any(|end| {
+        let start = end - row_fingerprints.len();
+        is_run_start(site_history, start, may_restore)
+            && site_history[start..end].iter().zip(row_fingerprints).all(is_same_write)
+    })
+}
+
+fn is_run_start(site_history: &[WriteSummary], index: usize, may_restore: bool) -> bool {
+    index == 0 || (may_restore && site_history[index - 1].is_deletion)
+}
+
+fn is_same_write((write, row_fingerprint): (&WriteSummary, &u128)) -> bool {
+    [write.fingerprint, write.untimed_fingerprint].contains(row_fingerprint)
 }

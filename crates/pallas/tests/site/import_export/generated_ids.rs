@@ -100,3 +100,12 @@ fn numbered_tables_with_headers_of_their_own_are_imported() {
         assert_eq!(site.run_command(&format!("import --dry-run --generate-ids {first} {second}")).lines().count(), 2);
     }
 }
+
+#[test]
+fn a_numbered_file_stays_in_the_collection_of_an_earlier_release() {
+    let (site, _primary, _devices) = Site::start(7);
+    write_file(&site, "log.csv.001", "item\nors\n");
+    // Release 0.3.0 derived this collection from the name.
+    run_import(&site, "--data-dir primary --generate-ids --collection log.csv log.csv.001");
+    assert_eq!(run_import(&site, "--data-dir primary --generate-ids log.csv.001"), [0, 1, 0]);
+}

@@ -259,3 +259,24 @@ fn a_history_continues_an_export_of_a_record_that_it_erases() {
 
     assert_eq!(site.run_command("export --data-dir primary --collection copy"), "");
 }
+
+#[test]
+fn a_continued_history_deletes_no_bytes_of_a_listed_attachment() {
+    let (site, primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    devices[0].save_attachment("patients/1/attachments/photo", b"image".to_vec());
+    let position = primary.get_status()["saved_position"].take();
+    site.run_command("export --data-dir primary --history --output first");
+    devices[0].save_write("DELETE", "patients/1", &Value::Null);
+    site.run_command("erase --fleet-dir fleet --site north --data-dir primary --deleted-attachments --older-than 0s");
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    site.run_command(&format!("export --data-dir primary --history --after {position} --output second"));
+    site.run_command("export --data-dir primary --history --output whole");
+
+    for (index, arguments) in ["first second", "--overwrite second", "--overwrite whole"].into_iter().enumerate() {
+        run_import(&site, &format!("--data-dir primary --collection copy{index} first"));
+        run_import(&site, &format!("--data-dir primary --collection copy{index} {arguments}"));
+        let export = site.run_command(&format!("export --data-dir primary --collection copy{index}"));
+        assert_eq!(export.contains("\"photo\""), export.contains("aW1hZ2U="), "{arguments}: {export}");
+    }
+}

@@ -145,3 +145,29 @@ fn an_erasure_finds_the_attachments_of_an_interrupted_import() {
 
     assert!(!has_image());
 }
+
+#[test]
+fn an_edit_during_an_interruption_loses_no_attachment_and_admits_no_other() {
+    let (site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    devices[0].save_attachment("patients/1/attachments/xray", b"image".to_vec());
+    site.run_command("export --data-dir primary --output all");
+    site.run_command("export --data-dir primary --collection patients --output selected");
+    devices[0].save_attachment("patients/1/attachments/later", b"later".to_vec());
+    site.run_command("export --data-dir primary --output later");
+    std::fs::create_dir(site.get_path("relay")).unwrap();
+    let listener = UnixListener::bind(site.get_path("relay/admin.socket")).unwrap();
+
+    // The record follows the chunk in `all`, and precedes it in `selected`.
+    for (name, chunk_count) in [("all", 2), ("selected", 1)] {
+        assert!(!run_interrupted_import(&site, &listener, &format!("--collection {name} {name}"), chunk_count));
+        devices[0].save_write("PATCH", &format!("{name}/1"), &json!({"ward": 2}));
+        for file in [name, "later"] {
+            run_import(&site, &format!("--data-dir primary --collection {name} {file}"));
+        }
+        assert_eq!(devices[1].read_confirmed(&format!("{name}/1")), json!({"ward": 2}));
+        let contents =
+            ["xray", "later"].map(|photo| devices[1].read_attachment(&format!("{name}/1/attachments/{photo}")));
+        assert_eq!(contents, [Some(b"image".to_vec()), None], "{name}");
+    }
+}
