@@ -120,7 +120,7 @@ impl ImportCommand {
             Self { overwrite: true, .. } => ExistingRecords::Replace,
             _ => ExistingRecords::Keep,
         };
-        let mut comparison = Comparison::new(&mut client, existing_records)?;
+        let mut comparison = Comparison::new(&mut client, &self.rows, existing_records)?;
         let (bad_row_count, checker) = self.check_sources(sources, |row| comparison.add_row(row))?;
         let plan = comparison.create_plan(&checker, self.skip_bad_rows)?;
         drop(checker);

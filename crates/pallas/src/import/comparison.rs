@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Result, bail, ensure};
-use jiff::civil::Date;
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_server::admin::AdminClient;
@@ -14,14 +13,14 @@ use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::write::Change;
 use rayon::prelude::*;
 use serde::de::IgnoredAny;
-use serde_json::value::RawValue;
 
 use super::checker::RowChecker;
 use super::column_update::convert_to_update;
+use super::csv::respelling::check_replaced_members;
 use super::lookup::{KEYS_PER_MESSAGE, request_for_keys};
 use super::plan::{Action, Plan, hash_upload, parse_descriptor};
 use super::resumption::{compute_row_fingerprint, count_committed_rows, has_committed_all_rows};
-use super::{Row, RowKind, hash_key};
+use super::{Row, RowKind, RowOptions, hash_key};
 use crate::export::list_chunk_keys;
 use crate::spreadsheet::find_column;
 
@@ -112,6 +111,7 @@ impl RecordComparison {
 
 pub struct Comparison<'a> {
     client: &'a mut AdminClient,
+    options: &'a RowOptions,
     existing_records: ExistingRecords,
     /// The site's position before the first lookup.
     start_position: WritePosition,
@@ -132,12 +132,17 @@ pub struct Comparison<'a> {
 }
 
 impl<'a> Comparison<'a> {
-    pub fn new(client: &'a mut AdminClient, existing_records: ExistingRecords) -> Result<Self> {
+    pub fn new(
+        client: &'a mut AdminClient,
+        options: &'a RowOptions,
+        existing_records: ExistingRecords,
+    ) -> Result<Self> {
         let start_position = client.run_query(Query::Position)?.position;
         let (batch, batch_bytes, records, owner_keys, plan) = Default::default();
         let (attachments, resumable_keys, row_count) = Default::default();
         Ok(Self {
             client,
+            options,
             existing_records,
             start_position,
             attachments,
@@ -330,12 +335,12 @@ impl<'a> Comparison<'a> {
         self.batch_bytes = 0;
         let summaries = self.client.summarize_records(rows.iter().map(|row| row.change.key.clone()).collect())?;
         let existing_rows = rows.iter().zip(&summaries).filter(|(_, summary)| summary.value_hash.is_some());
-        self.check_local_dates(existing_rows.clone().map(|(row, _)| row))?;
         let updates = Vec::from_iter(existing_rows.map(|(row, _)| row).filter(|row| self.updates_columns(row)));
         for row in updates.iter().step_by(updates.len() / NAME_SAMPLE_COUNT + 1) {
             self.check_column_names(&row.change)?;
         }
         let equalities = self.compare_values(&rows, &summaries)?;
+        self.check_exported_cells(&rows, &equalities)?;
         let mut site_histories = self.read_new_histories(&rows, &summaries)?;
         let erased_rows = rows.iter().zip(&summaries).filter(|(_, summary)| summary.is_erased);
         let mut logged_flags =
@@ -392,24 +397,14 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    /// Fails if one of `rows` would replace a date of its record with a spreadsheet's spelling of a date.
-    fn check_local_dates<'r>(&mut self, rows: impl Iterator<Item = &'r Row>) -> Result<()> {
+    /// Fails if one of `rows` would replace a member of its record with a spreadsheet's spelling.
+    fn check_exported_cells(&mut self, rows: &[Row], equalities: &[bool]) -> Result<()> {
         let may_replace = matches!(self.existing_records, ExistingRecords::UpdateColumns | ExistingRecords::Replace);
-        let rows = Vec::from_iter(rows.filter(|row| may_replace && !row.local_date_members.is_empty()));
-        let values =
-            request_for_keys(rows.iter().map(|row| row.change.key.clone()), |keys| self.client.read_values(keys))?;
-        for (row, value) in rows.into_iter().zip(values) {
-            let members: HashMap<String, &RawValue> = serde_json::from_slice(value.as_deref().unwrap_or(b"{}"))?;
-            let is_date =
-                |json: &&RawValue| json.get().get(..11).is_some_and(|text| Date::strptime("\"%F", text).is_ok());
-            if let Some(name) = row.local_date_members.iter().find(|name| members.get(*name).is_some_and(is_date)) {
-                bail!(
-                    "a spreadsheet may have changed the date {} of id {:?} in column {name:?}; have it read the export's \
-                     columns as text, or pass --text {name:?} to import the cell as it is",
-                    members[name],
-                    row.change.key.id
-                );
-            }
+        let rows =
+            rows.iter().zip(equalities).filter(|&(row, is_equal)| may_replace && row.is_from_csv_export && !is_equal);
+        let keys = rows.clone().map(|(row, _)| row.change.key.clone());
+        for ((row, _), value) in rows.zip(request_for_keys(keys, |keys| self.client.read_values(keys))?) {
+            value.map_or(Ok(()), |value| check_replaced_members(&row.change, &value, self.options))?;
         }
         Ok(())
     }

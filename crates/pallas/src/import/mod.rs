@@ -90,8 +90,7 @@ pub struct Row {
     pub origin: Option<(Arc<str>, i64)>,
     /// Present with --generate-ids.
     content_hash: Option<ContentHash>,
-    /// The members of a CSV export whose text may be a date that a spreadsheet has respelled.
-    local_date_members: Vec<String>,
+    is_from_csv_export: bool,
 }
 
 #[derive(Debug)]
@@ -123,7 +122,7 @@ impl Row {
             kind: RowKind::Write,
             origin: None,
             content_hash: None,
-            local_date_members: Vec::new(),
+            is_from_csv_export: false,
         }
     }
 

@@ -591,3 +591,18 @@ fn an_id_that_spells_the_name_of_its_column_is_data() {
         assert_eq!(read_records("t.csv", file, "").len(), 2, "{file:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug")]
+fn a_later_header_of_unknown_words_is_refused() {
+    let result = read_changes("t.csv", "id,age\n1,30\n2,41\nsku,litres\n3,70\n", "");
+    assert!(result.is_err(), "open bug: the second table is imported under the first one's names");
+}
+
+#[test]
+#[should_panic(expected = "open bug")]
+fn an_export_that_is_resaved_with_line_feeds_creates_no_respelled_date() {
+    let export = String::from_utf8(export_table("7", r#"{"born":"1926-01-31"}"#)).unwrap();
+    let result = read_changes("t.csv", export.replace("1926-01-31", "1/31/26"), "");
+    assert!(result.is_err(), "open bug: a new record gets the respelled date");
+}

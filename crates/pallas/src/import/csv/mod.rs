@@ -4,6 +4,7 @@ mod cell_type;
 mod footer;
 mod inference;
 pub mod parts;
+pub mod respelling;
 mod serial_dates;
 
 use std::borrow::Cow;
@@ -208,8 +209,7 @@ impl Table {
             }
             let (key, value) = parse_export_row(header, cells)?;
             let collection = super::parse_collection(options.collection.as_ref().unwrap_or(&key.collection))?;
-            let local_date_members = list_local_date_members(header, cells, options);
-            return Ok(Row { local_date_members, ..Row::create_put(RecordKey { collection, ..key }, value) });
+            return Ok(Row { is_from_csv_export: true, ..Row::create_put(RecordKey { collection, ..key }, value) });
         };
         serial_date_indexes.iter().try_for_each(|&index| refuse_year(&columns[index].0, &cells[index]))?;
         let (unconverted_cells, cells) = (cells, convert_serial_dates(cells, serial_date_indexes, options));
@@ -306,12 +306,6 @@ fn check_export_row(
         );
     }
     Ok(())
-}
-
-fn list_local_date_members(header: &[String], cells: &csv::StringRecord, options: &RowOptions) -> Vec<String> {
-    let members = header.iter().zip(cells).skip(KEY_COLUMNS.len());
-    let dates = members.filter(|(name, cell)| !is_text_column(name, options) && has_local_date(cell));
-    dates.map(|(name, _)| parse_column_name(name).into()).collect()
 }
 
 fn is_text_column(name: &str, options: &RowOptions) -> bool {
