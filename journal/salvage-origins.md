@@ -17,7 +17,8 @@ batches and outboxes return in any order, and an outcome in the log never change
 | | **Run the evaluator on the branch's log, rebuilt from the origins** | Chosen. It runs again when earlier writes return |
 | A write that arrives too late or too early | Wait for the missing source | It may never return, and outboxes cannot wait |
 | | **Compare each record with the result of the branch's order, and log the difference** | Chosen. It needs no record of progress: a second comparison finds nothing |
-| A batch with a rival on one record | Leave the whole batch as a conflict | Its other records would not end as the branch showed them, so a correction applies their changes |
+| A batch with a rival on one record | Correct its other records | Tried first. It [applied half of a transfer](bug-salvage-applies-half-of-transfer.md) |
+| | **Leave the whole batch as a conflict** | Chosen, although its other records then differ from the branch |
 
 ## What the random comparison found
 

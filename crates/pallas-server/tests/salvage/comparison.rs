@@ -1,18 +1,19 @@
 //! Compares what two logs show of the records that only one of them has written.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use pallas_codec::entry::{LogEntry, Outcome, RecordKey};
+use pallas_codec::entry::{LogEntry, Outcome, RecordKey, WriteId};
 use pallas_wire::attachment::{Attachment, AttachmentKey};
-use pallas_wire::collection::{CHUNK_COLLECTION, ERASURE_COLLECTION, ORIGIN_COLLECTION};
+use pallas_wire::collection::{CHUNK_COLLECTION, ERASURE_COLLECTION, ORIGIN_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use pallas_wire::erasure::ErasureMarker;
+use pallas_wire::ids::BranchId;
 use pallas_wire::query::Conflict;
 
 use super::branch::{ATTACHMENT_NAMES, Branch, COLLECTION, RECORD_IDS};
 use super::log::{Log, create_key};
-use super::recovered_site::RecoveredSite;
+use super::recovered_site::{OWN_DEVICE, RecoveredSite};
 
 /// What the readers of one key get.
 #[derive(Debug, PartialEq)]
@@ -27,8 +28,8 @@ pub fn assert_site_matches_branch(site: &RecoveredSite<'_>, branch: &Branch) {
     let describe_logs = || format!("branch:\n{}\nsite:\n{}", describe_log(&branch.log), describe_log(&site.log));
     let has_erasures = !branch.log.list_entries(Some(ERASURE_COLLECTION)).is_empty();
     let [expected_texts, actual_texts] = [&branch.log, &site.log].map(list_texts);
-    for id in RECORD_IDS.into_iter().filter(|id| !site.contested_ids.contains(id) && !has_listed_upload(&site.log, id))
-    {
+    let conflicting_ids = list_conflicting_ids(site, branch);
+    for id in RECORD_IDS.into_iter().filter(|id| !has_listed_upload(&site.log, id)) {
         let descriptor_keys =
             ATTACHMENT_NAMES.map(|name| AttachmentKey::new(COLLECTION, id, name).create_descriptor_key());
         // Only a deletion can undo a creation that the branch had rejected, and it hides the attachments.
@@ -37,7 +38,8 @@ pub fn assert_site_matches_branch(site: &RecoveredSite<'_>, branch: &Branch) {
             entries.rfind(|entry| entry.key.id == id && entry.outcome.is_effective())
         });
         let is_undone = expected_entry.is_none() && actual_entry.is_some();
-        for key in descriptor_keys.into_iter().filter(|_| !is_undone).chain([create_key(COLLECTION, id)]) {
+        let keys = descriptor_keys.into_iter().filter(|_| !is_undone).chain([create_key(COLLECTION, id)]);
+        for key in keys.filter(|_| !conflicting_ids.contains(id)) {
             let [expected, actual] = [&branch.log, &site.log].map(|log| read_key_view(log, &key, has_erasures));
             assert_eq!(actual, expected, "{key:?}, fork position {}\n{}", branch.fork_position.0, describe_logs());
         }
@@ -46,6 +48,40 @@ pub fn assert_site_matches_branch(site: &RecoveredSite<'_>, branch: &Branch) {
             assert!(!is_erased_only_in_branch, "{text} of record {id} is not erased\n{}", describe_logs());
         }
     }
+}
+
+/// Returns the records that the site has written too, and those that are linked to one of them by batches which end with
+/// an effect in only one of the logs. No part of such a batch may be corrected.
+fn list_conflicting_ids(site: &RecoveredSite<'_>, branch: &Branch) -> BTreeSet<String> {
+    let [branch_entries, site_entries] = [&branch.log, &site.log].map(|log| log.list_entries(None));
+    let find_record_id = |LogEntry { key, .. }: &LogEntry| {
+        let is_resolved = |entry: &&LogEntry| {
+            key.collection == RESOLVED_CONFLICT_COLLECTION && entry.position.0.to_string() == key.id
+        };
+        let key = branch_entries.iter().find(is_resolved).map_or(key, |entry| &entry.key);
+        RECORD_IDS.into_iter().find(|&id| key.id.split('\0').any(|part| part == id)).map(str::to_owned)
+    };
+    let corrected_effects = read_corrected_effects(&site.log);
+    let batches = branch_entries.chunk_by(|left, right| left.write_id == right.write_id).filter(|batch| {
+        let mut logged = site_entries.iter().filter(|entry| entry.write_id == batch[0].write_id);
+        let corrected_effect = corrected_effects.get(&(0, batch[0].write_id)).copied();
+        logged.any(|entry| corrected_effect.unwrap_or(entry.outcome.is_effective()) != batch[0].outcome.is_effective())
+    });
+    let batches = Vec::from_iter(batches.map(|batch| BTreeSet::from_iter(batch.iter().filter_map(find_record_id))));
+    let mut ids = BTreeSet::from_iter(
+        site_entries.iter().filter(|entry| &*entry.device == OWN_DEVICE).filter_map(find_record_id),
+    );
+    while let Some(batch) = batches.iter().find(|batch| !batch.is_disjoint(&ids) && !batch.is_subset(&ids)) {
+        ids.extend(batch.iter().cloned());
+    }
+    ids
+}
+
+fn read_corrected_effects(log: &Log) -> BTreeMap<(BranchId, WriteId), bool> {
+    let mut lists = log.list_entries(Some(ORIGIN_COLLECTION));
+    lists.retain(|entry| entry.key.id.starts_with("effects/") && entry.outcome.is_effective());
+    let parse_list = |entry: &LogEntry| serde_json::from_slice::<BTreeMap<String, Vec<_>>>(&entry.value).unwrap();
+    lists.iter().flat_map(|entry| parse_list(entry).into_values().flatten()).collect()
 }
 
 /// An erased entry reads as a `delete`. So if the branch `has_erasures`, conflicts without a value are omitted.
@@ -83,8 +119,10 @@ fn read_key_view(log: &Log, key: &RecordKey, has_erasures: bool) -> KeyView {
 }
 
 /// Returns whether the record `id` lists an upload that was also listed when its salvaged marker arrived, ahead of the
-/// deletion. No salvaged marker erases a listed upload (rule E7).
+/// deletion. No salvaged marker erases a listed upload (rule E7), nor later if the site has written that record too.
 fn has_listed_upload(log: &Log, id: &str) -> bool {
+    let has_own_write =
+        log.list_entries(Some(COLLECTION)).iter().any(|entry| entry.key.id == id && &*entry.device == OWN_DEVICE);
     let markers = log.list_entries(Some(ERASURE_COLLECTION)).into_iter();
     let markers = markers.filter_map(|entry| ErasureMarker::parse(&entry.key, entry.operation, &entry.value));
     let positions = BTreeSet::from_iter(markers.flat_map(|marker| marker.listed_uploads));
@@ -93,7 +131,7 @@ fn has_listed_upload(log: &Log, id: &str) -> bool {
     entries.filter_map(|entry| Attachment::parse(&entry.key, &entry.value)).any(|upload| {
         let key = upload.key.create_descriptor_key();
         let listed = log.find_record(&key).and_then(|record| Attachment::parse(&key, &record.value));
-        upload.key.id == id && listed.is_some_and(|listed| listed.upload_id == upload.upload_id)
+        upload.key.id == id && (has_own_write || listed.is_some_and(|listed| listed.upload_id == upload.upload_id))
     })
 }
 

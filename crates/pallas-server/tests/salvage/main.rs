@@ -24,19 +24,31 @@ fn a_record_that_only_one_branch_wrote_ends_as_that_branch_showed_it() {
     assert_eq!(list_failed_seeds(select_seeds()), [0; 0], "failed seeds");
 }
 
-/// Known issue: in the first two seeds an erased value stays readable, in the third a record has conflicts that its
-/// branch lacks, and in the last a repeated salvage logs a further marker.
 #[test]
-#[should_panic(expected = "known seeds fail")]
-fn the_seeds_of_known_differences_pass() {
-    assert_eq!(list_failed_seeds([914000119, 914000997, 914000135, 914000748]), [0; 0], "known seeds fail");
+fn no_conflict_shows_an_erased_value_whose_deletion_was_lost() {
+    assert_eq!(list_failed_seeds([914000119]), [0; 0]);
+}
+
+#[test]
+fn no_rejected_deletion_shows_an_erased_value_whose_deletion_was_lost() {
+    assert_eq!(list_failed_seeds([914000997]), [0; 0]);
+}
+
+#[test]
+fn a_record_has_no_conflicts_that_its_branch_lacks() {
+    assert_eq!(list_failed_seeds([914000135]), [0; 0]);
+}
+
+#[test]
+fn a_repeated_salvage_logs_no_further_marker() {
+    assert_eq!(list_failed_seeds([914000748]), [0; 0]);
 }
 
 fn list_failed_seeds(seeds: impl IntoIterator<Item = u64>) -> Vec<u64> {
     let fails = |&seed: &u64| {
-        let run_seed = || {
+        let run_seed = |has_own_writes| {
             let branch = generate_branch(seed);
-            let mut site = RecoveredSite::new(seed, &branch);
+            let mut site = RecoveredSite::new(seed, &branch, has_own_writes);
             site.salvage_all_sources();
             assert_site_matches_branch(&site, &branch);
             // Every start of a server reads the batches again.
@@ -49,7 +61,9 @@ fn list_failed_seeds(seeds: impl IntoIterator<Item = u64>) -> Vec<u64> {
                 describe_log(&site.log)
             );
         };
-        std::panic::catch_unwind(run_seed).inspect_err(|_| println!("seed {seed} has failed")).is_err()
+        std::panic::catch_unwind(|| [true, false].map(run_seed))
+            .inspect_err(|_| println!("seed {seed} has failed"))
+            .is_err()
     };
     seeds.into_iter().filter(fails).collect()
 }

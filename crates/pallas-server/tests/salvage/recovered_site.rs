@@ -3,11 +3,11 @@
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 
-use pallas_codec::entry::{Operation, ProducerId, WriteId, WritePosition};
+use pallas_codec::entry::{Operation, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_server_core::archive::{QueryFailure, Replay, SalvagedWrite, create_annotation_write};
 use pallas_wire::collection::{ERASURE_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use pallas_wire::compatibility::FormatLevel;
-use pallas_wire::erasure::{BranchPosition, InformedWrites, WriteFilter};
+use pallas_wire::erasure::{BranchPosition, ErasureMarker, InformedWrites, WriteFilter, compute_key_digest};
 use pallas_wire::ids::BatchPosition;
 use pallas_wire::register::fork::Fork;
 use pallas_wire::write::{AdmittedWrite, Change, UNMATCHED_VERSION, Write};
@@ -16,10 +16,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::branch::{Branch, COLLECTION, DEVICE_NAMES, LoggedWrite, RECORD_IDS, State};
+use super::comparison::describe_log;
 use super::log::{Log, create_key};
 
 /// This log's own writes put this value.
 const OWN_VALUE: &str = r#"{"own":1}"#;
+pub const OWN_DEVICE: &str = "new";
 
 pub struct RecoveredSite<'a> {
     rng: ChaCha8Rng,
@@ -28,7 +30,10 @@ pub struct RecoveredSite<'a> {
     sources: Vec<Vec<SalvagedWrite>>,
     outboxes: Vec<VecDeque<LoggedWrite>>,
     /// The records that this log may write too.
-    pub contested_ids: BTreeSet<&'static str>,
+    contested_ids: BTreeSet<&'static str>,
+    has_own_writes: bool,
+    /// The values of this log that a salvaged marker has replaced. They must end as erased.
+    replaced_versions: Vec<(RecordKey, WritePosition)>,
 }
 
 fn read_batches(writes: &[LoggedWrite]) -> Vec<SalvagedWrite> {
@@ -36,7 +41,7 @@ fn read_batches(writes: &[LoggedWrite]) -> Vec<SalvagedWrite> {
 }
 
 impl<'a> RecoveredSite<'a> {
-    pub fn new(seed: u64, branch: &'a Branch) -> Self {
+    pub fn new(seed: u64, branch: &'a Branch, has_own_writes: bool) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(!seed);
         let contested_count = rng.random_range(0..3);
         let contested_ids = RECORD_IDS.choose_multiple(&mut rng, contested_count).copied().collect();
@@ -45,7 +50,16 @@ impl<'a> RecoveredSite<'a> {
         let list_writes =
             |name| unsealed_writes.iter().filter(|(admitted, _)| &*admitted.device == name).cloned().collect();
         let outboxes = surviving_names.map(list_writes).collect();
-        let mut site = Self { rng, branch, log: Log::new(!seed), sources: Vec::new(), outboxes, contested_ids };
+        let mut site = Self {
+            rng,
+            branch,
+            log: Log::new(!seed),
+            sources: Vec::new(),
+            outboxes,
+            contested_ids,
+            has_own_writes,
+            replaced_versions: Vec::new(),
+        };
         site.restore_shared_writes();
         branch.states.iter().for_each(|state| site.add_sources(state));
         site.sources.shuffle(&mut site.rng);
@@ -93,6 +107,13 @@ impl<'a> RecoveredSite<'a> {
             }
         }
         self.log_survey();
+        for (key, version) in &self.replaced_versions {
+            assert!(
+                self.log.store.get_erasures().is_erased(key, *version),
+                "{version:?} of {key:?} is replaced but not erased\n{}",
+                describe_log(&self.log)
+            );
+        }
     }
 
     fn log_survey(&mut self) {
@@ -146,19 +167,34 @@ impl<'a> RecoveredSite<'a> {
     /// Checks that only an erasure replaces a value that this log has written (rule F5).
     fn admit_salvaged_writes(&mut self, planned: Vec<AdmittedWrite>) {
         for mut admitted in planned {
-            let has_own_value = |log: &Log, id| {
-                log.find_record(&create_key(COLLECTION, id)).is_some_and(|record| record.value == OWN_VALUE)
+            let find_own_version = |log: &Log, key: &RecordKey| {
+                Some(log.find_record(key).filter(|record| record.value == OWN_VALUE)?.version)
             };
-            let own_ids = Vec::from_iter(self.contested_ids.iter().filter(|id| has_own_value(&self.log, id)));
+            let keys = self.contested_ids.iter().map(|id| create_key(COLLECTION, id));
+            let own_versions = Vec::from_iter(keys.filter_map(|key| Some((find_own_version(&self.log, &key)?, key))));
             WriteFilter::new(self.log.store.get_erasures()).filter_write(&mut admitted, |_, _| true);
-            let previous_position = self.log.get_position();
             if !self.log.has_write(&admitted) {
                 self.log.append_write(&admitted);
             }
             let erasures = self.log.store.get_erasures();
-            for id in own_ids {
-                let is_erased = erasures.is_erased(&create_key(COLLECTION, id), previous_position);
-                assert!(is_erased || has_own_value(&self.log, id), "{admitted:?} has replaced the newer value of {id}");
+            for (version, key) in own_versions.into_iter().filter(|(_, key)| find_own_version(&self.log, key).is_none())
+            {
+                let mut markers = self
+                    .log
+                    .list_entries(Some(ERASURE_COLLECTION))
+                    .into_iter()
+                    .filter(|entry| entry.position > version);
+                let has_marker = erasures.is_erased(&key, version)
+                    || markers.any(|entry| {
+                        let marker = ErasureMarker::parse(&entry.key, entry.operation, &entry.value);
+                        marker.is_some_and(|marker| marker.retained_digests.contains(&compute_key_digest(&key)))
+                    });
+                assert!(
+                    has_marker,
+                    "{admitted:?} has replaced the newer value of {key:?}\n{}",
+                    describe_log(&self.log)
+                );
+                self.replaced_versions.push((key, version));
             }
         }
     }
@@ -182,7 +218,9 @@ impl<'a> RecoveredSite<'a> {
         let changes = vec![Change::new(create_key(COLLECTION, id), Operation::Put, OWN_VALUE)];
         let id = WriteId { producer: ProducerId(self.rng.random()), sequence: 1 };
         let write = Write { id, previous_producer_write: None, time_ms: 0, changes };
-        self.log.append_write(&AdmittedWrite::new(write, "new".into()));
+        if self.has_own_writes {
+            self.log.append_write(&AdmittedWrite::new(write, OWN_DEVICE.into()));
+        }
     }
 
     /// Logs which marker the author of `write_id`, at `position` of the branch, knew of (rule E7).

@@ -111,13 +111,23 @@ impl ErasureMonitor {
         entry.key.collection == ERASURE_COLLECTION || is_erased_in_other_branch
     }
 
-    /// Requires that each single entry which `marker` erases in `log` was issued before an erasure of its record,
-    /// and that the current value does not derive from it.
-    pub(super) fn check_erased_positions(&self, environment: &mut Environment, log: &[LogEntry], marker: &LogEntry) {
+    /// Requires that each single entry which `marker` erases in `log` was issued before an erasure of its record or
+    /// `is_erasable`, and that the current value does not derive from it.
+    pub(super) fn check_erased_positions(
+        &self,
+        environment: &mut Environment,
+        log: &[LogEntry],
+        marker: &LogEntry,
+        is_erasable: impl Fn(&LogEntry) -> bool,
+    ) {
         for entry in list_erased_positions(marker).into_iter().map(|position| &log[position.0 as usize - 1]) {
             let description =
                 format_args!("{:?} follows each erasure of {}, but is erased", entry.write_id, entry.key.id);
-            environment.require(Check::ErasedForGood, self.may_precede_erasure(entry), description);
+            environment.require(
+                Check::ErasedForGood,
+                self.may_precede_erasure(entry) || is_erasable(entry),
+                description,
+            );
             let is_replaced = log[entry.position.0 as usize..].iter().any(|later| {
                 (&later.key, later.outcome.is_effective()) == (&entry.key, true)
                     && matches!(later.operation, Operation::Put | Operation::Delete)
@@ -152,6 +162,7 @@ impl ErasureMonitor {
 
     /// Returns whether a salvage may omit the change of `key` from a batch or from a marker (rules E4 and E7):
     /// `log` must have a marker of `key` other than `write_id`, or a value that may follow the marker `write_id`.
+    /// [`Self::find_unerased_value`] then requires the erasure of the earlier values.
     pub(super) fn may_omit_change(&self, log: &[LogEntry], write_id: WriteId, key: &RecordKey) -> bool {
         let is_other_marker =
             |entry: &LogEntry| entry.write_id != write_id && self.marker_writes.get(&entry.write_id) == Some(key);
@@ -163,6 +174,29 @@ impl ErasureMonitor {
         };
         key.collection == ERASABLE_COLLECTION
             && log.iter().any(|entry| is_other_marker(entry) || may_follow_marker(entry))
+    }
+
+    /// Returns a value of `log` that the salvaged marker `write_id` must erase also if it has omitted its deletion, and
+    /// that is not erased. `precedes_marker` tells whether a write precedes the marker in its first branch.
+    ///
+    /// That is every such write, and every write that was issued before the marker was served, up to the first `put` that
+    /// may have created the record again.
+    pub(super) fn find_unerased_value<'a>(
+        &self,
+        log: &'a [LogEntry],
+        write_id: WriteId,
+        precedes_marker: impl Fn(WriteId) -> bool,
+    ) -> Option<&'a LogEntry> {
+        let (key, marker_index) =
+            (&self.marker_writes[&write_id], log.iter().position(|entry| entry.write_id == write_id)?);
+        let mut may_be_created_again = self.marker_writes.iter().any(|(&id, erased)| id != write_id && erased == key);
+        log[..marker_index].iter().filter(|entry| entry.key == *key && !entry.value.is_empty()).find(|entry| {
+            let is_older =
+                self.issued_at.get(&entry.write_id).is_some_and(|(_, time)| Some(time) < self.served_at.get(&write_id));
+            let is_covered = precedes_marker(entry.write_id) || is_older && !may_be_created_again;
+            may_be_created_again |= !is_covered && entry.operation == Operation::Put;
+            is_covered && !is_erased(log, entry)
+        })
     }
 
     /// Requires that the `stored` entries of a server have no value whose erasure they call complete.

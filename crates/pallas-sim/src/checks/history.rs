@@ -91,6 +91,8 @@ pub(crate) struct History {
     ordered_branches: Vec<BranchId>,
     /// The writes that salvage, and not their author, has offered to each branch.
     pub salvaged_writes: BTreeSet<(BranchId, WriteId)>,
+    /// The own entries of each branch that a correction has replaced because of a marker.
+    replaced_positions: BTreeSet<(BranchId, WritePosition)>,
     /// The writes that their author has offered to each branch.
     pub offered_writes: BTreeSet<(BranchId, WriteId)>,
 }

@@ -93,6 +93,9 @@ impl Scenario<'_> {
         };
         self.heal_enough_devices()?;
         self.drain_outboxes()?;
+        self.wait_until("each salvaged marker has erased the earlier values", |scenario| {
+            scenario.world.history.find_unerased_value(scenario.get_branch()).is_none()
+        })?;
         self.world.environment.record_situation(situation);
         Ok(())
     }

@@ -5,6 +5,7 @@
 use pallas_codec::entry::{Operation, RecordKey, WriteId, WritePosition};
 use pallas_wire::collection::ORIGIN_COLLECTION;
 use pallas_wire::erasure::InformedWrites;
+use pallas_wire::ids::BranchId;
 use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Query};
 use pallas_wire::write::{AdmittedWrite, Change, Write};
 use serde::de::DeserializeOwned;
@@ -30,6 +31,13 @@ impl Annotation for UnconditionalEdit {
     const ID_PREFIX: &str = "unconditional/";
 }
 
+/// Whether a batch of a branch has an effect after the correction that ends with this list.
+type BatchEffect = ((BranchId, WriteId), bool);
+
+impl Annotation for BatchEffect {
+    const ID_PREFIX: &str = "effects/";
+}
+
 /// The value of a record must be an object.
 #[derive(Default, Serialize, Deserialize)]
 struct AnnotationList<Items> {
@@ -50,7 +58,7 @@ pub fn create_annotation_write<T: Annotation>(items: &[T]) -> Option<AdmittedWri
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Annotations<Items> {
     pub items: Items,
-    cursor: WritePosition,
+    pub cursor: WritePosition,
 }
 
 impl<Items: IntoIterator<Item: Annotation> + Extend<Items::Item>> Annotations<Items> {
@@ -62,7 +70,7 @@ impl<Items: IntoIterator<Item: Annotation> + Extend<Items::Item>> Annotations<It
         })?;
         for entry in entries {
             let list: AnnotationList<Vec<Items::Item>> = serde_json::from_slice(&entry.value).unwrap_or_default();
-            self.items.extend(list.items);
+            self.items.extend(list.items.into_iter().filter(|_| entry.outcome.is_effective()));
             self.cursor = entry.position;
         }
         Ok(())

@@ -2,14 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_codec::entry::RecordKey;
 use pallas_wire::attachment::{Attachment, create_descriptor_prefix};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, is_reserved_collection};
 use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Query, QueryResult, SortOrder};
 
 use super::Replay;
 use super::history::KeyEntry;
-use super::origins::Origin;
 use super::queries::{QueryFailure, QueryRunner, collect_pages, query_entries};
 
 /// Lists the current attachments whose descriptors' ids start with `prefix`.
@@ -30,32 +29,31 @@ pub(super) fn list_attachments(run_query: QueryRunner<'_>, prefix: &str) -> Resu
 }
 
 impl Replay {
-    /// Returns the entries above `after` of all descriptors of the record `key`, also of those that a read hides.
-    pub(super) fn read_descriptor_entries(
+    /// Returns the entries of the record `key` and of all its descriptors since its last erasure, in the order of the log.
+    pub(super) fn read_record_entries(
         &self,
         run_query: QueryRunner<'_>,
         key: &RecordKey,
-        after: WritePosition,
     ) -> Result<Vec<KeyEntry>, QueryFailure> {
+        let after = self.get_erased_position(key);
         let id_prefix = create_descriptor_prefix(&key.collection, &key.id);
         let filter = ChangeFilter { collection: Some(ATTACHMENT_COLLECTION.into()), id_prefix };
         let changes = collect_pages(after, |after| {
             query_entries(run_query, Query::Changes { filter: filter.clone(), after, limit: MAX_PAGE_ITEMS })
         })?;
-        let mut entries = Vec::new();
+        let mut entries = self.read_key_entries(run_query, key, after)?;
         for key in BTreeSet::from_iter(changes.into_iter().map(|entry| entry.key)) {
             entries.extend(self.read_key_entries(run_query, &key, after)?);
         }
+        entries.sort_by_key(|logged| logged.entry.position);
         Ok(entries)
     }
 
-    /// Returns whether a deletion of the record `key` would hide an attachment that the branch does not have. One
-    /// whose author knew of the marker with the origin `deletion` does not count.
+    /// Returns whether a deletion of the record `key` would hide an attachment that the branch does not have.
     pub(super) fn has_rival_attachment(
         &self,
         run_query: QueryRunner<'_>,
         key: &RecordKey,
-        deletion: Option<&Origin>,
     ) -> Result<bool, QueryFailure> {
         if is_reserved_collection(&key.collection) {
             return Ok(false);
@@ -63,8 +61,7 @@ impl Replay {
         for attachment in list_attachments(run_query, &create_descriptor_prefix(&key.collection, &key.id))? {
             let entries =
                 self.read_key_entries(run_query, &attachment.key.create_descriptor_key(), self.fork.position)?;
-            let mut rivals = entries.iter().filter(|logged| logged.is_rival() && !logged.entry.value.is_empty());
-            if rivals.any(|logged| deletion.is_none_or(|origin| !logged.follows_erasure(origin))) {
+            if entries.iter().any(|logged| logged.is_rival() && !logged.entry.value.is_empty()) {
                 return Ok(true);
             }
         }

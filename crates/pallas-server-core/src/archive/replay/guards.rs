@@ -13,7 +13,7 @@ use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::write::{AdmittedWrite, Authorization, Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Write};
 
 use super::effects::{Effects, is_edit};
-use super::history::{KeyEntry, Resolution, parse_resolution_key};
+use super::history::{KeyEntry, parse_resolution_key};
 use super::origins::{Origin, Rank, list_change_ids};
 use super::queries::{QueryFailure, QueryRunner, SalvagedWrite, find_receipt, find_record, read_history};
 use super::{MAX_PLAN_BYTES, Replay, UNMATCHED_VERSION};
@@ -128,14 +128,11 @@ impl Replay {
         ids.into_iter().filter_map(|id| self.origins.find_origin(id).cloned()).collect()
     }
 
-    /// Returns whether `write` has other changes beside the resolution of a salvaged conflict that an app has resolved here.
+    /// Returns whether `write` has other changes beside the resolution of a conflict that an app has resolved here.
     fn repeats_resolution(&self, run_query: QueryRunner<'_>, write: &Write) -> Result<bool, QueryFailure> {
         let positions = Vec::from_iter(write.changes.iter().filter_map(|change| parse_resolution_key(&change.key)));
         for &position in positions.iter().filter(|_| positions.len() < write.changes.len()) {
-            if let Some((id, _)) = self.origins.find_conflict(position)
-                && let Some(entry) = self.find_logged_entry(run_query, id)?
-                && self.find_resolution(run_query, entry.position)? == Some(Resolution::App)
-            {
+            if self.is_resolved_by_app(run_query, position)? {
                 return Ok(true);
             }
         }
@@ -170,7 +167,7 @@ impl Replay {
             // The version is read first, so that a rival which the search misses fails the precondition.
             let version = read_version(run_query, &change.key)?;
             let hides_rival =
-                change.operation == Operation::Delete && self.has_rival_attachment(run_query, &change.key, None)?;
+                change.operation == Operation::Delete && self.has_rival_attachment(run_query, &change.key)?;
             let record = self.update_record_state(run_query, &change.key, origin.rank)?;
             let has_rival = hides_rival
                 || record.rivals.conflicts_with(change.operation, &change.value)

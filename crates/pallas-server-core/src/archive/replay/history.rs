@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Replay;
 use super::origins::{ChangeId, Origin, Rank, list_change_ids};
-use super::queries::{QueryFailure, QueryRunner, find_record, has_other_entries, read_history};
+use super::queries::{QueryFailure, QueryRunner, find_entry, find_record, read_history};
 use super::write_ids::is_generated_for_branch;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,10 +62,6 @@ pub(super) struct KeyEntry {
     pub entry: LogEntry,
     pub source: Source,
     pub resolution: Option<Resolution>,
-    /// The position of the newest marker of the branch that the author has reported knowing of, or 0.
-    pub known_position: WritePosition,
-    /// Whether the entry took effect only in the branch, and is one of several changes of an atomic write.
-    pub is_in_failed_batch: bool,
 }
 
 impl KeyEntry {
@@ -99,11 +95,6 @@ impl KeyEntry {
         self.source == Source::Foreign && self.has_effect()
     }
 
-    /// Returns whether `origin` is the deletion of a marker that the author knew of.
-    pub fn follows_erasure(&self, origin: &Origin) -> bool {
-        origin.is_erasure && origin.rank.get_exact_position().is_some_and(|position| position <= self.known_position)
-    }
-
     /// Returns whether the list of conflicts shows the entry.
     pub fn is_open_conflict(&self) -> bool {
         is_listable(&self.entry) && self.resolution.is_none()
@@ -128,13 +119,7 @@ impl Replay {
                 let source = self.find_source(entry, id);
                 let resolution =
                     if is_listable(entry) { self.find_resolution(run_query, entry.position)? } else { None };
-                let known_position = self.find_known_position(entry.write_id);
-                let mut logged =
-                    KeyEntry { entry: entry.clone(), source, resolution, known_position, is_in_failed_batch: false };
-                if logged.get_origin().is_some_and(|origin| origin.outcome.is_effective()) && !logged.has_effect() {
-                    logged.is_in_failed_batch = has_other_entries(run_query, entry)?;
-                }
-                entries.push(logged);
+                entries.push(KeyEntry { entry: entry.clone(), source, resolution });
             }
         }
         Ok(entries)
@@ -152,6 +137,29 @@ impl Replay {
         } else {
             Source::Foreign
         }
+    }
+
+    /// Returns the entry of this log for the conflict at `position` of the branch.
+    pub(super) fn find_conflict_entry(
+        &self,
+        run_query: QueryRunner<'_>,
+        position: WritePosition,
+    ) -> Result<Option<LogEntry>, QueryFailure> {
+        match self.origins.find_conflict(position) {
+            Some((id, _)) => self.find_logged_entry(run_query, id),
+            None if position <= self.fork.position => Ok(find_entry(run_query, position)?.filter(is_listable)),
+            None => Ok(None),
+        }
+    }
+
+    /// Returns whether an app has resolved, in this log, the conflict at `position` of the branch.
+    pub(super) fn is_resolved_by_app(
+        &self,
+        run_query: QueryRunner<'_>,
+        position: WritePosition,
+    ) -> Result<bool, QueryFailure> {
+        let Some(entry) = self.find_conflict_entry(run_query, position)? else { return Ok(false) };
+        Ok(self.find_resolution(run_query, entry.position)? == Some(Resolution::App))
     }
 
     pub(super) fn find_resolution(

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition};
 use pallas_wire::attachment::Attachment;
-use pallas_wire::collection::CHUNK_COLLECTION;
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::record::apply_operation;
 use pallas_wire::write::{AdmittedWrite, Change};
 
@@ -16,6 +16,7 @@ use super::branch_log::create_deletion;
 use super::effects::{Effects, is_edit};
 use super::history::{KeyEntry, Resolution, Source};
 use super::origins::{Origin, Rank, list_change_ids};
+use super::partial_erasure::BranchErasure;
 use super::queries::{QueryFailure, QueryRunner};
 
 /// The result of applying some entries of a [`KeyHistory`], which it names by their indexes.
@@ -57,8 +58,13 @@ pub(super) struct KeyHistory {
     pub actual: State,
     /// `None` if a rival or a resolution by an app depends on the actual state.
     pub expected: Option<State>,
-    /// The entries whose values are erased.
+    /// The entries whose values are erased, and `covered_indexes`.
     pub erased_indexes: BTreeSet<usize>,
+    erasure: Option<BranchErasure>,
+    /// The entries that `erasure` covers, and that are not erased yet.
+    pub covered_indexes: BTreeSet<usize>,
+    /// Set if the actual value may derive from one of those: the value without them.
+    pub uncovered_value: Option<Option<Bytes>>,
 }
 
 impl KeyHistory {
@@ -72,6 +78,15 @@ impl KeyHistory {
         self.entries.iter().map(|logged| logged.entry.position).max().unwrap_or_default()
     }
 
+    pub fn get_last_time_ms(&self) -> i64 {
+        self.entries.iter().map(|logged| logged.entry.time_ms).max().unwrap_or_default()
+    }
+
+    /// Returns the last effective `put` or `delete`.
+    pub fn find_base_index(&self) -> Option<usize> {
+        self.actual.applied_indexes.iter().copied().rfind(|&index| !is_edit(self.entries[index].entry.operation))
+    }
+
     /// Returns a change that gives the record `value`, unless it has changed since this history was read.
     pub fn create_change(&self, value: Option<&Bytes>) -> Change {
         let operation = if value.is_some() { Operation::Put } else { Operation::Delete };
@@ -79,8 +94,12 @@ impl KeyHistory {
         Change { if_version: Some(self.get_version()), ..change }
     }
 
-    /// Returns the change that leads from the actual value to the expected one, if they differ.
+    /// Returns the change that leads from the actual value to the expected one, if they differ. A covered value is
+    /// replaced also if there is no expected state.
     pub fn find_correction(&self) -> Option<Change> {
+        if let Some(value) = &self.uncovered_value {
+            return Some(self.create_change(self.expected.as_ref().map_or(value, |state| &state.value).as_ref()));
+        }
         let expected = self.expected.as_ref()?.value.as_ref();
         // Edits that commute may add members in either order.
         let parse_value = |value: Option<&Bytes>| serde_json::from_slice::<serde_json::Value>(value?).ok();
@@ -94,7 +113,7 @@ impl KeyHistory {
             .then(|| self.create_change(expected))
     }
 
-    fn iter_intact_entries(&self) -> impl Iterator<Item = (usize, &KeyEntry)> {
+    pub fn iter_intact_entries(&self) -> impl Iterator<Item = (usize, &KeyEntry)> {
         self.entries.iter().enumerate().filter(|(index, _)| !self.erased_indexes.contains(index))
     }
 
@@ -102,10 +121,8 @@ impl KeyHistory {
     fn is_mergeable(&self, rivals: &[(WritePosition, usize)]) -> bool {
         let (mut all_rivals, mut earlier_rivals, mut rival_count) = (Effects::default(), Effects::default(), 0);
         rivals.iter().for_each(|&(_, index)| all_rivals.add_entry(&self.entries[index].entry));
-        // Rivals that knew of an erasure follow it, and all that precedes it.
-        let is_known = |origin: &&Origin| rivals.iter().all(|&(_, index)| self.entries[index].follows_erasure(origin));
-        let origins = self.entries.iter().filter_map(KeyEntry::get_origin).filter(|_| !rivals.is_empty());
-        let known_rank = origins.filter(is_known).map(|origin| origin.rank).max();
+        // The rivals that an erasure does not cover follow it, and all that precedes it.
+        let known_rank = self.erasure.as_ref().map(|erasure| erasure.rank);
         self.iter_intact_entries().all(|(_, logged @ KeyEntry { entry, .. })| {
             let Some(origin) = logged.get_origin().filter(|origin| Some(origin.rank) > known_rank) else { return true };
             while let Some(&(_, index)) = rivals.get(rival_count).filter(|(position, _)| *position < entry.position) {
@@ -116,13 +133,38 @@ impl KeyHistory {
                 (false, false) => true,
                 (true, true) => !earlier_rivals.conflicts_with(entry.operation, &entry.value),
                 (is_effective, _) => {
-                    // A rival may be a repetition of the batch, which a precondition on another record has detected.
                     !all_rivals.conflicts_with(entry.operation, &entry.value)
-                        && (!origin.is_conditional() && !logged.is_in_failed_batch || rivals.is_empty())
+                        && (!origin.is_conditional() || rivals.is_empty())
                         && (!is_effective || logged.resolution != Some(Resolution::App))
                 }
             }
         })
+    }
+
+    fn compute_uncovered_value(&self) -> Option<Option<Bytes>> {
+        let marker_position = self.erasure.as_ref()?.position;
+        self.covered_indexes.iter().find(|&&index| !self.entries[index].entry.value.is_empty())?;
+        let may_have_covered_value = |index: &usize| {
+            let KeyEntry { entry, source, .. } = &self.entries[*index];
+            self.covered_indexes.contains(index) || *source == Source::Correction && entry.position < marker_position
+        };
+        let mut current_indexes = self.actual.applied_indexes.range(self.find_base_index()?..);
+        (self.actual.value.is_some() && current_indexes.any(may_have_covered_value)).then_some(())?;
+        // A correction has given the entries before it the order of the branch.
+        let sorted_count =
+            self.entries.iter().rposition(|logged| logged.source == Source::Correction).unwrap_or_default();
+        let effective = self.iter_intact_entries().filter(|(_, logged)| {
+            logged.source != Source::Correction
+                && logged.has_effect()
+                && logged.get_origin().is_none_or(|origin| !origin.is_erasure)
+        });
+        let mut ranks = Vec::from_iter(
+            effective.map(|(index, logged)| (logged.get_rank().filter(|_| index < sorted_count), index)),
+        );
+        ranks.sort_by_key(|&(rank, _)| (rank.is_none(), rank));
+        let mut state = State::default();
+        ranks.into_iter().for_each(|(_, index)| state.apply_entry(index, &self.entries[index]));
+        Some(state.value)
     }
 
     fn compute_expected_state(&self) -> Option<State> {
@@ -147,37 +189,61 @@ impl KeyHistory {
 }
 
 impl Replay {
-    pub(super) fn read_key_history(
+    pub(super) fn create_key_history(
         &self,
         run_query: QueryRunner<'_>,
         key: &RecordKey,
+        mut entries: Vec<KeyEntry>,
     ) -> Result<KeyHistory, QueryFailure> {
-        Ok(self.create_key_history(key, self.read_key_entries(run_query, key, WritePosition(0))?))
-    }
-
-    fn create_key_history(&self, key: &RecordKey, mut entries: Vec<KeyEntry>) -> KeyHistory {
         // Nothing before a shared `put` or `delete` matters, unless the branch has a lower rank or has erased it.
         let origins = self.origins.iter_key_origins(key).map(|(_, origin)| origin);
         let first_rank = origins.map(|origin| if origin.is_erasure { Rank::default() } else { origin.rank }).min();
-        // A shared conflict that salvage has resolved may need a copy.
-        let end = entries.iter().position(|logged| logged.resolution == Some(Resolution::Salvage));
+        // A shared conflict that salvage has resolved may need a copy, and one that the branch has resolved a resolution.
+        let end = entries.iter().position(|logged| {
+            logged.resolution == Some(Resolution::Salvage) || !self.list_resolving_writes(logged).is_empty()
+        });
         let start = entries[..end.unwrap_or(entries.len())].iter().rposition(|logged| {
             let is_base = logged.source == Source::Shared && logged.has_effect() && !is_edit(logged.entry.operation);
             is_base && first_rank.is_none_or(|rank| logged.get_rank() < Some(rank))
         });
         entries.drain(..start.unwrap_or_default());
-        let erased_indexes = (0..entries.len()).filter(|&index| self.is_value_erased(&entries[index])).collect();
+        let erasure = self.find_branch_erasure(run_query, key)?;
+        let mut covered_indexes =
+            erasure.as_ref().map(|erasure| self.list_covered_indexes(erasure, &entries)).unwrap_or_default();
+        // The salvaged marker itself has erased the covered uploads of this log.
+        covered_indexes.retain(|&index| {
+            let KeyEntry { entry, source, .. } = &entries[index];
+            key.collection != ATTACHMENT_COLLECTION
+                || *source != Source::Foreign
+                || self.is_upload_erased(key, Some(&entry.value))
+        });
+        let erased_indexes = (0..entries.len()).filter(|&index| self.is_value_erased(&entries[index]));
+        let erased_indexes = erased_indexes.chain(covered_indexes.iter().copied()).collect();
         let mut actual = State::default();
         let effective = entries.iter().enumerate().filter(|(_, logged)| logged.entry.outcome.is_effective());
         effective.for_each(|(index, logged)| actual.apply_entry(index, logged));
         self.add_omitted_deletions(key, &mut entries);
-        let mut history = KeyHistory { key: key.clone(), entries, actual, expected: None, erased_indexes };
+        let mut history = KeyHistory {
+            key: key.clone(),
+            entries,
+            actual,
+            expected: None,
+            erased_indexes,
+            erasure,
+            covered_indexes,
+            uncovered_value: None,
+        };
+        history.uncovered_value = history
+            .compute_uncovered_value()
+            .map(|value| value.filter(|value| !self.is_upload_erased(key, Some(value))));
         history.expected = history.compute_expected_state();
         // No erased value may be logged again, and a read shows none.
         if let Some(expected) =
             history.expected.as_mut().filter(|state| self.is_upload_erased(key, state.value.as_ref()))
         {
-            expected.value = history.actual.value.clone().filter(|value| self.is_upload_erased(key, Some(value)));
+            let is_kept =
+                history.uncovered_value.is_none() && self.is_upload_erased(key, history.actual.value.as_ref());
+            expected.value = history.actual.value.clone().filter(|_| is_kept);
         }
         for state in history.expected.iter_mut().chain([&mut history.actual]) {
             state
@@ -185,10 +251,10 @@ impl Replay {
                 .values_mut()
                 .for_each(|value| _ = value.take_if(|value| self.is_upload_erased(key, Some(value))));
         }
-        history
+        Ok(history)
     }
 
-    fn is_value_erased(&self, logged @ KeyEntry { entry, .. }: &KeyEntry) -> bool {
+    pub(super) fn is_value_erased(&self, logged @ KeyEntry { entry, .. }: &KeyEntry) -> bool {
         // A deletion has no value. It is needed if it follows the newest marker of the branch, or belongs to a marker.
         if let Some(origin) =
             logged.get_origin().filter(|origin| origin.operation == Operation::Delete && entry.value.is_empty())
@@ -225,15 +291,13 @@ impl Replay {
                     entry,
                     source: Source::Branch(id, origin.clone()),
                     resolution: Some(Resolution::Salvage),
-                    known_position: WritePosition(0),
-                    is_in_failed_batch: false,
                 });
             }
         }
     }
 
     /// Returns what `admitted`, whose changes have `origins`, must append to leave `key` in its expected state. Returns
-    /// `None` if there is no such state.
+    /// `None` if there is no such state, or if it needs a correction of other records too.
     pub(super) fn find_restoration(
         &self,
         run_query: QueryRunner<'_>,
@@ -242,6 +306,9 @@ impl Replay {
         key: &RecordKey,
     ) -> Result<Option<Option<Change>>, QueryFailure> {
         let mut entries = self.read_key_entries(run_query, key, WritePosition(0))?;
+        if self.has_diverging_batch(run_query, &entries)? {
+            return Ok(None);
+        }
         let ids = list_change_ids(write.id, write.changes.iter().map(|change| &change.key));
         for ((change, origin), id) in
             write.changes.iter().zip(origins).zip(ids).filter(|((change, _), _)| change.key == *key)
@@ -249,15 +316,9 @@ impl Replay {
             let (position, operation, value) = (WritePosition(u64::MAX), change.operation, change.value.clone());
             let entry = LogEntry { position, operation, value, ..create_deletion(write.id, key) };
             let source = Source::Branch(id, origin.clone());
-            entries.push(KeyEntry {
-                entry,
-                source,
-                resolution: None,
-                known_position: WritePosition(0),
-                is_in_failed_batch: false,
-            });
+            entries.push(KeyEntry { entry, source, resolution: None });
         }
-        let history = self.create_key_history(key, entries);
+        let history = self.create_key_history(run_query, key, entries)?;
         Ok(history.expected.is_some().then(|| history.find_correction()))
     }
 

@@ -16,6 +16,7 @@ mod branch_log;
 mod corrections;
 mod effects;
 mod erasures;
+mod groups;
 mod guards;
 mod history;
 mod informed_writes;
@@ -36,6 +37,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::erasure::{InformedWrites, WriteFilter};
+use pallas_wire::ids::BranchId;
 use pallas_wire::register::fork::Fork;
 use pallas_wire::write::AdmittedWrite;
 pub(crate) use pallas_wire::write::UNMATCHED_VERSION;
@@ -82,6 +84,7 @@ pub struct Replay {
     /// Those of all markers.
     listed_uploads: BTreeSet<WritePosition>,
     informed_writes: Annotations<Vec<InformedWrites>>,
+    batch_effects: Annotations<BTreeMap<(BranchId, WriteId), bool>>,
     unconditional_edits: Annotations<BTreeSet<UnconditionalEdit>>,
 }
 
@@ -109,6 +112,7 @@ impl Replay {
     pub fn plan_writes(&mut self, run_query: QueryRunner<'_>) -> Result<Vec<AdmittedWrite>, QueryFailure> {
         self.read_new_markers(run_query)?;
         self.informed_writes.read_new_lists(run_query)?;
+        self.batch_effects.read_new_lists(run_query)?;
         if self.queue.is_empty() && !self.incoming.is_empty() {
             self.record_incoming_writes(run_query)?;
         }

@@ -72,6 +72,9 @@ pub(super) struct Origin {
     /// read as one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_deleted_at_fork: bool,
+    /// For a resolution, which may have no entry, the position of its conflict in the branch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resolved_position: Option<WritePosition>,
     /// Set unless a sealed source has stated `outcome`. It is then evaluated again when earlier writes return.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub conditions: Option<Box<Conditions>>,
@@ -83,9 +86,6 @@ pub(super) struct Conditions {
     pub if_version: Option<WritePosition>,
     pub read_version: Option<WritePosition>,
     pub authorization: Authorization,
-    /// For a resolution, which may have no entry, the position of its conflict in the branch.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub resolved_position: Option<WritePosition>,
 }
 
 impl Origin {
@@ -120,9 +120,9 @@ pub(super) struct Origins {
     conflicts: BTreeMap<WritePosition, ChangeId>,
     /// A rank of each write that has been unsealed.
     unsealed_ranks: BTreeMap<WriteId, Rank>,
-    /// The unsealed writes that resolve conflicts, each with the position of one.
+    /// The writes that resolve conflicts, each with the position of one.
     resolutions: BTreeSet<(WriteId, WritePosition)>,
-    /// A rank of each write that creates a marker.
+    /// The rank of each marker.
     marker_ranks: BTreeMap<WriteId, Rank>,
     /// The first write of each producer without a store tag, by the tag that its store would adopt.
     first_untagged_writes: BTreeMap<[u8; 3], (WriteId, WritePosition)>,
@@ -232,10 +232,13 @@ impl Origins {
         }
         self.has_sealed_origin |= origin.conditions.is_none();
         if origin.is_erasure {
-            self.marker_ranks.insert(id.write_id, origin.rank);
+            // The marker follows the deletions of its write.
+            let rank = self.marker_ranks.entry(id.write_id).or_insert(origin.rank);
+            if origin.operation == Operation::Put {
+                *rank = origin.rank;
+            }
         }
-        let resolved_position = origin.conditions.as_ref().and_then(|conditions| conditions.resolved_position);
-        self.resolutions.extend(resolved_position.map(|position| (id.write_id, position)));
+        self.resolutions.extend(origin.resolved_position.map(|position| (id.write_id, position)));
         match origin.conditions {
             Some(_) => self.unsealed_ranks.insert(id.write_id, origin.rank),
             None => self.unsealed_ranks.remove(&id.write_id),
@@ -284,7 +287,7 @@ impl Origins {
         self.first_untagged_writes.get(&store_tag).copied()
     }
 
-    /// Iterates over the positions of the conflicts that the unsealed write `write_id` resolves.
+    /// Iterates over the positions of the conflicts that `write_id` resolves.
     pub fn iter_resolved_positions(&self, write_id: WriteId) -> impl Iterator<Item = WritePosition> {
         let range = (write_id, WritePosition(0))..=(write_id, WritePosition(u64::MAX));
         self.resolutions.range(range).map(|&(_, position)| position)

@@ -54,12 +54,7 @@ impl SalvagedWrite {
     fn from_unsealed_write(admitted: AdmittedWrite, get_rank: impl Fn(u64) -> Rank) -> Self {
         let is_erasure = ErasureMarker::from_write(&admitted.write).is_some();
         let create_origin = |(&Change { ref key, operation, if_version, read_version, .. }, index)| {
-            let conditions = Conditions {
-                if_version,
-                read_version,
-                authorization: admitted.authorization.clone(),
-                resolved_position: parse_resolution_key(key),
-            };
+            let conditions = Conditions { if_version, read_version, authorization: admitted.authorization.clone() };
             let conditions = Some(Box::new(conditions));
             Origin {
                 rank: get_rank(index),
@@ -67,6 +62,7 @@ impl SalvagedWrite {
                 outcome: Outcome::Applied,
                 is_erasure,
                 is_deleted_at_fork: false,
+                resolved_position: parse_resolution_key(key),
                 conditions,
             }
         };
@@ -80,12 +76,13 @@ impl SalvagedWrite {
             changed.clone().map(|entry| Change::new(entry.key.clone(), entry.operation, entry.value.clone())).collect();
         let write = Write { id: first.write_id, previous_producer_write: None, time_ms: first.time_ms, changes };
         let is_erasure = ErasureMarker::from_write(&write).is_some();
-        let origins = changed.map(|&LogEntry { position, operation, outcome, .. }| Origin {
+        let origins = changed.map(|&LogEntry { ref key, position, operation, outcome, .. }| Origin {
             rank: Rank::from_position(position),
             operation,
             outcome,
             is_erasure,
             is_deleted_at_fork: false,
+            resolved_position: parse_resolution_key(key),
             conditions: None,
         });
         Self {
@@ -152,16 +149,6 @@ pub(super) fn find_entry(
     position: WritePosition,
 ) -> Result<Option<LogEntry>, QueryFailure> {
     Ok(read_entries(run_query, WritePosition(position.0.saturating_sub(1)), position)?.pop())
-}
-
-/// Returns whether the write of `entry` has another entry.
-pub(super) fn has_other_entries(run_query: QueryRunner<'_>, entry: &LogEntry) -> Result<bool, QueryFailure> {
-    let neighbors = read_entries(
-        run_query,
-        WritePosition(entry.position.0.saturating_sub(2)),
-        WritePosition(entry.position.0 + 1),
-    )?;
-    Ok(neighbors.iter().filter(|other| other.write_id == entry.write_id).count() > 1)
 }
 
 /// Returns the entries that the log has of the write `write_id`.

@@ -81,10 +81,10 @@ impl SealedSource {
         }
     }
 
-    /// Returns whether more of the source is being pulled, or is about to be read.
+    /// Returns whether more of the source is being pulled, or will be read without a further stripe.
     pub fn is_readable(&self, now: Instant) -> bool {
         !self.is_finished && !self.restore.as_ref().is_some_and(Restore::is_blocked)
-            || self.find_unread_segments(now + SETTLING_DELAY).is_some()
+            || self.find_unread_segments(now + GAP_TIMEOUT).is_some()
     }
 
     /// Returns false once the log has all that can be read without the devices that are revoked, replaced or unknown.

@@ -4,7 +4,8 @@ use std::cell::Cell;
 
 use itertools::Itertools;
 use pallas_codec::block::get_raw_size;
-use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition};
+use pallas_server_core::erasure::SERVER_AUTHOR;
 use pallas_wire::record::{KeyState, RecordReplay, RecordState};
 use pallas_wire::write::{AdmittedWrite, Change};
 use rayon::prelude::*;
@@ -76,7 +77,29 @@ impl View {
         Ok(self.read_key_state(key, as_of)?.to_record())
     }
 
+    /// A marker deletes its records also if a lost stripe has taken the deletions of its write.
     pub fn read_key_state(&self, key: &RecordKey, as_of: WritePosition) -> Result<KeyState> {
+        let state = self.replay_stored_entries(key, as_of)?;
+        let erasure = state.to_record().and_then(|_| self.erasures.find_erasure(key));
+        let Some(erasure) =
+            erasure.filter(|erasure| state.get_base_position() < erasure.position && erasure.position <= as_of)
+        else {
+            return Ok(state);
+        };
+        let deletion = LogEntry {
+            position: erasure.position,
+            write_id: erasure.write_id,
+            device: SERVER_AUTHOR.into(),
+            time_ms: erasure.time_ms,
+            key: key.clone(),
+            operation: Operation::Delete,
+            value: Default::default(),
+            outcome: Outcome::Applied,
+        };
+        self.replay_entries(state, [Ok(deletion)].into_iter())
+    }
+
+    fn replay_stored_entries(&self, key: &RecordKey, as_of: WritePosition) -> Result<KeyState> {
         if let Some(current) = self.tail.get_state(key).filter(|current| current.position <= as_of) {
             return Ok(current.state.clone());
         }

@@ -36,6 +36,7 @@ fn list_intact_entries<'a>(log: &'a [LogEntry], length: usize, key: &RecordKey) 
 
 impl History {
     /// Treats `entry` as issued if salvage has logged it again under a derived id, after an erasure of its original.
+    /// An edit may be logged again, without an effect, ahead of that erasure.
     pub(super) fn register_repeated_change(&mut self, branch: BranchId, entry: &LogEntry) {
         let (id, log) = (entry.write_id, &self.logs[&branch].entries);
         if entry.key.collection != ERASABLE_COLLECTION || self.writes.contains_key(&id) {
@@ -43,7 +44,10 @@ impl History {
         }
         let mut originals = log.iter().filter(|other| other.key == entry.key);
         let original = originals.find(|other| derive_write_id(other.write_id, &entry.key) == id);
-        let original = original.filter(|original| original.value.is_empty() || is_erased(log, original));
+        let is_edit_without_effect =
+            matches!(entry.operation, Operation::Patch | Operation::Increment) && !entry.outcome.is_effective();
+        let original =
+            original.filter(|original| original.value.is_empty() || is_erased(log, original) || is_edit_without_effect);
         let Some((&original_id, write)) = original.and_then(|entry| self.writes.get_key_value(&entry.write_id)) else {
             return;
         };
@@ -77,7 +81,10 @@ impl History {
         let is_known = is_reserved || earlier.iter().chain(&own[..own.len() - 1]).any(|other| other.key == entry.key);
         let description = format_args!("the correction {entry:?} is logged twice, or has a new key");
         environment.require(Check::SavedExactlyOnce, is_once && is_known, description);
-        self.erasures.check_erased_positions(environment, &log.entries, entry);
+        self.erasures.check_erased_positions(environment, &log.entries, entry, |erased| {
+            self.may_be_covered(branch, erased)
+                || log.first_indexes.contains_key(&derive_write_id(erased.write_id, &erased.key))
+        });
         let Some(number) = parse_number(&entry.value).filter(|_| !is_reserved) else { return };
         let sources = list_intact_entries(&log.entries, log.entries.len() - 1, &entry.key);
         // The salvage of a branch includes its own corrections, which may arrive before their sources.
@@ -92,39 +99,85 @@ impl History {
     }
 
     /// Requires that the last write of `branch`, which has a correction, keeps the effects of that branch's own writes.
-    pub(super) fn check_corrected_records(&self, environment: &mut Environment, branch: BranchId, id: WriteId) {
+    /// It may replace those that a salvaged marker covers, which must then be erased.
+    pub(super) fn check_corrected_records(&mut self, environment: &mut Environment, branch: BranchId, id: WriteId) {
         let (log, start_index) = (&self.logs[&branch].entries, self.logs[&branch].first_indexes[&id]);
         let is_retry = log[start_index..].iter().any(|entry| {
             entry.key.collection == RESOLVED_CONFLICT_COLLECTION && entry.value.ends_with(br#""is_retry":true}"#)
         });
         let changed = log[start_index..].iter().filter(|entry| entry.outcome.is_effective()).map(|entry| &entry.key);
+        let mut replaced_positions = Vec::new();
         for key in BTreeSet::from_iter(changed.filter(|key| !is_reserved_collection(&key.collection))) {
             let [before, after] = [start_index, log.len()].map(|length| {
                 let Ok(state) = log.read_key_state(key, WritePosition(length as u64));
                 state.to_record().and_then(|record| parse_number(&record.value))
             });
-            let sources = list_intact_entries(log, log.len(), key);
-            let is_own = |entry: &LogEntry| entry.outcome.is_effective() && self.is_own_write(branch, entry.write_id);
-            let (own, others): (Vec<&LogEntry>, _) = sources.iter().partition(|entry| is_own(entry));
-            let has_operation = |operation| own.iter().any(|entry| entry.operation == operation);
-            let is_replaced = has_operation(Operation::Put) || has_operation(Operation::Delete);
-            // An edit that knew of an erasure had no record to edit.
-            let is_erased_elsewhere =
-                after.is_none() && self.erasures.marker_writes.values().any(|erased| erased == key);
-            let is_kept = if own.is_empty() || before == after || !is_replaced && is_erased_elsewhere {
-                true
-            } else if is_replaced || has_operation(Operation::Patch) {
-                is_retry && after.is_some()
-            } else {
-                let own_sum = own.iter().filter_map(|entry| parse_number(&entry.value)).sum();
-                let others = Vec::from_iter(
-                    others.into_iter().filter(|entry| entry.write_id != id || !is_generated_by_salvage(id)),
-                );
-                after.and_then(|after| after.checked_sub(own_sum)).is_some_and(|rest| is_derivable(&others, rest))
+            let mut sources = list_intact_entries(log, log.len(), key);
+            let covered = Vec::from_iter(sources.iter().copied().filter(|entry| self.may_be_covered(branch, entry)));
+            let keeps_own_writes = |sources: &[&LogEntry]| {
+                let is_own =
+                    |entry: &LogEntry| entry.outcome.is_effective() && self.is_own_write(branch, entry.write_id);
+                let (own, others): (Vec<&LogEntry>, _) = sources.iter().partition(|entry| is_own(entry));
+                let has_operation = |operation| own.iter().any(|entry| entry.operation == operation);
+                let is_replaced = has_operation(Operation::Put) || has_operation(Operation::Delete);
+                // An edit that knew of an erasure had no record to edit.
+                let is_erased_elsewhere =
+                    after.is_none() && self.erasures.marker_writes.values().any(|erased| erased == key);
+                if own.is_empty() || before == after || !is_replaced && is_erased_elsewhere {
+                    true
+                } else if is_replaced || has_operation(Operation::Patch) {
+                    is_retry && after.is_some()
+                } else {
+                    let own_sum = own.iter().filter_map(|entry| parse_number(&entry.value)).sum();
+                    let others = Vec::from_iter(
+                        others.into_iter().filter(|entry| entry.write_id != id || !is_generated_by_salvage(id)),
+                    );
+                    after.and_then(|after| after.checked_sub(own_sum)).is_some_and(|rest| is_derivable(&others, rest))
+                }
             };
-            let description = format_args!("the correction {id:?} replaces {before:?} by {after:?}, after {own:?}");
+            let mut is_kept = keeps_own_writes(&sources);
+            // A marker covers the own writes up to the first that knew of it, or of a later record.
+            for entry in covered {
+                if is_kept {
+                    break;
+                }
+                sources.retain(|source| source.position != entry.position);
+                is_kept = keeps_own_writes(&sources);
+                replaced_positions.extend((!entry.value.is_empty()).then_some((branch, entry.position)));
+            }
+            let description = format_args!("the correction {id:?} replaces {before:?} by {after:?}, after {sources:?}");
             environment.require(Check::Rule("F5"), is_kept, description);
         }
+        self.replaced_positions.extend(replaced_positions);
+    }
+
+    /// Returns whether `entry` is an own write of `branch` that a later salvaged marker could have erased with its record.
+    fn may_be_covered(&self, branch: BranchId, entry: &LogEntry) -> bool {
+        let (log, is_own) = (self.get_entries(branch), |id| self.is_own_write(branch, id));
+        let is_salvaged_marker = |later: &LogEntry| {
+            self.erasures.marker_writes.get(&later.write_id) == Some(&entry.key) && !is_own(later.write_id)
+        };
+        is_own(entry.write_id)
+            && log[entry.position.0 as usize..].iter().any(is_salvaged_marker)
+            && self.erasures.may_be_erased(log, entry, is_own)
+    }
+
+    /// Returns a value of `branch` that a marker which it has salvaged must erase, and that is not erased (rule E7).
+    pub fn find_unerased_value(&self, branch: BranchId) -> Option<&LogEntry> {
+        let mut marker_ids =
+            self.erasures.marker_writes.keys().filter(|&&id| self.salvaged_writes.contains(&(branch, id)));
+        let log = self.get_entries(branch);
+        let replaced = log
+            .iter()
+            .find(|entry| self.replaced_positions.contains(&(branch, entry.position)) && !is_erased(log, entry));
+        replaced.or(marker_ids.find_map(|&marker_id| {
+            let origin = &self.logs[&self.iter_branches().find(|&other| {
+                self.is_logged(other, marker_id) && !self.salvaged_writes.contains(&(other, marker_id))
+            })?];
+            let precedes_marker =
+                |id| origin.first_indexes.get(&id).is_some_and(|&index| index < origin.first_indexes[&marker_id]);
+            self.erasures.find_unerased_value(log, marker_id, precedes_marker)
+        }))
     }
 
     fn is_own_write(&self, branch: BranchId, id: WriteId) -> bool {

@@ -8,18 +8,19 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition};
+use pallas_codec::entry::{LogEntry, Outcome, RecordKey, WriteId, WritePosition};
 use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::write::{AdmittedWrite, Authorization, Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Write};
 
 use super::effects::Effects;
+use super::groups::Group;
 use super::history::{
     KeyEntry, Resolution, SalvageResolution, Source, create_resolution_key, is_listable, parse_resolution_key,
 };
 use super::merge::KeyHistory;
-use super::queries::{QueryFailure, QueryRunner, find_entry, find_record};
+use super::queries::{QueryFailure, QueryRunner, find_record};
 use super::write_ids::{generate_copy_id, generate_write_id, get_copy_prefix};
 use super::{MAX_PLAN_BYTES, Replay, UNMATCHED_VERSION};
 use crate::erasure::SERVER_AUTHOR;
@@ -29,6 +30,9 @@ const MAX_KEYS_PER_PLAN: usize = 1000;
 
 /// A correction fails if its record changes after the plan. After this many, the record keeps its conflicts for a review.
 const MAX_CORRECTION_ATTEMPTS: usize = 32;
+
+/// A correction or a marker that is too large for one write handles at least this many entries of typical size.
+const MIN_ENTRIES_PER_PLAN: usize = 100;
 
 /// What the list of conflicts needs for one key. The entries are named by their indexes.
 #[derive(Default)]
@@ -41,28 +45,42 @@ impl Replay {
     /// A key stays unchecked until a plan finds that it needs nothing.
     pub(super) fn plan_corrections(&mut self, run_query: QueryRunner<'_>) -> Result<Vec<AdmittedWrite>, QueryFailure> {
         let keys = Vec::from_iter(self.unchecked_keys.keys().take(MAX_KEYS_PER_PLAN).cloned());
-        let (mut planned, mut byte_count) = (Vec::new(), 0);
+        let (mut planned, mut checked_keys, mut byte_count) = (Vec::new(), BTreeSet::new(), 0);
         for key in keys {
-            if byte_count >= MAX_PLAN_BYTES {
-                break;
-            }
-            let attempt_count = self.unchecked_keys[&key];
-            let writes = match parse_resolution_key(&key) {
-                Some(position) if attempt_count < MAX_CORRECTION_ATTEMPTS => {
-                    self.check_resolution(run_query, position)?
-                }
-                Some(_) => Vec::new(),
-                None => self.check_record(run_query, &key, attempt_count)?,
-            };
-            if writes.is_empty() {
-                self.unchecked_keys.remove(&key);
+            if byte_count >= MAX_PLAN_BYTES || checked_keys.contains(&key) {
                 continue;
             }
-            self.unchecked_keys.insert(key, attempt_count + 1);
+            let attempt_count = self.unchecked_keys[&key];
+            let (keys, writes) = match parse_resolution_key(&key) {
+                Some(position) if attempt_count < MAX_CORRECTION_ATTEMPTS => {
+                    (vec![key], self.check_resolution(run_query, position)?)
+                }
+                Some(_) => (vec![key], Vec::new()),
+                None => {
+                    let group = self.read_group(run_query, &key)?;
+                    self.schedule_owning_record(&key, &group.entries[&key]);
+                    (group.entries.keys().cloned().collect(), self.check_group(run_query, group, attempt_count)?)
+                }
+            };
+            for key in &keys {
+                match writes.is_empty() {
+                    true => self.unchecked_keys.remove(key),
+                    false => self.unchecked_keys.insert(key.clone(), attempt_count + 1),
+                };
+            }
+            checked_keys.extend(keys);
             byte_count += writes.iter().map(|admitted| admitted.write.size_bytes()).sum::<usize>();
             planned.extend(writes);
         }
-        Ok(planned)
+        Ok([self.origins.take_writes(self.is_space_short), planned].concat())
+    }
+
+    /// An attachment that was a rival of its record's deletion may have become a write of the branch.
+    fn schedule_owning_record(&mut self, key: &RecordKey, entries: &[KeyEntry]) {
+        let mut descriptors = entries.iter().filter(|_| key.collection == ATTACHMENT_COLLECTION);
+        if let Some(attachment) = descriptors.find_map(|logged| Attachment::parse(key, &logged.entry.value)) {
+            self.schedule_check(&attachment.key.create_record_key());
+        }
     }
 
     /// Applies the branch's resolution of the conflict at its `position`.
@@ -71,84 +89,92 @@ impl Replay {
         run_query: QueryRunner<'_>,
         position: WritePosition,
     ) -> Result<Vec<AdmittedWrite>, QueryFailure> {
-        if let Some((id, _)) = self.origins.find_conflict(position) {
-            self.find_logged_entry(run_query, id)?.into_iter().for_each(|entry| self.schedule_check(&entry.key));
-        } else if position <= self.fork.position
-            && let Some(entry) = find_entry(run_query, position)?.filter(is_listable)
-        {
-            // The conflict may have a copy, or need one.
-            self.schedule_check(&entry.key);
-            if self.is_resolved_in_branch(run_query, position)? && self.find_resolution(run_query, position)?.is_none()
-            {
-                let changes = vec![self.create_resolution(&entry, false)];
-                return Ok(vec![self.create_correction(changes, entry.time_ms, position)]);
-            }
+        let Some(entry) = self.find_conflict_entry(run_query, position)? else { return Ok(Vec::new()) };
+        // The conflict may have a copy, or need one.
+        self.schedule_check(&entry.key);
+        if entry.position > self.fork.position || self.find_resolution(run_query, position)?.is_some() {
+            return Ok(Vec::new());
         }
-        Ok(Vec::new())
+        let Group { batches, mut retained_batches, .. } = self.read_group(run_query, &entry.key)?;
+        retained_batches.extend(batches.into_keys());
+        let is_resolved = self.is_resolved_in_branch(run_query, position, &retained_batches)?;
+        let changes = vec![self.create_resolution(&entry, false)];
+        Ok(Vec::from_iter(is_resolved.then(|| self.create_correction(changes, entry.time_ms, position))))
     }
 
-    fn is_resolved_in_branch(&self, run_query: QueryRunner<'_>, position: WritePosition) -> Result<bool, QueryFailure> {
+    /// Disregards the resolutions of `retained_batches`.
+    fn is_resolved_in_branch(
+        &self,
+        run_query: QueryRunner<'_>,
+        position: WritePosition,
+        retained_batches: &BTreeSet<WriteId>,
+    ) -> Result<bool, QueryFailure> {
         let key = create_resolution_key(position);
-        Ok(self.origins.iter_key_origins(&key).any(|(_, origin)| origin.outcome.is_effective())
+        let mut origins =
+            self.origins.iter_key_origins(&key).filter(|(id, _)| !retained_batches.contains(&id.write_id));
+        Ok(origins.any(|(_, origin)| origin.outcome.is_effective())
             || position <= self.fork.position
                 && find_record(run_query, &key)?.is_some_and(|record| record.version <= self.fork.position))
     }
 
-    /// Returns the next writes that the record `key` needs after `attempt_count` plans with such writes.
-    fn check_record(
+    /// Returns the next writes that `group` needs after `attempt_count` plans with such writes.
+    fn check_group(
         &mut self,
         run_query: QueryRunner<'_>,
-        key: &RecordKey,
+        mut group: Group,
         attempt_count: usize,
     ) -> Result<Vec<AdmittedWrite>, QueryFailure> {
-        let mut history = self.read_key_history(run_query, key)?;
-        // An attachment that was a rival of its record's deletion may have become a write of the branch.
-        let mut descriptors = history.entries.iter().filter(|_| key.collection == ATTACHMENT_COLLECTION);
-        if let Some(attachment) = descriptors.find_map(|logged| Attachment::parse(key, &logged.entry.value)) {
-            self.schedule_check(&attachment.key.create_record_key());
-        }
-        let is_deleting = history.find_correction().is_some_and(|change| change.operation == Operation::Delete);
-        let last = history.expected.as_ref().and_then(|state| history.entries[state.last_index?].get_origin());
-        if is_deleting && self.has_rival_attachment(run_query, key, last)? {
-            history.expected = None;
-        }
-        let retried_indexes = self.retry_edits(&mut history);
-        let ConflictChanges { resolved_indexes, copied_indexes } = self.compare_conflicts(run_query, &history)?;
-        // Each copy of an overwrite takes a plan.
-        let overwrite_count = history.expected.as_ref().map_or(0, |state| state.overwritten_values.len());
-        if attempt_count >= MAX_CORRECTION_ATTEMPTS + overwrite_count {
+        let mut histories = self.merge_group(run_query, &mut group)?;
+        // Each copy of an overwrite takes a plan, and so does each part of a large correction or erasure.
+        let count_plans = |history: &KeyHistory| {
+            history.expected.as_ref().map_or(0, |state| state.overwritten_values.len())
+                + history.entries.len() / MIN_ENTRIES_PER_PLAN
+        };
+        if attempt_count >= MAX_CORRECTION_ATTEMPTS + histories.iter().map(count_plans).sum::<usize>() {
             tracing::warn!(attempt_count, "a salvaged record keeps its conflicts, because its corrections fail");
             return Ok(Vec::new());
         }
-        // The copies go first, so that no conflict leaves the list for a while.
-        let (mut copies, mut has_overwrite) = (Vec::new(), false);
-        for copy in copied_indexes.into_iter().filter_map(|index| self.create_copy(&history, index)) {
-            let is_overwrite = copy.write.changes.len() > 1;
-            copies.extend((!is_overwrite || !has_overwrite).then_some(copy));
-            has_overwrite |= is_overwrite;
+        let (mut copies, mut changes, mut resolutions) = (Vec::new(), Vec::new(), Vec::new());
+        for history in &mut histories {
+            let retries = self.retry_edits(history).into_iter().map(|index| (index, true));
+            let ConflictChanges { resolved_indexes, copied_indexes } =
+                self.compare_conflicts(run_query, history, &group.retained_batches)?;
+            copies.extend(self.create_copies(history, copied_indexes));
+            changes.extend(history.find_correction());
+            for (index, is_retry) in retries.chain(resolved_indexes.into_iter().map(|index| (index, false))) {
+                let entry = &history.entries[index].entry;
+                resolutions.push((entry.write_id, self.create_resolution(entry, is_retry)));
+            }
         }
+        // The copies go first, so that no conflict leaves the list for a while.
         if !copies.is_empty() {
             return Ok(copies);
         }
-        let mut changes = Vec::from_iter(history.find_correction());
-        let retries = retried_indexes.into_iter().map(|index| (index, true));
-        let resolutions = retries.chain(resolved_indexes.into_iter().map(|index| (index, false)));
-        for (index, is_retry) in resolutions.take(MAX_BATCH_CHANGES.saturating_sub(changes.len())) {
-            changes.push(self.create_resolution(&history.entries[index].entry, is_retry));
-            self.resolved_writes.insert(history.entries[index].entry.write_id);
+        let (resolved_writes, resolutions): (Vec<_>, Vec<_>) = resolutions.into_iter().unzip();
+        changes.extend(resolutions);
+        changes.extend(self.create_effect_list(&group));
+        let loggable_count = count_loggable_changes(&changes);
+        if loggable_count < changes.len() && !group.batches.is_empty() {
+            group.retain_later_batches();
+            return self.check_group(run_query, group, attempt_count);
         }
         if changes.is_empty() {
-            changes.extend(self.create_partial_marker(&history));
+            return Ok(histories.iter().flat_map(|history| self.plan_partial_erasure(history)).collect());
         }
-        let time_ms = history.entries.iter().map(|logged| logged.entry.time_ms).max().unwrap_or_default();
-        let has_changes = !changes.is_empty();
-        Ok(Vec::from_iter(has_changes.then(|| self.create_correction(changes, time_ms, history.get_last_position()))))
+        // No batch links the remaining changes, which follow in the next plan.
+        changes.truncate(loggable_count);
+        self.resolved_writes.extend(resolved_writes);
+        let time_ms = histories.iter().map(KeyHistory::get_last_time_ms).max().unwrap_or_default();
+        let last_position =
+            histories.iter().map(KeyHistory::get_last_position).fold(self.batch_effects.cursor, Ord::max);
+        Ok(vec![self.create_correction(changes, time_ms, last_position)])
     }
 
     fn compare_conflicts(
         &self,
         run_query: QueryRunner<'_>,
         history: &KeyHistory,
+        retained_batches: &BTreeSet<WriteId>,
     ) -> Result<ConflictChanges, QueryFailure> {
         let (entries, mut changes) = (&history.entries, ConflictChanges::default());
         if history.key.collection == CHUNK_COLLECTION {
@@ -172,30 +198,36 @@ impl Replay {
                 earlier_rivals.add_entry(entry);
             }
             let Some((rank, outcome)) = logged.get_rank().zip(logged.get_branch_outcome()) else { continue };
-            // An outbox has replaced a value of this log, whatever became of its write in the branch.
-            if entry.outcome == Outcome::Overwrote && earlier_rivals.conflicts_with(entry.operation, &entry.value) {
-                continue;
-            }
             let copy_prefix = || get_copy_prefix(generate_copy_id(self.fork.branch, &logged.entry, WritePosition(0)));
             let own_copies = (!copies.is_empty()).then(copy_prefix).and_then(|prefix| copies.get(&prefix));
             let candidates = Vec::from_iter([index].iter().chain(own_copies.into_iter().flatten()).copied());
+            // An outbox has replaced a value of this log, or a value of the branch that no correction restores.
+            let is_uncorrected = history.expected.is_none() && !is_erased && outcome != Outcome::Overwrote;
+            let is_lasting_overwrite = entry.outcome == Outcome::Overwrote
+                && (is_uncorrected || earlier_rivals.conflicts_with(entry.operation, &entry.value));
+            if is_lasting_overwrite || retained_batches.contains(&entry.write_id) {
+                let open_index = candidates.iter().find(|&&index| entries[index].is_open_conflict());
+                open_index.iter().for_each(|index| _ = changes.resolved_indexes.remove(index));
+                continue;
+            }
             let is_open_in_branch = outcome != Outcome::Applied
                 && !rank
                     .get_exact_position()
-                    .map_or(Ok(false), |position| self.is_resolved_in_branch(run_query, position))?;
+                    .map_or(Ok(false), |position| self.is_resolved_in_branch(run_query, position, retained_batches))?;
             let has_effect =
                 history.expected.as_ref().map_or(logged.has_effect(), |state| state.applied_indexes.contains(&index));
             let is_as_in_branch = if is_erased { is_erased_in_branch } else { has_effect == outcome.is_effective() };
             let is_reviewed = candidates.iter().any(|&index| entries[index].resolution == Some(Resolution::App));
             let mut open = candidates.iter().copied().filter(|&index| entries[index].is_open_conflict());
-            let kept_index = match open.clone().find(|&candidate| is_same_conflict(history, index, candidate)) {
-                _ if is_as_in_branch && !is_open_in_branch => None,
-                Some(kept_index) => Some(kept_index),
-                None => {
-                    changes.copied_indexes.extend((is_as_in_branch && !is_erased && !is_reviewed).then_some(index));
-                    open.next()
-                }
-            };
+            let kept_index =
+                match open.clone().find(|&candidate| is_same_conflict(history, index, candidate, self.format_level)) {
+                    _ if is_as_in_branch && !is_open_in_branch => None,
+                    Some(kept_index) => Some(kept_index),
+                    None => {
+                        changes.copied_indexes.extend((is_as_in_branch && !is_erased && !is_reviewed).then_some(index));
+                        open.next()
+                    }
+                };
             changes.resolved_indexes.insert(index);
             kept_index.iter().for_each(|kept_index| _ = changes.resolved_indexes.remove(kept_index));
         }
@@ -203,16 +235,32 @@ impl Replay {
         Ok(changes)
     }
 
+    /// Returns copies of the entries `indexes`. At most one is an overwrite, which changes the version of the record.
+    fn create_copies(&self, history: &KeyHistory, indexes: Vec<usize>) -> Vec<AdmittedWrite> {
+        let (copies, mut has_overwrite) =
+            (indexes.into_iter().filter_map(|index| self.create_copy(history, index)), false);
+        copies.filter(|copy| copy.write.changes.len() == 1 || !std::mem::replace(&mut has_overwrite, true)).collect()
+    }
+
     /// Returns a write that repeats the entry `index` with its outcome in the branch, and leaves the record as it is.
     fn create_copy(&self, history: &KeyHistory, index: usize) -> Option<AdmittedWrite> {
         let logged @ KeyEntry { entry, .. } = &history.entries[index];
         let change = Change::new(entry.key.clone(), entry.operation, entry.value.clone());
+        let mut device = entry.device.clone();
         let (changes, authorization) = match logged.get_branch_outcome()? {
             Outcome::Conflict => {
                 (vec![Change { if_version: Some(UNMATCHED_VERSION), ..change }], Authorization::Permitted)
             }
             Outcome::Refused => (vec![change], Authorization::Refused),
-            Outcome::Overwrote if self.format_level >= FormatLevel::V0_4 => {
+            // Under the older rules no write overwrites its own change, so the overwritten value becomes the conflict.
+            Outcome::Overwrote if self.format_level < FormatLevel::V0_4 => {
+                let overwritten =
+                    history.create_change(history.expected.as_ref()?.overwritten_values.get(&index)?.as_ref());
+                device = SERVER_AUTHOR.into();
+                (vec![Change { if_version: Some(UNMATCHED_VERSION), ..overwritten }], Authorization::Permitted)
+            }
+            // The copy would repeat a covered value, so the correction goes first.
+            Outcome::Overwrote if history.uncovered_value.is_none() => {
                 let overwritten = history.expected.as_ref()?.overwritten_values.get(&index)?;
                 let current =
                     history.actual.value.as_ref().filter(|value| !self.is_upload_erased(&entry.key, Some(value)));
@@ -221,11 +269,11 @@ impl Replay {
             }
             _ => return None,
         };
-        let is_loggable = changes.iter().map(|change| change.value.len()).sum::<usize>() <= MAX_WRITE_BYTES
+        let is_loggable = count_loggable_changes(&changes) == changes.len()
             && !changes.iter().any(|change| self.erasures.is_erased_upload_part(change));
         let id = generate_copy_id(self.fork.branch, entry, history.get_last_position());
         let write = Write { id, previous_producer_write: None, time_ms: entry.time_ms, changes };
-        is_loggable.then(|| AdmittedWrite { write, device: entry.device.clone(), authorization })
+        is_loggable.then(|| AdmittedWrite { write, device, authorization })
     }
 
     fn create_resolution(&self, entry: &LogEntry, is_retry: bool) -> Change {
@@ -247,9 +295,23 @@ impl Replay {
     }
 }
 
+/// Returns how many of the first `changes` fit into one write.
+fn count_loggable_changes(changes: &[Change]) -> usize {
+    let mut byte_count = 0;
+    let is_loggable = |change: &&Change| {
+        byte_count += change.value.len();
+        byte_count <= MAX_WRITE_BYTES
+    };
+    changes.iter().take(MAX_BATCH_CHANGES).take_while(is_loggable).count()
+}
+
 /// Returns whether the entry `candidate` is listed as the entry `index` is in the branch.
-fn is_same_conflict(history: &KeyHistory, index: usize, candidate: usize) -> bool {
+fn is_same_conflict(history: &KeyHistory, index: usize, candidate: usize, level: FormatLevel) -> bool {
     let expected_value = history.expected.as_ref().and_then(|state| state.overwritten_values.get(&index));
-    Some(history.entries[candidate].entry.outcome) == history.entries[index].get_branch_outcome()
+    let (KeyEntry { entry, .. }, outcome) = (&history.entries[candidate], history.entries[index].get_branch_outcome());
+    if level < FormatLevel::V0_4 && candidate != index && outcome == Some(Outcome::Overwrote) {
+        return expected_value.is_none_or(|value| value.clone().unwrap_or_default() == entry.value);
+    }
+    Some(entry.outcome) == outcome
         && expected_value.is_none_or(|value| history.actual.overwritten_values.get(&candidate) == Some(value))
 }

@@ -2,8 +2,12 @@ use pallas_codec::entry::Operation::{self, Delete, Increment, Patch, Put};
 use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::query::{ChangeFilter, Query, QueryResult};
+use pallas_wire::record::LogReader;
 use pallas_wire::register::fork::Fork;
-use pallas_wire::write::{AdmittedWrite, Change, Write};
+use pallas_wire::write::{AdmittedWrite, Change, MAX_WRITE_BYTES, Write};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use super::super::history::create_resolution_key;
 use super::super::test_replay::{read_stripes, salvage_source};
@@ -191,15 +195,89 @@ fn conflicts_stay_open_or_resolved() {
 }
 
 #[test]
-fn a_rival_of_one_record_leaves_the_others_of_its_batch_as_the_branch_showed_them() {
+fn a_rival_of_one_record_fails_the_whole_batch() {
     let mut site = Site::with_count(0);
     site.save_in_branch("ana", ["1", "2"].map(|id| create_change(id, Put, "{}")).into());
     site.log.save_change("1", Put, r#"{"count":1}"#);
 
     site.salvage_source(site.read_stripes());
 
-    assert_eq!(["1", "2"].map(|id| site.log.read_value(create_key(id)).unwrap()), [r#"{"count":1}"#, "{}"]);
-    assert_eq!(list_conflicts(&site.log), [("1".into(), Outcome::Conflict, Some(r#"{"count":1}"#.into()))]);
+    assert_eq!(["1", "2"].map(|id| site.log.read_value(create_key(id))), [Some(r#"{"count":1}"#.into()), None]);
+    assert_eq!(list_conflicts(&site.log).len(), 2);
+}
+
+#[test]
+fn a_batch_that_a_rival_has_failed_resolves_no_conflict() {
+    for is_conflict_shared in [false, true] {
+        let mut site = Site::with_count(0);
+        site.save_in_branch("ana", vec![create_change("2", Patch, "{}")]);
+        if is_conflict_shared {
+            site = Site::new(site.branch);
+        }
+        let resolution = Change::new(create_resolution_key(site.branch.get_position()), Put, "{}");
+        site.save_in_branch("ana", vec![resolution, create_change("1", Put, "{}")]);
+        site.log.save_change("1", Put, r#"{"count":1}"#);
+
+        site.salvage_source(site.read_stripes());
+
+        assert_eq!(list_conflicts(&site.log).len(), 2);
+    }
+}
+
+/// Each batch increments a member of its own in two records. No write removes a member.
+#[test]
+fn no_position_of_the_log_has_a_part_of_a_batch() {
+    const IDS: [&str; 4] = ["1", "2", "3", "4"];
+    for seed in 0..300 {
+        let (mut rng, mut site) = (ChaCha8Rng::seed_from_u64(seed), Site::with_count(0));
+        let create_guard = |id: &str| Change { if_version: Some(WritePosition(0)), ..create_change(id, Put, "{}") };
+        let mut writes = Vec::from_iter((0..10).map(|index| {
+            let mut ids = IDS.choose_multiple(&mut rng, 2);
+            if index < 4 {
+                return site.save_in_branch("ana", vec![create_guard(ids.next().unwrap())]);
+            }
+            let mut changes =
+                Vec::from_iter(ids.map(|id| create_change(id, Increment, &format!(r#"{{"m{index}":1}}"#))));
+            changes.push(create_guard(&format!("guard-{}", rng.random_range(0..6))));
+            site.save_in_branch("ana", changes)
+        }));
+        writes.shuffle(&mut rng);
+        for salvaged in writes.iter().chain(&writes) {
+            match rng.random_range(0..20) {
+                0 => site.log.save_change(&format!("guard-{}", rng.random_range(0..6)), Put, "{}"),
+                1 => site.log.save_change(IDS.choose(&mut rng).unwrap(), Increment, r#"{"own":1}"#),
+                _ => {}
+            }
+            site.salvage_source(vec![salvaged.clone()]);
+        }
+
+        for write in site.log.entries.chunk_by(|left, right| left.write_id == right.write_id) {
+            let position = write[write.len() - 1].position;
+            let records = IDS.map(|id| site.log.entries.read_key_state(&create_key(id), position).unwrap().to_record());
+            let text = format!("{:?}", records.map(|record| record.map(|record| record.value)));
+            let is_atomic = |index| [0, 2].contains(&text.matches(&format!("m{index}")).count());
+            assert!((4..10).all(is_atomic), "seed {seed}, {position:?}: {text}");
+        }
+    }
+}
+
+#[test]
+fn linked_batches_that_exceed_one_write_are_applied_in_several() {
+    let mut site = Site::with_count(0);
+    site.save_in_branch("ana", vec![create_change("2", Put, "{}")]);
+    let (stripes, value) = (site.read_stripes(), format!(r#"{{"text":"{}"}}"#, "x".repeat(MAX_WRITE_BYTES / 4)));
+    let batches = Vec::from_iter((0..MAX_WRITE_BYTES / value.len() + 1).map(|index| {
+        let line = create_change(&format!("line-{index}"), Put, &value);
+        site.save_in_branch("ben", vec![create_change("2", Increment, r#"{"count":1}"#), line])
+    }));
+    batches.iter().for_each(|salvaged| site.log.append_writes(std::slice::from_ref(&salvaged.admitted)));
+
+    [stripes, batches].into_iter().for_each(|writes| site.salvage_source(writes));
+
+    site.assert_log_matches_branch();
+    for write in site.log.entries.chunk_by(|left, right| left.write_id == right.write_id) {
+        assert!(write.iter().map(|entry| entry.value.len()).sum::<usize>() <= MAX_WRITE_BYTES);
+    }
 }
 
 #[test]
@@ -331,7 +409,6 @@ fn a_rejected_creation_that_returns_out_of_order_hides_no_attachment() {
 }
 
 #[test]
-#[should_panic(expected = "the overwrite is not listed")]
 fn an_overwrite_that_returns_out_of_order_is_listed_below_format_level_4() {
     let mut site = Site { format_level: FormatLevel::V0_3, ..Site::with_count(0) };
     site.save_in_branch("ana", vec![create_change("1", Put, r#"{"a":1}"#)]);
@@ -343,5 +420,10 @@ fn an_overwrite_that_returns_out_of_order_is_listed_below_format_level_4() {
     site.salvage_source(stripes);
 
     assert_eq!(site.log.read_value(create_key("1")), site.branch.read_value(create_key("1")));
-    assert_eq!(list_conflicts(&site.log), list_conflicts(&site.branch), "the overwrite is not listed");
+    assert_eq!(list_conflicts(&site.log), [("1".into(), Outcome::Conflict, Some(r#"{"a":2}"#.into()))]);
+    let conflict = site.log.entries.iter().rfind(|entry| entry.outcome == Outcome::Conflict).unwrap();
+    assert_eq!(
+        (&conflict.value[..], site.log.read_value(create_resolution_key(conflict.position))),
+        (&br#"{"a":1}"#[..], None)
+    );
 }

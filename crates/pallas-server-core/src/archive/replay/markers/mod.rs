@@ -6,6 +6,8 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
+
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_wire::attachment::{Attachment, get_progress_id, is_progress_key};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, get_owning_collection};
@@ -40,7 +42,7 @@ impl Replay {
         RareState::ErasureSalvaged.record();
         // They name entries of another log.
         (marker.erased_positions, marker.listed_uploads) = Default::default();
-        let (position, mut keys) = (rank.get_exact_position(), Vec::new());
+        let (position, mut keys, mut uninformed_uploads) = (rank.get_exact_position(), Vec::new(), BTreeSet::new());
         // A record precedes its attachments, and a progress key its chunks.
         for Change { key, .. } in std::mem::take(&mut admitted.write.changes) {
             let is_covered = match &*key.collection {
@@ -70,12 +72,19 @@ impl Replay {
                     let is_shared = position.is_some_and(|position| position <= self.fork.position);
                     if !is_shared || self.erasures.index.find_erasure(&key).is_none() {
                         marker.retained_digests.push(compute_key_digest(&key));
+                    } else if let Some(end) = position.filter(|&end| end == self.get_erased_position(&key)) {
+                        // The log has this marker without the deletion by which a survey finds the stored values.
+                        let entries = read_history(run_query, &key, WritePosition(0))?.into_iter();
+                        marker.erased_positions.extend(entries.map(|entry| entry.position).filter(|&own| own < end));
                     }
+                    uninformed_uploads.extend(self.list_covered_uploads(run_query, &key, rank, &marker.origins)?);
                     false
                 }
             };
             keys.extend(is_covered.then_some(key));
         }
+        uninformed_uploads.retain(|upload| !keys.contains(upload));
+        keys.extend(uninformed_uploads);
         (marker.key_digests, marker.is_complete) = (keys.iter().map(compute_key_digest).collect(), false);
         marker.origins.extend(position.map(|position| BranchPosition { branch: self.fork.branch, position }));
         admitted.write.changes.extend(keys.into_iter().map(|key| Change::new(key, Operation::Delete, "")));
@@ -112,11 +121,8 @@ impl Replay {
         if is_unknown_at(i64::MAX) {
             return Ok(false);
         }
-        let after = self.get_erased_position(key);
-        let mut entries = self.read_key_entries(run_query, key, after)?;
-        entries.extend(self.read_descriptor_entries(run_query, key, after)?);
+        let mut entries = self.read_record_entries(run_query, key)?;
         entries.retain(|logged| !logged.entry.value.is_empty() && logged.source != Source::Correction);
-        entries.sort_by_key(|logged| logged.entry.position);
         let precedes_marker = |logged: &KeyEntry| {
             logged.get_rank().is_some_and(|own_rank| own_rank.certainly_precedes(rank, self.fork.position))
         };

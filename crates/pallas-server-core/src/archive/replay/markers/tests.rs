@@ -7,6 +7,7 @@ use pallas_wire::erasure::{
     BranchPosition, ErasureMarker, ErasureReason, ErasureTarget, InformedWrites, is_marker_write,
 };
 use pallas_wire::execution::QuerySource;
+use pallas_wire::record::RecordReplay;
 use pallas_wire::register::fork::Fork;
 use pallas_wire::write::Change;
 
@@ -16,8 +17,12 @@ use crate::erasure::test_log::{TestLog, create_key, create_photo, create_photo_c
 
 /// Salvages `branch` twice, as after a restart.
 fn salvage_branch(log: &mut TestLog, branch: &TestLog, fork_position: WritePosition) {
+    salvage_at_level(log, branch, fork_position, FormatLevel::CURRENT);
+}
+
+fn salvage_at_level(log: &mut TestLog, branch: &TestLog, fork_position: WritePosition, level: FormatLevel) {
     for _ in 0..2 {
-        salvage_source(log, fork_position, read_stripes(branch, 1..=branch.get_position().0), FormatLevel::CURRENT);
+        salvage_source(log, fork_position, read_stripes(branch, 1..=branch.get_position().0), level);
         log.run_survey();
     }
 }
@@ -277,4 +282,77 @@ fn a_salvaged_erasure_covers_the_writes_of_an_outbox_that_knew_only_of_an_earlie
     salvage_branch(&mut log, &branch, fork_position);
 
     assert!(!log.has_text("between") && !log.has_text("old"));
+}
+
+#[test]
+fn a_record_with_an_informed_write_keeps_no_erased_or_uninformed_value() {
+    let creation = Change::new(create_key("1"), Put, r#"{"note":"new"}"#);
+    let informed_writes = [
+        (vec![creation.clone()], Some(creation.value.clone())),
+        (vec![Change { if_version: Some(WritePosition(0)), ..creation.clone() }], None),
+        (vec![Change { operation: Patch, ..creation }], None),
+        (create_photo_changes("new").into(), None),
+    ];
+    for level in [FormatLevel::V0_4, FormatLevel::V0_3] {
+        for (changes, expected_value) in &informed_writes {
+            for operation in [None, Some(Patch), Some(Put)] {
+                let (mut log, mut branch, fork_position) = create_fork();
+                branch.erase_patient();
+                if let Some(operation) = operation {
+                    log.save_change("1", operation, r#"{"ward":"uninformed"}"#);
+                    log.save_photo("uninformed");
+                }
+                save_informed_write(&mut log, &branch, changes.clone());
+
+                salvage_at_level(&mut log, &branch, fork_position, level);
+
+                let context = format!("{level:?}, {operation:?}, {changes:?}");
+                assert_eq!(log.read_value(create_key("1")), *expected_value, "{context}");
+                assert_eq!(
+                    ["old", "uninformed", "new"].map(|text| log.has_text(text)),
+                    [false, false, true],
+                    "{context}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_write_after_an_informed_creation_stays_unless_it_has_overwritten_it() {
+    for has_read_creation in [false, true] {
+        let (mut log, mut branch, fork_position) = create_fork();
+        branch.erase_patient();
+        save_informed_write(&mut log, &branch, vec![Change::new(create_key("1"), Put, r#"{"note":"new"}"#)]);
+        let read_version = Some(if has_read_creation { log.get_position() } else { WritePosition(1) });
+        let change = Change { read_version, ..Change::new(create_key("1"), Put, r#"{"note":"edited"}"#) };
+        log.save_changes_as("ben", vec![change]);
+        log.save_photo("later");
+
+        salvage_branch(&mut log, &branch, fork_position);
+
+        let expected_note = if has_read_creation { "edited" } else { "new" };
+        assert_eq!(log.read_value(create_key("1")).unwrap(), format!(r#"{{"note":"{expected_note}"}}"#));
+        assert_eq!((log.has_text("edited"), log.has_photo("later")), (has_read_creation, true));
+    }
+}
+
+/// Release 0.3 fails to replay an effective edit of a record whose earlier entries are erased.
+#[test]
+fn below_format_level_4_an_edit_of_an_erased_value_is_erased_and_logged_again() {
+    let (mut log, mut branch, fork_position) = create_fork();
+    branch.erase_patient();
+    branch.save_change("1", Put, r#"{"note":"new"}"#);
+    let changes = vec![Change::new(create_key("1"), Patch, r#"{"ward":1}"#)];
+    let write_id = save_informed_write(&mut log, &branch, changes.clone());
+    branch.save_write("ana", write_id, changes);
+
+    salvage_at_level(&mut log, &branch, fork_position, FormatLevel::V0_3);
+
+    assert!(!log.has_text("old"));
+    assert_eq!(log.read_value(create_key("1")), branch.read_value(create_key("1")));
+    let erasures = log.entries.get_erasures();
+    let entries = log.entries.into_iter().filter(|entry| entry.key == create_key("1"));
+    let mut entries = entries.map(|entry| erasures.mask_entry(entry));
+    assert!(entries.try_fold(RecordReplay::default(), |replay, entry| replay.apply_entry(&entry)).is_ok());
 }

@@ -1,6 +1,6 @@
-"""Expected: once an erasure is salvaged, no read returns the erased value, also before `site upgrade` (ERA-1, ERA-2).
-Actual: the marker spares a record for which an informed outbox has only a rejected creation. At format level 3 no correction
-can erase single entries, so the history and the conflict keep the erased value. PALLAS_0_3_0 names the old program.
+"""Once an erasure is salvaged, no read returns the erased value, also before `site upgrade`.
+
+PALLAS_0_3_0 names the old program.
 """
 
 import json

@@ -1,7 +1,4 @@
-"""Expected: a salvaged batch takes effect as a whole or not at all (API-4, API-7), as in 0.3.0.
-Actual: if the batch fails, corrections apply its changes to the records that have no rival. A transfer adds to one stock and
-takes from none, and a batch whose `if_version=0` has failed still creates its ledger line.
-"""
+"""A salvaged batch takes effect as a whole or not at all."""
 
 import time
 

@@ -1,7 +1,4 @@
-"""Expected: once an erasure is salvaged, no read returns the erased value (ERA-1, ERA-2).
-Actual: the marker spares a record to which an informed outbox has written, also if that write has failed. If the recovered
-site has patched the record, no correction removes the erased value. It stays in the record, its history and its conflicts.
-"""
+"""Once an erasure is salvaged, no read returns the erased value, whoever has written the record since."""
 
 import json
 import time

@@ -1,7 +1,4 @@
-"""Expected: once `pallas check` passes, the devices hold what the seed can give, and the operator may remove it (BAK-10).
-Actual: if a newer seed lacks one stripe, its later writes wait an hour. `check` passes meanwhile, although the devices
-lack those saved writes.
-"""
+"""`pallas check` does not pass while the intact writes of a seed wait behind a missing stripe."""
 
 import time
 from pathlib import Path
