@@ -1,19 +1,21 @@
-# A change of server lets a 0.2.0 phone's backlog restore an erased record
+# A change of server let a 0.2.0 phone's backlog restore an erased record
 
-Case `backlog_of_0_2_restores_erased_record`, found by a model tester. **Open.** A phone of 0.2.0 had an offline write to a
+Case `backlog_of_0_2_restores_erased_record`, found by a model tester. A phone of 0.2.0 had an offline write to a
 record that it had not read. The record was erased, and the server restarted while the phone uploaded its backlog. The write
 took effect. Release 0.3.0 logs it without its value.
 
 **Cause.** Without a read version, both the clock and the old backlog must indicate that the author was unaware. The evidence
-for the backlog, the phone's request for the marker, is only in the epoch's memory, and the phone does not repeat it.
+for the backlog, the phone's request for the marker, was only in the epoch's memory, and the phone does not repeat it.
 
-**Tried.** Letting the clock decide in a device's first backlog of an epoch, for the markers of earlier epochs. That rejects
-this write, and changes nothing for a write that is dated after the erasure. But a phone that knows of the erasure, and whose
-slow clock dates its new record before it, then loses that value. The new server receives the same messages from both phones.
+**Fix.** The server logs that a device has requested markers with an unfinished backlog, and logs the end in the batch of the
+backlog's last write. A device of 0.4 says whether it has a write of 0.2.0, so that nothing is logged for other backlogs.
 
-**Untried.** Saving in the log that a device has requested a marker with an unfinished backlog, and that the backlog has
-ended, before the request is answered. A new server would then have the evidence of the old one.
+**Rejected.** Letting the clock decide in an epoch's first backlog: a phone that knows of the erasure, and whose slow clock dates its
+new record before it, loses that value. An exact answer from an upgraded phone: it does not help one that still runs 0.2.0.
 
-**Tests.** In `server/tests/upgrades.rs` of `pallas-server-core`,
-`a_backlog_of_release_0_2_that_a_succession_interrupts_still_precedes_the_marker` is expected to fail. The three tests after it
-show the writes that a fix must keep.
+**Tests.** `a_backlog_of_release_0_2_that_a_succession_interrupts_still_precedes_the_marker` and the two after it.
+
+**Cost.** Two unlisted log entries for each device before 0.4 that has a pending write when it requests markers.
+
+**What remains.** There is no evidence if the first server ran an earlier release, or if it answers the request and dies before it
+saves its next batch.

@@ -12,8 +12,8 @@ is admitted. A write whose fate depends on a request that may still be in transi
 
 **Tests.** `server/tests/upgrades.rs` in `pallas-server-core`.
 
-**What remains.** The program of 0.2.0 stores nothing that makes this exact. If a backlog is interrupted by a change of server
-after the device has applied the marker, an edit in its rest that is dated after the erasure takes effect. A device that was
+**What remains.** The program of 0.2.0 stores nothing that makes this exact. Its messages are not ordered either, so none
+proves that no backlog is in transit. A device that was
 away during the erasure and writes within 4 s of its return still counts as unaware.
 
 **Rejected.** Remembering which devices were online: a new server would have forgotten it, and lost the write again.

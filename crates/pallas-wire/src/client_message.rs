@@ -14,6 +14,7 @@ use crate::bounded::deserialize_bounded;
 use crate::erasure::{BranchPosition, InformedWrites};
 use crate::ids::BranchId;
 use crate::query::{Query, QueryAnswer, QueryResult};
+use crate::record::UntaggedProducers;
 use crate::transport::Priority;
 use crate::write::{Receipt, Write};
 
@@ -73,6 +74,8 @@ pub enum ClientRequest {
     },
     /// Asks for a [`ClientReply::SalvagePending`]. There is no reply if that does not hold (rule F6).
     CheckSalvage,
+    /// Answers [`ClientReply::AskUntaggedProducers`].
+    UntaggedProducers(UntaggedProducers),
 }
 
 impl ClientRequest {
@@ -150,6 +153,8 @@ pub enum ClientReply {
     SalvagePending,
     /// Two stores write under this store tag. Only a device of 0.4 has one (rule W1).
     StoreTagShared([u8; 3]),
+    /// An offered write with this store tag waits for [`ClientRequest::UntaggedProducers`] (rule W1).
+    AskUntaggedProducers([u8; 3]),
 }
 
 /// How often a device on a congested link may start an *exchange*, in which it sends all its waiting requests together.

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
-use pallas_wire::client_message::{SiteNotice, SiteState};
+use pallas_wire::client_message::{ClientRequest, SiteNotice, SiteState};
 use pallas_wire::collection::ERASURE_COLLECTION;
+use pallas_wire::compatibility::Release;
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, compute_key_digest};
 use pallas_wire::query::{ChangeFilter, Query, QueryResult};
 use pallas_wire::time::Instant;
@@ -93,10 +94,22 @@ impl Client {
                 provisional_position,
                 outdated_keys: std::mem::take(&mut self.erasure_poll.outdated_keys),
             };
+            self.report_legacy_write();
             let filter = ChangeFilter { collection: Some(ERASURE_COLLECTION.into()), ..ChangeFilter::default() };
             self.send_read(Query::Changes { filter, after, limit: PAGE_ITEM_COUNT }, Purpose::Erasures);
         }
         Some(self.erasure_poll.next_time)
+    }
+
+    /// Tells the server if a pending write is of release 0.2, so that it logs the request for markers (rule E4).
+    fn report_legacy_write(&mut self) {
+        if let Some(session) = self.session.as_mut().filter(|_| self.server_release >= Release::V0_4)
+            && let Some(index) = self.outbox.pending_indexes().next()
+            && self.known_erasures.find_marker(index).is_none()
+        {
+            let write_id = self.outbox.get_write_id(index);
+            session.requests.push(ClientRequest::KnownErasures { write_id, known: None });
+        }
     }
 
     /// Fetches the records of which a marker in `observation` outdates a copy. The page counts once there is none.

@@ -200,6 +200,9 @@ impl Client {
             ClientReply::SharedPosition(shared) => self.outbox.origins.record_shared_position(shared),
             ClientReply::SalvagePending => self.missing_writes.record_pending_salvage(),
             ClientReply::StoreTagShared(store_tag) => self.outbox.replace_store_tag(storage, store_tag)?,
+            ClientReply::AskUntaggedProducers(store_tag) => {
+                session.requests.push(ClientRequest::UntaggedProducers(self.outbox.producers.list_untagged(store_tag)))
+            }
             ClientReply::Revoked => {
                 session.is_revoked = true;
                 return self.record_revocation(storage);

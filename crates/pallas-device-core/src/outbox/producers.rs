@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use pallas_codec::entry::{ProducerId, WriteId};
+use pallas_wire::record::UntaggedProducers;
 
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
@@ -52,6 +53,19 @@ impl Producers {
     pub fn find_end_index(&self, id: WriteId) -> Option<u64> {
         let (first_index, last) = self.0.iter().rfind(|(_, last)| last.producer == id.producer)?;
         Some(first_index + id.sequence.min(last.sequence))
+    }
+
+    pub fn list_untagged(&self, store_tag: [u8; 3]) -> UntaggedProducers {
+        let mut runs = self.0.iter().rev().skip_while(|(_, last)| !last.producer.precedes_store_tag(store_tag));
+        let (mut start_index, mut earlier_tags) = (runs.next().map(|(&first_index, _)| first_index), Vec::new());
+        for (&first_index, last) in runs.take(UntaggedProducers::MAX_COUNT) {
+            if start_index != Some(first_index + last.sequence) {
+                break;
+            }
+            start_index = Some(first_index);
+            earlier_tags.push(last.producer.get_store_tag());
+        }
+        UntaggedProducers { store_tag, earlier_tags, is_complete: start_index == Some(0) }
     }
 
     /// Returns the producers that have a write at or after `start_index`.

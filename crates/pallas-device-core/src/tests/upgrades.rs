@@ -2,7 +2,7 @@
 
 use pallas_codec::entry::Operation::{Delete, Patch, Put};
 use pallas_codec::entry::{Outcome, RecordKey, WriteId};
-use pallas_wire::client_message::{ClientReply, SiteState};
+use pallas_wire::client_message::{ClientReply, ClientRequest, SiteState};
 use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::compatibility::Release;
 use pallas_wire::erasure::{ErasureMarker, ErasureReason};
@@ -100,6 +100,24 @@ fn an_upgraded_device_requests_no_applied_marker_while_a_write_of_release_0_2_is
     });
 
     assert_eq!(has_marker_request, [false, false, true]);
+}
+
+#[test]
+fn a_request_for_markers_reports_a_pending_write_of_release_0_2() {
+    for is_legacy in [false, true] {
+        let mut fixture = Fixture::create_offline();
+        let write_id = fixture.submit_write("1", Put, json!({}));
+        if is_legacy {
+            fixture.storage.delete(Table::ClientState, b"known erasures").unwrap();
+        }
+        fixture.notice.erased_position.0 = 1;
+        fixture.restart();
+        fixture.connect();
+        fixture.run_round_trip();
+
+        let report = ClientRequest::KnownErasures { write_id, known: None };
+        assert_eq!(fixture.take_requests().contains(&report), is_legacy);
+    }
 }
 
 fn create_name_site(names: &[(&str, &str)]) -> Fixture {

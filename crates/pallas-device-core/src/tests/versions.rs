@@ -3,14 +3,17 @@
 use pallas_codec::entry::Operation::{Increment, Patch, Put};
 use pallas_codec::entry::Outcome::{Applied, Conflict, Overwrote};
 use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
-use pallas_wire::client_message::ClientRequest;
+use pallas_wire::client_message::{ClientReply, ClientRequest};
 use pallas_wire::query::Query;
+use pallas_wire::record::UntaggedProducers;
 use pallas_wire::write::{Change, Write};
 use serde_json::{Value, json};
 
 use super::fixture::{COLLECTION, Fixture, create_change, create_key};
 use super::subscriptions::subscribe_to_prefix;
 use crate::memory_storage::MemoryStorage;
+use crate::rows::store_row;
+use crate::storage::{Storage, Table};
 use crate::{Consistency, Read, ReadOutput, ReadValue, RecordView};
 
 /// Returns a device that has read version 1 of a record of another device.
@@ -205,22 +208,33 @@ fn a_copy_of_a_store_is_another_author_across_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "left: Applied")]
-fn known_issue_an_upgraded_store_overwrites_a_namesakes_write_that_precedes_its_backlog() {
-    let mut fixture = create_reader();
-    fixture.server.needs_level_4 = true;
-    let store_tag = fixture.submit_write("a", Put, json!({"bed": 2})).producer.get_store_tag();
-    let own_untagged_producer = *ProducerId::get_untagged_range(store_tag).start();
-    for (producer, change) in [
-        (ProducerId([2; 12]), create_change("a", Patch, json!({"allergy": 1}))),
-        (own_untagged_producer, create_change("b", Put, json!({}))),
-    ] {
-        let id = WriteId { producer, sequence: 1 };
-        fixture
-            .server
-            .save_write(Write { id, previous_producer_write: None, time_ms: 0, changes: vec![change] }, "own");
+fn an_upgraded_store_tells_its_earlier_runs_from_a_namesakes_write_that_precedes_its_backlog() {
+    for has_namesake in [false, true] {
+        let mut fixture = create_reader();
+        fixture.server.needs_level_4 = true;
+        let create_id = |byte| WriteId { producer: ProducerId([byte; 12]), sequence: 1 };
+        let create_write = |byte, previous_producer_write, id| {
+            let changes = vec![create_change(id, Patch, json!({"allergy": byte}))];
+            Write { id: create_id(byte), previous_producer_write, time_ms: 0, changes }
+        };
+        for (index, write) in (0_u64..).zip([create_write(1, None, "a"), create_write(2, Some(create_id(1)), "b")]) {
+            store_row(&mut fixture.storage, Table::Outbox, &index.to_be_bytes(), &write).unwrap();
+        }
+        fixture.storage.delete(Table::ClientState, b"store tag").unwrap();
+        if has_namesake {
+            fixture.server.save_write(create_write(3, None, "a"), "own");
+        }
+        fixture.restart();
+        save_outbox(&mut fixture);
+
+        fixture.deliver_reply(ClientReply::AskUntaggedProducers([2; 3]));
+        let [ClientRequest::UntaggedProducers(list)] = &fixture.take_requests()[..] else { panic!("expected a list") };
+        let value = serde_json::to_vec(list).unwrap();
+        fixture.server.save_change(Change::new(UntaggedProducers::create_key([2; 3], "own"), Put, value));
+        fixture.submit_write("a", Put, json!({"bed": 2}));
+
+        assert_eq!(save_outbox(&mut fixture), if has_namesake { Overwrote } else { Applied });
     }
-    assert_eq!(save_outbox(&mut fixture), Overwrote);
 }
 
 #[test]

@@ -112,6 +112,9 @@ impl ErasureGate {
     }
 
     pub fn record_answer(&mut self, connection: ConnectionId, write_id: WriteId, knowledge: Option<Knowledge>) {
+        if knowledge.is_none() {
+            self.backlogs.record_legacy_outbox(connection);
+        }
         let Some(author) = self.authors.get_mut(&connection) else { return };
         if write_id.producer == NEXT_WRITE_PRODUCER {
             // Release 0.3 answers with `None`. Its answer shows that the link has carried what followed the notice.
@@ -234,6 +237,7 @@ mod tests {
     use pallas_wire::client_message::{ClientRequest, ReadRequest};
     use pallas_wire::collection::ERASURE_COLLECTION;
     use pallas_wire::erasure::ErasureReason;
+    use pallas_wire::identity::Role;
     use pallas_wire::query::{ChangeFilter, Query};
     use pallas_wire::record::append_writes;
     use pallas_wire::time::Instant;
@@ -288,8 +292,8 @@ mod tests {
             let filter = ChangeFilter { collection: Some(ERASURE_COLLECTION.into()), ..ChangeFilter::default() };
             let query = Query::Changes { filter, after: WritePosition(0), limit: 8 };
             let request = ReadRequest { read_id: 1, query, producers: Vec::new(), allow_stale: false };
-            let (now, device_key) = (Instant::default(), PublicKey([1; 32]));
-            gate.backlogs.record_request(now, ConnectionId(1), device_key, &ClientRequest::Read(request));
+            let (now, peer) = (Instant::default(), Peer::new(PublicKey([1; 32]), "ana", Role::Device));
+            gate.backlogs.record_request(now, ConnectionId(1), &peer, &ClientRequest::Read(request));
             gate.backlogs.record_offer(ConnectionId(1), std::slice::from_ref(&earlier_write), !is_backlog_admitted);
             gate.record_dequeued(Source::Device(ConnectionId(1)), earlier_write.id);
             let change = Change {

@@ -11,10 +11,14 @@ use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_codec::signing::PublicKey;
 use pallas_wire::client_message::{ClientRequest, ReadRequest};
 use pallas_wire::collection::ERASURE_COLLECTION;
+use pallas_wire::compatibility::Release;
+use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::query::Query;
 use pallas_wire::time::Instant;
 use pallas_wire::write::{Receipt, Write};
+
+use super::logged_backlogs::LoggedBacklogs;
 
 /// How far one message may lag behind another that a device has sent with it.
 const MAX_MESSAGE_LAG: Duration = Duration::from_secs(4);
@@ -27,6 +31,7 @@ struct Backlog {
     device_key: PublicKey,
     /// The device had not applied the markers after this position when it accepted some write of the backlog.
     applied_position: Option<WritePosition>,
+    has_requested_markers: bool,
     /// When the device first showed that it is free to offer writes.
     ready_time: Option<Instant>,
     first_upload_time: Option<Instant>,
@@ -48,14 +53,24 @@ pub struct FirstBacklogs {
     backlogs: BTreeMap<ConnectionId, Backlog>,
     /// The `applied_position` of each device whose backlog is unfinished, for its next connection.
     unfinished_positions: BTreeMap<PublicKey, WritePosition>,
+    /// The same for the next server.
+    pub logged: LoggedBacklogs,
+    /// The connections whose backlog may have writes of release 0.2.
+    legacy_connections: BTreeSet<ConnectionId>,
     waiting_connections: BTreeSet<ConnectionId>,
 }
 
 impl FirstBacklogs {
-    pub fn record_request(&mut self, now: Instant, connection: ConnectionId, key: PublicKey, request: &ClientRequest) {
+    pub fn record_request(&mut self, now: Instant, connection: ConnectionId, peer: &Peer, request: &ClientRequest) {
+        // From 0.4, a device reports its writes of release 0.2 unasked.
+        if peer.release < Release::V0_4 {
+            self.record_legacy_outbox(connection);
+        }
+        let key = peer.key;
         let backlog = self.backlogs.entry(connection).or_insert_with(|| Backlog {
             device_key: key,
-            applied_position: self.unfinished_positions.get(&key).copied(),
+            applied_position: self.unfinished_positions.get(&key).copied().or(self.logged.find_applied_position(key)),
+            has_requested_markers: false,
             ready_time: None,
             first_upload_time: None,
             is_evidence_complete: false,
@@ -69,6 +84,7 @@ impl FirstBacklogs {
                 if let Query::Changes { filter, after, .. } = query
                     && filter.collection.as_deref() == Some(ERASURE_COLLECTION)
                 {
+                    backlog.has_requested_markers = true;
                     self.lower_applied_position(connection, Some(*after));
                 }
                 return;
@@ -91,8 +107,17 @@ impl FirstBacklogs {
     }
 
     pub fn record_offer(&mut self, connection: ConnectionId, writes: &[Write], has_backlog: bool) {
-        if let Some(backlog) = self.backlogs.get_mut(&connection) {
-            backlog.last_write = backlog.last_write.or(writes.last().filter(|_| !has_backlog).map(|write| write.id));
+        if let Some(backlog) = self.backlogs.get_mut(&connection).filter(|backlog| backlog.last_write.is_none())
+            && let Some(write) = writes.last().filter(|_| !has_backlog)
+        {
+            self.logged.record_last_write(backlog.device_key, *backlog.last_write.insert(write.id));
+        }
+    }
+
+    /// Records that the backlog of `connection` may have writes of release 0.2.
+    pub fn record_legacy_outbox(&mut self, connection: ConnectionId) {
+        if self.legacy_connections.insert(connection) {
+            self.lower_applied_position(connection, None);
         }
     }
 
@@ -108,6 +133,7 @@ impl FirstBacklogs {
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.backlogs.remove(&connection);
+        self.legacy_connections.remove(&connection);
         self.waiting_connections.remove(&connection);
     }
 
@@ -145,8 +171,12 @@ impl FirstBacklogs {
     fn lower_applied_position(&mut self, connection: ConnectionId, position: Option<WritePosition>) {
         let Some(backlog) = self.backlogs.get_mut(&connection) else { return };
         backlog.applied_position = backlog.applied_position.into_iter().chain(position).min();
-        if backlog.first_upload_time.is_some() && !backlog.is_dequeued() {
-            self.unfinished_positions.extend(backlog.applied_position.map(|applied| (backlog.device_key, applied)));
+        let is_unfinished = backlog.first_upload_time.is_some() && !backlog.is_dequeued();
+        let Some(applied_position) = backlog.applied_position.filter(|_| is_unfinished) else { return };
+        self.unfinished_positions.insert(backlog.device_key, applied_position);
+        if backlog.has_requested_markers && self.legacy_connections.contains(&connection) {
+            self.logged.record_start(backlog.device_key, applied_position);
+            backlog.last_write.into_iter().for_each(|id| self.logged.record_last_write(backlog.device_key, id));
         }
     }
 }

@@ -15,14 +15,17 @@ mod failed_edits;
 mod first_backlogs;
 mod growth;
 mod informed_outboxes;
+mod logged_backlogs;
 mod offer_queue;
 mod producer_table;
 mod reads;
 mod recent_deletions;
 mod salvage;
+mod server_records;
 mod shared_tags;
 mod space_budget;
 mod tail_space;
+mod upgraded_stores;
 mod upload_turns;
 mod uploads;
 
@@ -46,6 +49,7 @@ use self::allowance::Allowance;
 use self::congestion::CongestionControl;
 pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
 use self::erasure_gate::Knowledge;
+use self::logged_backlogs::LoggedBacklogs;
 use self::reads::Reads;
 use self::salvage::Salvage;
 use self::space_budget::SpaceBudget;
@@ -133,8 +137,10 @@ impl Service {
         let costs = context.sessions.keys().map(|&connection| context.get_link_cost(connection).max(base_cost));
         let device_weight = costs.map(|cost| cost.get_ratio(base_cost).powf(STARTUP_COST_EXPONENT)).sum();
         let startup_duration = MAX_STARTUP_DURATION.min(STARTUP_AIRTIME_PER_DEVICE.mul_f64(device_weight));
+        let mut admission = Admission::new(last_writes, erasures, !value.loss_reports.is_empty());
+        admission.erasures.backlogs.logged = LoggedBacklogs::new(roster.epoch().branch(), last_writes);
         Self {
-            admission: Admission::new(last_writes, erasures, !value.loss_reports.is_empty()),
+            admission,
             congestion: CongestionControl::new(),
             turns: UploadTurns::new(),
             startup_end: context.now + startup_duration,
@@ -193,7 +199,7 @@ impl Service {
             roster.send_reply(context, connection, reply);
         }
         if let Some(session) = context.sessions.get(&connection) {
-            self.admission.erasures.backlogs.record_request(context.now, connection, session.peer.key, &request);
+            self.admission.erasures.backlogs.record_request(context.now, connection, &session.peer, &request);
         }
         match request {
             ClientRequest::Inquire(write_ids) => {
@@ -213,6 +219,11 @@ impl Service {
             }
             ClientRequest::Read(request) => {
                 self.reads.push_read(context, roster, replicator.rounds().last_started() + 1, connection, request);
+            }
+            ClientRequest::UntaggedProducers(list) => {
+                if let Some(session) = context.sessions.get(&connection) {
+                    self.admission.record_untagged_producers(connection, &session.peer.name, &list);
+                }
             }
             ClientRequest::WatchSaved(_)
             | ClientRequest::WatchSealed(_)
@@ -338,6 +349,7 @@ impl Service {
         }
         self.salvage.admit_planned_writes(context, &mut self.admission);
         self.push_erasure_writes(context.archive.take_erasure_writes());
+        self.admission.queue_backlog_records();
         self.admission.resume_undecided_writes(context.now);
         self.reads.answer_confirmed(context, roster, replicator.rounds().last_confirmed());
         if self.get_next_round_time(context, replicator).is_some_and(|time| time <= context.now) {
@@ -356,7 +368,10 @@ impl Service {
         for (connection, shared) in self.admission.informed_outboxes.take_due_replies(&self.admission.producers) {
             roster.send_reply(context, connection, ClientReply::SharedPosition(shared));
         }
-        for (connection, store_tag) in self.admission.tag_notices.drain(..) {
+        for (connection, store_tag) in self.admission.upgraded_stores.pending_queries.drain(..) {
+            roster.send_reply(context, connection, ClientReply::AskUntaggedProducers(store_tag));
+        }
+        for (connection, store_tag) in self.admission.shared_tags.notices.drain(..) {
             roster.send_reply(context, connection, ClientReply::StoreTagShared(store_tag));
         }
         let is_drained = replicator.is_drained()

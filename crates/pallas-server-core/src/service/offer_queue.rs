@@ -27,6 +27,8 @@ pub struct OfferedWrite {
     pub is_predecessor_waived: bool,
     /// Whether it arrived in a granted turn, and so needed no credit.
     pub is_granted: bool,
+    /// Whether its store tag identifies its author (rule W1).
+    pub is_tag_evaluated: bool,
     /// What the chunks of a large write carry.
     pub chunk_data: Option<Bytes>,
     segment_bytes: u64,
@@ -40,6 +42,7 @@ impl OfferedWrite {
             admitted,
             is_predecessor_waived,
             is_granted: false,
+            is_tag_evaluated: false,
             chunk_data,
         }
     }

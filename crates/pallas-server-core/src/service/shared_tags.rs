@@ -5,25 +5,32 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::entry::{ProducerId, WriteId};
+use pallas_wire::ids::ConnectionId;
+use pallas_wire::write::{AdmittedWrite, Authorization};
+
+use super::offer_queue::OfferedWrite;
+use crate::effect::Source;
+use crate::tail::encode_large_write;
 
 #[derive(Debug, Default)]
 pub struct SharedTags {
     /// The end index of each tagged producer. The ids sort by tag, and then by first index.
     end_indexes: BTreeMap<ProducerId, u64>,
     shared_tags: BTreeSet<[u8; 3]>,
+    /// The connections that have yet to learn that a store tag of their offers is shared.
+    pub notices: Vec<(ConnectionId, [u8; 3])>,
 }
 
 impl SharedTags {
     pub fn new(last_writes: &[WriteId]) -> Self {
         let mut tags = Self::default();
-        last_writes.iter().for_each(|&id| _ = tags.record_write(id));
+        last_writes.iter().for_each(|&id| tags.record_write(id));
         tags
     }
 
-    /// Returns whether another store uses the tag of `id`.
-    pub fn record_write(&mut self, WriteId { producer, sequence }: WriteId) -> bool {
+    pub fn record_write(&mut self, WriteId { producer, sequence }: WriteId) {
         if !producer.has_store_tag() {
-            return false;
+            return;
         }
         let (store_tag, first_index) = (producer.get_store_tag(), producer.get_first_index());
         let end_index = first_index.saturating_add(sequence).max(self.end_indexes.remove(&producer).unwrap_or(0));
@@ -36,6 +43,24 @@ impl SharedTags {
             self.shared_tags.insert(store_tag);
         }
         self.end_indexes.insert(producer, end_index);
-        self.shared_tags.contains(&store_tag)
+    }
+
+    /// Returns whether another store uses the tag of `admitted`, which is not marked so yet.
+    pub fn lacks_mark(&self, admitted: &AdmittedWrite) -> bool {
+        matches!(admitted.authorization, Authorization::PermittedForStore { is_tag_shared: false, .. })
+            && self.shared_tags.contains(&admitted.write.id.producer.get_store_tag())
+    }
+
+    pub fn mark_write(&mut self, source: Source, offered: &mut OfferedWrite) {
+        if offered.is_tag_evaluated
+            && self.lacks_mark(&offered.admitted)
+            && let Source::Device(connection) = source
+            && let Authorization::PermittedForStore { is_tag_shared, .. } = &mut offered.admitted.authorization
+        {
+            *is_tag_shared = true;
+            offered.chunk_data = offered.chunk_data.take().map(|_| encode_large_write(&offered.admitted));
+            let notice = (connection, offered.admitted.write.id.producer.get_store_tag());
+            self.notices.extend((self.notices.last() != Some(&notice)).then_some(notice));
+        }
     }
 }

@@ -9,6 +9,7 @@ use super::log_reader::LogReader;
 use super::open_record::OpenRecord;
 use super::provenance::Reader;
 use super::replay::KeyState;
+use super::untagged_producers::{InheritedWrites, UntaggedProducers};
 use super::{MAX_RECORD_BYTES, validate_change};
 use crate::attachment::{Attachment, is_progress_key};
 use crate::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection};
@@ -144,7 +145,8 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         for record_changes in changes.chunk_by_mut(|(left, _), (right, _)| left.key == right.key) {
             let key = &record_changes[0].0.key;
             let log = self.log;
-            let author = self.identify_author(admitted, record_changes)?;
+            let inherited = self.find_inherited_writes(admitted, record_changes)?;
+            let author = Reader::new(admitted, &inherited);
             let record = self.open_record(admitted, record_changes)?;
             is_effective = meets_preconditions(record, log, admitted, author, record_changes)?;
             if is_effective {
@@ -170,25 +172,42 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         })
     }
 
-    /// Looks up the author's last untagged producer only if the outcome of `changes` can depend on it.
-    fn identify_author<'b>(
+    /// Looks up the author's untagged producers only if the outcome of `changes` can depend on them.
+    fn find_inherited_writes(
         &mut self,
-        admitted: &'b AdmittedWrite,
+        admitted: &AdmittedWrite,
         changes: &RecordChanges<'_>,
-    ) -> Result<Reader<'b>, L::Error> {
+    ) -> Result<InheritedWrites, L::Error> {
         let (producer, record) = (admitted.write.id.producer, self.open_record(admitted, changes)?);
         let mut versions = changes.iter().filter_map(|(change, _)| change.if_version.or(change.read_version));
         let is_needed = admitted.get_rules() >= Rules::V0_4
             && producer.has_store_tag()
             && versions.any(|version| record.may_have_untagged_write_after(version));
         let store_tag = producer.get_store_tag();
-        let logged_write = match self.logged_untagged_writes.entry(store_tag) {
-            _ if !is_needed => return Ok(Reader::new(admitted, WritePosition(0))),
-            Entry::Occupied(occupied) => *occupied.get(),
-            Entry::Vacant(vacant) => *vacant.insert(self.log.find_last_untagged_opening(store_tag)?),
+        let last_opening = if is_needed { self.find_opening_position(store_tag)? } else { None };
+        let Some(last_opening) = last_opening else { return Ok(InheritedWrites::default()) };
+        let key = UntaggedProducers::create_key(store_tag, &admitted.device);
+        let value = match self.records.get(&key) {
+            Some(record) => record.read_value(),
+            None => self.log.read_key_state(&key, self.log.get_last_position())?.to_record().map(|record| record.value),
         };
-        let last_write = logged_write.max(self.new_untagged_writes.get(&store_tag).copied().flatten());
-        Ok(Reader::new(admitted, last_write.map(|(_, position)| position).unwrap_or_default()))
+        let list = value.and_then(|value| serde_json::from_slice::<UntaggedProducers>(&value).ok());
+        let (earlier_tags, is_complete) = list.map(|list| (list.earlier_tags, list.is_complete)).unwrap_or_default();
+        let unlisted_position = match earlier_tags.last() {
+            _ if is_complete => WritePosition(0),
+            Some(&oldest_tag) => self.find_opening_position(oldest_tag)?.unwrap_or(last_opening).min(last_opening),
+            None => last_opening,
+        };
+        Ok(InheritedWrites { earlier_tags, unlisted_position })
+    }
+
+    /// Returns the position of the first write of the untagged producer that starts with `tag`.
+    fn find_opening_position(&mut self, tag: [u8; 3]) -> Result<Option<WritePosition>, L::Error> {
+        let logged_write = match self.logged_untagged_writes.entry(tag) {
+            Entry::Occupied(occupied) => *occupied.get(),
+            Entry::Vacant(vacant) => *vacant.insert(self.log.find_last_untagged_opening(tag)?),
+        };
+        Ok(logged_write.max(self.new_untagged_writes.get(&tag).copied().flatten()).map(|(_, position)| position))
     }
 
     fn open_record(

@@ -7,6 +7,7 @@ mod log_reader;
 mod open_record;
 mod provenance;
 mod replay;
+mod untagged_producers;
 mod validation;
 
 #[cfg(test)]
@@ -16,6 +17,7 @@ pub use document::{OperationConflict, apply_operation, apply_operations, are_rec
 pub use evaluation::{EvaluatedWrites, Evaluator, MAX_RESULT_BYTES, append_writes};
 pub use log_reader::LogReader;
 pub use replay::{KeyState, RecordReplay, RecordState};
+pub use untagged_producers::UntaggedProducers;
 pub use validation::{
     InvalidChange, MAX_COLLECTION_BYTES, MAX_ID_BYTES, MAX_NESTING_DEPTH, validate_change, validate_collection,
     validate_key,

@@ -67,7 +67,7 @@ impl OpenRecord {
     /// Returns whether a write without a store tag may follow `version`. A `put` or `delete` hides the authors before it.
     pub fn may_have_untagged_write_after(&self, version: WritePosition) -> bool {
         let provenance = &self.replay.provenance;
-        provenance.writes.untagged.last_position.max(provenance.origin.last_position) > version
+        provenance.writes.untagged.get_last_position().max(provenance.origin.last_position) > version
     }
 
     pub fn meets_precondition<L: LogReader + ?Sized>(

@@ -8,6 +8,7 @@ use pallas_codec::entry::{LogEntry, ProducerId, WritePosition};
 use serde::{Deserialize, Serialize};
 
 use super::document::{Depth, Diff, Document, MemberDiff};
+use super::untagged_producers::{InheritedWrites, UntaggedWrites};
 use crate::write::{AdmittedWrite, Authorization, Rules};
 
 /// An object remembers at least this many removed members by name. It merges further removals into one, so that its
@@ -22,13 +23,12 @@ pub(super) struct Reader<'a> {
     pub is_tag_shared: bool,
     pub rules: Rules,
     pub read_version: WritePosition,
-    /// The first write of the author's last untagged producer, or 0.
-    pub last_opening_position: WritePosition,
+    pub inherited: &'a InheritedWrites,
 }
 
 impl<'a> Reader<'a> {
     /// Returns the author of `admitted` as a reader that has read no version.
-    pub fn new(admitted: &'a AdmittedWrite, last_opening_position: WritePosition) -> Self {
+    pub fn new(admitted: &'a AdmittedWrite, inherited: &'a InheritedWrites) -> Self {
         Self {
             device: &admitted.device,
             producer: admitted.write.id.producer,
@@ -38,7 +38,7 @@ impl<'a> Reader<'a> {
             ),
             rules: admitted.get_rules(),
             read_version: WritePosition(0),
-            last_opening_position,
+            inherited,
         }
     }
 
@@ -57,15 +57,15 @@ pub(super) struct Authorship {
     other_device_position: WritePosition,
     /// The writes whose ids have a store tag, and the others.
     tagged: NewestTags,
-    pub untagged: NewestTags,
+    pub untagged: UntaggedWrites,
     /// All writes, by [`ProducerId::get_opening_tag`].
     openings: NewestTags,
 }
 
 /// Some writes, reduced to the newest ones of two different results of [`ProducerId::get_store_tag`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct NewestTags {
-    pub last_position: WritePosition,
+struct NewestTags {
+    last_position: WritePosition,
     last_tag: [u8; 3],
     /// The newest write with another tag, or 0.
     other_tag_position: WritePosition,
@@ -95,22 +95,21 @@ impl Authorship {
         let writes = Self { openings: NewestTags { last_tag: write_id.producer.get_opening_tag(), ..tags }, ..writes };
         match write_id.producer.has_store_tag() {
             true => Self { tagged: tags, ..writes },
-            false => Self { untagged: tags, ..writes },
+            false => Self { untagged: UntaggedWrites(vec![(position, tags.last_tag)]), ..writes },
         }
     }
 
     pub fn has_unseen_write(&self, reader: Reader<'_>) -> bool {
-        let Reader { device, producer, is_tag_shared, rules, read_version, last_opening_position } = reader;
+        let Reader { device, producer, is_tag_shared, rules, read_version, inherited } = reader;
         let store_tag = producer.get_store_tag();
         let is_namesake_unseen = match rules {
             Rules::V0_1 | Rules::V0_2 => false,
             Rules::V0_4 if is_tag_shared => {
                 self.openings.get_other_tag_position(producer.get_opening_tag()) > read_version
             }
-            // Before the store's last untagged producer, only the name identifies its writes.
             Rules::V0_4 if producer.has_store_tag() => {
                 self.tagged.get_other_tag_position(store_tag) > read_version
-                    || self.untagged.get_other_tag_position(store_tag) > read_version.max(last_opening_position)
+                    || self.untagged.has_foreign_write(read_version, store_tag, inherited)
             }
             // A store's untagged writes precede its tagged ones, so a tagged write belongs to another store.
             Rules::V0_4 => self.tagged.last_position > read_version,
@@ -123,14 +122,16 @@ impl Authorship {
     }
 
     pub fn add_writes(&mut self, other: &Self) {
+        let untagged = std::mem::take(&mut self.untagged);
         let last = if other.last_position > self.last_position { other } else { &*self };
         let device = &last.last_device;
+        let other_device_position = self.get_other_device_position(device).max(other.get_other_device_position(device));
         *self = Self {
             last_device: device.clone(),
             last_position: last.last_position,
-            other_device_position: self.get_other_device_position(device).max(other.get_other_device_position(device)),
+            other_device_position,
             tagged: self.tagged.merge_writes(other.tagged),
-            untagged: self.untagged.merge_writes(other.untagged),
+            untagged: untagged.merge_writes(&other.untagged, other_device_position),
             openings: self.openings.merge_writes(other.openings),
         };
     }

@@ -17,6 +17,7 @@ use super::device_node::DeviceNode;
 use super::erasure::erase_records;
 use super::identity::revoke_key;
 use crate::ServerState::Serving;
+use crate::archive::is_generated_by_salvage;
 
 /// Returns a site with an erased record at version 1, and its key. Device 0 runs 0.2, and is disconnected.
 fn create_site_after_erasure() -> (Cluster, RecordKey) {
@@ -117,22 +118,59 @@ fn create_spare_after_erasure(has_backlog: bool) -> (Cluster, RecordKey, usize) 
     let writes = vec![cluster.devices[0].create_write("{}")];
     cluster.devices[0].send_request(ClientRequest::Offer { writes, is_outbox_start: true, has_backlog });
     cluster.run_for_seconds(5);
-    cluster.isolate_server(0);
-    let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
-    cluster.wait_for_state(spare, Serving);
-    cluster.run_for_seconds(1);
+    let spare = replace_server(&mut cluster, 0);
     (cluster, key, spare)
 }
 
-/// A known issue: the spare receives the same messages as from a device that knows of the marker and has a slow clock.
+fn replace_server(cluster: &mut Cluster, server: usize) -> usize {
+    cluster.isolate_server(server);
+    let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
+    cluster.wait_for_state(spare, Serving);
+    cluster.run_for_seconds(1);
+    spare
+}
+
 #[test]
-#[should_panic(expected = "the erased record has returned")]
 fn a_backlog_of_release_0_2_that_a_succession_interrupts_still_precedes_the_marker() {
-    let (mut cluster, key, _) = create_spare_after_erasure(true);
+    for (time_ms, read_version) in [(-1, None), (1, Some(WritePosition(1)))] {
+        let (mut cluster, key, _) = create_spare_after_erasure(true);
+
+        let [old_write, new_write] = [(); 2].map(|()| offer_dated_put(&mut cluster, &key, time_ms, read_version));
+
+        assert!(!has_taken_effect(&mut cluster, &old_write), "the erased record has returned");
+        assert!(has_taken_effect(&mut cluster, &new_write), "a write after the backlog has lost its value");
+    }
+}
+
+#[test]
+fn a_logged_backlog_ends_in_the_batch_of_its_last_write() {
+    let (mut cluster, key, spare) = create_spare_after_erasure(true);
+    let last_write = cluster.save_write(0);
+    assert_ne!(cluster.get_log(spare).last(), Some(&last_write.id));
+    replace_server(&mut cluster, spare);
 
     let write = offer_dated_put(&mut cluster, &key, -1, None);
 
-    assert!(!has_taken_effect(&mut cluster, &write), "the erased record has returned");
+    assert!(has_taken_effect(&mut cluster, &write), "the write has lost its value");
+}
+
+#[test]
+fn the_backlog_of_a_current_device_is_logged_only_if_it_reports_a_write_of_release_0_2() {
+    for has_legacy_write in [false, true] {
+        let (mut cluster, _) = create_site_after_erasure();
+        cluster.devices[0].peer.release = Release::CURRENT;
+        reconnect_device(&mut cluster);
+        request_markers(&mut cluster);
+        let writes = vec![cluster.devices[0].create_write("{}")];
+        if has_legacy_write {
+            cluster.devices[0].send_request(ClientRequest::KnownErasures { write_id: writes[0].id, known: None });
+        }
+
+        cluster.devices[0].send_request(ClientRequest::Offer { writes, is_outbox_start: true, has_backlog: true });
+        cluster.run_for_seconds(1);
+
+        assert_eq!(cluster.get_log(0).into_iter().any(is_generated_by_salvage), has_legacy_write);
+    }
 }
 
 #[test]

@@ -84,7 +84,9 @@ impl Admission {
         }
         while let Some(offered) = self.queues.take_write(source, |offered| {
             let write = &offered.admitted.write;
-            self.bundler.accepts_write(&self.producers, write) && !self.erasures.may_alter_write(write)
+            self.bundler.accepts_write(&self.producers, write)
+                && !self.erasures.may_alter_write(write)
+                && !self.upgraded_stores.lacks_list(offered, &self.producers)
         }) {
             self.bundler.push_write(now, max_raw_bytes, source, offered);
         }
@@ -157,6 +159,7 @@ impl Admission {
                     && !self.bundler.revoked_sources.contains(&source)
                     && self.bulk_shares.has_space(source, offered.get_demand(source), *allowance)
                     && !self.erasures.may_alter_write(&offered.admitted.write)
+                    && !(offered.is_tag_evaluated && self.shared_tags.lacks_mark(&offered.admitted))
                 {
                     RareState::BundledWriteAdmitted.record();
                     self.admit_write(source, offered, selection, allowance);

@@ -10,7 +10,7 @@ use pallas_wire::compatibility::{Feature, FormatLevel};
 use pallas_wire::erasure::{ErasureIndex, is_marker_write};
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
-use pallas_wire::record::validate_key;
+use pallas_wire::record::{UntaggedProducers, validate_key};
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, Authorization, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
@@ -30,6 +30,7 @@ use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
 use super::producer_table::ProducerTable;
 use super::recent_deletions::RecentDeletions;
 use super::shared_tags::SharedTags;
+use super::upgraded_stores::UpgradedStores;
 use crate::effect::Source;
 use crate::tail::{Chunk, encode_large_write};
 
@@ -59,9 +60,8 @@ pub struct Selection {
 #[derive(Debug)]
 pub struct Admission {
     pub producers: ProducerTable,
-    shared_tags: SharedTags,
-    /// The connections that have yet to learn that a store tag of their offers is shared.
-    pub tag_notices: Vec<(ConnectionId, [u8; 3])>,
+    pub shared_tags: SharedTags,
+    pub upgraded_stores: UpgradedStores,
     pub enrolments: Enrolments,
     pub queues: OfferQueues,
     pub grants: Grants,
@@ -92,7 +92,7 @@ impl Admission {
         Self {
             producers: ProducerTable::new(last_writes),
             shared_tags: SharedTags::new(last_writes),
-            tag_notices: Vec::new(),
+            upgraded_stores: UpgradedStores::new(last_writes),
             enrolments: Enrolments::default(),
             queues: OfferQueues::default(),
             grants: Grants::default(),
@@ -175,18 +175,16 @@ impl Admission {
             return Err(LimitExceeded);
         }
         let offered = writes.into_iter().enumerate().map(|(index, write)| {
-            let mut authorization = authorize_write(&peer.access, &write).upgrade_rules(format_level);
-            if self.shared_tags.record_write(write.id)
+            let authorization = authorize_write(&peer.access, &write).upgrade_rules(format_level);
+            let is_tag_evaluated = write.id.producer.has_store_tag()
                 && peer.supports(Feature::SharedStoreTags)
-                && let Authorization::PermittedForStore { is_tag_shared, .. } = &mut authorization
-            {
-                *is_tag_shared = true;
-                let notice = (connection, write.id.producer.get_store_tag());
-                self.tag_notices.extend((self.tag_notices.last() != Some(&notice)).then_some(notice));
-            }
+                && matches!(authorization, Authorization::PermittedForStore { .. });
+            self.shared_tags.record_write(write.id);
+            self.upgraded_stores.record_producer(write.id.producer);
             let admitted = AdmittedWrite { write, device: peer.name.clone(), authorization };
             let mut offered = OfferedWrite::new(admitted, is_outbox_start && index == 0);
-            offered.is_granted = is_granted;
+            (offered.is_granted, offered.is_tag_evaluated) = (is_granted, is_tag_evaluated);
+            self.shared_tags.mark_write(source, &mut offered);
             offered
         });
         self.queues.push_writes(source, offered);
@@ -218,11 +216,27 @@ impl Admission {
         self.queues.schedule_turn(Source::Device(connection));
     }
 
+    pub fn record_untagged_producers(&mut self, connection: ConnectionId, device: &str, list: &UntaggedProducers) {
+        if let Some(write) = self.upgraded_stores.record_answer(connection, device, list) {
+            self.push_recovered(Source::Annotation, vec![write]);
+        }
+    }
+
     /// Resumes the writes whose authors have had the time to request the markers that they lack.
     pub fn resume_undecided_writes(&mut self, now: Instant) {
         for connection in self.erasures.backlogs.take_resumed_connections(now) {
             self.queues.schedule_turn(Source::Device(connection));
         }
+    }
+
+    /// Queues the due starts and ends of logged backlogs, and returns whether there were any.
+    pub fn queue_backlog_records(&mut self) -> bool {
+        let writes = self.erasures.backlogs.logged.take_due_writes(&self.producers);
+        let has_writes = !writes.is_empty();
+        if has_writes {
+            self.push_recovered(Source::Erasure, writes);
+        }
+        has_writes
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
@@ -231,6 +245,7 @@ impl Admission {
         self.bundler.sources.remove(&Source::Device(connection));
         self.erasures.remove_connection(connection);
         self.informed_outboxes.remove_connection(connection);
+        self.upgraded_stores.remove_connection(connection);
         self.waiting.remove(&Source::Device(connection));
         if let Some(large) = &mut self.large_write {
             large.offer.take_if(|(source, _)| *source == Source::Device(connection));
@@ -257,6 +272,10 @@ impl Admission {
             && let Some(source) = self.queues.pop_turn()
         {
             byte_count += self.serve_turn(source, &mut selection, &mut allowance);
+        }
+        // The end of a backlog is saved together with its last write.
+        if self.queue_backlog_records() && admits_offers {
+            self.serve_turn(Source::Erasure, &mut selection, &mut allowance);
         }
         self.chunk_only_count = if selection.writes.is_empty() {
             self.chunk_only_count + usize::from(selection.chunk.is_some())
@@ -292,14 +311,21 @@ impl Admission {
                 || (offered.is_predecessor_waived && allows_waiver)
                 || Mutation::NoPredecessorCheck.is_enabled();
             // The large write is not yet in `producers`, and its author may now offer a placeholder under its id.
-            // It has passed the erasure gate, so no marker may overtake it.
-            let waits_for =
-                |large: &LargeWrite| write.needs_credit_request() || write.id == large.id || is_marker_write(write);
+            // It has passed the erasure gate, so no marker may overtake it. Nor may a write that it would take for its own.
+            let waits_for = |large: &LargeWrite| {
+                let has_same_tag = write.id.producer.get_store_tag() == large.id.producer.get_store_tag();
+                write.needs_credit_request()
+                    || write.id == large.id
+                    || is_marker_write(write)
+                    || has_same_tag && self.shared_tags.lacks_mark(&large.admitted)
+            };
             let waits_for_bundle = write.needs_credit_request() && self.bundle.is_some();
             if !is_in_order
                 || waits_for_bundle
                 || self.large_write.as_ref().is_some_and(waits_for)
                 || !self.producers.contains(write.id) && self.erasures.await_answer(source, write)
+                || !self.producers.contains(write.id)
+                    && self.upgraded_stores.await_list(source, offered, &self.producers)
             {
                 return false;
             }
@@ -322,6 +348,9 @@ impl Admission {
     ) {
         let id = offered.admitted.write.id;
         self.erasures.record_dequeued(source, id);
+        if self.upgraded_stores.queued_lists.remove(&id) {
+            self.queues.schedule_all();
+        }
         let is_duplicate = self.producers.contains(id) && !Mutation::NoDeduplication.is_enabled();
         if is_duplicate {
             RareState::DuplicateWriteOffered.record();
@@ -347,6 +376,7 @@ impl Admission {
         {
             offered.chunk_data = offered.chunk_data.map(|_| encode_large_write(&offered.admitted));
         }
+        self.shared_tags.mark_write(source, &mut offered);
         self.apply_erasures(source, &mut offered);
         if self.may_have_gaps && matches!(source, Source::Device(_)) {
             self.failed_edits.record_write(&offered.admitted.write);
@@ -414,8 +444,10 @@ fn is_within_limits(write: &Write) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use pallas_codec::entry::{Operation, Outcome, ProducerId, RecordKey, WritePosition};
+    use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WritePosition};
     use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason, InformedWrites};
+    use pallas_wire::identity::Role;
+    use pallas_wire::record::append_writes;
     use pallas_wire::write::Change;
 
     use super::*;
@@ -472,6 +504,60 @@ mod tests {
         admission.route_receipts(vec![receipt]);
         admission.forget_applied_deletions();
         assert!(is_admitted(&mut admission, Source::Salvage, &marker));
+    }
+
+    fn offer_write(admission: &mut Admission, connection: u64, producer: ProducerId, value_size: usize) {
+        let key = RecordKey { collection: "patients".into(), id: "1".into() };
+        let value = format!(r#"{{"{connection}":"{}"}}"#, "x".repeat(value_size));
+        let put = Change { read_version: Some(WritePosition(0)), ..Change::new(key, Operation::Put, value) };
+        let write = Write { id: WriteId { producer, sequence: 1 }, ..create_write(0, vec![put]).write };
+        let peer = Peer::new(Default::default(), "tablet", Role::Device);
+        admission.push_offer(ConnectionId(connection), &peer, vec![write], false, true, FormatLevel::V0_4).unwrap();
+    }
+
+    fn log_batches(admission: &mut Admission, log: &mut Vec<LogEntry>, batch_count: usize) {
+        for _ in 0..batch_count {
+            let selection = admission.select_batch(10, true, Allowance::create_unlimited());
+            append_writes(log, &[selection.chunked_writes, selection.writes].concat());
+        }
+    }
+
+    #[test]
+    fn a_write_that_waits_when_a_copy_of_its_store_first_writes_hides_no_overwrite() {
+        let producers = [1, 2].map(|byte| ProducerId([byte; 12]).with_store_tag([7; 3]).with_first_index(0));
+        for (value_size, is_bundled, batch_count) in [(20_000, false, 0), (20_000, true, 0), (100_000, false, 1)] {
+            let (mut admission, mut log) = (Admission::new(&[], ErasureIndex::default(), false), Vec::new());
+            offer_write(&mut admission, 1, producers[0], value_size);
+            if is_bundled {
+                admission.bundle_writes(Instant::default(), Source::Device(ConnectionId(1)), 1);
+                admission.bundler.close_due_bundle(Instant::default(), false).unwrap();
+                admission.bundler.on_encoded(1, vec![0; 20].into());
+                admission.start_bundle();
+            }
+            log_batches(&mut admission, &mut log, batch_count);
+
+            offer_write(&mut admission, 2, producers[1], 0);
+            log_batches(&mut admission, &mut log, 100);
+
+            let outcomes = Vec::from_iter(log.iter().map(|entry| entry.outcome));
+            assert_eq!(outcomes, [Outcome::Applied, Outcome::Overwrote], "{value_size} bytes, bundled: {is_bundled}");
+        }
+    }
+
+    #[test]
+    fn the_first_tagged_write_of_an_upgraded_store_follows_the_list_of_its_producers() {
+        let (mut admission, mut log) = (Admission::new(&[], ErasureIndex::default(), false), Vec::new());
+        let (connection, store_tag) = (ConnectionId(1), [1; 3]);
+        offer_write(&mut admission, 1, ProducerId([1; 12]), 0);
+        offer_write(&mut admission, 1, ProducerId([2; 12]).with_store_tag(store_tag), 0);
+        log_batches(&mut admission, &mut log, 2);
+        assert_eq!((log.len(), &admission.upgraded_stores.pending_queries[..]), (1, &[(connection, store_tag)][..]));
+
+        let list = UntaggedProducers { store_tag, earlier_tags: Vec::new(), is_complete: true };
+        admission.record_untagged_producers(connection, "tablet", &list);
+        log_batches(&mut admission, &mut log, 1);
+
+        assert_eq!((log.len(), &log[1].key), (3, &UntaggedProducers::create_key(store_tag, "tablet")));
     }
 
     #[test]

@@ -93,6 +93,27 @@ fn an_upgraded_store_owns_the_untagged_writes_of_its_name_up_to_its_last_produce
 }
 
 #[test]
+fn an_upgraded_store_owns_only_its_listed_producers_and_the_writes_before_an_incomplete_list() {
+    for (editors, earlier_bytes, is_complete, expected) in [
+        (vec![4, 3, 2], vec![2, 3, 4], true, Applied),
+        (vec![9, 4, 3, 2], vec![2, 3, 4], true, Conflict),
+        (vec![9, 3, 2], vec![2, 3], false, Applied),
+        (vec![3, 9, 2], vec![2, 3], false, Conflict),
+        (Vec::from_iter(2..18), Vec::from_iter(2..18), true, Applied),
+        (Vec::from_iter(2..40), Vec::from_iter(3..40), true, Conflict),
+    ] {
+        let earlier_tags = earlier_bytes.iter().map(|&byte| [byte; 3]).collect();
+        let list = serde_json::to_vec(&UntaggedProducers { store_tag: [1; 3], earlier_tags, is_complete }).unwrap();
+        let mut writes = vec![create_foreign_write(Put, "{}")];
+        writes.extend(editors.iter().map(|&byte| (ProducerId([byte; 12]), create_change("a", Patch, r#"{"a":1}"#))));
+        writes.push((ProducerId([1; 12]), create_change("b", Put, "{}")));
+        writes.push((create_producer(2, 2), Change::new(UntaggedProducers::create_key([1; 3], "tablet"), Put, list)));
+        writes.push(create_conditional_put(1));
+        assert_eq!(evaluate_last_write(&writes), [Applied, expected], "{editors:?}");
+    }
+}
+
+#[test]
 fn a_precondition_finds_a_foreign_write_behind_any_number_of_own_puts() {
     for (edit, expected) in [(create_own_write(Patch, "{}"), Applied), (create_foreign_write(Patch, "{}"), Conflict)] {
         let mut writes = vec![create_foreign_write(Put, "{}"), edit];
