@@ -79,8 +79,11 @@ impl ServerOverview {
         }
         findings.extend(status.archive.deferred_attachments.as_ref().map(|deferred| {
             let names = Some(deferred.needed_devices.clone()).filter(|names| !names.is_empty());
+            let procedure = "If the devices below are gone for good, restart the server without --defer-attachments, \
+                             and request a forced recovery.";
             Finding::new(Headline::RestoringAttachments)
-                .with_details([format!("{} parts are left.", deferred.remaining_stripe_count)])
+                .with_details([format!("{} parts are left. Backups wait for them.", deferred.remaining_stripe_count)])
+                .with_details(names.is_some().then_some(procedure))
                 .with_details(names.map(|names| Advice::BringDevices { names }))
         }));
         findings.extend(describe_faults(&status));
@@ -321,6 +324,16 @@ mod tests {
         for expected in ["25% done", "About 3 minutes left", "needs 1 more device.", "- Ward 3"] {
             assert!(text.contains(expected), "expected {expected:?} in {text}");
         }
+    }
+
+    #[test]
+    fn blocked_attachments_name_the_waiting_backups_and_the_recovery_procedure() {
+        let mut status = ServerStatus { state: ServerState::Serving, ..ServerStatus::default() };
+        let (remaining_stripe_count, needed_devices) = (1, vec!["Ward 3".into()]);
+        status.archive.deferred_attachments =
+            Some(pallas_wire::status::archive::DeferredStatus { remaining_stripe_count, needed_devices });
+        let text = format_findings(status, None);
+        assert!(text.contains("Backups wait") && text.contains("without --defer-attachments"), "{text}");
     }
 
     #[test]

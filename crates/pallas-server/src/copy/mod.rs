@@ -65,6 +65,12 @@ pub enum CopyError {
     #[error("stripe {hash} in {} is missing or damaged", directory.display())]
     DamagedStripe { directory: PathBuf, hash: Hash },
     #[error(
+        "the newest state in {} is whole, but one from before a forced recovery has lost stripe {hash}; copy it from \
+         another backup, or give up that state: delete the files in values/ whose names start with a lower epoch",
+        directory.display()
+    )]
+    LostEarlierStripe { directory: PathBuf, hash: Hash },
+    #[error(
         "{} holds a state of a forced recovery that this server has not joined; keep it, and choose another directory",
         .0.display()
     )]

@@ -26,6 +26,8 @@ const MARK_SUFFIX: &str = ".mark";
 const INDEX_DIRECTORY: &str = "versions";
 const INDEX_FILE: &str = "index";
 const INDEX_FORMAT: Format = Format::new("the index of a backup", 1);
+const EARLIER_STRIPES_FILE: &str = "earlier-stripes";
+const EARLIER_STRIPES_FORMAT: Format = Format::new("the earlier stripes of a backup", 1);
 
 /// Writes `mark` for the newest of `values`, which must be durable, and deletes the marks of all states but `values`.
 /// Returns the number of bytes written.
@@ -47,10 +49,29 @@ pub(super) fn find_transferred_state(directory: &Path) -> Result<Option<ValueNam
     Ok(list_marked_states(directory)?.into_iter().rfind(was_kept))
 }
 
-/// Lists the state marks and the index.
+/// Returns the stripes that the backup has stored for its states from before a forced recovery. Such a state may list
+/// others, whose loss was the reason for the recovery.
+pub(super) fn read_earlier_stripes(directory: &Path) -> BTreeSet<Hash> {
+    decode_checked_file(&get_earlier_stripes_path(directory), EARLIER_STRIPES_FORMAT).unwrap_or_default()
+}
+
+/// Must follow [`write_state_marks`]. Returns the number of bytes written.
+pub(super) fn write_earlier_stripes(directory: &Path, hashes: &BTreeSet<Hash>) -> Result<u64, FileError> {
+    let path = get_earlier_stripes_path(directory);
+    if hashes.is_empty() {
+        return files::remove_file_if_present(&path).map(|()| 0).map_err(FileError::wrap("delete", &path));
+    }
+    replace_if_changed(&path, &append_checksum(EARLIER_STRIPES_FORMAT.encode(hashes)))
+}
+
+fn get_earlier_stripes_path(directory: &Path) -> PathBuf {
+    directory.join(INDEX_DIRECTORY).join(EARLIER_STRIPES_FILE)
+}
+
+/// Lists the state marks, the index and the list of earlier stripes.
 pub(super) fn list_transfer_files(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
     let marks = list_marked_states(directory)?.into_iter().map(|name| get_mark_path(directory, name));
-    Ok(marks.chain([get_index_path(directory)]).collect())
+    Ok(marks.chain([get_index_path(directory), get_earlier_stripes_path(directory)]).collect())
 }
 
 fn list_marked_states(directory: &Path) -> Result<BTreeSet<ValueName>, FileError> {

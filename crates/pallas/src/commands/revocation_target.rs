@@ -31,6 +31,8 @@ struct KnownKey {
 #[derive(Default)]
 pub struct KnownKeys {
     keys: BTreeMap<PublicKey, KnownKey>,
+    /// For each used invitation's key, that of its device.
+    device_keys: BTreeMap<PublicKey, PublicKey>,
     /// Whether the site's format level makes a restarted server list an absent device under its first key.
     has_outdated_listings: bool,
 }
@@ -45,7 +47,7 @@ impl KnownKeys {
         }
         let Some(server) = server else { return Ok(known) };
         let target_key = parse_key(target);
-        let devices = server.find_devices(&target_key.map_or(target.to_owned(), |key| key.to_string()))?;
+        let mut devices = server.find_devices(&target_key.map_or(target.to_owned(), |key| key.to_string()))?;
         let status = server.get_status()?;
         known.has_outdated_listings = status.releases.format_level < FormatLevel::V0_4.0;
         let is_revoked = |key: &PublicKey| status.revoked_keys.contains(&key.to_string());
@@ -55,9 +57,13 @@ impl KnownKeys {
         {
             for Enrolment { name, invitation_key, device_key, position } in list_enrolments(server)? {
                 known.keys.remove(&invitation_key);
+                known.device_keys.insert(invitation_key, device_key);
                 let entry = known.insert_key(device_key, name, "device".to_owned());
                 (entry.is_revoked, entry.enrolment_position) = (is_revoked(&invitation_key), Some(position));
             }
+        }
+        if let Some(device_key) = target_key.and_then(|key| known.device_keys.get(&key)) {
+            devices = server.find_devices(&device_key.to_string())?;
         }
         for device in devices {
             let Some(key) = parse_key(&device.key) else { continue };
@@ -100,7 +106,10 @@ impl KnownKeys {
 
     /// Fails if an absent device is listed under `key`, but may have used a later credential that would stay valid.
     fn check_listing(&self, key: PublicKey) -> anyhow::Result<()> {
-        let Some(listed) = self.keys.get(&key).filter(|entry| entry.is_online == Some(false)) else { return Ok(()) };
+        let Some(listed) = self.keys.get(&self.get_device_key(key)).filter(|entry| entry.is_online == Some(false))
+        else {
+            return Ok(());
+        };
         let may_be_later = |entry: &KnownKey| {
             entry.enrolment_position > listed.enrolment_position || entry.is_issued_device && self.has_outdated_listings
         };
@@ -119,7 +128,20 @@ impl KnownKeys {
         Some(format_keys(self.iter_namesakes(key))).filter(|lines| !lines.is_empty())
     }
 
+    /// Returns whether no device is listed under `key`, while one with its name has joined under an unrevoked key since.
+    pub fn has_later_enrolment(&self, key: PublicKey) -> bool {
+        self.keys.get(&self.get_device_key(key)).is_some_and(|target| {
+            target.is_online.is_none()
+                && self.iter_namesakes(key).any(|(_, entry)| entry.enrolment_position > target.enrolment_position)
+        })
+    }
+
+    fn get_device_key(&self, key: PublicKey) -> PublicKey {
+        *self.device_keys.get(&key).unwrap_or(&key)
+    }
+
     fn iter_namesakes(&self, key: PublicKey) -> impl Iterator<Item = (&PublicKey, &KnownKey)> {
+        let key = self.get_device_key(key);
         let name = self.keys.get(&key).map(|entry| &entry.name);
         self.keys.iter().filter(move |(other, entry)| **other != key && Some(&entry.name) == name && !entry.is_revoked)
     }

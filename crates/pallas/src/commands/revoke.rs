@@ -61,6 +61,12 @@ impl RevokeArguments {
             None => println!("It takes effect when the site runs `pallas revoke --apply FILE --data-dir DIR`."),
         }
         if let Some(lines) = known_keys.format_namesakes(key) {
+            // The signer of a file has resolved the name without the site's enrolments.
+            anyhow::ensure!(
+                authority.is_some() || !known_keys.has_later_enrolment(key),
+                "a device of that name has joined with a later invitation, and still has access; if it is the one to be \
+                 blocked, revoke these keys too:{lines}"
+            );
             eprintln!("warning: these keys have the same name, and stay valid:{lines}");
         }
         Ok(())

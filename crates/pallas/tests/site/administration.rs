@@ -151,3 +151,25 @@ fn a_role_that_only_writes_resumes_an_upload_and_reads_nothing_of_it() {
     assert_eq!(phone.retry_get(path).0, 403);
     assert!(!phone.retry_get("/v1/changes").1.to_string().contains("surveys"));
 }
+
+#[test]
+fn an_applied_revocation_of_an_invitation_names_the_later_key_of_its_device() {
+    let (mut site, _primary, _devices) = Site::start(7);
+    site.issue_credential("administrator", "admin");
+    invite_devices(&site, FLEET, "name\nphone\n");
+    let mut phone = start_invited_device(&mut site, "phone");
+    phone.save_write("PUT", "stock/ors", &json!({}));
+    phone.kill();
+    invite_devices(&site, ADMINISTRATOR, "name\nphone\n");
+    phone.start();
+    phone.save_write("PUT", "stock/ors", &json!({}));
+    phone.kill();
+    site.run_command(&format!("revoke phone {FLEET} --output revocation.txt"));
+
+    site.assert_command_fails("revoke --apply revocation.txt --data-dir primary", "still has access");
+
+    site.run_command(&format!("revoke phone {ADMINISTRATOR} --data-dir primary"));
+    site.run_command("revoke --apply revocation.txt --data-dir primary");
+    phone.start();
+    assert_blocked(&phone);
+}

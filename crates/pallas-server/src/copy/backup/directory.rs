@@ -17,7 +17,7 @@ use crate::archive::StripeFiles;
 use crate::copy::backup_label::BackupLabel;
 use crate::copy::checked_file::{ReadError, read_checked_file};
 use crate::copy::high_water_mark::HighWaterMark;
-use crate::copy::transfer::{list_transfer_files, write_state_marks};
+use crate::copy::transfer::{list_transfer_files, read_earlier_stripes, write_earlier_stripes, write_state_marks};
 use crate::copy::value_directory::ValueDirectory;
 use crate::copy::value_file::ValueFile;
 use crate::copy::{CopyError, CopySnapshot, is_of_newest_branch, sync_directory};
@@ -100,6 +100,15 @@ impl<'a> BackupDirectory<'a> {
         self.remove_unlisted_stripes(snapshot)?;
         // The label says that the erased values are gone, so it follows the durable deletions.
         Ok(written_bytes + BackupLabel::new(&self.metadata, digest).write_durably(self.path)?)
+    }
+
+    /// Records the stripes that the states of earlier branches require. It omits those of `absent` that were never here.
+    /// Returns the number of bytes written.
+    pub fn record_earlier_stripes(&self, absent: &BTreeSet<Hash>) -> Result<u64, FileError> {
+        let (files, omitted) = (&self.values.values, absent - &read_earlier_stripes(self.path));
+        let earlier = files.iter().filter(|file| !is_of_newest_branch(file, files));
+        let hashes = earlier.flat_map(|file| file.summary.stripes.required.difference(&omitted));
+        write_earlier_stripes(self.path, &hashes.copied().collect())
     }
 
     /// Frees the space of the checkpoints, and of stripes from failed updates that `snapshot` does not list.

@@ -319,3 +319,38 @@ fn a_damaged_backup_of_another_history_is_not_replaced() {
     fixture.seal_stripes([2]);
     assert!(matches!(fixture.update_backup(), Err(CopyError::OtherHistory(_))));
 }
+
+#[test]
+fn the_loss_of_a_stripe_of_an_earlier_branch_fails_the_verification_and_a_copy() {
+    let mut fixture = Fixture::new();
+    fixture.seal_and_back_up([1]);
+    fixture.value.summary.version.epoch.generation = 1;
+    fixture.seal_and_back_up([2]);
+    let (path, copy) = (get_stripe_path(&fixture.backup, 1), fixture.root.path().join("copy"));
+    let write_copy = || BackupWriter::new(&fixture.backup, &copy, Trigger::Command).copy_stopped_server();
+    let stripe = fs::read(&path).unwrap();
+
+    fs::remove_file(&path).unwrap();
+    fixture.update_backup().unwrap();
+
+    for result in [verify_backup(&fixture.backup), write_copy(), verify_backup(&copy)] {
+        assert!(result.unwrap_err().to_string().contains("from before a forced recovery"));
+    }
+    fs::write(path, stripe).unwrap();
+    write_copy().unwrap();
+    assert_eq!([&fixture.backup, &copy].map(|directory| get_verified_position(directory)), [2, 2]);
+}
+
+#[test]
+fn a_backup_verifies_without_a_stripe_that_was_lost_before_the_forced_recovery() {
+    let mut fixture = Fixture::new();
+    fixture.seal_stripes([1]);
+    fixture.store_value();
+    fixture.value.summary.version.epoch.generation = 1;
+    fixture.seal_stripes([2]);
+    fixture.store_value();
+
+    fixture.back_up_stopped_server().unwrap();
+
+    assert_eq!(verify_backup(&fixture.backup).unwrap().earlier_state_count, 1);
+}

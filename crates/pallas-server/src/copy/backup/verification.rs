@@ -9,7 +9,7 @@ use pallas_net::files::FileError;
 use super::{BackupSummary, lock_for_reading};
 use crate::archive::StripeFiles;
 use crate::copy::checked_file::{ReadError, read_checked_file};
-use crate::copy::transfer::list_transfer_files;
+use crate::copy::transfer::{list_transfer_files, read_earlier_stripes};
 use crate::copy::{CopyError, CopySnapshot, backup_label, list_stripes};
 
 /// Checks every small file of the backup in `directory` by its checksum, every stripe of a value by its hash, and that the
@@ -19,7 +19,8 @@ pub fn verify_backup(directory: &Path) -> Result<BackupSummary, CopyError> {
     let snapshot = CopySnapshot::read_directory(directory, None)?;
     let (stripes, present) = (StripeFiles::open_seed(directory), list_stripes(directory)?);
     let (mut intact, mut damaged) = (BTreeSet::new(), None);
-    for &hash in present.intersection(&snapshot.list_retained_stripes()) {
+    let retained = snapshot.list_retained_stripes();
+    for &hash in present.intersection(&retained) {
         match stripes.verify_on_disk(hash) {
             Ok(true) => _ = intact.insert(hash),
             Err(error) if error.kind() != ErrorKind::NotFound => {
@@ -50,9 +51,13 @@ pub fn verify_backup(directory: &Path) -> Result<BackupSummary, CopyError> {
             Ok(_) | Err(ReadError::Missing) => {}
         }
     }
+    let newest = newest?;
+    if let Some(&hash) = (&retained - &intact).intersection(&read_earlier_stripes(directory)).next() {
+        return Err(CopyError::LostEarlierStripe { directory: directory.into(), hash });
+    }
     Ok(BackupSummary {
         is_partial_transfer: snapshot.is_partial_transfer,
         earlier_state_count: snapshot.count_earlier_states(),
-        ..BackupSummary::new(newest?)
+        ..BackupSummary::new(newest)
     })
 }

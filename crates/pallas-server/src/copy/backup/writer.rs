@@ -15,6 +15,7 @@ use super::destination::{Destination, Trigger, record_backup_time};
 use super::directory::BackupDirectory;
 use super::stripe_checks::StripeChecks;
 use crate::archive::StripeFiles;
+use crate::copy::transfer::read_earlier_stripes;
 use crate::copy::{CopyError, CopyGap, CopySnapshot, count_earlier_states};
 
 /// How long a running server may take to pull one of its damaged stripes from the devices.
@@ -107,7 +108,12 @@ impl<'a> BackupWriter<'a> {
             return Err(CopyError::DamagedStripe { directory: self.data_directory.into(), hash });
         }
         self.written_bytes += backup.commit_state(snapshot, &self.unavailable_stripes)?;
-        Ok(())
+        let absent = &self.unavailable_stripes - &read_earlier_stripes(self.data_directory);
+        self.written_bytes += backup.record_earlier_stripes(&absent)?;
+        match self.unavailable_stripes.difference(&absent).next() {
+            Some(&hash) => Err(CopyError::LostEarlierStripe { directory: self.data_directory.into(), hash }),
+            None => Ok(()),
+        }
     }
 
     /// Copies each stripe of `listed` that is not intact in `backup`, if the server has it.
