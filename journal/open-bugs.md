@@ -12,13 +12,9 @@ these by reading, and none has a test.
   preallocated reserve for that.
 - `check` cannot see a spare that is off, nor silent damage before an audit ([status-limits.md](status-limits.md)).
 - A large upload can take the unreserved space, so that a growing subscription is dropped. A resumable upload has no abort.
-- A photo is never imported if a device edits its record between an interruption and the resumption. The import lists it.
-- A history that continues an imported one can erase the bytes of a photo that stays listed.
 - A returning voter before 0.4 whose vote a commit needs still replaces its older register value.
 - Writes that already wait on the server when a second copy of a disk image first writes can overwrite it with no conflict. A snapshot of a running process is not detected.
-- `revoke NAME` refuses an absent device whose name also has an unused credential, which stops the case `replacement_phone_erases_pending_photo` in its setup.
 - An upgrade can change the outcomes that 0.3.0 salvaged from a branch without sealed writes.
-- A record that a salvaged marker spares also keeps what uninformed devices wrote to it after the recovery.
 - A device that took part in a forced recovery does not wait for its own saved write.
 - `salvaged_attachment_conflict` blocked once in five runs on an overloaded machine.
 - With a full outbox, a subscription still stops if the oldest write waits for it. An own pending attachment shows again offline if another device's deletion of its record is evicted.
@@ -26,8 +22,7 @@ these by reading, and none has a test.
 - A change stream that is reopened after a forced recovery may skip changes.
 - An old disk of less than twice the history's size may block a rebuild. A standby's failing prefetch may not show in its status.
 - A fork's later enrolment may take an invitation from its earlier owner.
-- With `--generate-ids`, `log.csv.001` imports as new records after an upgrade from 0.2.0 or 0.3.0.
 
-[Four bugs of the salvage](open-salvage-bugs.md) have known causes. Time slots settle six of the seven known seeds with hidden stations, but are [not in the product](uplink-slots.md).
+Time slots settle six of the seven known seeds with hidden stations, but are [not in the product](uplink-slots.md).
 
 Gaps in the checks: the simulator treats keyless markers as equivalent. The answers model does not check the value of `edit_position`.
