@@ -9,4 +9,8 @@
 - **Rejected:** to erase the whole record and put the later value back. The survey would erase the later photo.
 - **Tests:** `a_record_with_an_informed_write_keeps_no_erased_or_uninformed_value`, the test after it, and `recovery/spared_record_keeps_erased_value.py`.
   The simulator now requires that a salvaged marker erases the earlier values, with or without its deletion.
+- **The same kind,** found by reading: devices kept their cached copies of such a record, and an offline device could write its copy back.
+  A device now fetches each copy whose version is erased, and the server filters an uninformed write that follows a read of such a version.
+  The tests are `a_copy_whose_version_is_erased_by_position_is_dropped` and `a_write_to_a_retained_record_loses_its_value_if_its_author_knew_only_an_erased_version`.
+  A phone before 0.4 keeps its copy until it reads the record again.
 - **Cost:** a few queries for each erased record of a salvage.

@@ -8,5 +8,7 @@
   stays as it is.
 - **Rejected:** keeping the logged outcome whenever earlier origins are missing. Batches that return before their stripes need the evaluation.
 - **Test:** `the_batches_that_a_release_without_origins_has_salvaged_stay_as_they_are`.
-- **Not changed:** if the branch had no sealed write of its own, the evaluation is complete. An upgraded server then gives its batches their true
-  outcomes, also where 0.3.0 had logged others.
+- **The rest,** which a model found by reading: if the branch had no sealed write, an upgraded server still applied a write that 0.3.0 had listed
+  as a conflict, and that staff may have repeated. After a forced recovery, a server now logs one start record ahead of its first write. The batch
+  writes before it stay as they are. Its test is `an_upgrade_applies_no_write_that_an_earlier_release_has_logged_as_a_conflict`.
+- **Cost:** one position of the log.

@@ -120,11 +120,12 @@ impl Client {
     ) -> Result<(), StorageError> {
         let QueryResult::Entries(page) = observation.result else { return Ok(()) };
         let mut positions: BTreeMap<String, WritePosition> = BTreeMap::new();
+        let mut erased_versions = BTreeSet::new();
         for entry in page.items.iter().filter(|entry| entry.operation == Operation::Put && entry.outcome.is_effective())
         {
-            let digests =
-                serde_json::from_slice::<ErasureMarker>(&entry.value).into_iter().flat_map(|marker| marker.key_digests);
-            positions.extend(digests.map(|digest| (digest, entry.position)));
+            let Ok(marker) = serde_json::from_slice::<ErasureMarker>(&entry.value) else { continue };
+            positions.extend(marker.key_digests.into_iter().map(|digest| (digest, entry.position)));
+            erased_versions.extend(marker.erased_positions);
         }
         let find_marker = |key: &RecordKey| positions.get(&compute_key_digest(key)).copied();
         let mut keys = BTreeSet::new();
@@ -143,7 +144,8 @@ impl Client {
         keys.extend(self.cache.find_keys(storage, |entry| {
             // An index subscription on a server of 0.3 advances the snapshot of an erased copy.
             let position = entry.snapshot.position.min(entry.state.version().unwrap_or(entry.snapshot.position));
-            entry.state.value().is_some() && Some(position) < find_marker(&entry.key)
+            let is_erased_alone = entry.state.version().is_some_and(|version| erased_versions.contains(&version));
+            entry.state.value().is_some() && (Some(position) < find_marker(&entry.key) || is_erased_alone)
         })?);
         // Only a page that has made no progress waits for `RETRY_INTERVAL`.
         if keys != self.erasure_poll.outdated_keys || keys.is_empty() && (page.next.is_some() || !page.items.is_empty())

@@ -70,6 +70,25 @@ fn has_offline_value(fixture: &mut Fixture, id: &str) -> bool {
 }
 
 #[test]
+fn a_copy_whose_version_is_erased_by_position_is_dropped() {
+    let mut fixture = Fixture::create_online();
+    fixture.server.save_change(create_change("1", Put, json!({"note": "secret"})));
+    fixture.read_record("1").unwrap();
+    let marker = ErasureMarker {
+        erased_positions: vec![fixture.server.get_position()],
+        ..ErasureMarker::new(ErasureReason::Record)
+    };
+    fixture.server.save_change(create_change("1", Delete, Value::Null));
+    let marker_key = RecordKey { collection: ERASURE_COLLECTION.into(), id: "1".into() };
+    fixture.server.save_change(Change::new(marker_key, Put, marker.encode()));
+
+    announce_erasures(&mut fixture);
+    fixture.exchange_messages();
+
+    assert!(!has_offline_value(&mut fixture, "1"));
+}
+
+#[test]
 fn an_answer_that_an_erasure_has_overtaken_is_not_cached() {
     let mut fixture = Fixture::create_online();
     fixture.server.save_change(create_change("1", Put, json!({"note": "secret"})));

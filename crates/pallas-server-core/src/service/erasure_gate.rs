@@ -147,6 +147,7 @@ impl ErasureGate {
         let Source::Device(connection) = source else { return false };
         let mut erasures = write.changes.iter().filter_map(|change| Some((change, self.filter.find_erasure(change)?)));
         erasures.any(|(change, erasure)| {
+            let erasure = &self.filter.index.resolve_erasure(erasure, change.read_version.or(change.if_version));
             let author = self.authors.entry(connection).or_default();
             let is_in_old_backlog = self.backlogs.precedes_marker(connection, write.id, erasure.position);
             match author.knows_erasure((write.id, write.time_ms), change, erasure, is_in_old_backlog) {
@@ -174,9 +175,11 @@ impl ErasureGate {
             self.unapplied_writes.push(admitted.write.clone());
             return false;
         }
+        let index = self.filter.index.clone();
         let is_filtered = self.filter.filter_write(admitted, |change, erasure| match source {
             _ if Mutation::NoErasureFilter.is_enabled() => true,
             Source::Device(connection) => self.authors.get(&connection).is_some_and(|author| {
+                let erasure = &index.resolve_erasure(erasure, change.read_version.or(change.if_version));
                 let is_in_old_backlog = self.backlogs.precedes_marker(connection, id, erasure.position);
                 author.knows_erasure((id, time_ms), change, erasure, is_in_old_backlog).unwrap_or(false)
             }),
@@ -236,7 +239,7 @@ mod tests {
     use pallas_codec::signing::PublicKey;
     use pallas_wire::client_message::{ClientRequest, ReadRequest};
     use pallas_wire::collection::ERASURE_COLLECTION;
-    use pallas_wire::erasure::ErasureReason;
+    use pallas_wire::erasure::{ErasureReason, compute_key_digest};
     use pallas_wire::identity::Role;
     use pallas_wire::query::{ChangeFilter, Query};
     use pallas_wire::record::append_writes;
@@ -267,6 +270,29 @@ mod tests {
             }
 
             assert!(gate.poll_confirmation(connection, position));
+        }
+    }
+
+    #[test]
+    fn a_write_to_a_retained_record_loses_its_value_if_its_author_knew_only_an_erased_version() {
+        let (key, connection) = (RecordKey { collection: "patients".into(), id: "1".into() }, ConnectionId(1));
+        let (retained_digests, erased_positions) = (vec![compute_key_digest(&key)], vec![WritePosition(1)]);
+        let marker = ErasureMarker { retained_digests, erased_positions, ..ErasureMarker::new(ErasureReason::Record) };
+        let mut index = ErasureIndex::default();
+        index.insert_marker(&marker, WritePosition(5), create_write(0, 0, Vec::new()).write.id, 0);
+        for (read_version, known_position, is_erased) in [(1, 0, true), (1, 5, false), (2, 0, false)] {
+            let change = Change {
+                read_version: Some(WritePosition(read_version)),
+                ..Change::new(key.clone(), Operation::Put, "{}")
+            };
+            let (mut gate, mut admitted) = (ErasureGate::new(index.clone()), create_write(1, 0, vec![change]));
+            let known = BranchPosition { branch: 1, position: WritePosition(known_position) };
+            let answer = Some((admitted.write.id, Some((known, WritePosition(u64::MAX)))));
+            gate.authors.insert(connection, Author { answer, ..Author::default() });
+
+            gate.filter_write(Source::Device(connection), &mut admitted);
+
+            assert_eq!(admitted.write.changes[0].value.is_empty(), is_erased);
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Outcome, RecordKey, WriteId};
-use pallas_wire::attachment::{Attachment, AttachmentKey};
+use pallas_wire::attachment::{Attachment, AttachmentKey, create_descriptor_prefix};
 use pallas_wire::collection::{CHUNK_COLLECTION, ERASURE_COLLECTION, ORIGIN_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use pallas_wire::erasure::ErasureMarker;
 use pallas_wire::ids::BranchId;
@@ -59,7 +59,10 @@ fn list_conflicting_ids(site: &RecoveredSite<'_>, branch: &Branch) -> BTreeSet<S
             key.collection == RESOLVED_CONFLICT_COLLECTION && entry.position.0.to_string() == key.id
         };
         let key = branch_entries.iter().find(is_resolved).map_or(key, |entry| &entry.key);
-        RECORD_IDS.into_iter().find(|&id| key.id.split('\0').any(|part| part == id)).map(str::to_owned)
+        RECORD_IDS
+            .into_iter()
+            .find(|&id| key.id == id || key.id.starts_with(&create_descriptor_prefix(COLLECTION, id)))
+            .map(str::to_owned)
     };
     let corrected_effects = read_corrected_effects(&site.log);
     let batches = branch_entries.chunk_by(|left, right| left.write_id == right.write_id).filter(|batch| {
@@ -126,8 +129,7 @@ fn has_listed_upload(log: &Log, id: &str) -> bool {
     let markers = log.list_entries(Some(ERASURE_COLLECTION)).into_iter();
     let markers = markers.filter_map(|entry| ErasureMarker::parse(&entry.key, entry.operation, &entry.value));
     let positions = BTreeSet::from_iter(markers.flat_map(|marker| marker.listed_uploads));
-    let entries =
-        log.list_entries(Some(CHUNK_COLLECTION)).into_iter().filter(|entry| positions.contains(&entry.position));
+    let entries = log.list_entries(None).into_iter().filter(|entry| positions.contains(&entry.position));
     entries.filter_map(|entry| Attachment::parse(&entry.key, &entry.value)).any(|upload| {
         let key = upload.key.create_descriptor_key();
         let listed = log.find_record(&key).and_then(|record| Attachment::parse(&key, &record.value));

@@ -44,6 +44,11 @@ fn a_repeated_salvage_logs_no_further_marker() {
     assert_eq!(list_failed_seeds([914000748]), [0; 0]);
 }
 
+#[test]
+fn a_repeated_salvage_logs_no_change_that_a_retained_marker_has_removed() {
+    assert_eq!(list_failed_seeds([917000694]), [0; 0]);
+}
+
 fn list_failed_seeds(seeds: impl IntoIterator<Item = u64>) -> Vec<u64> {
     let fails = |&seed: &u64| {
         let run_seed = |has_own_writes| {

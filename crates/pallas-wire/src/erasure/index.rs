@@ -100,6 +100,14 @@ impl ErasureIndex {
         self.erased_entries.contains_key(&position)
     }
 
+    /// Returns the `erasure` of a record as it applies to an author who last read `version`. One that has retained the record
+    /// applies in full if that version is erased.
+    pub fn resolve_erasure(&self, erasure: &Erasure, version: Option<WritePosition>) -> Erasure {
+        let marker_position =
+            version.and_then(|version| self.erased_entries.get(&version)).filter(|_| erasure.position.0 == 0);
+        Erasure { position: marker_position.copied().unwrap_or(erasure.position), ..erasure.clone() }
+    }
+
     pub fn has_entries_erased_alone(&self) -> bool {
         !self.erased_entries.is_empty()
     }

@@ -38,6 +38,14 @@ impl Annotation for BatchEffect {
     const ID_PREFIX: &str = "effects/";
 }
 
+/// Precedes the writes that a server from 0.4 on admits after a forced recovery. The log has it once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OriginStart;
+
+impl Annotation for OriginStart {
+    const ID_PREFIX: &str = "start/";
+}
+
 /// The value of a record must be an object.
 #[derive(Default, Serialize, Deserialize)]
 struct AnnotationList<Items> {

@@ -17,6 +17,7 @@ use super::write_ids::derive_write_id;
 impl Replay {
     pub(super) fn record_incoming_writes(&mut self, run_query: QueryRunner<'_>) -> Result<(), QueryFailure> {
         self.origins.read_new_lists(run_query)?;
+        self.origin_start.read_new_lists(run_query)?;
         // A new origin turns a rival into a write of the branch.
         self.records.clear();
         let (incoming, mut missing) = (std::mem::take(&mut self.incoming), Vec::new());
@@ -81,7 +82,7 @@ impl Replay {
         if receipt.is_some_and(|receipt| receipt.outcome == Outcome::Lost) {
             return Ok(());
         }
-        if receipt.is_some() && self.is_salvaged_by_earlier_release(salvaged) {
+        if receipt.is_some_and(|receipt| self.is_salvaged_by_earlier_release(salvaged, receipt)) {
             return Ok(());
         }
         if receipt.is_none_or(|receipt| receipt.position > self.fork.position) {
@@ -98,10 +99,11 @@ impl Replay {
         Ok(())
     }
 
-    /// Releases before 0.4 logged no origins. Without those of the sealed writes, no outcome of the logged batch write
-    /// `salvaged` can be evaluated, so it stays as it is.
-    fn is_salvaged_by_earlier_release(&self, salvaged: &SalvagedWrite) -> bool {
-        self.has_finished_source
+    /// Releases before 0.4 logged no origins. A batch write that one of them has logged with `receipt` keeps its outcome,
+    /// which apps may have acted on.
+    fn is_salvaged_by_earlier_release(&self, salvaged: &SalvagedWrite, receipt: Receipt) -> bool {
+        (self.has_finished_source
+            || self.fork.position < receipt.position && receipt.position < self.origin_start.cursor)
             && !self.origins.has_sealed_origin
             && salvaged.is_unsealed()
             && salvaged.list_change_ids().into_iter().all(|id| self.origins.find_origin(id).is_none())
@@ -198,7 +200,13 @@ impl Replay {
         let Some(entry) = logged else {
             // Otherwise an earlier replay has omitted the change because of the erasure.
             let salvage_period = self.fork.position.min(origin.rank.position)..receipt.position;
-            return is_allowed || !salvage_period.contains(&erasure.position);
+            let is_retained = erasure.position == WritePosition(0);
+            return is_allowed
+                || if is_retained {
+                    self.knows_erasure(origin.rank, i64::MAX, erasure)
+                } else {
+                    !salvage_period.contains(&erasure.position)
+                };
         };
         is_allowed && !change.value.is_empty() && (entry.value.is_empty() || entry.position < erasure.position)
     }

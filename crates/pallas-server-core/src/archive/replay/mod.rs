@@ -42,7 +42,7 @@ use pallas_wire::register::fork::Fork;
 use pallas_wire::write::AdmittedWrite;
 pub(crate) use pallas_wire::write::UNMATCHED_VERSION;
 
-use self::annotations::Annotations;
+use self::annotations::{Annotations, OriginStart};
 pub use self::annotations::{UnconditionalEdit, create_annotation_write};
 use self::guards::RecordState;
 use self::origins::{Origins, Rank};
@@ -84,6 +84,7 @@ pub struct Replay {
     /// Those of all markers.
     listed_uploads: BTreeSet<WritePosition>,
     informed_writes: Annotations<Vec<InformedWrites>>,
+    origin_start: Annotations<Vec<OriginStart>>,
     batch_effects: Annotations<BTreeMap<(BranchId, WriteId), bool>>,
     unconditional_edits: Annotations<BTreeSet<UnconditionalEdit>>,
 }
@@ -91,6 +92,11 @@ pub struct Replay {
 impl Replay {
     pub fn new(fork: Fork, format_level: FormatLevel) -> Self {
         Self { fork, format_level, origins: Origins::new(fork), ..Self::default() }
+    }
+
+    /// Returns the write that ends the part of the log which an earlier release may have salvaged.
+    pub fn create_start_write() -> Option<AdmittedWrite> {
+        create_annotation_write(&[OriginStart])
     }
 
     /// Adds `writes`, which are in the order of the branch.

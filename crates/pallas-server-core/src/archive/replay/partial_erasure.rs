@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition};
 use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::{CHUNK_COLLECTION, ERASURE_COLLECTION, is_reserved_collection};
-use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason, InformedWrites};
 use pallas_wire::write::{AdmittedWrite, Change};
 
@@ -167,15 +166,15 @@ impl Replay {
         vec![self.create_correction(vec![change], history.get_last_time_ms(), history.get_last_position())]
     }
 
-    /// A server before 0.4 cannot replay an effective edit of an erased value. So below format level 4, this adds those
-    /// edits to `erased_indexes`, and returns the writes that first log them again, as conflicts.
+    /// Adds the effective edits of erased values to `erased_indexes`, and returns the writes that first log them again, as
+    /// conflicts. Their versions of the record have those values, and a server before 0.4 could not replay them.
     fn repeat_dependent_edits(
         &mut self,
         history: &KeyHistory,
         erased_indexes: &mut BTreeSet<usize>,
     ) -> Vec<AdmittedWrite> {
         let (mut edits, mut is_erased) = (Vec::new(), false);
-        for &index in history.actual.applied_indexes.iter().filter(|_| self.format_level < FormatLevel::V0_4) {
+        for &index in &history.actual.applied_indexes {
             let entry = &history.entries[index].entry;
             if is_erased && is_edit(entry.operation) && erased_indexes.insert(index) {
                 edits.push(entry.clone());

@@ -65,7 +65,7 @@ fn sealed_writes_and_outboxes_survive_and_returning_holders_supply_the_rest() {
 
     cluster.devices[survivors[0]].offer_write(&in_outbox);
     cluster.run_for_seconds(1);
-    assert_eq!(cluster.get_log(spare), [sealed.id, in_outbox.id]);
+    assert_eq!(list_issued_writes(&cluster, spare), [sealed.id, in_outbox.id]);
     let report = cluster.get_status(spare).forced_recoveries.remove(0);
     assert_eq!((report.restore_point.0, report.excluded_devices.len()), (1, flooded.len()));
     assert_eq!(report.salvage_devices.len(), holders.len());
@@ -97,7 +97,7 @@ fn a_lost_predecessor_is_waived_and_still_logged_once_if_it_turns_up() {
         cluster.run_for_seconds(1);
     }
 
-    assert_eq!(cluster.get_log(spare), [successor.id, lost.id]);
+    assert_eq!(list_issued_writes(&cluster, spare), [successor.id, lost.id]);
 }
 
 #[test]
@@ -131,7 +131,7 @@ fn returned_voters_cannot_carry_the_old_value_into_the_new_generation() {
     assert_eq!(cluster.get_state(next_spare), Electing);
     cluster.connect_devices(next_spare, &survivors[1..]);
     cluster.wait_for_state(next_spare, Serving);
-    assert_eq!(cluster.get_log(next_spare), [write.id]);
+    assert_eq!(list_issued_writes(&cluster, next_spare), [write.id]);
 }
 
 #[test]
@@ -161,7 +161,7 @@ fn a_second_order_rolls_back_to_an_older_value_if_the_manifest_root_is_lost() {
     }
 
     assert_eq!(cluster.get_state(spare), Serving);
-    assert_eq!(cluster.get_log(spare), [evening_write.id]);
+    assert_eq!(list_issued_writes(&cluster, spare), [evening_write.id]);
     assert_eq!(cluster.get_status(spare).forced_recoveries[0].restore_point.0, 1);
 }
 
@@ -222,7 +222,7 @@ fn returning_devices_keep_their_value_until_they_hold_the_newer_manifest() {
 
     let spare = force_recovery(&mut cluster, &survivors);
 
-    assert_eq!(cluster.get_log(spare), [evening_write.id]);
+    assert_eq!(list_issued_writes(&cluster, spare), [evening_write.id]);
 }
 
 #[test]
@@ -265,7 +265,7 @@ fn an_order_keeps_the_batches_of_excluded_holders_that_have_reconnected() {
     cluster.wait_for_state(spare, Serving);
 
     assert_eq!(cluster.get_status(spare).forced_recoveries[0].restore_point.0, 1);
-    assert_eq!(cluster.get_log(spare), [write.id]);
+    assert_eq!(list_issued_writes(&cluster, spare), [write.id]);
 }
 
 #[test]
@@ -305,5 +305,5 @@ fn a_spare_under_an_order_deletes_its_own_abandoned_copies() {
     survivors[4..6].iter().for_each(|&index| cluster.devices[index].limit_free_space(100_000));
 
     cluster.wait_for_state(spare, Serving);
-    assert_eq!(cluster.get_log(spare), [write.id]);
+    assert_eq!(list_issued_writes(&cluster, spare), [write.id]);
 }

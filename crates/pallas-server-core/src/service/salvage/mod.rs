@@ -18,7 +18,7 @@ use pallas_wire::write::Receipt;
 
 use self::tail_source::{TailSource, list_tails};
 use super::admission::Admission;
-use crate::archive::Salvager;
+use crate::archive::{Replay, Salvager};
 use crate::context::Context;
 use crate::effect::Source;
 use crate::membership::roster::Roster;
@@ -37,6 +37,7 @@ pub struct Salvage {
     /// The states of other branches in the committed value.
     states: Vec<Branch>,
     has_loss_report: bool,
+    has_queued_start_write: bool,
     has_unfinished_fork: bool,
     branch_found_at: Instant,
     current_plan: Option<u64>,
@@ -135,6 +136,9 @@ impl Salvage {
     }
 
     pub fn admit_planned_writes(&mut self, context: &mut Context, admission: &mut Admission) {
+        if self.has_loss_report && !std::mem::replace(&mut self.has_queued_start_write, true) {
+            admission.push_recovered(Source::Erasure, Vec::from_iter(Replay::create_start_write()));
+        }
         for write_id in std::mem::take(&mut admission.informed_outboxes.rejected_markers) {
             update_salvager(context, |salvager| salvager.cancel_write(write_id));
         }

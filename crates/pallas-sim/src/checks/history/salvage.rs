@@ -135,16 +135,19 @@ impl History {
                     after.and_then(|after| after.checked_sub(own_sum)).is_some_and(|rest| is_derivable(&others, rest))
                 }
             };
-            let mut is_kept = keeps_own_writes(&sources);
-            // A marker covers the own writes up to the first that knew of it, or of a later record.
+            let (mut is_kept, mut replaced_put) = (keeps_own_writes(&sources), None);
+            // Up to a later creation, the own writes lose their effect: also an informed edit has no record then.
             for entry in covered {
                 if is_kept {
                     break;
                 }
                 sources.retain(|source| source.position != entry.position);
                 is_kept = keeps_own_writes(&sources);
-                replaced_positions.extend((!entry.value.is_empty()).then_some((branch, entry.position)));
+                if entry.operation == Operation::Put && entry.outcome.is_effective() {
+                    replaced_put = Some((branch, entry.position));
+                }
             }
+            replaced_positions.extend(replaced_put);
             let description = format_args!("the correction {id:?} replaces {before:?} by {after:?}, after {sources:?}");
             environment.require(Check::Rule("F5"), is_kept, description);
         }

@@ -317,6 +317,23 @@ fn the_batches_that_a_release_without_origins_has_salvaged_stay_as_they_are() {
 }
 
 #[test]
+fn an_upgrade_applies_no_write_that_an_earlier_release_has_logged_as_a_conflict() {
+    for is_logged_before_upgrade in [true, false] {
+        let mut site = Site::with_count(100);
+        let batch = site.save_in_branch("ben", vec![create_change("1", Increment, r#"{"count":-30}"#)]);
+        let mut writes = [Replay::create_start_write().unwrap(), batch.admitted.clone()];
+        writes[1].write.changes[0].if_version = Some(WritePosition(0));
+        writes.rotate_left(is_logged_before_upgrade.into());
+        site.log.append_writes(&writes);
+
+        site.salvage_source(vec![batch]);
+
+        let expected_count = if is_logged_before_upgrade { 100 } else { 70 };
+        assert_eq!(site.log.read_value(create_key("1")).unwrap(), format!(r#"{{"count":{expected_count}}}"#));
+    }
+}
+
+#[test]
 fn a_guarded_batch_that_both_branches_have_takes_effect_once() {
     let mut site = Site::with_count(100);
     let creation = Change { if_version: Some(WritePosition(0)), ..create_change("2", Put, "{}") };

@@ -49,12 +49,11 @@ impl Replay {
                 ATTACHMENT_COLLECTION => self.covers_descriptor(run_query, &key, &keys)?,
                 CHUNK_COLLECTION if is_progress_key(&key) => match marker.reason {
                     ErasureReason::Record => true,
-                    ErasureReason::DeletedAttachments if is_upload_listed(run_query, &key)? => {
-                        let progress = read_history(run_query, &key, WritePosition(0))?.pop();
-                        marker.listed_uploads.extend(progress.map(|entry| entry.position));
-                        false
+                    ErasureReason::DeletedAttachments => {
+                        let position = find_listing_position(run_query, &key)?;
+                        marker.listed_uploads.extend(position);
+                        position.is_none()
                     }
-                    ErasureReason::DeletedAttachments => true,
                     // Nobody ordered it, and the upload may yet be finished in this log. Its own sweep decides.
                     ErasureReason::AbandonedUploads => false,
                 },
@@ -96,18 +95,20 @@ impl Replay {
     pub(super) fn plan_omitted_uploads(&self, run_query: QueryRunner<'_>) -> Result<Vec<AdmittedWrite>, QueryFailure> {
         let mut planned = Vec::new();
         for &position in &self.listed_uploads {
-            let Some(progress) = find_entry(run_query, position)? else { continue };
-            let Some(Attachment { key, .. }) = Attachment::parse(&progress.key, &progress.value) else { continue };
-            let mut is_kept = is_upload_listed(run_query, &progress.key)?;
+            let Some(descriptor) = find_entry(run_query, position)? else { continue };
+            let Some(attachment) = Attachment::parse(&descriptor.key, &descriptor.value) else { continue };
+            let (upload, key) = (attachment.create_progress_key(), attachment.key);
+            let mut is_kept = self.erasures.index.find_erasure(&upload).is_some()
+                || find_listing_position(run_query, &upload)?.is_some();
             // Nobody has ordered the erasure of what this log has removed.
             for key in [key.create_record_key(), key.create_descriptor_key()] {
                 is_kept = is_kept
                     || self.read_key_entries(run_query, &key, self.fork.position)?.iter().any(KeyEntry::is_rival);
             }
             if !is_kept {
-                let id = generate_write_id(self.fork.branch, progress.key.id.as_bytes()).producer.to_string();
-                let changes = ErasureMarker::create_changes(id, ErasureReason::DeletedAttachments, &[progress.key]);
-                planned.push(self.create_correction(changes, progress.time_ms, position));
+                let id = generate_write_id(self.fork.branch, upload.id.as_bytes()).producer.to_string();
+                let changes = ErasureMarker::create_changes(id, ErasureReason::DeletedAttachments, &[upload]);
+                planned.push(self.create_correction(changes, descriptor.time_ms, position));
             }
         }
         Ok(planned)
@@ -151,8 +152,11 @@ impl Replay {
     }
 }
 
-/// Returns whether a current attachment consists of the upload with the progress key `upload`.
-fn is_upload_listed(run_query: QueryRunner<'_>, upload: &RecordKey) -> Result<bool, QueryFailure> {
+/// Returns the position of the descriptor of a current attachment that consists of the upload with the progress key `upload`.
+fn find_listing_position(
+    run_query: QueryRunner<'_>,
+    upload: &RecordKey,
+) -> Result<Option<WritePosition>, QueryFailure> {
     let first_chunk = RecordKey { id: format!("{}/0", upload.id), ..upload.clone() };
     let history = read_history(run_query, upload, WritePosition(0))?;
     let prefix = match history.iter().rfind(|entry| entry.outcome.is_effective()) {
@@ -162,6 +166,10 @@ fn is_upload_listed(run_query: QueryRunner<'_>, upload: &RecordKey) -> Result<bo
         // An imported upload has no progress record that names its descriptor.
         None => find_record(run_query, &first_chunk)?.map(|_| format!("{}\0", get_owning_collection(upload))),
     };
-    let Some(prefix) = prefix else { return Ok(false) };
-    Ok(list_attachments(run_query, &prefix)?.iter().any(|attachment| attachment.create_progress_key() == *upload))
+    let Some(prefix) = prefix else { return Ok(None) };
+    let mut attachments = list_attachments(run_query, &prefix)?.into_iter();
+    let Some(listed) = attachments.find(|attachment| attachment.create_progress_key() == *upload) else {
+        return Ok(None);
+    };
+    Ok(find_record(run_query, &listed.key.create_descriptor_key())?.map(|record| record.version))
 }

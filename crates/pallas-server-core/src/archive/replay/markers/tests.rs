@@ -130,6 +130,22 @@ fn a_salvaged_erasure_of_deleted_attachments_keeps_a_listed_photo() {
 }
 
 #[test]
+fn an_imported_photo_is_erased_if_its_deletion_returns_after_its_marker() {
+    let mut log = TestLog::default();
+    log.save_change("1", Put, "{}");
+    log.import_photo("old");
+    let (mut branch, fork_position) = (log.clone(), log.get_position());
+    branch.save_change("1", Delete, "");
+    branch.erase_target(&ErasureTarget::DeletedAttachments { min_age: Duration::ZERO });
+    let markers = read_stripes(&branch, fork_position.0 + 2..=branch.get_position().0);
+
+    salvage_source(&mut log, fork_position, markers, FormatLevel::CURRENT);
+    salvage_branch(&mut log, &branch, fork_position);
+
+    assert!(!log.has_text("bytes of old"));
+}
+
+#[test]
 fn a_salvaged_sweep_keeps_an_upload_that_this_log_has_finished() {
     let (mut log, mut branch, fork_position) = create_fork();
     let photo = create_photo("old");
@@ -339,7 +355,7 @@ fn a_write_after_an_informed_creation_stays_unless_it_has_overwritten_it() {
 
 /// Release 0.3 fails to replay an effective edit of a record whose earlier entries are erased.
 #[test]
-fn below_format_level_4_an_edit_of_an_erased_value_is_erased_and_logged_again() {
+fn an_edit_of_an_erased_value_is_erased_and_logged_again() {
     let (mut log, mut branch, fork_position) = create_fork();
     branch.erase_patient();
     branch.save_change("1", Put, r#"{"note":"new"}"#);

@@ -97,7 +97,7 @@ fn new_devices_receive_the_history_although_the_server_restarts_before_its_first
     cluster.isolate_server(restarted);
     let successor = cluster.start_spare(&new_devices);
     cluster.wait_for_state(successor, Serving);
-    assert_eq!(cluster.get_log(successor), [write.id]);
+    assert_eq!(list_issued_writes(&cluster, successor), [write.id]);
 }
 
 /// Known issue: a copy of the tail belongs to the branch of its order, which no other branch may delete (rule F3).

@@ -34,7 +34,7 @@ fn the_list_of_informed_writes_is_logged_before_their_device_may_offer_them() {
         cluster.wait_until_saved(device, &write);
     }
 
-    assert_eq!(cluster.get_log(spare)[1..], [create_annotation_write(&[informed]).unwrap().write.id, write.id]);
+    assert_eq!(cluster.get_log(spare)[2..], [create_annotation_write(&[informed]).unwrap().write.id, write.id]);
 }
 
 fn is_salvage_pending(cluster: &mut Cluster, device: usize) -> bool {
