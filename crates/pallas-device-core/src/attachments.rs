@@ -28,13 +28,13 @@ pub struct UploadState {
 }
 
 impl UploadState {
-    /// Fails if the upload is finished with a size other than `size`.
+    /// Fails if the upload is finished with a size other than `size`, or by a release that has not recorded its write.
     pub fn check_size(&self, size: usize) -> Result<(), ClientError> {
         let Attachment { size: final_size, upload_id, .. } = &self.attachment;
         // Before 0.4.0, only a short last chunk showed that an upload was finished.
         let is_finished =
             self.final_write.is_some() || !final_size.is_multiple_of(pallas_wire::attachment::ATTACHMENT_CHUNK_BYTES);
-        if is_finished && size != *final_size {
+        if is_finished && (size != *final_size || self.final_write.is_none()) {
             let message = format!("upload {upload_id} is finished with {final_size} bytes; start another");
             return Err(ClientError::InvalidRequest(message));
         }
@@ -184,7 +184,7 @@ impl Device {
 
     /// Returns whether the device knows that the record under `key` is deleted, which hides its attachments.
     pub fn is_record_deleted(&mut self, storage: &mut dyn Storage, key: &RecordKey) -> Result<bool, StorageError> {
-        Ok(self.client.load_overlaid_entry(storage, key)?.is_deleted)
+        self.client.is_record_deleted(storage, key)
     }
 
     /// Returns the pending write that creates the deleted record under `key` again. No server lists its attachments yet.
@@ -203,5 +203,17 @@ impl Device {
         key: &AttachmentKey,
     ) -> Result<bool, StorageError> {
         self.client.may_have_restored_attachment(storage, key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upload_that_release_0_3_has_finished_is_not_published_again() {
+        let progress = r#"{"collection":"a","id":"1","name":"photo","content_type":"","size":9,"upload_id":"1"}"#;
+        let state: UploadState = serde_json::from_str(progress).unwrap();
+        assert!(state.check_size(9).is_err());
     }
 }

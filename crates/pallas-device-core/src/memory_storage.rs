@@ -22,6 +22,9 @@ pub struct MemoryStorage {
     pub outbox_share_bytes: Option<u64>,
     /// See [`Storage::get_directory_id`].
     pub directory_id: u128,
+    pub is_limited_by_disk: bool,
+    #[cfg(test)]
+    pub outbox_read_count: std::cell::Cell<usize>,
     pub needs_fsync: bool,
     pub has_superseding_change: bool,
 }
@@ -40,6 +43,8 @@ impl MemoryStorage {
 
 impl Storage for MemoryStorage {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        #[cfg(test)]
+        self.outbox_read_count.update(|count| count + usize::from(table == Table::Outbox));
         let key = (table, key.to_vec());
         if self.corrupt_keys.contains(&key) { Err(StorageError::Corrupt) } else { Ok(self.entries.get(&key).cloned()) }
     }
@@ -81,6 +86,10 @@ impl Storage for MemoryStorage {
 
     fn has_excess_outbox(&self) -> bool {
         self.outbox_share_bytes.is_some_and(|share_bytes| self.sum_value_bytes(Table::Outbox) > share_bytes)
+    }
+
+    fn is_limited_by_disk(&self) -> bool {
+        self.is_limited_by_disk
     }
 
     fn has_excess_history(&self) -> bool {

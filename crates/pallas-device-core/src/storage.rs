@@ -137,6 +137,11 @@ pub trait Storage {
         false
     }
 
+    /// Returns whether the disk has less free space than the storage cap leaves.
+    fn is_limited_by_disk(&self) -> bool {
+        false
+    }
+
     /// Returns whether receipts and idempotency keys exceed their share, and take the reserves of other tables.
     fn has_excess_history(&self) -> bool {
         false

@@ -120,6 +120,7 @@ pub struct CacheEntry {
 }
 
 /// The part of one outbox entry that changes one record.
+#[derive(Clone, Debug)]
 pub struct RecordWrite {
     outbox_index: u64,
     pub receipt: Option<Receipt>,
@@ -136,6 +137,11 @@ impl RecordWrite {
             .iter()
             .map(|(change, _)| change)
             .filter(|_| self.receipt.is_none_or(|receipt| receipt.outcome.is_effective()))
+    }
+
+    /// Returns whether the write has a `put` or `delete`, whatever its outcome.
+    pub fn has_replacement(&self) -> bool {
+        self.changes.iter().any(|(change, _)| matches!(change.operation, Operation::Put | Operation::Delete))
     }
 
     pub fn has_taken_effect(&self) -> bool {

@@ -141,7 +141,7 @@ impl Cache {
         }
     }
 
-    pub(super) fn compute_row_key(&self, key: &RecordKey) -> RowKey {
+    pub fn compute_row_key(&self, key: &RecordKey) -> RowKey {
         let salted_key = postcard::to_stdvec(&(self.salt, key)).expect("postcard supports strings");
         *Hash::compute(&salted_key).0.first_chunk().expect("a hash is longer than a row key")
     }

@@ -178,7 +178,7 @@ impl Client {
         let mut entry = self.cache.load_entry(storage, key)?;
         let indexes = self.outbox.keys.find_by_key(key, entry.get_first_needed_index());
         let mut was_deleted = false;
-        for write in read_record_writes(storage, &self.outbox, indexes, |other| other == key)?.into_values().flatten() {
+        for write in self.outbox.read_key_writes(storage, indexes, key)? {
             was_deleted |= entry.is_deleted && write.receipt.is_none();
             entry.overlay_writes(&[write]);
         }
@@ -193,6 +193,7 @@ impl Client {
 
     /// Makes each cached descriptor of the deleted `record` missing, unless it is newer.
     fn hide_cached_attachments(&mut self, storage: &mut dyn Storage, record: &CacheEntry) -> Result<(), StorageError> {
+        self.retain_deletion(storage, record)?;
         for key in self.list_cached_attachments(storage, &record.key)? {
             let missing = CacheEntry::new(key, CachedState::Missing, record.snapshot);
             self.cache.update_entry(storage, &missing.key, |descriptor| descriptor.adopt_newer_state(&missing))?;

@@ -5,6 +5,7 @@ mod app_reads;
 mod deletions;
 mod erasure;
 mod gaps;
+mod hidden_attachments;
 mod known_erasures;
 mod legacy_page;
 mod missing_writes;
@@ -157,6 +158,7 @@ impl Client {
             self.offered_end_index = self.offered_end_index.max(session.upload.get_offered_end_index());
         }
         self.outbox.origins.end_session();
+        self.outbox.clear_split_batches();
         self.abandon_reads(storage)?;
         for subscription in self.cache.subscriptions.values_mut() {
             (subscription.read_id, subscription.next_poll_time) = Default::default();
@@ -165,6 +167,7 @@ impl Client {
         // A forced recovery may have dropped writes that the cache includes, and reuses their positions.
         if self.outbox.set_generation(storage, epoch.generation)? {
             self.cache.clear_entries(storage)?;
+            hidden_attachments::clear_retained_deletions(storage)?;
             self.missing_writes = MissingWrites::start_generation(storage, &self.outbox)?;
             self.overlay = Overlay::default();
         }
@@ -197,7 +200,10 @@ impl Client {
                 let known = index.and_then(|index| self.known_erasures.find_marker(index));
                 session.requests.push(ClientRequest::KnownErasures { write_id, known });
             }
-            ClientReply::SharedPosition(shared) => self.outbox.origins.record_shared_position(shared),
+            ClientReply::SharedPosition(shared) => {
+                self.outbox.origins.record_shared_position(shared);
+                self.outbox.clear_split_batches();
+            }
             ClientReply::SalvagePending => self.missing_writes.record_pending_salvage(),
             ClientReply::StoreTagShared(store_tag) => self.outbox.replace_store_tag(storage, store_tag)?,
             ClientReply::AskUntaggedProducers(store_tag) => {
@@ -277,6 +283,7 @@ impl Client {
         self.cache.evictions.store_needed(storage, |key, snapshot| {
             self.outbox.keys.find_by_key(key, 0).next().is_some_and(|index| index < snapshot.outbox_end_index)
         })?;
+        self.outbox.clear_split_batches();
         // No power loss may bring back a state that is older than an answer (rule W5).
         if self.events.iter().any(|event| matches!(event, Event::ReadFinished { result: Ok(_), .. })) {
             storage.sync_superseding_changes();

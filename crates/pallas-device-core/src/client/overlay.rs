@@ -40,9 +40,7 @@ impl Overlay {
         }
         let mut writes = Vec::new();
         for index in outbox.keys.find_by_key(&base.key, entry.get_first_needed_index()).rev() {
-            writes.extend(
-                split_write(index, &outbox.read_write(storage, index)?, outbox.get_receipt(index)).remove(&base.key),
-            );
+            writes.extend(outbox.read_record_write(storage, index, &base.key)?);
             if writes.last().is_some_and(RecordWrite::replaces_any_state) {
                 break;
             }

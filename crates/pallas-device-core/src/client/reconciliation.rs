@@ -9,12 +9,11 @@ use pallas_wire::index::IndexDefinition;
 use pallas_wire::query::{Conflict, Page, Query, QueryResult};
 use pallas_wire::record::apply_operations;
 use pallas_wire::simulation::Mutation;
-use pallas_wire::write::Change;
 
 use super::Client;
 use super::deletions::is_record_deletion;
 use super::observation::{Evidence, Observation};
-use super::overlay::{read_collection_writes, read_record_writes};
+use super::overlay::read_collection_writes;
 use crate::cache::{CacheEntry, CachedState, PageRange};
 use crate::outbox::KeyFilter;
 use crate::storage::{Storage, StorageError};
@@ -134,9 +133,11 @@ impl Client {
         let was_deleted = predicted.is_deleted;
         let indexes = self.outbox.keys.find_by_key(key, predicted.get_first_needed_index());
         let included_indexes = indexes.take_while(|&index| index < entry.snapshot.outbox_end_index);
-        for writes in read_record_writes(storage, &self.outbox, included_indexes, |other| other == key)?.values() {
-            predicted.overlay_writes(writes);
+        let writes = self.outbox.read_key_writes(storage, included_indexes, key)?;
+        if !writes.is_empty() {
+            predicted.overlay_writes(&writes);
         }
+        self.remove_outdated_deletion(storage, &entry)?;
         let has_existed = entry.is_deleted || predicted.is_deleted || predicted.state.version().is_some();
         if entry.state == CachedState::Missing && has_existed && !was_deleted {
             self.record_deletion(storage, &entry)?;
@@ -161,10 +162,12 @@ impl Client {
         for index in indexes.take_while(|&index| index < entry.snapshot.outbox_end_index) {
             let is_superseded = index < floor.outbox_end_index
                 && self.outbox.get_receipt(index).is_some_and(|receipt| receipt.position < floor.position);
-            let is_replacement = |change: &Change| {
-                change.key == entry.key && matches!(change.operation, Operation::Put | Operation::Delete)
-            };
-            if !is_superseded && self.outbox.read_write(storage, index)?.changes.iter().any(is_replacement) {
+            if !is_superseded
+                && self
+                    .outbox
+                    .read_record_write(storage, index, &entry.key)?
+                    .is_some_and(|write| write.has_replacement())
+            {
                 return Ok(true);
             }
         }

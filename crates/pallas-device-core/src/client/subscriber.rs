@@ -120,8 +120,8 @@ impl Client {
                 }
             }
         }
-        // The subscription keeps its older records until the outbox has returned the space that it took.
-        if storage.has_excess_outbox()
+        // The subscription keeps its older records until the outbox or another app has returned the space that it took.
+        if (storage.has_excess_outbox() || storage.is_limited_by_disk())
             && !observation.entries.is_empty()
             && !self.cache.has_space_for_page(storage, observation.entries.values())?
             && !self.is_outbox_awaiting(storage, slot)?

@@ -10,6 +10,7 @@ use pallas_wire::simulation::Mutation;
 use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
 
 use super::Client;
+use super::observation::parse_record_key;
 use super::overlay::read_record_writes;
 use crate::cache::{CacheEntry, RecordWrite, Slot, split_write};
 use crate::idempotency::RequestDigests;
@@ -59,7 +60,16 @@ impl Client {
             && storage.available_bytes(Table::Outbox) >= MIN_USABLE_OUTBOX_BYTES
             && write.size_bytes() as u64 > self.outbox.sum_pending_bulk_bytes().max(MIN_USABLE_OUTBOX_BYTES);
         self.full_outbox_start = (!is_stored && !self.is_last_write_too_large).then(|| self.outbox.indexes().start);
-        if is_stored { Ok(write.id) } else { Err(ClientError::StorageFull) }
+        if !is_stored {
+            return Err(ClientError::StorageFull);
+        }
+        for key in write.changes.iter().filter_map(|change| parse_record_key(&change.key, &change.value)) {
+            let record = self.cache.load_entry(storage, &key)?;
+            if record.is_deleted {
+                self.retain_deletion(storage, &record)?;
+            }
+        }
+        Ok(write.id)
     }
 
     /// Online, the next part of an upload waits for a seal instead of taking the last eighth of the outbox. If the server
@@ -242,10 +252,12 @@ impl Client {
                     entry.marks.version = entry.marks.version.max(put_position.unwrap_or_default());
                     entry.overlay_writes(std::slice::from_ref(&record_write));
                 })?;
+                self.remove_outdated_deletion(storage, &entry)?;
                 self.apply_own_deletion(storage, &key, &record_write)?;
                 self.apply_known_deletion(storage, &entry)?;
                 change_count += entry.state.value().map_or(0, |value| value.len() as u64 / RELEASED_BYTES_PER_CHANGE);
             }
+            write.changes.iter().try_for_each(|change| self.release_hidden_attachment(storage, change))?;
             // A memo could otherwise outlive both the write and its evicted record.
             self.overlay = Default::default();
             self.outbox.release_write(storage, &write)?;

@@ -9,7 +9,9 @@ mod origins;
 mod producers;
 mod recovery;
 mod released;
+mod split_batches;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
@@ -26,6 +28,7 @@ use self::origins::Origins;
 use self::producers::Producers;
 use self::released::KeyDigests;
 pub(super) use self::released::{KeyFilter, ReleasedWrite};
+use self::split_batches::SplitBatches;
 use super::rows::{load_row, load_row_with, store_row, try_store_row};
 use crate::storage::{OUTBOX_HEAD_KEY as HEAD_KEY, Storage, StorageError, Table};
 
@@ -67,6 +70,7 @@ pub(super) struct Outbox {
     pub keys: KeyIndex,
     pub origins: Origins,
     legacy_versions: LegacyVersions,
+    split_batches: RefCell<SplitBatches>,
     /// The results of the saved writes, which are a prefix of the outbox.
     saved_results: VecDeque<(WritePosition, Outcome)>,
     /// The sizes of the bulk writes, by index.
@@ -221,7 +225,7 @@ impl Outbox {
             let key_digests = (!write.changes.is_empty()).then(|| KeyDigests::compute(write));
             store_receipt_row(storage, index, &ReceiptRow { generation: self.head.generation, receipt, key_digests })?;
         }
-        write.changes.iter().for_each(|change| self.keys.remove(&change.key, index));
+        write.changes.iter().for_each(|change| self.keys.remove(change, index));
         self.saved_results.pop_front();
         self.bulk_sizes.remove(&index);
         self.head.first_index += 1;
@@ -232,7 +236,7 @@ impl Outbox {
         self.producers.insert(index, write.id);
         self.legacy_versions.index_write(index, write);
         self.bulk_sizes.extend(write.is_bulk().then(|| (index, write.size_bytes() as u64)));
-        write.changes.iter().for_each(|change| self.keys.insert(&change.key, index));
+        write.changes.iter().for_each(|change| self.keys.insert(change, index));
     }
 
     fn store_head(&self, storage: &mut dyn Storage) -> Result<(), StorageError> {

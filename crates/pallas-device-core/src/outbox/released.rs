@@ -72,8 +72,9 @@ impl Outbox {
         if replaced.iter().any(|other| other.key == change.key)
             && try_store_row(storage, Table::Outbox, &index.to_be_bytes(), &write)?
         {
-            replaced.iter().for_each(|change| self.keys.remove(&change.key, index));
+            replaced.iter().for_each(|change| self.keys.remove(change, index));
             self.bulk_sizes.remove(&index);
+            self.clear_split_batches();
             self.index_write(index, &write);
         }
         Ok(())

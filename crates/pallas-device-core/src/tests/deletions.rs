@@ -30,7 +30,7 @@ fn create_photo_query() -> Query {
 /// Returns whether a read shows the photo, with the check that a driver adds.
 fn is_photo_shown(fixture: &mut Fixture) -> Result<bool, ClientError> {
     let descriptor = fixture.run_query(create_photo_query())?;
-    Ok(!descriptor.is_null() && !fixture.client.load_overlaid_entry(&mut fixture.storage, &create_key("a"))?.is_deleted)
+    Ok(!descriptor.is_null() && !fixture.client.is_record_deleted(&mut fixture.storage, &create_key("a"))?)
 }
 
 /// Removes the row of record "a", as an eviction does, and restarts the device offline.
@@ -177,6 +177,31 @@ fn the_eviction_of_a_record_restores_no_attachment_after_an_own_deletion() {
         fixture.seal_log();
         evict_record(&mut fixture);
         assert_eq!(is_photo_shown(&mut fixture), Ok(expected), "{changes:?}");
+    }
+}
+
+#[test]
+fn the_eviction_of_a_foreign_deletion_restores_no_attachment_of_the_outbox() {
+    for is_restored in [false, true] {
+        let mut fixture = Fixture::create_online();
+        fixture.server.save_change(create_change("a", Put, json!({})));
+        fixture.submit_changes(vec![create_photo_change()]).unwrap();
+        fixture.read_record("a").unwrap();
+        fixture.server.save_change(create_change("a", Delete, Value::Null));
+        fixture.read_record("a").unwrap();
+
+        evict_record(&mut fixture);
+        assert_eq!(is_photo_shown(&mut fixture), Ok(false));
+
+        fixture.connect();
+        if is_restored {
+            fixture.server.save_change(create_change("a", Put, json!({})));
+            fixture.read_record("a").unwrap();
+        }
+        fixture.seal_log();
+        fixture.restart();
+        assert_eq!(is_photo_shown(&mut fixture) == Ok(true), is_restored);
+        assert!(!fixture.storage.entries.keys().any(|(_, key)| key.starts_with(b"deletion/")));
     }
 }
 

@@ -290,3 +290,34 @@ fn a_full_store_drops_older_receipts_before_the_keys_of_later_writes() {
     let write_ids = Vec::from_iter((0..300).map(&mut submit_write));
     assert_eq!(submit_write(0), write_ids[0]);
 }
+
+#[test]
+fn a_subscription_waits_for_space_on_a_full_disk() {
+    let mut fixture = create_double_subscriber(20);
+    set_free_bytes(&mut fixture, 0);
+    fixture.storage.is_limited_by_disk = true;
+    save_records(&mut fixture, "aa", 1);
+    fixture.now = fixture.now + std::time::Duration::from_secs(5);
+
+    fixture.run_round_trip();
+
+    assert!(fixture.client.list_subscriptions().iter().all(|status| status.position.is_some()));
+    fixture.restart();
+    assert_eq!(count_records(&mut fixture, ""), Ok(20));
+}
+
+#[test]
+fn a_list_or_a_release_does_not_decode_a_batch_for_each_of_its_records() {
+    let mut fixture = Fixture::create_online();
+    fixture.storage.cache_capacity_bytes = Some(0);
+    for (operation, value) in [(Delete, Value::Null), (Put, json!({})), (Patch, json!({"bed": 1}))] {
+        let changes = (0..200).map(|index| create_change(&format!("a{index}"), operation, value.clone()));
+        fixture.submit_changes(changes.collect()).unwrap();
+    }
+    fixture.exchange_messages();
+
+    assert_eq!(count_records(&mut fixture, "a"), Ok(200));
+    fixture.seal_log();
+
+    assert!(fixture.storage.outbox_read_count.get() < 50, "{:?}", fixture.storage.outbox_read_count);
+}

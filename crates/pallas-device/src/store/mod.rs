@@ -207,6 +207,10 @@ impl Storage for Store {
         self.get_quota().get_usage().get_excess_outbox_bytes() > 0
     }
 
+    fn is_limited_by_disk(&self) -> bool {
+        self.get_quota().is_limited_by_disk()
+    }
+
     fn has_excess_history(&self) -> bool {
         self.get_quota().has_excess_history()
     }

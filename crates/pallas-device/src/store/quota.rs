@@ -19,6 +19,10 @@ const MIN_OUTBOX_BYTES: u64 = 1 << 20;
 /// The share of the cap, in percent, that receipts and idempotency keys keep in a store without unreserved space.
 const HISTORY_PERCENT: u64 = 8;
 
+/// A cached row up to this size, such as the marks of a deleted record, may take unreserved space up to this share.
+const SMALL_ROW_BYTES: u64 = 512;
+const SMALL_ROW_PERCENT: u64 = 1;
+
 #[derive(Debug, Default)]
 pub struct Quota {
     pub cap_bytes: u64,
@@ -57,6 +61,10 @@ impl Quota {
 
     pub fn is_disk_full(&self) -> bool {
         self.free_disk_bytes < MIN_FREE_DISK_BYTES
+    }
+
+    pub fn is_limited_by_disk(&self) -> bool {
+        self.get_usage().cap_bytes < self.cap_bytes
     }
 
     /// Compaction waits longer while there is space, because more records become outdated in the meantime.
@@ -119,10 +127,21 @@ impl Quota {
         if table == Table::Subscribed {
             available_bytes = available_bytes.max(self.released_bytes).max(self.get_usage().get_borrowable_bytes());
         }
+        if table == Table::Cache && new_bytes <= SMALL_ROW_BYTES {
+            let share_bytes = (self.cap_bytes / 100 * SMALL_ROW_PERCENT).saturating_sub(self.sum_table_bytes(&[table]));
+            available_bytes = available_bytes.max(share_bytes.min(self.get_available_bytes(Table::Subscribed)));
+        }
+        // Compaction frees the replaced row, so an edit of a subscribed record is no new data.
+        let is_edit_on_full_disk = table == Table::Subscribed
+            && self.is_limited_by_disk()
+            && old_bytes > 0
+            && new_bytes <= old_bytes + SMALL_ROW_BYTES
+            && new_bytes + MIN_FREE_DISK_BYTES / 2 <= self.free_disk_bytes;
         let fits_until_commit = self.written_bytes + new_bytes + self.get_overhead_bytes()
             <= self.cap_bytes + self.garbage_reserve_bytes() / 2
             && new_bytes + MIN_FREE_DISK_BYTES <= self.free_disk_bytes;
         available_bytes == u64::MAX
+            || is_edit_on_full_disk
             || new_bytes <= self.get_guaranteed_bytes(table)
             || (new_bytes.saturating_sub(old_bytes) <= available_bytes && fits_until_commit)
     }
@@ -131,6 +150,18 @@ impl Quota {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_large_subscription_leaves_space_for_marks_and_takes_edits_on_a_full_disk() {
+        let mut quota = Quota { free_disk_bytes: 1 << 30, ..Quota::new(16 << 20) };
+        quota.table_bytes[Table::Subscribed as usize] = 2 << 20;
+        assert_eq!([100, 1000].map(|size| quota.has_space_for_row(Table::Cache, 0, size)), [true, false]);
+        quota.table_bytes[Table::Cache as usize] = quota.cap_bytes / 100;
+        assert!(!quota.has_space_for_row(Table::Cache, 0, 100));
+
+        quota.free_disk_bytes = 3 << 20;
+        assert_eq!([90, 0].map(|old_bytes| quota.has_space_for_row(Table::Subscribed, old_bytes, 100)), [true, false]);
+    }
 
     #[test]
     fn the_outbox_has_space_under_a_lowered_cap_and_on_a_nearly_full_disk() {

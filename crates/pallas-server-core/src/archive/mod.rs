@@ -56,7 +56,7 @@ pub(crate) use self::readiness::list_quorum_needs;
 pub(crate) use self::replay::UNMATCHED_VERSION;
 pub use self::replay::{
     QueryFailure, Replay, SalvagedWrite, UnconditionalEdit, create_annotation_write, derive_write_id,
-    is_generated_by_salvage, read_writes,
+    generate_write_id, is_generated_by_salvage, read_writes,
 };
 use self::restore::{Restore, RestorePurpose};
 pub use self::salvage::Salvager;

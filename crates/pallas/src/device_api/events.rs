@@ -5,7 +5,7 @@ use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, stream};
-use pallas_device::{Device, WritePosition};
+use pallas_device::{ClientError, Device, WritePosition};
 
 use super::extract::{NoParameters, Query};
 use super::reads::ChangeParameters;
@@ -19,7 +19,11 @@ pub async fn stream_changes(
 ) -> ApiResult {
     let last_event_id = headers.get("last-event-id").map(|value| {
         let position = value.to_str().ok().and_then(|text| text.parse().ok());
-        position.map(WritePosition).ok_or_else(|| ApiError::from_invalid_request("Last-Event-ID is not a position"))
+        position.map(WritePosition).ok_or_else(|| {
+            ApiError::from_invalid_request(
+                "Last-Event-ID is not a position; list the records again, and follow from there",
+            )
+        })
     });
     let after = last_event_id.transpose()?.or(parameters.after).unwrap_or_default();
     let feed = device.follow_changes(parameters.create_filter(), after);
@@ -30,9 +34,16 @@ pub async fn stream_changes(
                 Event::default().event("change").id(entry.position.0.to_string()).json_data(EntryBody::from(entry)),
                 Some(feed),
             ),
-            Err(error) => (Event::default().event("error").json_data(ApiError::from(error)), None),
+            Err(error) => (create_error_event(error), None),
         })
     })))
+}
+
+/// After an invalid position, the id is no position, so that a client which reconnects by itself does not continue in another branch.
+fn create_error_event(error: ClientError) -> Result<Event, axum::Error> {
+    let event = Event::default().event("error");
+    if matches!(error, ClientError::InvalidRequest(_)) { event.id("ended") } else { event }
+        .json_data(ApiError::from(error))
 }
 
 pub async fn stream_status(State(device): State<Device>, _: Query<NoParameters>) -> Response {
@@ -49,4 +60,16 @@ pub async fn stream_status(State(device): State<Device>, _: Query<NoParameters>)
 fn respond_with_events(events: impl Stream<Item = Result<Event, axum::Error>> + Send + 'static) -> Response {
     let events = stream::iter([Ok(Event::default().comment("connected"))]).chain(events);
     Sse::new(events).keep_alive(KeepAlive::default()).into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_error_replaces_the_last_event_id() {
+        let response = respond_with_events(stream::iter([create_error_event(ClientError::InvalidRequest("".into()))]));
+        let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
+        assert!(String::from_utf8_lossy(&body).contains("\nid: ended\n"));
+    }
 }

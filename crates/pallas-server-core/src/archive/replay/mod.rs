@@ -47,7 +47,7 @@ pub use self::annotations::{UnconditionalEdit, create_annotation_write};
 use self::guards::RecordState;
 use self::origins::{Origins, Rank};
 pub use self::queries::{QueryFailure, QueryRunner, SalvagedWrite, read_writes};
-pub use self::write_ids::{derive_write_id, is_generated_by_salvage};
+pub use self::write_ids::{derive_write_id, generate_write_id, is_generated_by_salvage};
 
 /// A plan ends with the write that reaches this size.
 const MAX_PLAN_BYTES: usize = 1 << 20;

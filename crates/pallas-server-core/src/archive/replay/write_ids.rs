@@ -19,7 +19,7 @@ pub(super) fn is_generated_for_branch(write_id: WriteId, branch: BranchId) -> bo
     is_generated_by_salvage(write_id) && write_id.producer.0[GENERATED_PREFIX.len()] == branch
 }
 
-pub(super) fn generate_write_id(branch: BranchId, content: &[u8]) -> WriteId {
+pub fn generate_write_id(branch: BranchId, content: &[u8]) -> WriteId {
     let mut id = hash_write_id(content);
     id.producer.0[..GENERATED_PREFIX.len()].copy_from_slice(&GENERATED_PREFIX);
     id.producer.0[GENERATED_PREFIX.len()] = branch;
