@@ -32,7 +32,8 @@ pub struct BackupCommand {
 
 impl BackupCommand {
     pub fn run(self) -> Result<()> {
-        const DAMAGE_ADVICE: &str = "the backup failed verification; `pallas backup` without --verify repairs it";
+        const DAMAGE_ADVICE: &str =
+            "the backup failed verification; `pallas backup` without --verify repairs what its source still has";
         let mut summary = BackupSummary::default();
         if self.verify && (self.data_dir.is_none() || self.output.exists()) {
             match verify_backup(&self.output) {

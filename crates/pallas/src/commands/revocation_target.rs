@@ -128,12 +128,14 @@ impl KnownKeys {
         Some(format_keys(self.iter_namesakes(key))).filter(|lines| !lines.is_empty())
     }
 
-    /// Returns whether no device is listed under `key`, while one with its name has joined under an unrevoked key since.
-    pub fn has_later_enrolment(&self, key: PublicKey) -> bool {
-        self.keys.get(&self.get_device_key(key)).is_some_and(|target| {
-            target.is_online.is_none()
-                && self.iter_namesakes(key).any(|(_, entry)| entry.enrolment_position > target.enrolment_position)
-        })
+    /// Fails if the device of `key` may have a later key that is still valid.
+    pub fn check_later_keys(&self, key: PublicKey) -> anyhow::Result<()> {
+        let unlisted = self.keys.get(&self.get_device_key(key)).filter(|target| target.is_online.is_none());
+        let Some(target) = unlisted else { return self.check_listing(key) };
+        let later = self.iter_namesakes(key).filter(|(_, entry)| entry.enrolment_position > target.enrolment_position);
+        let (name, lines) = (&target.name, format_keys(later));
+        ensure!(lines.is_empty(), "device {name:?} still has access by a later invitation; revoke these too:{lines}");
+        Ok(())
     }
 
     fn get_device_key(&self, key: PublicKey) -> PublicKey {

@@ -38,7 +38,7 @@ impl RevokeArguments {
         let target = signed.as_ref().map(|revocation| revocation.key.to_string()).or(self.target);
         let target = target.expect("clap requires a target without --apply");
         let known_keys = KnownKeys::load(&target, authority.as_ref(), server.as_mut())?;
-        let key = known_keys.resolve_target(&target)?;
+        let key = signed.as_ref().map_or_else(|| known_keys.resolve_target(&target), |signed| Ok(signed.key))?;
         let revocation = match &authority {
             Some(authority) => authority.sign_revocation(key)?,
             None => signed.expect("only --apply needs no authority"),
@@ -60,13 +60,11 @@ impl RevokeArguments {
             Some(_) => println!("Key {key} is revoked. The devices hold the revocation, so it survives a rebuild."),
             None => println!("It takes effect when the site runs `pallas revoke --apply FILE --data-dir DIR`."),
         }
-        if let Some(lines) = known_keys.format_namesakes(key) {
+        if authority.is_none() {
             // The signer of a file has resolved the name without the site's enrolments.
-            anyhow::ensure!(
-                authority.is_some() || !known_keys.has_later_enrolment(key),
-                "a device of that name has joined with a later invitation, and still has access; if it is the one to be \
-                 blocked, revoke these keys too:{lines}"
-            );
+            known_keys.check_later_keys(key)?;
+        }
+        if let Some(lines) = known_keys.format_namesakes(key) {
             eprintln!("warning: these keys have the same name, and stay valid:{lines}");
         }
         Ok(())

@@ -173,3 +173,27 @@ fn an_applied_revocation_of_an_invitation_names_the_later_key_of_its_device() {
     phone.start();
     assert_blocked(&phone);
 }
+
+#[test]
+fn an_applied_revocation_takes_effect_whatever_keys_a_namesake_has() {
+    let (mut site, primary, _devices) = Site::start(7);
+    site.issue_credential("administrator", "admin");
+    invite_devices(&site, FLEET, "name\nphone\n");
+    let mut lost = start_invited_device(&mut site, "phone");
+    lost.save_write("PUT", "stock/ors", &json!({}));
+    lost.kill();
+    let mut replacement = site.create_device("replacement", "");
+    for _ in 0..2 {
+        invite_devices(&site, ADMINISTRATOR, "name\nphone\n");
+        fs::rename(site.get_path("phone.credential"), site.get_path("replacement.credential")).unwrap();
+        replacement.start();
+        replacement.save_write("PUT", "stock/ors", &json!({}));
+        replacement.kill();
+    }
+    wait_until("both phones are absent", || primary.get_status()["connected_device_count"] == 7);
+    site.run_command(&format!("revoke phone {FLEET} --output revocation.txt"));
+
+    let output = site.create_command("revoke --apply revocation.txt --data-dir primary").output().unwrap();
+
+    assert!(String::from_utf8_lossy(&output.stdout).contains("is revoked"), "{output:?}");
+}

@@ -31,6 +31,8 @@ pub(super) struct BackupDirectory<'a> {
     metadata: Metadata,
     pub values: ValueDirectory,
     pub stripes: StripeFiles,
+    /// The stripes that earlier updates have verified, for the then newest state and for those of earlier branches.
+    stored_stripes: BTreeSet<Hash>,
 }
 
 impl<'a> BackupDirectory<'a> {
@@ -57,7 +59,10 @@ impl<'a> BackupDirectory<'a> {
         files::remove_temporary_files(path)?;
         let stripes = StripeFiles::open(path).map_err(FileError::wrap("open the stripes of", path))?;
         sync_ancestors(path, &metadata)?;
-        Ok(Self { path, _lock: lock, metadata, values, stripes })
+        let mut stored_stripes = read_earlier_stripes(path);
+        let newest = values.values.iter().rfind(|file| file.summary.is_complete);
+        stored_stripes.extend(newest.into_iter().flat_map(|file| &file.summary.stripes.required));
+        Ok(Self { path, _lock: lock, metadata, values, stripes, stored_stripes })
     }
 
     /// Fails if the disk has been unmounted or swapped since [`Self::open`].
@@ -105,7 +110,7 @@ impl<'a> BackupDirectory<'a> {
     /// Records the stripes that the states of earlier branches require. It omits those of `absent` that were never here.
     /// Returns the number of bytes written.
     pub fn record_earlier_stripes(&self, absent: &BTreeSet<Hash>) -> Result<u64, FileError> {
-        let (files, omitted) = (&self.values.values, absent - &read_earlier_stripes(self.path));
+        let (files, omitted) = (&self.values.values, absent - &self.stored_stripes);
         let earlier = files.iter().filter(|file| !is_of_newest_branch(file, files));
         let hashes = earlier.flat_map(|file| file.summary.stripes.required.difference(&omitted));
         write_earlier_stripes(self.path, &hashes.copied().collect())

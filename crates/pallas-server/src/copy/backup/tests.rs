@@ -325,12 +325,13 @@ fn the_loss_of_a_stripe_of_an_earlier_branch_fails_the_verification_and_a_copy()
     let mut fixture = Fixture::new();
     fixture.seal_and_back_up([1]);
     fixture.value.summary.version.epoch.generation = 1;
-    fixture.seal_and_back_up([2]);
+    fixture.seal_stripes([2]);
     let (path, copy) = (get_stripe_path(&fixture.backup, 1), fixture.root.path().join("copy"));
     let write_copy = || BackupWriter::new(&fixture.backup, &copy, Trigger::Command).copy_stopped_server();
     let stripe = fs::read(&path).unwrap();
 
     fs::remove_file(&path).unwrap();
+    fixture.update_backup().unwrap();
     fixture.update_backup().unwrap();
 
     for result in [verify_backup(&fixture.backup), write_copy(), verify_backup(&copy)] {

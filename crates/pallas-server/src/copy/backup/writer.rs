@@ -108,7 +108,8 @@ impl<'a> BackupWriter<'a> {
             return Err(CopyError::DamagedStripe { directory: self.data_directory.into(), hash });
         }
         self.written_bytes += backup.commit_state(snapshot, &self.unavailable_stripes)?;
-        let absent = &self.unavailable_stripes - &read_earlier_stripes(self.data_directory);
+        let expected = &read_earlier_stripes(self.data_directory) & &snapshot.list_retained_stripes();
+        let absent = &self.unavailable_stripes - &expected;
         self.written_bytes += backup.record_earlier_stripes(&absent)?;
         match self.unavailable_stripes.difference(&absent).next() {
             Some(&hash) => Err(CopyError::LostEarlierStripe { directory: self.data_directory.into(), hash }),
