@@ -606,3 +606,14 @@ fn an_export_that_is_resaved_with_line_feeds_creates_no_respelled_date() {
     let result = read_changes("t.csv", export.replace("1926-01-31", "1/31/26"), "");
     assert!(result.is_err(), "open bug: a new record gets the respelled date");
 }
+
+#[test]
+fn a_later_header_that_is_spelled_like_the_first_is_refused() {
+    assert_refused("t.csv", "patient_id,hiv\npatient_id,Malaria\nP17,positive\n", "--id patient_id", "another table");
+    assert_refused("t.csv", "ID,country\nKE,Kenya\nUG,Uganda\nID,clinic\nC1,Ahero\n", "", "another table");
+}
+
+#[test]
+fn an_export_keeps_a_record_whose_id_is_id() {
+    assert_eq!(read_records("t.csv", "_collection,_id,label\nfields,age,a\nfields,id,b\n", "").len(), 2);
+}

@@ -85,6 +85,8 @@ pub struct SpreadsheetReader<'a> {
     /// The column whose name the header of another table is likely to share, and its cell in the last data row.
     id_index: Option<usize>,
     previous_id: Option<String>,
+    /// Whether the columns show that a program has written the file as one table.
+    pub is_single_table: bool,
     /// Whether the user has named the line of the header.
     has_stated_header: bool,
     /// The rows above the header, which a concatenated file repeats.
@@ -142,6 +144,7 @@ impl<'a> SpreadsheetReader<'a> {
             header_line: 0,
             id_index: is_reference_name(&header[0]).then_some(0).or_else(|| find_column(&header, &["id"])),
             previous_id: None,
+            is_single_table: false,
             has_stated_header: false,
             columns: header,
             titles: Vec::new(),
@@ -266,7 +269,11 @@ impl<'a> SpreadsheetReader<'a> {
             .previous_id
             .as_ref()
             .is_none_or(|previous| is_similar_code(get_id(index), previous, &self.columns[index]));
-        !is_like_ids || row.cells.iter().any(is_common_name) || self.is_above_value(row)
+        let is_capitalized = |cell: &str| cell.trim().starts_with(char::is_uppercase);
+        let is_like_header = normalize_name(get_id(index)) != "id"
+            || get_id(index) == self.columns[index]
+                && self.columns.iter().zip(&row.cells).all(|(name, cell)| is_capitalized(name) == is_capitalized(cell));
+        !is_like_ids || is_like_header || row.cells.iter().any(is_common_name) || self.is_above_value(row)
     }
 
     fn is_above_value(&mut self, row: &Row) -> bool {
@@ -295,7 +302,7 @@ impl<'a> SpreadsheetReader<'a> {
             if std::mem::take(&mut self.is_first_row) && is_tag_row(&self.columns, &row.cells) {
                 continue;
             }
-            if !self.has_stated_header && self.may_be_header(&row) {
+            if !self.has_stated_header && !self.is_single_table && self.may_be_header(&row) {
                 return Err(SpreadsheetError::PossibleHeader { line: row.line, header_line: self.header_line });
             }
             self.previous_id = self.id_index.map(|index| row.cells.get(index).unwrap_or_default().trim().to_owned());

@@ -87,7 +87,9 @@ fn open_reader(text: Text, options: &RowOptions) -> Result<SpreadsheetReader<'st
         None if options.generate_ids => Vec::new(),
         None => DEFAULT_ID_FIELDS.to_vec(),
     };
-    Ok(SpreadsheetReader::with_optional_key(text, &key_names, options.csv.header_line)?)
+    let mut reader = SpreadsheetReader::with_optional_key(text, &key_names, options.csv.header_line)?;
+    reader.is_single_table = is_export_header(reader.columns()) || reader.columns() == HISTORY_COLUMNS;
+    Ok(reader)
 }
 
 impl Table {

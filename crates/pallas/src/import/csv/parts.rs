@@ -18,7 +18,7 @@ struct TableGroup<'a> {
     max_column_count: usize,
 }
 
-/// Fails if a table without an id column fits below the header of an earlier one of its group, but has none of its names.
+/// Fails if a table without an id column fits below the header of an earlier one of its group, but has too few of its names.
 pub fn check_table_parts(sources: &[Source<'_>]) -> Result<()> {
     let (mut groups, mut headers) = (HashMap::new(), HashSet::new());
     for Source { input, table, .. } in sources {
@@ -31,12 +31,17 @@ pub fn check_table_parts(sources: &[Source<'_>]) -> Result<()> {
             column_names: HashSet::new(),
             max_column_count: 0,
         });
+        let named_count = columns.iter().filter(|(name, _)| !name.starts_with(super::UNNAMED_COLUMN_PREFIX)).count();
+        let shared_count = header_only_names.iter().filter(|name| group.column_names.contains(name)).count();
+        let has_name_above_values = columns.iter().any(is_name_above_values);
+        let has_evident_name = has_name_above_values || columns.iter().any(|(name, _)| is_common_name(name));
         let has_header = !headers.insert(Vec::from_iter(columns.iter().map(|(name, _)| name)))
             || !id_indexes.is_empty()
-            || columns.len() > group.max_column_count
-            || header_only_names.iter().any(|name| group.column_names.contains(name))
+            || named_count > group.max_column_count
+            || 2 * shared_count > named_count
+            || (shared_count > 0 && has_name_above_values)
             // `Sheet1` and `Sheet2` may be unrelated.
-            || (!group.collections.contains(collection) && columns.iter().any(has_evident_name));
+            || (!group.collections.contains(collection) && has_evident_name);
         ensure!(
             has_header,
             "{} does not start with the header of {}; join the parts into one file, or import another table with a \
@@ -51,9 +56,9 @@ pub fn check_table_parts(sources: &[Source<'_>]) -> Result<()> {
     Ok(())
 }
 
-fn has_evident_name((name, cell_type): &(String, CellType)) -> bool {
+fn is_name_above_values((name, cell_type): &(String, CellType)) -> bool {
     let is_word = name.contains(char::is_alphabetic) && !name.starts_with(super::UNNAMED_COLUMN_PREFIX);
-    is_common_name(name) || (is_word && cell_type.convert_cell(name).is_none())
+    is_word && cell_type.convert_cell(name).is_none()
 }
 
 /// Removes a trailing number, or the letters `aa` to `az`.

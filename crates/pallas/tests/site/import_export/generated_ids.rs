@@ -78,12 +78,15 @@ fn a_part_of_a_table_without_its_header_is_refused() {
         write_file(&site, second, format!("{header}{rows}"));
         assert_eq!(site.run_command(&command).lines().count(), 5);
     }
-    write_file(&site, "form.1.csv", "name,Fever,Cough\nAna,Fever,Cough\n");
-    write_file(&site, "form.2.csv", "Bo,Fever,Cough\nCy,Fever,\n");
-    site.assert_command_fails(
-        "import --dry-run --generate-ids form.1.csv form.2.csv",
-        "does not start with the header",
-    );
+    for (first, second) in [
+        ("name,Fever,Cough\nAna,Fever,Cough\n", "Bo,Fever,Cough\nCy,Fever,\n"),
+        ("facility,district,level\nAhero,Kisumu,Clinic\n", "Kombewa,Kisumu,District\nYala,Siaya,Clinic\n"),
+        ("facility,level\nAhero,Clinic,\n", "Kombewa,Hospital,\nYala,Clinic,\n"),
+    ] {
+        write_file(&site, "t.csv.1", first);
+        write_file(&site, "t.csv.2", second);
+        site.assert_command_fails("import --dry-run --generate-ids t.csv.1 t.csv.2", "does not start with the header");
+    }
 }
 
 #[test]
