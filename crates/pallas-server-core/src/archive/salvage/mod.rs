@@ -86,6 +86,11 @@ impl Archive {
         &self.salvager
     }
 
+    /// Returns whether writes of another branch are in reach that the log may still lack.
+    pub fn is_salvaging(&self) -> bool {
+        self.state.is_salvaging
+    }
+
     /// Calls `update`, then starts whatever has become possible. The server must be serving.
     pub fn update_salvager<T>(
         &mut self,
@@ -256,6 +261,9 @@ impl Salvager {
             let job = *self.job.insert(context.allocate_job());
             context.start_work(job, workspace, work);
         }
+        if context.now < self.next_pass_check_at && self.sources.values().any(|source| !source.is_finished) {
+            context.schedule_timer(self.next_pass_check_at);
+        }
         context.state.is_salvaging = self.has_deferred_batches
             || self.get_current_plan().is_some()
             || self.sources.values().any(|source| source.is_readable(context.now));
@@ -341,5 +349,33 @@ impl Pass {
                 false => self.unread_ranges.push_front(next..=last),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod timer_tests {
+    use pallas_wire::register::Membership;
+
+    use super::*;
+    use crate::archive::{ArchiveConfig, ArchiveEffect, ArchiveEvent};
+
+    #[test]
+    fn an_idle_archive_reads_a_source_as_soon_as_it_is_pulled() {
+        let (config, now) = (ArchiveConfig::default(), Instant::default() + Duration::from_secs(60));
+        let (presence, mut archive) = (&mut Presence::new(config.presence_slot), Archive::new(config, 0));
+        let (genesis, version, voter_sets, revocations, format_level) = Default::default();
+        let mut value =
+            RegisterValue::from_genesis(Membership { genesis, version, voter_sets, revocations, format_level });
+        let missing_ranges = vec![WritePosition(1)..=WritePosition(1)];
+        value.branches.push(Branch { missing_ranges, ..Branch::from_base(&value, &Default::default()) });
+        archive.update_salvager(now, presence, |salvager| salvager.set_branches(&value));
+        let Some(ArchiveEffect::Run { job, .. }) = archive.poll_effect() else { panic!("the pull has not started") };
+        let result = Ok(WorkOutput::Listed(Default::default()));
+        archive.on_event(now, presence, ArchiveEvent::Finished { job, result });
+
+        assert_eq!(archive.next_deadline(), Some(now + PASS_CHECK_INTERVAL));
+
+        archive.on_timer(now + PASS_CHECK_INTERVAL, presence);
+        assert!(matches!(archive.poll_effect(), Some(ArchiveEffect::Run { work: Work::InstallSegments(_), .. })));
     }
 }
