@@ -5,4 +5,4 @@
 - **Cause:** the batch log was trimmed only by position, and the old branch had reached higher ones than the new.
 - **Fix:** when a stored value supersedes a state of another branch, that state's batches above the end of this log are deleted first.
 - **Test:** `no_backup_keeps_an_erased_value_from_the_batches_of_a_salvaged_branch`.
-- **Not changed:** batches that came only from a seed directory stay until the sealed position passes them.
+- **Fixed later:** [batches that came only from a seed directory](bug-seed-batches-stay-in-batch-log.md).

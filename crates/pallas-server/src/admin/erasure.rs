@@ -116,6 +116,13 @@ impl Eraser {
         if self.store.get_erasures().is_empty() {
             return Ok(0);
         }
+        // The batches of a seed directory belong to no state of the data directory.
+        if !self.copy.has_unrecorded_seed.load(std::sync::atomic::Ordering::Relaxed)
+            && self
+                .call_server(|server| server.get_state() == ServerState::Serving && !server.archive().is_salvaging())?
+        {
+            self.copy.delete_other_branch_batches()?;
+        }
         let mut kept_count = 0;
         for state in self.copy.list_earlier_states() {
             match state.unsealed_writes {

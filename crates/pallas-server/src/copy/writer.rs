@@ -136,6 +136,11 @@ impl CopyWriter {
         })
     }
 
+    /// Deletes the batches of other branches from the batch log. Their salvage must have ended.
+    pub fn delete_other_branch_batches(&self) -> Result<(), CopyError> {
+        self.call(LocalCopy::delete_other_branch_batches)
+    }
+
     /// Blocks until all earlier commands have run.
     pub fn flush(&self) {
         self.call(|_| ());
@@ -168,6 +173,8 @@ struct LocalCopy {
     unlisted_stripes: BTreeSet<Hash>,
     /// The states whose writes the newest value's branch has, although that value does not say so.
     salvaged_states: Vec<ValueSummary>,
+    /// Whether the batch log has had no batches of other branches since it was last read.
+    has_only_own_batches: bool,
 }
 
 impl LocalCopy {
@@ -185,6 +192,7 @@ impl LocalCopy {
             epoch: get_newest_version(&values.values).epoch,
             unwritten_value: None,
             salvaged_states: Vec::new(),
+            has_only_own_batches: false,
             unlisted_stripes: if values.values.is_empty() { list_stripes(directory)? } else { BTreeSet::new() },
             values,
         })
@@ -302,18 +310,47 @@ impl LocalCopy {
             .chain(self.values.values.iter().filter(|file| !file.is_quarantine()).cloned())
             .filter(|file| !file.is_foreign_to(genesis));
         let missing = &BTreeSet::from_iter(files.flat_map(|file| file.batches)) - &logged;
-        let is_usable = |stored: &StoredBatch| {
-            EncryptedBatch::decrypt(&self.data_key, stored.ciphertext.clone())
-                .is_ok_and(|local| local.batch.epoch <= epoch)
-        };
-        let missing =
-            Vec::from_iter(missing.into_iter().filter(is_usable).map(|batch| LogRow::new(batch, &self.data_key)));
+        let first_epoch = self.find_first_tail_epoch().filter(|first| first.branch() == epoch.branch());
+        let usable = missing.into_iter().filter(|batch| self.read_batch_epoch(batch).is_some_and(|own| own <= epoch));
+        // Only a salvage reads the former. In the log, they would bring erased values back into each backup.
+        let (unlogged, missing): (Vec<_>, Vec<_>) = usable.partition(|batch| self.precedes_epoch(batch, first_epoch));
+        let missing = Vec::from_iter(missing.into_iter().map(|batch| LogRow::new(batch, &self.data_key)));
+        self.has_only_own_batches = false;
         self.batch_log.append_batches(&missing)?;
         if let Some(last) = logged.last().max(missing.last().map(|row| &row.batch)) {
             // Any epoch may have discarded these batches, so they are recorded under the lowest.
             self.mark_writer.record_batch(Epoch::default(), last.position)?;
         }
-        Ok(logged.into_iter().chain(missing.into_iter().map(|row| row.batch)).map(|batch| batch.ciphertext).collect())
+        let batches = logged.into_iter().chain(missing.into_iter().map(|row| row.batch)).chain(unlogged);
+        Ok(batches.map(|batch| batch.ciphertext).collect())
+    }
+
+    fn read_batch_epoch(&self, stored: &StoredBatch) -> Option<Epoch> {
+        Some(EncryptedBatch::decrypt(&self.data_key, stored.ciphertext.clone()).ok()?.batch.epoch)
+    }
+
+    fn precedes_epoch(&self, stored: &StoredBatch, epoch: Option<Epoch>) -> bool {
+        epoch.is_some_and(|epoch| self.read_batch_epoch(stored).is_some_and(|own| own < epoch))
+    }
+
+    /// Returns the epoch of the last forced recovery, if the newest value is complete and has sealed a later write. Its
+    /// tail then has no batch of an earlier epoch, and the values of other branches have theirs in their files.
+    fn find_first_tail_epoch(&self) -> Option<Epoch> {
+        self.values.require_readable().ok()?;
+        let value = self.values.values.last().filter(|file| file.summary.is_complete)?.decrypt(&self.data_key)?.value;
+        let report = value.loss_reports.last()?;
+        (report.restore_point < value.archive.sealed.write).then_some(report.epoch)
+    }
+
+    fn delete_other_branch_batches(&mut self) -> Result<(), CopyError> {
+        let first_epoch = if self.has_only_own_batches { None } else { self.find_first_tail_epoch() };
+        if first_epoch.is_some() {
+            let rows = self.batch_log.load_batches()?;
+            let batches = rows.iter().map(|row| &row.batch).filter(|batch| self.precedes_epoch(batch, first_epoch));
+            self.batch_log.delete_batches(&Vec::from_iter(batches))?;
+            self.has_only_own_batches = true;
+        }
+        Ok(())
     }
 
     fn flush_value(&mut self) -> Result<(), CopyError> {
@@ -371,8 +408,7 @@ impl LocalCopy {
         for ValueFile { summary, batches: attached, .. } in states {
             batches.extend(attached.iter().filter(|stored| {
                 (end.batch.next()..=summary.last_batch).contains(&stored.position)
-                    && EncryptedBatch::decrypt(&self.data_key, stored.ciphertext.clone())
-                        .is_ok_and(|local| local.batch.epoch.branch() == summary.version.epoch.branch())
+                    && self.read_batch_epoch(stored).map(Epoch::branch) == Some(summary.version.epoch.branch())
             }));
         }
         self.batch_log.delete_batches(&batches)

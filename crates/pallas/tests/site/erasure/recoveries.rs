@@ -111,6 +111,39 @@ fn an_erasure_reaches_the_state_that_a_disk_has_kept_from_before_a_recovery() {
 
 #[test]
 fn no_backup_keeps_an_erased_value_from_the_batches_of_a_salvaged_branch() {
+    let (site, mut primary, devices) = erase_photo_of_lost_batches();
+
+    primary.start();
+
+    wait_until("the last write is salvaged", || devices[0].read_confirmed("stock/ors")["count"] == 199);
+    wait_until("the disk lacks the earlier state", || measure_files(&site, "primary/values") < PHOTO_BYTES / 4);
+    site.run_command("backup --data-dir primary --output later");
+    assert!(measure_files(&site, "later/values") < PHOTO_BYTES / 4, "the backup has the batches of the photo");
+}
+
+#[test]
+fn no_backup_keeps_an_erased_value_from_the_batches_of_a_salvaged_seed() {
+    let (mut site, _, devices) = erase_photo_of_lost_batches();
+    let mut successor = site.create_server("successor", "--seed-dir primary");
+    let is_backup_clean = || {
+        site.run_command("backup --data-dir successor --output later");
+        let byte_count = measure_files(&site, "later/values");
+        std::fs::remove_dir_all(site.get_path("later")).unwrap();
+        byte_count < PHOTO_BYTES / 4
+    };
+
+    successor.start();
+
+    wait_until("the last write is salvaged", || devices[0].read_confirmed("stock/ors")["count"] == 199);
+    wait_until("a backup lacks the batches of the photo", is_backup_clean);
+    successor.kill();
+    successor.start();
+    successor.wait_for_state("serving");
+    assert!(is_backup_clean(), "a restart has logged the batches of the photo again");
+}
+
+/// Returns a recovered site without a server, the stopped one that has the lost batches, and the new devices.
+fn erase_photo_of_lost_batches() -> (Site, Node, Vec<Node>) {
     let (mut site, mut primary, devices) = Site::start_with_server_arguments(7, "--seal-interval 1h");
     devices[0].save_write("PUT", "stock/ors", &json!({"count": 0}));
     site.run_command("backup --data-dir primary --output seed");
@@ -125,11 +158,5 @@ fn no_backup_keeps_an_erased_value_from_the_batches_of_a_salvaged_branch() {
     force_recovery(&site);
     erase_patient(&site, &spare, "1");
     spare.kill();
-
-    primary.start();
-
-    wait_until("the last write is salvaged", || devices[0].read_confirmed("stock/ors")["count"] == 199);
-    wait_until("the disk lacks the earlier state", || measure_files(&site, "primary/values") < PHOTO_BYTES / 4);
-    site.run_command("backup --data-dir primary --output later");
-    assert!(measure_files(&site, "later/values") < PHOTO_BYTES / 4, "the backup has the batches of the photo");
+    (site, primary, devices)
 }
