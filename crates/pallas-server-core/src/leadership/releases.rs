@@ -53,9 +53,10 @@ impl Leadership {
         self.iter_voter_sessions(context).flat_map(|session| &session.incompatible_servers).cloned().collect()
     }
 
-    /// Lists the running servers that are too old for the site's format level.
+    /// Lists the running servers that are too old to rebuild the site.
     pub(super) fn list_outdated_servers(&self, context: &Context) -> Vec<Arc<str>> {
-        let is_outdated = |release: Release| release.get_format_level() < self.value().membership.format_level;
+        let level = self.value().membership.format_level;
+        let is_outdated = |release: Release| release < context.presence.get_min_spare_release(level);
         let servers = self.list_other_servers(context).into_iter();
         let names = servers.filter(|(_, release)| release.is_some_and(is_outdated)).map(|(name, _)| name);
         names.chain(self.list_incompatible_servers(context)).collect()

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::signing::PublicKey;
+use pallas_wire::compatibility::{FormatLevel, Release};
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::Member;
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,14 @@ pub(super) struct DeviceMarks {
 }
 
 impl Presence {
+    /// Returns the oldest release that can rebuild a site at `level`. One without member keys recognises neither the
+    /// votes nor the fragments of a store that has a later credential (rule I2).
+    pub fn get_min_spare_release(&self, level: FormatLevel) -> Release {
+        let needs_member_key = |device: &DeviceRecord| device.later_credential.is_some() && !self.is_lost(device);
+        let has_member_keys = self.devices.values().any(needs_member_key);
+        level.get_first_release().max(if has_member_keys { Release::V0_4 } else { Release::V0_2 })
+    }
+
     /// Marks the offline devices with one of `keys` as revoked, also those whose records are restored later.
     pub fn set_revoked_keys(&mut self, keys: BTreeSet<PublicKey>) {
         self.revoked_keys = keys;

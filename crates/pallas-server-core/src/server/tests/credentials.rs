@@ -8,7 +8,10 @@ use pallas_wire::identity::Revocation;
 
 use super::cluster::{Cluster, create_fleet_key, create_site};
 use super::device_node::DeviceNode;
+use super::server_node::ServerDisk;
+use crate::GenesisState;
 use crate::ServerState::{Electing, Serving};
+use crate::archive::status::Advice;
 
 fn revoke_key(cluster: &mut Cluster, server: usize, key: PublicKey) {
     let revocation = Revocation::sign(&create_site(), key, None, &create_fleet_key());
@@ -108,6 +111,30 @@ fn a_voter_reports_a_spare_that_is_too_old_for_a_connection() {
         assert_eq!(status.archive.readiness.unwrap().advice.len(), addresses.len());
         assert_eq!(Vec::from_iter(status.releases.other_servers.into_keys()), addresses);
     }
+}
+
+#[test]
+fn a_new_credential_makes_a_spare_of_0_3_outdated_below_format_level_4() {
+    let mut cluster = Cluster::with_devices(7);
+    cluster.devices[6].peer.release = Release::V0_3;
+    cluster.add_server(ServerDisk { genesis: GenesisState::Pending, ..ServerDisk::default() });
+    cluster.connect_all(0);
+    cluster.wait_for_state(0, Serving);
+    let spare = cluster.add_server(ServerDisk::default());
+    cluster.servers[spare].peer.release = Release::V0_3;
+    cluster.connect_all(spare);
+    let evaluate_readiness = |cluster: &mut Cluster| {
+        cluster.run_for_seconds(30);
+        let readiness = cluster.get_status(0).archive.readiness.unwrap();
+        (readiness.min_spare_release, readiness.advice)
+    };
+    assert_eq!(evaluate_readiness(&mut cluster), ("0.3".into(), vec![]));
+
+    replace_credentials(&mut cluster, &[0]);
+    cluster.connect_devices(0, &[0]);
+
+    let expected = vec![Advice::UpgradeSpares { names: vec!["server-1".into()] }];
+    assert_eq!(evaluate_readiness(&mut cluster), ("0.4".into(), expected));
 }
 
 #[test]
