@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::airtime::LinkAdvice;
 use crate::compatibility::Release;
 use crate::epoch_certificate::{AbridgedCertificate, EpochCertificate, EpochCertificateError, Promise};
-use crate::ids::{BatchPosition, BranchId, CandidateId, Epoch, StoreId};
+use crate::ids::{BatchPosition, CandidateId, Epoch, StoreId};
 use crate::position_set::PositionSet;
 use crate::register::{ExtentId, Membership, RegisterValue, Version};
 use crate::transport::Priority;
@@ -100,10 +100,11 @@ pub struct TailTrim {
 }
 
 impl TailTrim {
-    /// Returns the last position of `extent` whose fragments are to be deleted.
+    /// Returns the last position of `extent` whose fragments are to be deleted. A trim has no branch tag, so the
+    /// caller must compare that.
     pub fn get_last_deleted(&self, extent: ExtentId) -> BatchPosition {
         // Another branch uses the positions up to `sealed` for other batches.
-        if extent.epoch.branch() != self.min_generation as BranchId {
+        if extent.epoch.generation as u8 != self.min_generation as u8 {
             BatchPosition::default()
         } else if extent < self.extent_floor {
             BatchPosition(u64::MAX)

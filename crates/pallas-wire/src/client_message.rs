@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::airtime::ByteCost;
 use crate::backlog::CompressedWrites;
 use crate::bounded::deserialize_bounded;
-use crate::erasure::{BranchPosition, InformedWrites};
+use crate::erasure::{BranchPosition, InformedWrites, UntaggedPosition};
 use crate::ids::BranchId;
 use crate::query::{Query, QueryAnswer, QueryResult};
 use crate::record::UntaggedProducers;
@@ -53,7 +53,7 @@ pub enum ClientRequest {
     /// when it accepted the write, or with `None` if it has no record of that.
     KnownErasures {
         write_id: WriteId,
-        known: Option<BranchPosition>,
+        known: Option<UntaggedPosition>,
     },
     /// Asks for one [`ClientReply::TurnGranted`]. The device offers nothing more until then.
     RequestTurn {
@@ -76,6 +76,11 @@ pub enum ClientRequest {
     CheckSalvage,
     /// Answers [`ClientReply::AskUntaggedProducers`].
     UntaggedProducers(UntaggedProducers),
+    /// [`Self::KnownErasures`] for a marker whose branch has a tag.
+    TaggedKnownErasures {
+        write_id: WriteId,
+        known: BranchPosition,
+    },
 }
 
 impl ClientRequest {

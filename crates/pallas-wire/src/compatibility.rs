@@ -59,7 +59,7 @@ pub enum Feature {
     SharedStoreTags,
     /// `DeviceMessage::MemberReport`.
     MemberKeys,
-    /// `ClientRequest::FindSharedPosition` and `ClientRequest::CheckSalvage`, with their answers.
+    /// `ClientRequest::{FindSharedPosition, CheckSalvage, TaggedKnownErasures}`, with their answers.
     SharedPositions,
 }
 

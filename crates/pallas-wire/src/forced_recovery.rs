@@ -10,7 +10,7 @@ use pallas_codec::versioned::Format;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::Revocation;
-use crate::ids::{BranchId, CandidateId, Member, find_generation};
+use crate::ids::{BranchId, CandidateId, Member, create_branch_id, find_generation};
 use crate::register::Version;
 use crate::register::branch::LostStripes;
 
@@ -44,17 +44,24 @@ impl RecoveryRequest {
         RecoveryOrder { signature: fleet_key.sign(SIGNATURE_DOMAIN, &FORMAT.encode(&self)), request: self }
     }
 
-    /// Raises `generation` above each of `signed_generations`, to one whose branch id is unused (rule F1).
+    /// Raises `generation` above each of `signed_generations`, to one whose branch label is unused (rule F1).
     ///
-    /// A hash of the request selects that id, because another copy of the fleet directory may have signed more orders.
+    /// A hash of the request selects that label, because another copy of the fleet directory may have signed more orders.
     pub fn select_unused_generation(mut self, signed_generations: &[u16]) -> Option<Self> {
         let hash = u64::from_le_bytes(*Hash::compute(&FORMAT.encode(&self)).0.first_chunk()?);
         let known_generations = signed_generations.iter().copied().chain([self.generation.checked_sub(1)?]);
-        let mut branches = Vec::from_iter(1..=BranchId::MAX);
-        branches.retain(|&branch| known_generations.clone().all(|known| known as BranchId != branch));
-        let branch = branches[hash.checked_rem(branches.len() as u64)? as usize];
-        self.generation = find_generation(branch, known_generations.max()?.checked_add(1)?)?;
+        let mut labels = Vec::from_iter(1..=u8::MAX);
+        labels.retain(|&label| known_generations.clone().all(|known| known as u8 != label));
+        let label = labels[hash.checked_rem(labels.len() as u64)? as usize];
+        self.generation = find_generation(label, known_generations.max()?.checked_add(1)?)?;
         Some(self)
+    }
+
+    /// Returns the branch that the order starts. Its tag is never `u16::MAX`, because a release before 0.4 continues
+    /// the epoch numbers of any branch.
+    pub fn get_branch(&self) -> BranchId {
+        let tag = u128::from_le_bytes(self.candidate.0) % u128::from(u16::MAX - 1) + 1;
+        create_branch_id(self.generation as u8, tag as u16)
     }
 
     /// Returns whether a rollback gives up the register value with `version`.

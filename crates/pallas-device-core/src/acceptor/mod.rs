@@ -346,7 +346,13 @@ impl Acceptor {
                 None
             }
             AcceptorRequest::Append { extent, round, fragments, is_recovery } => {
-                let is_stored = self.tail.append_fragments(storage, extent, &fragments, is_recovery)?;
+                let mut is_stored = self.tail.append_fragments(storage, extent, &fragments, is_recovery)?;
+                if !is_stored
+                    && let Some(membership) = &self.membership
+                    && self.tail.delete_abandoned_copies(storage, membership.version.epoch, extent, &fragments)?
+                {
+                    is_stored = self.tail.append_fragments(storage, extent, &fragments, is_recovery)?;
+                }
                 if !is_stored {
                     let body = DeviceBody::Acceptor(AcceptorResponse::StorageFull);
                     self.messages.push_back((connection, DeviceMessage::Fenced { epoch: claim.epoch, body }));
@@ -367,7 +373,7 @@ impl Acceptor {
                 None
             }
             AcceptorRequest::TrimTail(trim) => {
-                self.tail.trim_fragments(storage, trim)?;
+                self.tail.trim_fragments(storage, claim.epoch.branch(), trim)?;
                 None
             }
         })

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use pallas_codec::versioned::Format;
 use pallas_wire::acceptor_message::{AcceptorResponse, TailFragment, TailInventory, TailTrim, UnlistedExtents};
-use pallas_wire::ids::{BatchPosition, Epoch};
+use pallas_wire::ids::{BatchPosition, BranchId, Epoch};
 use pallas_wire::position_set::PositionSet;
 use pallas_wire::register::ExtentId;
 use pallas_wire::simulation::{Mutation, RareState};
@@ -82,6 +82,29 @@ impl TailStore {
         Ok(stored_count == fragments.len())
     }
 
+    /// Deletes other fragments of the batches of `fragments` from the extents between `value_epoch` and `extent` that
+    /// belong to the branch of neither (rule S6). Returns whether there were any.
+    ///
+    /// A spare made such a copy under an order, and this device knows of no value that lists it.
+    pub fn delete_abandoned_copies(
+        &self,
+        storage: &mut dyn Storage,
+        value_epoch: Epoch,
+        extent: ExtentId,
+        fragments: &[TailFragment],
+    ) -> Result<bool, StorageError> {
+        let mut has_deleted = false;
+        for &other in self.acknowledged.keys().filter(|other| other.is_abandoned(value_epoch, extent.epoch)) {
+            for &TailFragment { position, batch_hash, .. } in fragments {
+                if read_fragment(storage, other, position)?.is_some_and(|copy| copy.batch_hash == batch_hash) {
+                    storage.delete(Table::Tail, &encode_key(other, position))?;
+                    has_deleted = true;
+                }
+            }
+        }
+        Ok(has_deleted)
+    }
+
     /// Reads every fragment of `extent`, because the server counts the present ones as redundancy (rule S6).
     pub fn create_inventory(&self, storage: &dyn Storage, extent: ExtentId) -> Result<TailInventory, StorageError> {
         let mut acknowledged = self.acknowledged.get(&extent).cloned().unwrap_or_default();
@@ -111,10 +134,15 @@ impl TailStore {
         Ok(())
     }
 
-    /// Deletes the fragments that `trim` names (rule D2).
-    pub fn trim_fragments(&mut self, storage: &mut dyn Storage, trim: TailTrim) -> Result<(), StorageError> {
+    /// Deletes the fragments of `branch` that `trim` names (rule D2).
+    pub fn trim_fragments(
+        &mut self,
+        storage: &mut dyn Storage,
+        branch: BranchId,
+        trim: TailTrim,
+    ) -> Result<(), StorageError> {
         self.last_trim = self.last_trim.max(trim);
-        for (&extent, positions) in &mut self.acknowledged {
+        for (&extent, positions) in self.acknowledged.iter_mut().filter(|(extent, _)| extent.epoch.branch() == branch) {
             let last = self.last_trim.get_last_deleted(extent);
             for position in list_stored_positions(storage, extent)?.into_iter().take_while(|&position| position <= last)
             {
@@ -191,7 +219,8 @@ mod tests {
         let mut tail = TailStore { acknowledged: [(extent, positions)].into(), ..TailStore::default() };
 
         assert!(tail.create_inventory(&storage, extent).unwrap().present.is_empty());
-        tail.trim_fragments(&mut storage, TailTrim { sealed: BatchPosition(u64::MAX), ..TailTrim::default() }).unwrap();
+        tail.trim_fragments(&mut storage, 0, TailTrim { sealed: BatchPosition(u64::MAX), ..TailTrim::default() })
+            .unwrap();
         assert_eq!(tail.get_last_fragment(), None);
     }
 
@@ -215,8 +244,8 @@ mod tests {
             data: "fragment".into(),
         });
         tail.append_fragments(&mut storage, extent, &fragments, false).unwrap();
-        tail.trim_fragments(&mut storage, TailTrim { sealed: BatchPosition(1), ..TailTrim::default() }).unwrap();
-        tail.trim_fragments(&mut storage, TailTrim { min_generation: 1, ..TailTrim::default() }).unwrap();
+        tail.trim_fragments(&mut storage, 0, TailTrim { sealed: BatchPosition(1), ..TailTrim::default() }).unwrap();
+        tail.trim_fragments(&mut storage, 1, TailTrim { min_generation: 1, ..TailTrim::default() }).unwrap();
 
         let inventory = tail.create_inventory(&storage, extent).unwrap();
         assert!(!inventory.is_absent(BatchPosition(1)));

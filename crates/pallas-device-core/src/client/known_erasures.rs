@@ -4,19 +4,30 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use pallas_codec::entry::WritePosition;
+use pallas_codec::versioned::{Format, migrate};
 use pallas_wire::client_message::ClientRequest;
-use pallas_wire::erasure::{BranchPosition, InformedWrites};
-use pallas_wire::ids::BranchId;
+use pallas_wire::erasure::{BranchPosition, InformedWrites, UntaggedPosition};
+use pallas_wire::ids::{BranchId, is_same_branch};
+use serde::{Deserialize, Serialize};
 
 use crate::outbox::Outbox;
-use crate::rows::{load_row, store_row, try_store_row};
+use crate::rows::load_row_with;
 use crate::storage::{Storage, StorageError, Table};
 
 const ROW_KEY: &[u8] = b"known erasures";
+const FORMAT: Format = Format::new("the known erasures of the device store", 2);
 
 /// The newest announced marker, by the first outbox index that followed its announcement.
-#[derive(Debug)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct KnownErasures(BTreeMap<u64, BranchPosition>);
+
+type KnownErasuresV1 = BTreeMap<u64, UntaggedPosition>;
+
+impl From<KnownErasuresV1> for KnownErasures {
+    fn from(markers: KnownErasuresV1) -> Self {
+        Self(markers.into_iter().map(|(index, marker)| (index, marker.into())).collect())
+    }
+}
 
 impl KnownErasures {
     /// A damaged outbox may use indexes again. If the row is missing or damaged, the writes from now on know of the
@@ -26,12 +37,16 @@ impl KnownErasures {
         outbox: &Outbox,
         applied_position: WritePosition,
     ) -> Result<Self, StorageError> {
-        let mut known = Self(load_row(storage, Table::ClientState, ROW_KEY)?.unwrap_or_default());
+        let decode = |encoded: &[u8]| FORMAT.decode_migrating(encoded, &[migrate::<KnownErasuresV1, Self>]);
+        let mut known = load_row_with(storage, Table::ClientState, ROW_KEY, decode)?.unwrap_or_default();
         let (next_index, newest) = (outbox.indexes().end, known.find_marker(u64::MAX));
         if newest.is_none() || !known.0.split_off(&next_index.saturating_add(1)).is_empty() {
             let applied = BranchPosition { branch: outbox.get_branch(), position: applied_position };
             known.0.insert(next_index, newest.unwrap_or(applied));
-            try_store_row(storage, Table::ClientState, ROW_KEY, &known.0)?;
+            match known.store_markers(storage) {
+                Err(StorageError::Full) => {}
+                result => result?,
+            }
         }
         Ok(known)
     }
@@ -46,7 +61,8 @@ impl KnownErasures {
         let (indexes, current_branch) = (outbox.indexes(), outbox.get_branch());
         let first_marker = self.find_marker(indexes.start).filter(|_| !indexes.is_empty());
         let markers = first_marker.into_iter().chain(self.0.range(indexes.clone()).map(|(_, &marker)| marker));
-        let foreign_markers = markers.filter(|marker| marker.branch != current_branch && marker.position.0 > 0);
+        let foreign_markers =
+            markers.filter(|marker| !is_same_branch(marker.branch, current_branch) && marker.position.0 > 0);
         let branches = BTreeSet::from_iter(foreign_markers.map(|marker| marker.branch));
         for branch in outbox.origins.take_unasked_branches(indexes.start, branches) {
             let informed_writes = self.list_informed_writes(outbox, branch);
@@ -83,6 +99,10 @@ impl KnownErasures {
         let oldest = self.find_marker(outbox_indexes.start).map(|oldest| (outbox_indexes.start, oldest));
         self.0.retain(|index, _| outbox_indexes.contains(index));
         self.0.extend(oldest.into_iter().chain([(outbox_indexes.end, marker)]));
-        store_row(storage, Table::ClientState, ROW_KEY, &self.0)
+        self.store_markers(storage)
+    }
+
+    fn store_markers(&self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        storage.put(Table::ClientState, ROW_KEY, &FORMAT.encode(self))
     }
 }

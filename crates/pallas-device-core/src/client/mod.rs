@@ -28,7 +28,7 @@ use pallas_codec::entry::WritePosition;
 use pallas_wire::client_message::{ClientReply, ClientRequest, NEXT_WRITE_PRODUCER, SiteState};
 use pallas_wire::compatibility::Release;
 use pallas_wire::identity::{Peer, RevocationList};
-use pallas_wire::ids::Epoch;
+use pallas_wire::ids::{Epoch, get_branch_tag};
 use pallas_wire::message::measure_client_bytes;
 use pallas_wire::query::Selection;
 use pallas_wire::time::Instant;
@@ -165,7 +165,7 @@ impl Client {
         }
         let Some(epoch) = epoch else { return Ok(()) };
         // A forced recovery may have dropped writes that the cache includes, and reuses their positions.
-        if self.outbox.set_generation(storage, epoch.generation)? {
+        if self.outbox.set_generation(storage, epoch)? {
             self.cache.clear_entries(storage)?;
             hidden_attachments::clear_retained_deletions(storage)?;
             self.missing_writes = MissingWrites::start_generation(storage, &self.outbox)?;
@@ -198,7 +198,12 @@ impl Client {
                     _ => self.outbox.producers.find_index(write_id),
                 };
                 let known = index.and_then(|index| self.known_erasures.find_marker(index));
-                session.requests.push(ClientRequest::KnownErasures { write_id, known });
+                session.requests.push(match known {
+                    Some(known) if self.has_shared_positions && get_branch_tag(known.branch) != 0 => {
+                        ClientRequest::TaggedKnownErasures { write_id, known }
+                    }
+                    _ => ClientRequest::KnownErasures { write_id, known: known.map(Into::into) },
+                });
             }
             ClientReply::SharedPosition(shared) => {
                 self.outbox.origins.record_shared_position(shared);

@@ -199,16 +199,18 @@ impl Outbox {
 
     /// Returns the branch of the newest server.
     pub fn get_branch(&self) -> BranchId {
-        Epoch { generation: self.head.generation, number: 0 }.branch()
+        self.origins.get_branch(self.head.generation)
     }
 
-    /// Adopts the `generation` of a server, and returns whether it changed.
-    pub fn set_generation(&mut self, storage: &mut dyn Storage, generation: u16) -> Result<bool, StorageError> {
-        if self.head.generation == generation {
+    /// Adopts the generation and the branch of a server's `epoch`, and returns whether the generation changed.
+    pub fn set_generation(&mut self, storage: &mut dyn Storage, epoch: Epoch) -> Result<bool, StorageError> {
+        let previous_branch = self.get_branch();
+        self.origins.record_epoch(storage, epoch)?;
+        if self.head.generation == epoch.generation {
             return Ok(false);
         }
-        self.origins.leave_branch(storage, self.get_branch(), self.indexes())?;
-        self.head.generation = generation;
+        self.origins.leave_branch(storage, previous_branch, self.indexes())?;
+        self.head.generation = epoch.generation;
         self.saved_results.clear();
         self.store_head(storage).map(|()| true)
     }

@@ -6,13 +6,14 @@ use std::ops::Range;
 use pallas_codec::entry::{Operation, WritePosition};
 use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
 use pallas_wire::erasure::BranchPosition;
-use pallas_wire::ids::BranchId;
+use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::write::{UNMATCHED_VERSION, Write};
 
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
 
 const ROW_KEY: &[u8] = b"origins";
+const EPOCH_ROW_KEY: &[u8] = b"branch epoch";
 
 #[derive(Debug, Default)]
 pub struct Origins {
@@ -20,11 +21,30 @@ pub struct Origins {
     branches: BTreeMap<u64, BranchId>,
     /// The position up to which the current log equals each of them. `None` while the server's answer is awaited.
     shared_positions: BTreeMap<BranchId, Option<WritePosition>>,
+    /// An epoch with the tag of the current branch. The head of the outbox has only the generation.
+    branch_epoch: Epoch,
 }
 
 impl Origins {
     pub(super) fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
-        Ok(Self { branches: load_row(storage, Table::ClientState, ROW_KEY)?.unwrap_or_default(), ..Self::default() })
+        Ok(Self {
+            branches: load_row(storage, Table::ClientState, ROW_KEY)?.unwrap_or_default(),
+            branch_epoch: load_row(storage, Table::ClientState, EPOCH_ROW_KEY)?.unwrap_or_default(),
+            ..Self::default()
+        })
+    }
+
+    pub(super) fn get_branch(&self, generation: u16) -> BranchId {
+        let number = if self.branch_epoch.generation == generation { self.branch_epoch.number } else { 0 };
+        Epoch { generation, number }.branch()
+    }
+
+    pub(super) fn record_epoch(&mut self, storage: &mut dyn Storage, epoch: Epoch) -> Result<(), StorageError> {
+        if self.get_branch(epoch.generation) == epoch.branch() {
+            return Ok(());
+        }
+        self.branch_epoch = epoch;
+        store_row(storage, Table::ClientState, EPOCH_ROW_KEY, &epoch)
     }
 
     pub(super) fn leave_branch(

@@ -151,6 +151,32 @@ fn a_device_that_has_lost_its_record_of_known_erasures_reports_the_applied_ones(
 
     fixture.deliver_reply(ClientReply::AskKnownErasures(write_id));
 
-    let known = Some(BranchPosition { branch: 0, position: fixture.notice.erased_position });
+    let known = Some(BranchPosition { branch: 0, position: fixture.notice.erased_position }.into());
     assert!(fixture.take_requests().contains(&ClientRequest::KnownErasures { write_id, known }));
+}
+
+#[test]
+fn known_erasures_of_release_0_3_are_migrated_and_only_a_server_of_0_4_receives_a_branch_tag() {
+    let mut fixture = Fixture::create_offline();
+    let old_write = fixture.submit_write("1", Put, json!({}));
+    // Version 1, one entry, outbox index 0, branch 200 and position 5.
+    fixture.storage.put(Table::ClientState, b"known erasures", &[1, 1, 0, 200, 5]).unwrap();
+    let epoch = pallas_wire::ids::Epoch { generation: 200, number: 7 << 16 };
+    fixture.notice.erased_position = WritePosition(9);
+    let next_write = WriteId { producer: NEXT_WRITE_PRODUCER, sequence: 1 };
+    let old_marker = BranchPosition { branch: 200, position: WritePosition(5) };
+    let new_marker = BranchPosition { branch: epoch.branch(), position: WritePosition(9) };
+
+    for (has_shared_positions, write_id, expected) in [
+        (true, old_write, ClientRequest::KnownErasures { write_id: old_write, known: Some(old_marker.into()) }),
+        (true, next_write, ClientRequest::TaggedKnownErasures { write_id: next_write, known: new_marker }),
+        (false, next_write, ClientRequest::KnownErasures { write_id: next_write, known: Some(new_marker.into()) }),
+    ] {
+        fixture.restart();
+        fixture.client.has_shared_positions = has_shared_positions;
+        fixture.client.replace_session(&mut fixture.storage, Some(epoch)).unwrap();
+        fixture.send_notice();
+        fixture.deliver_reply(ClientReply::AskKnownErasures(write_id));
+        assert!(fixture.take_requests().contains(&expected), "{expected:?}");
+    }
 }

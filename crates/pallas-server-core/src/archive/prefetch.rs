@@ -12,6 +12,7 @@ use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::{ArchiveRoot, HolderId, Stripe};
 use pallas_wire::time::Instant;
 
+use super::MAX_RESTORE_FAILURES;
 use super::config::ArchiveConfig;
 use super::context::{Context, SharedState};
 use super::coverage::StripeShortfalls;
@@ -49,6 +50,8 @@ pub struct Prefetcher {
     prefetched_stripes: StripeList,
     /// The root of the last pass, if that pass fetched all but its attachments. Such a root is no complete copy.
     deferred_root: Option<ArchiveRoot>,
+    /// The number of consecutive passes whose local work has failed.
+    pub failure_count: u32,
 }
 
 impl Prefetcher {
@@ -65,6 +68,7 @@ impl Prefetcher {
             prefetched_root: ArchiveRoot::default(),
             prefetched_stripes: StripeList::default(),
             deferred_root: None,
+            failure_count: 0,
         }
     }
 
@@ -124,9 +128,16 @@ impl Prefetcher {
             && let Err(error) = pass.restore.on_finished(context, result)
         {
             context.record_error("prefetching", error);
+            self.failure_count = self.failure_count.saturating_add(1);
             self.abandon_pass();
-            self.next_pass_at = now + self.config.scan_interval;
+            let is_persistent = self.failure_count >= MAX_RESTORE_FAILURES;
+            self.next_pass_at = now + if is_persistent { self.config.scan_interval } else { self.config.retry_delay };
         }
+    }
+
+    /// Returns the last error, once the passes have failed as often as a restore may.
+    pub fn get_persistent_error(&self) -> Option<String> {
+        self.state.last_error.clone().filter(|_| self.failure_count >= MAX_RESTORE_FAILURES)
     }
 
     /// Has the next pass verify the stripe `hash`, and pull it again if its file is damaged.
@@ -152,6 +163,9 @@ impl Prefetcher {
         let mut finished_pass = self.pass.take_if(|Pass { restore, .. }| {
             restore.is_complete() && (restore.has_statistics() || restore.puller.is_blocked())
         });
+        if finished_pass.is_some() {
+            self.failure_count = 0;
+        }
         if let Some(pass) = finished_pass.take_if(|pass| !pass.restore.deferred_stripes.is_empty()) {
             self.deferred_root = Some(pass.root);
         } else if let Some(Pass { restore, root }) = finished_pass {

@@ -206,7 +206,10 @@ impl Leadership {
         let Some(session) = context.sessions.get_mut(&connection) else { return };
         let Some(report) = &session.report else { return };
         let is_foreign = report.genesis.is_some_and(|genesis| genesis != self.certificate.membership.genesis);
-        if !is_foreign && std::mem::replace(&mut session.certified_epoch, epoch) != epoch {
+        if !is_foreign
+            && !report.epochs.certified.collides_with(epoch)
+            && std::mem::replace(&mut session.certified_epoch, epoch) != epoch
+        {
             let previous_branch = report.epochs.certified.branch();
             if report.genesis.is_some() && previous_branch != epoch.branch() && !self.is_generation_unstarted() {
                 self.previous_branches.insert(connection, previous_branch);
@@ -304,6 +307,7 @@ impl Leadership {
         let is_revoked = self.is_revoked(context, connection);
         let is_refused =
             is_revoked || matches!(request, ClientRequest::Read(_)) && self.is_awaiting_salvage(context, connection);
+        let get_knowledge = |known: BranchPosition| (known, self.proposer.find_shared_position(known.branch));
         match (request, &mut self.phase, &self.replicator) {
             (ClientRequest::WatchSaved(position), ..) => {
                 self.notices.watch_saved(context, &self.roster, connection, position);
@@ -319,8 +323,10 @@ impl Leadership {
             }
             (ClientRequest::CheckSalvage, ..) => self.report_pending_salvage(context, connection),
             (ClientRequest::KnownErasures { write_id, known }, Phase::Serving(service), _) => {
-                let knowledge = known.map(|known| (known, self.proposer.find_shared_position(known.branch)));
-                service.record_known_erasures(connection, write_id, knowledge);
+                service.record_known_erasures(connection, write_id, known.map(|known| get_knowledge(known.into())));
+            }
+            (ClientRequest::TaggedKnownErasures { write_id, known }, Phase::Serving(service), _) => {
+                service.record_known_erasures(connection, write_id, Some(get_knowledge(known)));
             }
             (request, Phase::Serving(service), Some(replicator)) if !is_refused => {
                 service.handle_request(context, &self.roster, replicator, connection, request);

@@ -108,7 +108,7 @@ impl Proposer {
     pub fn find_shared_position(&self, branch: BranchId) -> WritePosition {
         let mut value = self.newest_value().clone();
         self.unproposed_branches.values().for_each(|other| Arc::make_mut(&mut value).add_branch(other));
-        value.find_shared_position(branch)
+        value.find_shared_position(value.resolve_branch(branch))
     }
 
     pub fn is_idle(&self) -> bool {

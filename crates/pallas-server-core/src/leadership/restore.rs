@@ -1,5 +1,6 @@
 //! The steps from a leadership's certificate to serving (rules S5 to S7).
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use pallas_codec::entry::WriteId;
@@ -8,15 +9,16 @@ use pallas_wire::compatibility::Feature;
 use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::forced_recovery::RecoveryRequest;
 use pallas_wire::ids::Member;
-use pallas_wire::quorum::Ensemble;
+use pallas_wire::quorum::{Ensemble, MIN_ENSEMBLE_SIZE};
 use pallas_wire::register::branch::Branch;
-use pallas_wire::register::{EpochStart, LossReport, VoterSet};
+use pallas_wire::register::{EpochStart, ExtentId, LossReport, VoterSet};
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::status::archive::{Shortage, SpaceStatus};
 
 use super::proposer::Change;
 use super::{Leadership, Phase};
 use crate::context::Context;
+use crate::membership::selection::create_ensemble;
 use crate::service::{Service, measure_raw_bytes};
 use crate::tail::{Replicator, TailRecovery};
 use crate::{Effect, StoreEffect};
@@ -70,6 +72,8 @@ impl Leadership {
             RareState::SavedBatchLeftInExtent.record();
             (tail.placed_end, tail.needs_seal) = (tail.decodable_end, true);
         }
+        let ensemble = self.find_abandoned_ensemble(context, &ensemble).map_or(ensemble, create_ensemble);
+        let Phase::CommittingRestorePoint(tail) = &self.phase else { return };
         self.tail_holders.extend(&ensemble.members);
         let extent = self.reconfiguration.create_extent(&self.roster, ensemble, tail.placed_end);
         let replicator = self.replicator.insert(Replicator::new(extent, tail.placed_end));
@@ -80,6 +84,27 @@ impl Leadership {
             RareState::TailRewritten.record();
             replicator.start_round(context, &self.roster);
         }
+    }
+
+    /// If `selected` lacks the space for the first copy, returns the holders of a copy that an abandoned order has left.
+    /// A full device replaces such a copy (rule S6).
+    fn find_abandoned_ensemble(&self, context: &Context, selected: &Ensemble) -> Option<Vec<Member>> {
+        let (Phase::CommittingRestorePoint(tail), None) = (&self.phase, &self.replicator) else { return None };
+        if self.has_space_for_copy(context, selected, tail.get_unplaced_batches()) {
+            return None;
+        }
+        let mut holders = BTreeMap::<ExtentId, BTreeSet<Member>>::new();
+        for (connection, member) in self.roster.iter_connections() {
+            let device = context.presence.get_device(context.presence.get_holder_id(member));
+            if let Some((extent, _)) =
+                context.sessions.get(&connection).and_then(|session| session.report.as_ref()?.last_tail_fragment)
+                && extent.is_abandoned(self.value().version().epoch, self.epoch())
+                && device.is_some_and(|device| device.is_eligible())
+            {
+                holders.entry(extent).or_default().insert(member);
+            }
+        }
+        holders.into_values().rfind(|members| members.len() >= MIN_ENSEMBLE_SIZE).map(Vec::from_iter)
     }
 
     /// Recovers the tail again if its copy waits for space, and a member that may make it unnecessary has arrived.

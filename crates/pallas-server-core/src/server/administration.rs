@@ -6,7 +6,7 @@ use std::time::Duration;
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::forced_recovery::{OrderWithRevocations, RecoveryRequest};
 use pallas_wire::identity::{CertificateError, Revocation};
-use pallas_wire::ids::{BranchId, Member};
+use pallas_wire::ids::{Member, get_branch_label};
 use pallas_wire::register::branch::LostStripes;
 use pallas_wire::register::{RegisterValue, Version};
 
@@ -162,9 +162,9 @@ impl Server {
         {
             return Err(AdministrationError::OutdatedOrder);
         }
-        let branch = request.generation as BranchId;
-        let mut values = self.discovery.branch_values.values().map(AsRef::as_ref).chain(self.get_newest_value());
-        if values.any(|value| value.knows_branch(branch)) {
+        let label = get_branch_label(request.get_branch());
+        let values = self.discovery.branch_values.values().map(AsRef::as_ref).chain(self.get_newest_value());
+        if values.flat_map(RegisterValue::iter_known_branches).any(|known| get_branch_label(known) == label) {
             return Err(AdministrationError::UsedBranch);
         }
         for revocation in &revocations {
@@ -184,15 +184,18 @@ impl Server {
         Ok(())
     }
 
-    /// An order is obsolete once a value of its generation exists, a device has moved on to a later generation, or
-    /// the voters have followed another server for [`ORDER_REFUSAL_TIMEOUT`].
+    /// An order is obsolete once a value of its generation exists, a device has moved on to a later generation or
+    /// to another branch in the same one, or the voters have followed another server for [`ORDER_REFUSAL_TIMEOUT`].
     pub(super) fn remove_obsolete_order(&mut self) {
         let generation = self.get_newest_value().map_or(0, |value| value.version().epoch.generation);
-        let min_generation = self.discovery.epochs.highest.generation.max(generation.saturating_add(1));
+        let is_usable = |request: &RecoveryRequest| {
+            let next_epoch = self.discovery.epochs.highest.find_successor(request.get_branch());
+            request.generation > generation && next_epoch.is_some_and(|next| next.generation <= request.generation)
+        };
         let (now, is_refused) = (self.context.now, self.election.is_standby() && self.fault.is_none());
         self.order_refused_since = is_refused.then(|| self.order_refused_since.unwrap_or(now));
         let is_expired = self.order_refused_since.is_some_and(|since| now - since >= ORDER_REFUSAL_TIMEOUT);
-        self.recovery_order.take_if(|order| is_expired || order.request.generation < min_generation);
+        self.recovery_order.take_if(|order| is_expired || !is_usable(&order.request));
     }
 
     pub(super) fn get_newest_value(&self) -> Option<&RegisterValue> {

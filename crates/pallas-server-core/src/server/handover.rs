@@ -49,6 +49,25 @@ impl Server {
         self.discovery.challenges_blocked_server = now >= challenges.next_allowed_at || self.recovery_order.is_some();
     }
 
+    /// Has a fault while all connected devices are in earlier branches than the server's disk, and `is_refused` shows
+    /// that they have a server. This one is then no standby of theirs (rule C3).
+    pub(super) fn check_followed_branch(&mut self, is_refused: bool) {
+        let has_fault = self.fault == Some(ServerFault::OtherBranch);
+        let Some(membership) = self.discovery.membership.as_ref().filter(|_| is_refused || has_fault) else { return };
+        let own_epoch = membership.version.epoch;
+        let sessions = self.context.sessions.values().filter(|session| !self.discovery.is_foreign(session));
+        let mut epochs = sessions.filter_map(|session| Some(session.report.as_ref()?.epochs.certified));
+        let is_isolated = self.leadership.is_none()
+            && self.recovery_order.is_none()
+            && epochs.all(|epoch| epoch < own_epoch && epoch.branch() != own_epoch.branch());
+        if is_isolated && is_refused {
+            self.record_fault(ServerFault::OtherBranch);
+        } else if !is_isolated && has_fault {
+            self.fault = None;
+            self.election = Election::start_backoff(&mut self.context, Duration::ZERO);
+        }
+    }
+
     /// Runs the election again if it would now adopt a newer value, and this epoch has not yet started its generation.
     pub(super) fn check_adopted_value(&mut self) {
         let (Some(leadership), Some(newest)) = (&self.leadership, &self.discovery.value) else { return };

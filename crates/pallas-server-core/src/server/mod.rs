@@ -261,6 +261,7 @@ impl Server {
         if round == self.discovery.round {
             self.election.record_pre_vote(&mut self.context, member, is_granted);
         }
+        self.check_followed_branch(!is_granted);
         if let Some(membership) = membership {
             self.update_leadership(|leadership, context| {
                 leadership.on_membership_reported(context, connection, &membership)
@@ -340,7 +341,7 @@ impl Server {
         }
         let Some(election_result) = election_result else { return };
         self.election = Election::Idle;
-        self.fault = None;
+        (self.fault, self.standby.prefetcher.failure_count) = (None, 0);
         self.discovery.is_genesis_pinned = true;
         self.discovery.epochs.certified = election_result.certificate.claim.epoch;
         self.context.archive.candidate_bytes = std::mem::take(&mut self.standby.prefetcher.candidate_bytes);

@@ -9,7 +9,7 @@ use pallas_wire::ids::Member;
 use pallas_wire::register::branch::Branch;
 use pallas_wire::register::{LossReport, VoterSet};
 use pallas_wire::status::{
-    BranchStatus, ForcedRecoveryStatus, NeededDevices, ReleaseStatus, ServerState, ServerStatus,
+    BranchStatus, ForcedRecoveryStatus, NeededDevices, ReleaseStatus, ServerFault, ServerState, ServerStatus,
 };
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
@@ -145,7 +145,7 @@ impl Server {
             state: self.get_state(),
             epoch: self.discovery.epochs.certified.into(),
             connected_device_count: connected.len(),
-            fault: self.fault.clone(),
+            fault: self.fault.clone().or_else(|| self.standby.prefetcher.get_persistent_error().map(ServerFault::Disk)),
             foreign_devices: foreign_sessions.map(|session| session.peer.name.clone()).collect(),
             archive: self.context.archive.get_status(now, &self.context.presence),
             prefetch: self.leadership.is_none().then(|| self.standby.prefetcher.get_status(now)),

@@ -228,6 +228,7 @@ impl Service {
             ClientRequest::WatchSaved(_)
             | ClientRequest::WatchSealed(_)
             | ClientRequest::KnownErasures { .. }
+            | ClientRequest::TaggedKnownErasures { .. }
             | ClientRequest::FindSharedPosition { .. }
             | ClientRequest::CheckSalvage => {}
         }

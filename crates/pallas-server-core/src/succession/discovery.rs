@@ -136,6 +136,10 @@ impl Discovery {
 
     pub fn record_epochs(&mut self, epochs: KnownEpochs) {
         self.epochs.highest = self.epochs.highest.max(epochs.highest);
+        // No epoch of a generation that two branches have used may certify the devices of both (rule F2).
+        if [epochs.certified, self.epochs.certified].iter().any(|epoch| epoch.collides_with(self.epochs.highest)) {
+            self.epochs.highest.number = u32::MAX;
+        }
         self.epochs.certified = self.epochs.certified.max(epochs.certified);
     }
 

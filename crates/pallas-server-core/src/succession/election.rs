@@ -8,7 +8,7 @@ use std::time::Duration;
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::epoch_certificate::{Claim, EpochCertificate, Promise};
 use pallas_wire::forced_recovery::RecoveryOrder;
-use pallas_wire::ids::{ConnectionId, Epoch, Member, find_generation};
+use pallas_wire::ids::{ConnectionId, Epoch, Member};
 use pallas_wire::message::ServerBody;
 use pallas_wire::register::RegisterValue;
 use pallas_wire::simulation::RareState;
@@ -187,10 +187,11 @@ fn select_epoch(
         order.is_some_and(|order| order.request.excluded.contains_key(member)) && !is_connected(member)
     };
     let is_won = discovery.membership.as_ref()?.has_quorum(|member| grants.contains(member) || is_excluded(member));
-    let (branch, highest) = (discovery.value.as_ref()?.version().epoch.branch(), discovery.epochs.highest);
+    let branch = discovery.value.as_ref()?.version().epoch.branch();
     // Quorums of different branches need not intersect, so only an order carries a value into another one (rule F2).
-    let generation = order.map(|order| order.request.generation).or(find_generation(branch, highest.generation))?;
-    (is_won && generation >= highest.generation).then_some(Epoch { generation, number: highest.number.checked_add(1)? })
+    let next = discovery.epochs.highest.find_successor(order.map_or(branch, |order| order.request.get_branch()))?;
+    let generation = order.map_or(next.generation, |order| order.request.generation);
+    (is_won && generation >= next.generation).then_some(Epoch { generation, ..next })
 }
 
 fn send_claims(context: &mut Context, discovery: &Discovery, epoch: Epoch) {

@@ -12,7 +12,7 @@ use pallas_codec::hash::Hash;
 use pallas_codec::versioned::{Corruption, DecodeError, Format};
 use pallas_server_core::LocalTail;
 use pallas_server_core::local_copy::{LocalValue, ValueSummary};
-use pallas_wire::ids::BranchId;
+use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::register::RegisterValue;
 use serde::{Deserialize, Serialize};
 
@@ -159,7 +159,7 @@ impl ValueName {
     }
 
     fn get_branch(self) -> BranchId {
-        (self.epoch >> u32::BITS) as BranchId
+        Epoch::from(self.epoch).branch()
     }
 
     /// The part of [`ValueFile::is_superseded_by`] that needs only the name: a complete successor on the same branch.

@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use pallas_wire::forced_recovery::OrderWithRevocations;
-use pallas_wire::ids::BranchId;
 use pallas_wire::register::RegisterValue;
 use rand::Rng;
 use rand::seq::index;
@@ -146,7 +145,7 @@ impl Scenario<'_> {
         self.signed_generations.push(request.generation);
         let surviving_nodes = self.world.devices.iter().filter(|node| !node.is_destroyed);
         let outbox_writes = Vec::from_iter(surviving_nodes.flat_map(|node| node.storage.list_outbox()));
-        self.world.history.start_branch(request.generation as BranchId, base, &outbox_writes);
+        self.world.history.start_branch(request.get_branch(), base, &outbox_writes);
         machine
             .force_recovery(OrderWithRevocations { order: request.sign(&self.world.fleet_key), revocations })
             .expect("a spare accepts the order that it requested");

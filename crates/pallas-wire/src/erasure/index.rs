@@ -6,6 +6,7 @@ use std::sync::Arc;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 
 use super::marker::{BranchPosition, ErasureMarker, hash_key};
+use crate::ids::is_same_branch;
 
 /// The write that logged a marker.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,9 +24,10 @@ impl Erasure {
     /// Returns whether an author knew of the erasure who wrote at `time_ms`, knowing of the markers of a log up to
     /// `end`. That log equals this one up to `shared_position`.
     pub fn is_known(&self, end: BranchPosition, shared_position: WritePosition, time_ms: i64) -> bool {
-        let is_included = |marker: &BranchPosition| marker.branch == end.branch && marker.position <= end.position;
+        let is_included =
+            |marker: &BranchPosition| is_same_branch(marker.branch, end.branch) && marker.position <= end.position;
         if self.position.0 == 0 {
-            return self.origins.iter().all(|origin| origin.branch != end.branch || is_included(origin));
+            return self.origins.iter().all(|origin| !is_same_branch(origin.branch, end.branch) || is_included(origin));
         }
         self.position <= end.position.min(shared_position)
             || self.origins.iter().any(is_included)

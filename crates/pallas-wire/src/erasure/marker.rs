@@ -5,7 +5,7 @@ use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::collection::ERASURE_COLLECTION;
-use crate::ids::BranchId;
+use crate::ids::{BranchId, create_branch_id, get_branch_label, get_branch_tag};
 use crate::write::{Change, Write};
 
 /// The last change of a write whose other changes delete the erased keys, in the order of `key_digests`.
@@ -39,9 +39,50 @@ pub enum ErasureReason {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "TaggedPosition", into = "TaggedPosition")]
 pub struct BranchPosition {
     pub branch: BranchId,
     pub position: WritePosition,
+}
+
+/// The encoding of a [`BranchPosition`]. Release 0.3 reads its JSON, in which it ignores and omits `tag`.
+#[derive(Serialize, Deserialize)]
+struct TaggedPosition {
+    branch: u8,
+    position: WritePosition,
+    #[serde(default)]
+    tag: u16,
+}
+
+impl From<TaggedPosition> for BranchPosition {
+    fn from(TaggedPosition { branch, position, tag }: TaggedPosition) -> Self {
+        Self { branch: create_branch_id(branch, tag), position }
+    }
+}
+
+impl From<BranchPosition> for TaggedPosition {
+    fn from(BranchPosition { branch, position }: BranchPosition) -> Self {
+        Self { branch: get_branch_label(branch), position, tag: get_branch_tag(branch) }
+    }
+}
+
+/// A [`BranchPosition`] in the binary formats of release 0.3, which have only the label of the branch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UntaggedPosition {
+    label: u8,
+    pub position: WritePosition,
+}
+
+impl From<UntaggedPosition> for BranchPosition {
+    fn from(UntaggedPosition { label, position }: UntaggedPosition) -> Self {
+        Self { branch: label.into(), position }
+    }
+}
+
+impl From<BranchPosition> for UntaggedPosition {
+    fn from(BranchPosition { branch, position }: BranchPosition) -> Self {
+        Self { label: get_branch_label(branch), position }
+    }
 }
 
 impl ErasureMarker {

@@ -8,6 +8,8 @@ mod write_filter;
 
 pub use self::index::{Erasure, ErasureIndex, remove_value};
 pub use self::informed_writes::InformedWrites;
-pub use self::marker::{BranchPosition, ErasureMarker, ErasureReason, compute_key_digest, hash_key, is_marker_write};
+pub use self::marker::{
+    BranchPosition, ErasureMarker, ErasureReason, UntaggedPosition, compute_key_digest, hash_key, is_marker_write,
+};
 pub use self::order::{ErasureOrder, ErasureTarget};
 pub use self::write_filter::WriteFilter;

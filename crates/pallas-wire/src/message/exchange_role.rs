@@ -59,7 +59,9 @@ impl From<&DeviceMessage> for ExchangeRole {
             DeviceBody::Client(ClientRequest::Offer { .. } | ClientRequest::Read(_) | ClientRequest::Inquire(_)) => {
                 Self::REQUEST
             }
-            DeviceBody::Client(ClientRequest::KnownErasures { .. }) => Self::for_reply(1),
+            DeviceBody::Client(ClientRequest::KnownErasures { .. } | ClientRequest::TaggedKnownErasures { .. }) => {
+                Self::for_reply(1)
+            }
             DeviceBody::Acceptor(AcceptorResponse::Appended { .. }) => {
                 Self { is_unordered: true, ..Self::for_reply(1) }
             }

@@ -8,7 +8,7 @@ use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::{EpochStart, Extent, RegisterValue, Version};
-use crate::ids::BranchId;
+use crate::ids::{BranchId, Epoch, get_branch_label};
 use crate::stripe::{ArchiveRoot, Stamp};
 
 /// Bounds the size of the register value. Several states are kept because the manifest of the newest may be lost.
@@ -186,10 +186,16 @@ impl RegisterValue {
         bases.rfind(|base| base.is_base() && base.missing_ranges == report.incomplete_ranges)?.lost_stripes.as_ref()
     }
 
-    /// Returns whether this value names `branch` as its own, as that of an order or as a source of salvage.
-    pub fn knows_branch(&self, branch: BranchId) -> bool {
-        let states = self.branches.iter().map(|state| state.version.epoch).chain([self.version().epoch]);
-        self.loss_reports.iter().map(|report| report.epoch).chain(states).any(|epoch| epoch.branch() == branch)
+    /// Iterates over this value's own branch, those of its orders from the newest, and its sources of salvage.
+    pub fn iter_known_branches(&self) -> impl Iterator<Item = BranchId> {
+        let orders = self.loss_reports.iter().rev().map(|report| report.epoch);
+        let states = self.branches.iter().map(|state| state.version.epoch);
+        [self.version().epoch].into_iter().chain(orders).chain(states).map(Epoch::branch)
+    }
+
+    /// Returns the id of the branch that a device calls `branch`, which lacks its tag if a release before 0.4 stored it.
+    pub fn resolve_branch(&self, branch: BranchId) -> BranchId {
+        self.iter_known_branches().find(|&known| BranchId::from(get_branch_label(known)) == branch).unwrap_or(branch)
     }
 
     /// Returns the position up to which the log of `branch` equals the log of this value.

@@ -70,6 +70,15 @@ pub struct ExtentId {
     pub counter: u64,
 }
 
+impl ExtentId {
+    /// Returns whether the extent is of a third branch, which the server of `epoch` has skipped by adopting a value of
+    /// `value_epoch`.
+    pub fn is_abandoned(self, value_epoch: Epoch, epoch: Epoch) -> bool {
+        (value_epoch..epoch).contains(&self.epoch)
+            && ![value_epoch.branch(), epoch.branch()].contains(&self.epoch.branch())
+    }
+}
+
 /// A run of batch positions with one ensemble (rule T1).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {

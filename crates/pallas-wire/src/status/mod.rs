@@ -95,6 +95,11 @@ pub enum ServerFault {
         "the site's history has format version {required}, but this build supports up to {supported}; upgrade pallas"
     )]
     TooOld { required: u32, supported: u32 },
+    #[error(
+        "the data directory is from a forced recovery that no connected device took part in; if that was a rehearsal, \
+         empty the directory, and otherwise bring the devices of that recovery"
+    )]
+    OtherBranch,
 }
 
 /// The server needs at least `count` of the devices in `names`. If `names` is empty and `is_sufficient`, any devices will

@@ -1,6 +1,8 @@
 //! Devices that a recovery order gave up come back, with a history of their own or with stripes that were lost.
 
 use pallas_device_core::storage::{Storage, Table};
+use pallas_net::document::Document;
+use pallas_wire::forced_recovery::RecoveryRequest;
 use serde_json::{Value, json};
 
 use crate::device_damage::edit_store;
@@ -107,6 +109,57 @@ fn rejoin_keeps_the_writes_and_revocations_of_both_branches() {
     }
     let conflicts = phones[0].retry_get("/v1/conflicts").1.to_string();
     assert_eq!(conflicts.matches(r#"{"branch":"old"}"#).count(), 2, "{conflicts}");
+}
+
+/// Signs with a fleet directory that has no record of any order, and varies the request until its hash selects generation 1.
+fn force_recovery_in_first_generation(site: &Site) {
+    create_order(site);
+    let mut request = RecoveryRequest::read_from(&site.get_path("request")).unwrap();
+    while request.clone().select_unused_generation(&[]).unwrap().generation != 1 {
+        request.connected_device_count += 1;
+    }
+    request.write_to(&site.get_path("request")).unwrap();
+    std::fs::remove_dir_all(site.get_path("fleet/sites/north/recovery-orders")).unwrap();
+    std::fs::remove_file(site.get_path("order")).unwrap();
+    site.run_command("restore sign request --fleet-dir fleet --output order --accept-loss");
+    site.run_command("restore force order --data-dir spare");
+}
+
+#[test]
+fn two_recoveries_in_one_generation_keep_all_writes_and_list_a_pending_overwrite() {
+    let (mut site, mut primary, mut devices) = Site::start_with_server_arguments(2 * GROUP_SIZE, "--seal-interval 1s");
+    wait_until("both groups have voters", || primary.get_status()["voters"].as_array().unwrap().len() >= 13);
+    primary.kill();
+    devices.iter_mut().for_each(Node::kill);
+    let mut epochs = Vec::new();
+    let mut spare = site.start_spare("spare");
+    for (index, group) in devices.chunks_mut(GROUP_SIZE).enumerate() {
+        group.iter_mut().for_each(Node::start);
+        wait_until("the group is connected", || spare.get_status()["connected_device_count"] == GROUP_SIZE);
+        force_recovery_in_first_generation(&site);
+        for id in ["shared".to_string(), index.to_string()] {
+            group[0].save_write("PUT", &format!("patients/{id}"), &json!({"group": index}));
+        }
+        seal_and_release(&spare, &group[0]);
+        assert_eq!(group[1].read_confirmed("patients/shared"), json!({"group": index}));
+        epochs.push(spare.get_status()["epoch"].as_u64().unwrap());
+        spare.kill();
+        group.iter_mut().for_each(Node::kill);
+        std::fs::remove_dir_all(site.get_path("spare")).unwrap();
+        spare.start();
+    }
+    let author = &mut devices[usize::from(epochs[1] < epochs[0]) * GROUP_SIZE + 1];
+    author.start();
+    author.enqueue_write("PUT", "patients/shared", &json!({"group": "pending"}));
+
+    author.kill();
+    devices.iter_mut().for_each(Node::start);
+
+    for (reader, index) in [(&devices[0], 1), (&devices[GROUP_SIZE], 0)] {
+        let key = format!("patients/{index}");
+        wait_until("the other group's record is readable", || reader.read_confirmed(&key) == json!({"group": index}));
+    }
+    wait_until("the overwrite is listed", || devices[0].retry_get("/v1/conflicts").1.to_string().contains("overwrote"));
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use pallas_codec::entry::RecordKey;
 use pallas_wire::attachment::Attachment;
 use pallas_wire::erasure::{BranchPosition, InformedWrites};
+use pallas_wire::ids::is_same_branch;
 
 use super::Replay;
 use super::origins::Rank;
@@ -23,8 +24,10 @@ impl Replay {
         self.informed_writes.items.iter().filter(move |&&InformedWrites { marker: known, .. }| {
             // A marker whose position is unknown is at none of those that have an origin.
             let may_precede = || !self.origins.is_complete_through(known.position);
-            origins.iter().any(|origin| origin.branch == known.branch && origin.position <= known.position)
-                || known.branch == self.fork.branch
+            origins
+                .iter()
+                .any(|origin| is_same_branch(origin.branch, known.branch) && origin.position <= known.position)
+                || is_same_branch(known.branch, self.fork.branch)
                     && rank.get_exact_position().map_or_else(may_precede, |position| position <= known.position)
         })
     }

@@ -2,7 +2,7 @@
 
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_wire::ids::BranchId;
+use pallas_wire::ids::{BranchId, get_branch_label};
 
 /// The first bytes of the producer id of a list of origins or of a correction. The branch follows them.
 const GENERATED_PREFIX: [u8; 3] = [0xc0, 0x77, 0x3e];
@@ -16,13 +16,13 @@ pub fn is_generated_by_salvage(write_id: WriteId) -> bool {
 }
 
 pub(super) fn is_generated_for_branch(write_id: WriteId, branch: BranchId) -> bool {
-    is_generated_by_salvage(write_id) && write_id.producer.0[GENERATED_PREFIX.len()] == branch
+    is_generated_by_salvage(write_id) && write_id.producer.0[GENERATED_PREFIX.len()] == get_branch_label(branch)
 }
 
 pub fn generate_write_id(branch: BranchId, content: &[u8]) -> WriteId {
     let mut id = hash_write_id(content);
     id.producer.0[..GENERATED_PREFIX.len()].copy_from_slice(&GENERATED_PREFIX);
-    id.producer.0[GENERATED_PREFIX.len()] = branch;
+    id.producer.0[GENERATED_PREFIX.len()] = get_branch_label(branch);
     id
 }
 

@@ -7,6 +7,7 @@ use serde_json::json;
 use super::backups::run_program;
 use super::namespaces::enter_namespaces;
 use crate::harness::{Site, wait_for_value, wait_until};
+use crate::space::generate_photo;
 
 #[test]
 #[ignore = "needs a mount namespace"]
@@ -41,4 +42,25 @@ fn a_spare_on_a_full_disk_shows_the_cause_and_rebuilds_once_there_is_space() {
         spare.kill();
         run_program(&site, &format!("umount --lazy {name}"));
     }
+}
+
+#[test]
+#[ignore = "needs a mount namespace"]
+fn a_standby_whose_disk_cannot_hold_the_history_reports_a_fault_until_it_has_space() {
+    if !enter_namespaces() {
+        return;
+    }
+    let (mut site, primary, devices) = Site::start(7);
+    devices[0].save_attachment("patients/1/attachments/photo", generate_photo(3_000_000, 0));
+    primary.wait_until_sealed();
+    let mut standby = site.create_server("standby", "");
+    run_program(&site, "mkdir standby && mount -t tmpfs -o size=2m tmpfs standby");
+    standby.start();
+
+    wait_until("the status has the cause", || standby.get_status()["fault"].to_string().contains("No space left"));
+
+    run_program(&site, "mount -o remount,size=64m -t tmpfs tmpfs standby");
+    wait_until("the fault has ended", || standby.get_status()["fault"].is_null());
+    standby.kill();
+    run_program(&site, "umount --lazy standby");
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use pallas_device_core::storage::Table;
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::register::RegisterValue;
+use pallas_wire::status::ServerFault;
 
 use super::{apply_new_order, force_recovery, list_issued_writes, split_devices, start_blocked_spare};
 use crate::ServerState::{Restoring, Serving};
@@ -76,6 +77,28 @@ fn start_from_disk(cluster: &mut Cluster, previous: usize, devices: &[usize]) ->
 }
 
 #[test]
+fn a_spare_with_the_disk_of_a_rehearsal_has_a_fault_until_a_device_of_that_branch_connects() {
+    let mut cluster = Cluster::start_site(30);
+    let (site_devices, test_devices) = split_devices(&cluster);
+    let rehearsed = force_recovery(&mut cluster, &test_devices);
+    cluster.connect_devices(0, &site_devices);
+    cluster.run_for_seconds(10);
+
+    let spare = start_from_disk(&mut cluster, rehearsed, &site_devices);
+
+    cluster.run_for_seconds(60);
+    assert_eq!(cluster.get_status(spare).fault, Some(ServerFault::OtherBranch));
+    cluster.isolate_server(0);
+    cluster.run_for_seconds(60);
+    assert_eq!(cluster.get_status(spare).fault, Some(ServerFault::OtherBranch));
+    cluster.connect_devices(spare, &test_devices[..1]);
+    cluster.run_for_seconds(1);
+    assert_eq!(cluster.get_status(spare).fault, None);
+    cluster.connect_devices(spare, &test_devices[1..]);
+    assert!(cluster.wait_for_state(spare, Serving).as_secs() < 5);
+}
+
+#[test]
 fn new_devices_receive_the_history_although_the_server_restarts_before_its_first_repair() {
     let mut cluster = Cluster::start_site(7);
     let write = cluster.save_write(0);
@@ -100,9 +123,7 @@ fn new_devices_receive_the_history_although_the_server_restarts_before_its_first
     assert_eq!(list_issued_writes(&cluster, successor), [write.id]);
 }
 
-/// Known issue: a copy of the tail belongs to the branch of its order, which no other branch may delete (rule F3).
 #[test]
-#[should_panic(expected = "the copy of the first spare blocks the second")]
 fn the_copy_of_a_spare_that_died_under_an_order_does_not_block_the_next() {
     let mut cluster = Cluster::start_site(30);
     let (voters, ensemble) = (cluster.list_voters(0), cluster.list_ensemble(0));
@@ -122,4 +143,26 @@ fn the_copy_of_a_spare_that_died_under_an_order_does_not_block_the_next() {
     cluster.run_for_seconds(120);
 
     assert_eq!(cluster.get_state(second), Serving, "the copy of the first spare blocks the second");
+}
+
+#[test]
+fn a_large_copy_of_the_tail_takes_the_space_of_that_of_a_dead_spare() {
+    let mut cluster = Cluster::start_site(30);
+    let (voters, ensemble) = (cluster.list_voters(0), cluster.list_ensemble(0));
+    let (_, mut survivors) = split_devices(&cluster);
+    survivors.extend(ensemble.iter().filter(|member| !voters.contains(member)).take(2));
+    let write = super::create_random_write(&mut cluster, voters[0], 15_000);
+    cluster.devices[voters[0]].offer_write(&write);
+    cluster.wait_until_saved(voters[0], &write);
+    let first = start_blocked_spare(&mut cluster, &survivors);
+    cluster.delay_requests(|_, request| matches!(request, AcceptorRequest::Accept(_)));
+    apply_new_order(&mut cluster, first);
+    cluster.wait_until(Cluster::has_delayed_request);
+    cluster.isolate_server(first);
+    cluster.release_requests();
+    cluster.devices.iter_mut().for_each(|device| device.limit_free_space(2_000));
+
+    let second = force_recovery(&mut cluster, &survivors);
+
+    assert_eq!(cluster.get_log(second), [write.id]);
 }
