@@ -19,3 +19,7 @@ new record before it, loses that value. An exact answer from an upgraded phone: 
 
 **What remains.** There is no evidence if the first server ran an earlier release, or if it answers the request and dies before it
 saves its next batch.
+Nor is there under a new credential, as a model tester showed. The store id would survive that, but it changes after damage, and copies share it.
+
+That tester also found that a spare before 0.4 lists the new entries among its changes, and exports them. The import now skips them;
+that of an earlier release refuses the file. Logging them only from format level 4 would leave most sites with phones of 0.2.0 unprotected.

@@ -172,8 +172,12 @@ impl Device {
     ) -> Result<WriteId, ClientError> {
         let descriptor_changes =
             Vec::from_iter(changes.iter().filter(|change| change.key.collection == ATTACHMENT_COLLECTION).cloned());
+        let next_write_id = self.client.get_next_write_id();
         let write_id = self.client.submit_changes(storage, changes, time_ms, digests)?;
-        descriptor_changes.iter().for_each(|change| self.open_uploads.record_change(change));
+        // A repeated request supersedes no upload.
+        if write_id == next_write_id {
+            descriptor_changes.iter().for_each(|change| self.open_uploads.record_change(change));
+        }
         Ok(write_id)
     }
 

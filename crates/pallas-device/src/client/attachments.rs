@@ -61,8 +61,8 @@ impl Drop for AbortGuard {
 }
 
 impl AttachmentUpload {
-    fn new(device: Device, stored: UploadState, declared_bytes: usize) -> Self {
-        let (buffer, attempted_chunks, idempotent_request) = Default::default();
+    fn new(device: Device, stored: UploadState) -> Self {
+        let (buffer, declared_bytes, attempted_chunks, idempotent_request) = Default::default();
         Self { device, stored, buffer, declared_bytes, attempted_chunks, idempotent_request }
     }
 
@@ -84,7 +84,8 @@ impl AttachmentUpload {
     /// Fails at once if the upload cannot grow to `size` bytes: that exceeds the limit, or the site has no space for it.
     pub async fn declare_size(&mut self, size: usize) -> Result<(), ClientError> {
         if size > self.declared_bytes {
-            self.device.check_attachment_size(size, self.get_durable_bytes()).await?;
+            let stored_bytes = if self.is_repeated() { size } else { self.get_durable_bytes() };
+            self.device.check_attachment_size(size, stored_bytes).await?;
             self.declared_bytes = size;
         }
         Ok(())
@@ -215,12 +216,11 @@ impl Device {
         idempotency_key: Option<String>,
     ) -> Result<AttachmentUpload, ClientError> {
         create_valid_descriptor_key(&key)?;
-        self.check_attachment_size(min_size, 0).await?;
         ClientError::check_limit("bytes in its content type", content_type.len(), MAX_NAME_BYTES)?;
         let upload_id = format!("{:032x}", rand::random::<u128>());
         let attachment = Attachment { key, content_type: content_type.into(), size: 0, upload_id };
         let stored = UploadState { attachment, final_write: None };
-        let mut upload = AttachmentUpload::new(self.clone(), stored, min_size);
+        let mut upload = AttachmentUpload::new(self.clone(), stored);
         if let Some(key) = idempotency_key {
             let create_request = move |engine: &mut Engine| {
                 let is_repeated = engine.machine.has_idempotency_key(&engine.store, &key)?;
@@ -228,6 +228,7 @@ impl Device {
             };
             upload.idempotent_request = Some(self.call_engine(create_request).await?);
         }
+        upload.declare_size(min_size).await?;
         upload.submit_buffer(UploadStep::Begin).await?;
         Ok(upload)
     }
@@ -257,7 +258,7 @@ impl Device {
         let stored = stored
             .filter(|stored: &UploadState| stored.attachment.key == key)
             .ok_or_else(|| ClientError::NotFound(format!("attachment {:?} has no upload {upload_id:?}", key.name)))?;
-        Ok(AttachmentUpload::new(self.clone(), stored, 0))
+        Ok(AttachmentUpload::new(self.clone(), stored))
     }
 
     pub async fn delete_attachment(&self, key: &AttachmentKey) -> Result<WriteId, ClientError> {

@@ -118,3 +118,16 @@ async fn a_cancelled_put_leaves_no_chunk_in_the_outbox() {
     assert!(writes.len() > 2);
     assert!(writes.iter().all(|summary| summary.write.size_bytes() < ATTACHMENT_CHUNK_BYTES));
 }
+
+#[tokio::test]
+async fn a_repeated_deletion_supersedes_no_upload() {
+    let (_directory, options) = create_options();
+    let (device, key) = (Device::open(options).await.unwrap(), create_photo_key());
+    device.delete_attachment_once(&key, Some("1".into())).await.unwrap();
+    let upload = device.begin_attachment(key.clone(), "").await.unwrap();
+
+    device.delete_attachment_once(&key, Some("1".into())).await.unwrap();
+    upload.finish_or_abort(Ok::<_, ClientError>(())).await.unwrap();
+
+    assert!(device.get_attachment(&key, Consistency::Available).await.is_ok_and(|answer| answer.value.is_some()));
+}

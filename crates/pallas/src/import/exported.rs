@@ -6,8 +6,8 @@ use pallas_codec::entry::{Operation, Outcome, RecordKey};
 use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
 use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::{
-    ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, ERASURE_COLLECTION, RESOLVED_CONFLICT_COLLECTION,
-    is_portable_collection, is_reserved_collection,
+    ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, ERASURE_COLLECTION, ORIGIN_COLLECTION,
+    RESOLVED_CONFLICT_COLLECTION, is_portable_collection, is_reserved_collection,
 };
 use pallas_wire::write::Change;
 use serde_json::Value;
@@ -43,9 +43,11 @@ fn convert_header(mut header: PartHeader, options: &RowOptions) -> Row {
 }
 
 fn convert_write(line: ExportLine<'_>, input: &Input, options: &RowOptions) -> Result<Option<Row>> {
-    // Resolved conflicts, enrolments and erasures name positions and keys of the site that exported them.
-    let is_site_state =
-        matches!(&*line.collection, RESOLVED_CONFLICT_COLLECTION | ENROLMENT_COLLECTION | ERASURE_COLLECTION);
+    // Resolved conflicts, enrolments, erasures and origins name positions and keys of the site that exported them.
+    let is_site_state = matches!(
+        &*line.collection,
+        RESOLVED_CONFLICT_COLLECTION | ENROLMENT_COLLECTION | ERASURE_COLLECTION | ORIGIN_COLLECTION
+    );
     if !line.outcome.is_none_or(Outcome::is_effective) || is_site_state {
         return Ok(None);
     }

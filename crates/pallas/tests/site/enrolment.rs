@@ -157,6 +157,8 @@ fn enrolments_are_neither_exported_nor_imported() {
     write_line("_enrolments");
     assert!(site.run_command("import --data-dir primary rows.ndjson").contains("Imported 0 rows"));
     site.assert_command_fails("import --data-dir primary --format trace rows.ndjson", "is reserved");
+    write_line("_salvage_origins");
+    assert!(site.run_command("import --data-dir primary rows.ndjson").contains("Imported 0 rows"));
     write_line("_other");
     site.assert_command_fails(
         "import --data-dir primary rows.ndjson",

@@ -143,6 +143,20 @@ fn a_backlog_of_release_0_2_that_a_succession_interrupts_still_precedes_the_mark
 }
 
 #[test]
+#[should_panic(expected = "the erased record has returned")]
+fn a_backlog_of_release_0_2_still_precedes_the_marker_under_a_new_credential() {
+    let (mut cluster, key, spare) = create_spare_after_erasure(true);
+    cluster.disconnect_devices(&[0]);
+    cluster.devices[0].replace_credential();
+    cluster.connect_devices(spare, &[0]);
+    cluster.run_for_seconds(1);
+
+    let write = offer_dated_put(&mut cluster, &key, -1, None);
+
+    assert!(!has_taken_effect(&mut cluster, &write), "the erased record has returned");
+}
+
+#[test]
 fn a_logged_backlog_ends_in_the_batch_of_its_last_write() {
     let (mut cluster, key, spare) = create_spare_after_erasure(true);
     let last_write = cluster.save_write(0);
