@@ -13,4 +13,7 @@
   A device now fetches each copy whose version is erased, and the server filters an uninformed write that follows a read of such a version.
   The tests are `a_copy_whose_version_is_erased_by_position_is_dropped` and `a_write_to_a_retained_record_loses_its_value_if_its_author_knew_only_an_erased_version`.
   A phone before 0.4 keeps its copy until it reads the record again.
+- **What a model tester then found:** only the first uninformed `put` directly after the later creation was covered, and an informed deletion did not
+  spare its record. Such a `put` now also covers its author's later writes, and each `put` by a reader of it. The tests are
+  `repeated_saves_of_the_erased_record_after_an_informed_creation_are_erased` and the one after it.
 - **Cost:** a few queries for each erased record of a salvage.

@@ -129,7 +129,10 @@ fn has_listed_upload(log: &Log, id: &str) -> bool {
     let markers = log.list_entries(Some(ERASURE_COLLECTION)).into_iter();
     let markers = markers.filter_map(|entry| ErasureMarker::parse(&entry.key, entry.operation, &entry.value));
     let positions = BTreeSet::from_iter(markers.flat_map(|marker| marker.listed_uploads));
-    let entries = log.list_entries(None).into_iter().filter(|entry| positions.contains(&entry.position));
+    let entries = [None, Some(CHUNK_COLLECTION)]
+        .into_iter()
+        .flat_map(|collection| log.list_entries(collection))
+        .filter(|entry| positions.contains(&entry.position));
     entries.filter_map(|entry| Attachment::parse(&entry.key, &entry.value)).any(|upload| {
         let key = upload.key.create_descriptor_key();
         let listed = log.find_record(&key).and_then(|record| Attachment::parse(&key, &record.value));

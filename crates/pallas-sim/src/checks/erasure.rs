@@ -168,7 +168,8 @@ impl ErasureMonitor {
             |entry: &LogEntry| entry.write_id != write_id && self.marker_writes.get(&entry.write_id) == Some(key);
         let may_follow_marker = |entry: &LogEntry| {
             let issued_at = self.issued_at.get(&entry.write_id);
-            (&entry.key, entry.value.is_empty()) == (key, false)
+            entry.key == *key
+                && (!entry.value.is_empty() || issued_at.is_some() && entry.outcome.is_effective())
                 && self.marker_writes.contains_key(&write_id)
                 && issued_at.is_none_or(|(_, time)| Some(time) >= self.served_at.get(&write_id))
         };

@@ -25,7 +25,7 @@ pub struct ErasureMarker {
     /// Single entries that the marker erases, of records that keep their later values (rule E7). Needs format level 4.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub erased_positions: Vec<WritePosition>,
-    /// For a salvaged marker, the positions of the progress records of the uploads that it omits because they are listed.
+    /// For a salvaged marker, the listed uploads that it omits, by the position of a progress record or descriptor.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub listed_uploads: Vec<WritePosition>,
 }

@@ -10,7 +10,7 @@ use pallas_codec::entry::{Outcome, RecordKey, WriteId, WritePosition};
 use pallas_wire::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, UNLISTED_COLLECTIONS};
 use pallas_wire::write::Change;
 
-use super::history::{KeyEntry, Source, create_resolution_key, parse_resolution_key};
+use super::history::{KeyEntry, Resolution, Source, create_resolution_key, parse_resolution_key};
 use super::merge::KeyHistory;
 use super::origins::Rank;
 use super::queries::{QueryFailure, QueryRunner, find_receipt, read_logged_entries};
@@ -106,9 +106,15 @@ impl Replay {
     ) -> Result<KeyHistory, QueryFailure> {
         let mut has_retained_batch = false;
         for logged in entries.iter_mut().filter(|logged| retained_batches.contains(&logged.entry.write_id)) {
-            if let Source::Branch(_, origin) = &mut logged.source {
-                origin.outcome = if origin.outcome.is_effective() { Outcome::Conflict } else { Outcome::Applied };
-                has_retained_batch = true;
+            has_retained_batch = true;
+            match &mut logged.source {
+                Source::Branch(_, origin) if origin.outcome.is_effective() => origin.outcome = Outcome::Conflict,
+                // It has an effect only in this log, by itself or through a correction, so it is a rival.
+                Source::Branch(..) => {
+                    (logged.source, logged.resolution) =
+                        (Source::Foreign, Some(Resolution::Retry(logged.entry.position)))
+                }
+                _ => {}
             }
         }
         let mut history = self.create_key_history(run_query, key, entries)?;

@@ -32,8 +32,8 @@ impl Replay {
         })
     }
 
-    /// Returns whether the log has a value of the record `key`, or a part of an upload to it, whose author may have known
-    /// of the marker with `rank`. That marker has `origins` in further branches.
+    /// Returns whether the log has a value or deletion of the record `key`, or a part of an upload to it, whose author
+    /// may have known of the marker with `rank`. That marker has `origins` in further branches.
     pub(super) fn has_informed_value(
         &self,
         run_query: QueryRunner<'_>,
@@ -46,7 +46,9 @@ impl Replay {
             // Only the entries of an unfinished upload show that it belongs to the record.
             for write_id in range.iter_write_ids().filter(|&write_id| checked_ids.insert(write_id)) {
                 let mut entries = read_logged_entries(run_query, write_id)?;
-                entries.retain(|entry| !entry.value.is_empty() && entry.position > erased_position);
+                entries.retain(|entry| {
+                    (!entry.value.is_empty() || entry.outcome.is_effective()) && entry.position > erased_position
+                });
                 if entries.iter().any(|entry| {
                     let upload = Attachment::parse(&entry.key, &entry.value);
                     entry.key == *key || upload.is_some_and(|upload| upload.key.create_record_key() == *key)

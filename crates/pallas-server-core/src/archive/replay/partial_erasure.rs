@@ -90,8 +90,10 @@ impl Replay {
     /// Returns the indexes of the `entries`, of one record and its descriptors, that `erasure` covers.
     pub(super) fn list_covered_indexes(&self, erasure: &BranchErasure, entries: &[KeyEntry]) -> BTreeSet<usize> {
         let (mut indexes, mut has_covered_value) = (BTreeSet::new(), false);
-        // The number of changes to the record since a later `put` has created it, including that one.
-        let (mut later_change_count, mut has_later_put) = (0, false);
+        // Set once the record has shown a later `put`: the devices that have changed it since, except from the branch.
+        let (mut later_editors, mut has_later_put) = (None::<BTreeSet<&str>>, false);
+        // Set while the record shows a covered `put` that has replaced the later one.
+        let mut reverting_device = None;
         let changes = BTreeSet::from_iter(entries.iter().map(|logged| (logged.entry.write_id, &logged.entry.value)));
         for (index, logged @ KeyEntry { entry, .. }) in entries.iter().enumerate() {
             if self.erasures.index.is_erased(&entry.key, entry.position) {
@@ -101,23 +103,38 @@ impl Replay {
             let is_covered = match logged.get_rank() {
                 Some(rank) => !entry.value.is_empty() && rank.certainly_precedes(erasure.rank, self.fork.position),
                 None if logged.source == Source::Correction || erasure.is_known_to_author(entry) => false,
-                None if later_change_count == 0 => has_covered_value || !erasure.may_be_known,
-                // Its author has not read the later record.
-                None => {
+                None if is_record
+                    && reverting_device.is_some_and(|device| {
+                        device == &entry.device
+                            || (entry.operation, entry.outcome) == (Operation::Put, Outcome::Applied)
+                    }) =>
+                {
+                    true
+                }
+                None => later_editors.as_ref().map_or(has_covered_value || !erasure.may_be_known, |editors| {
+                    // Its author has not read the later record.
                     is_record
                         && !erasure.may_be_known
-                        && (later_change_count, entry.operation, entry.outcome)
-                            == (1, Operation::Put, Outcome::Overwrote)
-                }
+                        && (entry.operation, entry.outcome) == (Operation::Put, Outcome::Overwrote)
+                        && editors.iter().all(|&device| device == &*entry.device)
+                }),
             };
             let is_logged_again = || changes.contains(&(derive_write_id(entry.write_id, &entry.key), &entry.value));
             if is_covered || is_edit(entry.operation) && has_covered_value && is_logged_again() {
                 indexes.insert(index);
                 has_covered_value |= logged.has_effect();
+                if is_record && logged.is_rival() && entry.operation == Operation::Put {
+                    reverting_device = later_editors.as_ref().map(|_| &entry.device);
+                }
             } else if is_record && logged.has_effect() {
+                reverting_device.take_if(|_| entry.outcome.is_effective() && !is_edit(entry.operation));
                 has_later_put |= entry.operation == Operation::Put && logged.source != Source::Correction;
                 // A `put` that has failed is visible only from its correction on.
-                later_change_count += usize::from(has_later_put && entry.outcome.is_effective());
+                if has_later_put && entry.outcome.is_effective() {
+                    let is_own = logged.source == Source::Foreign
+                        && erasure.informed_writes.iter().all(|(range, _)| !range.contains(entry.write_id));
+                    later_editors.get_or_insert_default().extend(is_own.then_some(&*entry.device));
+                }
             }
         }
         indexes

@@ -151,18 +151,22 @@ impl Replay {
             return Ok(copies);
         }
         let (resolved_writes, resolutions): (Vec<_>, Vec<_>) = resolutions.into_iter().unzip();
-        changes.extend(resolutions);
+        let effect_list_index = changes.len();
         changes.extend(self.create_effect_list(&group));
-        let loggable_count = count_loggable_changes(&changes);
-        if loggable_count < changes.len() && !group.batches.is_empty() {
+        if count_loggable_changes(&changes) < changes.len() && !group.batches.is_empty() {
             group.retain_later_batches();
             return self.check_group(run_query, group, attempt_count);
         }
+        changes.extend(resolutions);
         if changes.is_empty() {
             return Ok(histories.iter().flat_map(|history| self.plan_partial_erasure(history)).collect());
         }
         // No batch links the remaining changes, which follow in the next plan.
-        changes.truncate(loggable_count);
+        changes.truncate(count_loggable_changes(&changes));
+        if !group.batches.is_empty() {
+            // It has no origin in a later salvage, so it must be the last change.
+            changes[effect_list_index..].rotate_left(1);
+        }
         self.resolved_writes.extend(resolved_writes);
         let time_ms = histories.iter().map(KeyHistory::get_last_time_ms).max().unwrap_or_default();
         let last_position =

@@ -262,6 +262,43 @@ fn no_position_of_the_log_has_a_part_of_a_batch() {
 }
 
 #[test]
+fn a_rejected_batch_that_cannot_be_undone_excludes_the_batch_that_it_lost_to() {
+    let mut site = Site::with_count(100);
+    let [_, rejected] = ["ana", "ben"].map(|device| {
+        let order = Change { if_version: Some(WritePosition(0)), ..create_change("2", Put, "{}") };
+        site.save_in_branch(
+            device,
+            vec![order, create_change("1", Increment, r#"{"count":-30}"#), create_change(device, Put, "{}")],
+        )
+    });
+    site.log.append_writes(&[rejected.admitted]);
+    site.log.save_change("ben", Patch, r#"{"note":1}"#);
+
+    site.salvage_source(site.read_stripes());
+
+    assert_eq!(site.log.read_value(create_key("1")).unwrap(), r#"{"count":70}"#);
+    assert_eq!(list_conflicts(&site.log).len(), 3);
+}
+
+#[test]
+fn a_batch_is_applied_if_only_its_resolutions_exceed_one_write() {
+    let mut site = Site::with_count(0);
+    site.save_in_branch("ana", vec![create_change("2", Put, "{}")]);
+    let value = format!(r#"{{"text":"{}"}}"#, "x".repeat(MAX_WRITE_BYTES - 400));
+    let mut changes = vec![create_change("1", Put, &value), create_change("2", Patch, r#"{"a":1}"#)];
+    changes.extend((0..20).map(|index| create_change(&format!("line-{index}"), Put, "{}")));
+    let (stripes, batch) = (site.read_stripes(), site.save_in_branch("ben", changes));
+    site.log.append_writes(std::slice::from_ref(&batch.admitted));
+
+    [stripes, vec![batch]].into_iter().for_each(|writes| site.salvage_source(writes));
+
+    assert_eq!(
+        (site.log.read_value(create_key("2")).unwrap(), list_conflicts(&site.log).len()),
+        (r#"{"a":1}"#.into(), 0)
+    );
+}
+
+#[test]
 fn linked_batches_that_exceed_one_write_are_applied_in_several() {
     let mut site = Site::with_count(0);
     site.save_in_branch("ana", vec![create_change("2", Put, "{}")]);

@@ -51,7 +51,11 @@ impl Replay {
                     ErasureReason::Record => true,
                     ErasureReason::DeletedAttachments => {
                         let position = find_listing_position(run_query, &key)?;
-                        marker.listed_uploads.extend(position);
+                        // A marker that retains the record may erase the descriptor, so the progress record is preferred.
+                        let progress = read_history(run_query, &key, WritePosition(0))?.pop();
+                        marker
+                            .listed_uploads
+                            .extend(position.map(|position| progress.map_or(position, |entry| entry.position)));
                         position.is_none()
                     }
                     // Nobody ordered it, and the upload may yet be finished in this log. Its own sweep decides.
@@ -95,8 +99,8 @@ impl Replay {
     pub(super) fn plan_omitted_uploads(&self, run_query: QueryRunner<'_>) -> Result<Vec<AdmittedWrite>, QueryFailure> {
         let mut planned = Vec::new();
         for &position in &self.listed_uploads {
-            let Some(descriptor) = find_entry(run_query, position)? else { continue };
-            let Some(attachment) = Attachment::parse(&descriptor.key, &descriptor.value) else { continue };
+            let Some(entry) = find_entry(run_query, position)? else { continue };
+            let Some(attachment) = Attachment::parse(&entry.key, &entry.value) else { continue };
             let (upload, key) = (attachment.create_progress_key(), attachment.key);
             let mut is_kept = self.erasures.index.find_erasure(&upload).is_some()
                 || find_listing_position(run_query, &upload)?.is_some();
@@ -108,7 +112,7 @@ impl Replay {
             if !is_kept {
                 let id = generate_write_id(self.fork.branch, upload.id.as_bytes()).producer.to_string();
                 let changes = ErasureMarker::create_changes(id, ErasureReason::DeletedAttachments, &[upload]);
-                planned.push(self.create_correction(changes, descriptor.time_ms, position));
+                planned.push(self.create_correction(changes, entry.time_ms, position));
             }
         }
         Ok(planned)

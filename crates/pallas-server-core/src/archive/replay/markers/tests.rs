@@ -372,3 +372,40 @@ fn an_edit_of_an_erased_value_is_erased_and_logged_again() {
     let mut entries = entries.map(|entry| erasures.mask_entry(entry));
     assert!(entries.try_fold(RecordReplay::default(), |replay, entry| replay.apply_entry(&entry)).is_ok());
 }
+
+#[test]
+fn repeated_saves_of_the_erased_record_after_an_informed_creation_are_erased() {
+    for (informed_operations, operations) in
+        [(&[Put][..], &[Put, Put][..]), (&[Put, Patch], &[Put]), (&[Put], &[Patch, Put])]
+    {
+        let (mut log, mut branch, fork_position) = create_fork();
+        branch.erase_patient();
+        for &operation in informed_operations {
+            save_informed_write(&mut log, &branch, vec![Change::new(create_key("1"), operation, r#"{"note":"new"}"#)]);
+        }
+        for &operation in operations {
+            let value = if operation == Put { r#"{"note":"old"}"# } else { "{}" };
+            let change = Change::new(create_key("1"), operation, value);
+            log.save_changes_as("ben", vec![Change { read_version: Some(WritePosition(1)), ..change }]);
+        }
+
+        salvage_branch(&mut log, &branch, fork_position);
+
+        assert_eq!(
+            (log.read_value(create_key("1")).unwrap(), log.has_text("old")),
+            (r#"{"note":"new"}"#.into(), false)
+        );
+    }
+}
+
+#[test]
+fn an_informed_deletion_of_a_later_record_stays() {
+    let (mut log, mut branch, fork_position) = create_fork();
+    branch.erase_patient();
+    branch.save_change("1", Put, r#"{"note":"new"}"#);
+    save_informed_write(&mut log, &branch, vec![Change::new(create_key("1"), Delete, "")]);
+
+    salvage_branch(&mut log, &branch, fork_position);
+
+    assert!(log.read_value(create_key("1")).is_none() && !log.has_text("old"));
+}
