@@ -19,7 +19,7 @@ use super::column_update::convert_to_update;
 use super::csv::respelling::check_replaced_members;
 use super::lookup::{KEYS_PER_MESSAGE, request_for_keys};
 use super::plan::{Action, Plan, hash_upload, parse_descriptor};
-use super::resumption::{compute_row_fingerprint, count_committed_rows, has_committed_all_rows};
+use super::resumption::{compute_row_fingerprint, count_committed_rows, has_committed_rows};
 use super::{Row, RowKind, RowOptions, hash_key};
 use crate::export::list_chunk_keys;
 use crate::spreadsheet::find_column;
@@ -245,7 +245,7 @@ impl<'a> Comparison<'a> {
         let histories =
             request_for_keys(owners.clone().map(|(_, key)| key), |keys| self.client.list_fingerprints(keys))?;
         for ((descriptor_hash, owner_key), history) in owners.zip(histories) {
-            if has_committed_all_rows(&history, &self.records[&hash_key(&owner_key)].row_fingerprints, may_restore) {
+            if has_committed_rows(&history, &self.records[&hash_key(&owner_key)].row_fingerprints, may_restore) {
                 self.plan.resumed_descriptors.insert(descriptor_hash);
             }
         }

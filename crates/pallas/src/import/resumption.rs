@@ -45,13 +45,11 @@ pub fn count_committed_rows(
         .map(<[_]>::len)
 }
 
-/// Returns whether all `row_fingerprints` are committed, and no deletion has followed them.
-pub fn has_committed_all_rows(site_history: &[WriteSummary], row_fingerprints: &[u128], may_restore: bool) -> bool {
-    let first_end = site_history.iter().rposition(|write| write.is_deletion).map_or(0, |index| index + 1);
-    (first_end.max(row_fingerprints.len())..=site_history.len()).any(|end| {
-        let start = end - row_fingerprints.len();
-        is_run_start(site_history, start, may_restore)
-            && site_history[start..end].iter().zip(row_fingerprints).all(is_same_write)
+/// Returns whether the first one or more of `row_fingerprints` are committed, and no deletion has followed them.
+pub fn has_committed_rows(site_history: &[WriteSummary], row_fingerprints: &[u128], may_restore: bool) -> bool {
+    (0..site_history.len()).filter(|&start| is_run_start(site_history, start, may_restore)).any(|start| {
+        let count = site_history[start..].iter().zip(row_fingerprints).take_while(|&pair| is_same_write(pair)).count();
+        count > 0 && !site_history[start + count..].iter().any(|write| write.is_deletion)
     })
 }
 
@@ -61,4 +59,24 @@ fn is_run_start(site_history: &[WriteSummary], index: usize, may_restore: bool) 
 
 fn is_same_write((write, row_fingerprint): (&WriteSummary, &u128)) -> bool {
     [write.fingerprint, write.untimed_fingerprint].contains(row_fingerprint)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_committed_first_row_counts_until_a_device_deletes_the_record() {
+        let create_write = |fingerprint, is_deletion| WriteSummary {
+            position: Default::default(),
+            fingerprint,
+            untimed_fingerprint: 0,
+            is_deletion,
+        };
+        let has_rows = |history: &[WriteSummary]| has_committed_rows(history, &[1, 2], false);
+
+        assert!(has_rows(&[create_write(1, false), create_write(9, false)]));
+        assert!(!has_rows(&[create_write(1, false), create_write(9, true)]));
+        assert!(!has_rows(&[create_write(9, false)]));
+    }
 }

@@ -38,7 +38,9 @@ fn is_respelled(old_json: &str, new_json: &str) -> bool {
     }
     if starts_with_date(old) {
         let is_date = has_local_date(new) || has_type(CellType::Date(DateOrder::Dmy)) || new.parse::<f64>().is_ok();
-        return is_date && !starts_with_date(new);
+        let lacks_year = has_local_date(&format!("{new}-2000"));
+        let lacks_seconds = new.contains(':') && old.replacen('T', " ", 1).starts_with(&format!("{new}:"));
+        return lacks_year || lacks_seconds || is_date && !starts_with_date(new);
     }
     let was_text = old != old_json;
     match (old.parse::<f64>(), new.parse::<f64>()) {
@@ -73,8 +75,8 @@ mod tests {
     #[test]
     fn tells_a_respelled_value_from_an_edited_one() {
         for (old, respelled, edited) in [
-            (r#""1926-01-31""#, r#""1/31/26"|"1926/01/31"|"31 Jan 1926"|9528"#, r#""1926-01-30"|"unknown""#),
-            (r#""2026-02-01 10:05:33""#, r#""2/1/2026 10:05""#, r#""2026-02-01 11:00:00""#),
+            (r#""1926-01-31""#, r#""1/31/26"|"1926/01/31"|"31 Jan 1926"|"31-Jan"|9528"#, r#""1926-01-30"|"unknown""#),
+            (r#""2026-02-01 10:05:33""#, r#""2/1/2026 10:05"|"2026-02-01 10:05""#, r#""2026-02-01 11:00:00""#),
             ("123456789012345678", "123456789012346000|123456789012345000", "123456789012345679|5"),
             ("1270.50", r#""1,270.50""#, r#"1270.5|1271|"n/a""#),
             (r#""007""#, "7", r#""008"|8|"0007""#),
