@@ -31,8 +31,9 @@ const MAX_KEYS_PER_PLAN: usize = 1000;
 /// A correction fails if its record changes after the plan. After this many, the record keeps its conflicts for a review.
 const MAX_CORRECTION_ATTEMPTS: usize = 32;
 
-/// A correction or a marker that is too large for one write handles at least this many entries of typical size.
-const MIN_ENTRIES_PER_PLAN: usize = 100;
+/// Any write to one of its records fails a correction, whose changes are then conflicts. So the next ones are small.
+const MAX_BATCHES_AFTER_FAILURE: usize = 4;
+const MAX_RESOLUTIONS_AFTER_FAILURE: usize = 32;
 
 /// What the list of conflicts needs for one key. The entries are named by their indexes.
 #[derive(Default)]
@@ -125,10 +126,19 @@ impl Replay {
         attempt_count: usize,
     ) -> Result<Vec<AdmittedWrite>, QueryFailure> {
         let mut histories = self.merge_group(run_query, &mut group)?;
+        let has_failed_correction = group.entries.values().flatten().any(|KeyEntry { entry, source, .. }| {
+            *source == Source::Correction && entry.outcome == Outcome::Conflict && &*entry.device == SERVER_AUTHOR
+        });
+        if has_failed_correction && group.batches.len() > MAX_BATCHES_AFTER_FAILURE {
+            while group.batches.len() > MAX_BATCHES_AFTER_FAILURE {
+                group.retain_later_batches();
+            }
+            histories = self.merge_group(run_query, &mut group)?;
+        }
         // Each copy of an overwrite takes a plan, and so does each part of a large correction or erasure.
         let count_plans = |history: &KeyHistory| {
             history.expected.as_ref().map_or(0, |state| state.overwritten_values.len())
-                + history.entries.len() / MIN_ENTRIES_PER_PLAN
+                + history.entries.iter().filter(|logged| logged.get_rank().is_some()).count()
         };
         if attempt_count >= MAX_CORRECTION_ATTEMPTS + histories.iter().map(count_plans).sum::<usize>() {
             tracing::warn!(attempt_count, "a salvaged record keeps its conflicts, because its corrections fail");
@@ -157,7 +167,9 @@ impl Replay {
             group.retain_later_batches();
             return self.check_group(run_query, group, attempt_count);
         }
-        changes.extend(resolutions);
+        let max_count =
+            if has_failed_correction && effect_list_index > 0 { MAX_RESOLUTIONS_AFTER_FAILURE } else { usize::MAX };
+        changes.extend(resolutions.into_iter().take(max_count));
         if changes.is_empty() {
             return Ok(histories.iter().flat_map(|history| self.plan_partial_erasure(history)).collect());
         }

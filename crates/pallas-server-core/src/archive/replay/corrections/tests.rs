@@ -299,6 +299,34 @@ fn a_batch_is_applied_if_only_its_resolutions_exceed_one_write() {
 }
 
 #[test]
+fn linked_batches_are_applied_although_one_of_their_records_changes_during_each_plan() {
+    const STOCK_COUNT: usize = 20;
+    let create_increment =
+        |index| create_change(&format!("stock-{}", index % STOCK_COUNT), Increment, r#"{"count":1}"#);
+    let mut log = TestLog::default();
+    (0..STOCK_COUNT).for_each(|index| log.save_change(&format!("stock-{index}"), Put, "{}"));
+    let mut site = Site::new(log);
+    site.save_in_branch("ana", vec![create_change("2", Put, "{}")]);
+    for index in 0..STOCK_COUNT {
+        let batch =
+            site.save_in_branch("ben", vec![create_change("2", Increment, r#"{"count":1}"#), create_increment(index)]);
+        site.log.append_writes(&[batch.admitted]);
+    }
+    let mut replay = Replay::new(Fork { branch: 0, position: site.fork_position }, site.format_level);
+    replay.push_writes(site.read_stripes());
+    replay.finish_source();
+
+    let mut indexes = (0..).step_by(7);
+    while replay.has_work() {
+        let planned = replay.plan_writes(&|query| Ok(site.log.run_query(query))).unwrap();
+        site.log.save_changes(vec![create_increment(indexes.next().unwrap())]);
+        site.log.append_writes(&planned);
+    }
+
+    site.assert_log_matches_branch();
+}
+
+#[test]
 fn linked_batches_that_exceed_one_write_are_applied_in_several() {
     let mut site = Site::with_count(0);
     site.save_in_branch("ana", vec![create_change("2", Put, "{}")]);
