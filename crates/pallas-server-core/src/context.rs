@@ -52,6 +52,10 @@ pub(crate) struct Session {
     pub incompatible_servers: Vec<Arc<str>>,
     /// The number of reports that the device has sent on this connection.
     pub report_count: u64,
+    /// The number of requests for the device's value that have timed out on this connection.
+    pub value_timeout_count: u64,
+    /// Whether the device was told to release a member key that it shares with another device.
+    pub is_key_release_requested: bool,
     /// The older value that the device has reported as retained. Only a rollback may adopt it (rule D3).
     pub retained_value: Option<Arc<RegisterValue>>,
 }
@@ -69,6 +73,8 @@ impl Session {
             other_servers: Vec::new(),
             incompatible_servers: Vec::new(),
             report_count: 0,
+            value_timeout_count: 0,
+            is_key_release_requested: false,
             retained_value: None,
         }
     }

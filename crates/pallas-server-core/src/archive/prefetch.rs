@@ -97,10 +97,19 @@ impl Prefetcher {
         }
     }
 
+    /// Makes `member` the holder of the fragments of `original`, which it was before its store was damaged.
+    pub fn transfer_fragments(&mut self, now: Instant, original: Member, member: Member) {
+        let previous = self.presence.find_online_holder(original.into());
+        previous.iter().for_each(|(previous, _)| self.on_offline(now, *previous));
+        self.presence.transfer_holder_id(original, member);
+        previous.into_iter().for_each(|(previous, name)| self.on_online(now, previous, name));
+    }
+
     pub fn on_offline(&mut self, now: Instant, member: Member) {
-        self.presence.set_offline(now, member.into());
+        let holder = self.presence.get_holder_id(member);
+        self.presence.set_offline(now, holder);
         if let Some(pass) = &mut self.pass {
-            pass.restore.puller.on_offline(member.into());
+            pass.restore.puller.on_offline(holder);
         }
     }
 
@@ -118,7 +127,8 @@ impl Prefetcher {
         if let Some(pass) = &mut self.pass {
             let pulled_bytes = if self.is_standby { &mut self.standby_bytes } else { &mut self.candidate_bytes };
             *pulled_bytes += data.map_or(0, |data| data.len() as u64);
-            pass.restore.puller.on_data(now, &mut self.presence.airtime, member.into(), request_id, data);
+            let holder = self.presence.get_holder_id(member);
+            pass.restore.puller.on_data(now, &mut self.presence.airtime, holder, request_id, data);
         }
     }
 

@@ -132,6 +132,16 @@ impl Leadership {
         !matches!(self.phase, Phase::RecoveringTail(_) | Phase::CommittingRestorePoint(_))
     }
 
+    /// Returns whether `member` is a voter or in the open extent, or is nominated or proposed for either.
+    pub fn is_member_selected(&self, member: &Member) -> bool {
+        let mut nominations = self.reconfiguration.ensemble.iter().chain(&self.reconfiguration.voters);
+        nominations.any(|nomination| nomination.members.contains(member))
+            || [self.value(), self.proposer.newest_value()].iter().any(|value| {
+                value.membership.is_voter(member)
+                    || value.extents.last().is_some_and(|extent| extent.ensemble.members.contains(member))
+            })
+    }
+
     /// Asks the set selection whether the ensemble or the voters should change, and pings the sets that it names.
     pub(super) fn nominate_members(&mut self, context: &mut Context) {
         if !self.proposer.is_idle() || matches!(self.phase, Phase::RecoveringTail(_)) {

@@ -103,6 +103,7 @@ impl Server {
             self.update_leadership(Leadership::on_tick);
             self.check_restore_progress();
             self.separate_store_copies();
+            self.separate_shared_keys();
         }
         if self.context.archive.next_deadline().is_some_and(|deadline| deadline <= now) {
             self.context.archive.on_timer(now, &mut self.context.presence);
@@ -232,11 +233,7 @@ impl Server {
             }
             DeviceMessage::Fenced { epoch, body } => {
                 if let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.epoch() == epoch) {
-                    let is_arrival = matches!(body, DeviceBody::Acceptor(AcceptorResponse::Certified));
                     leadership.handle_message(&mut self.context, connection, body);
-                    if is_arrival {
-                        self.separate_shared_key(connection, epoch);
-                    }
                 }
             }
         }

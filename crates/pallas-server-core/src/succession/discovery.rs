@@ -1,7 +1,9 @@
 //! What a candidate learns from the devices' reports (rule S1).
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pallas_codec::hash::Hash;
 use pallas_wire::acceptor_message::{DeviceReport, KnownEpochs, Probe};
@@ -9,10 +11,14 @@ use pallas_wire::forced_recovery::RecoveryOrder;
 use pallas_wire::ids::{BranchId, ConnectionId, Member};
 use pallas_wire::message::ServerMessage;
 use pallas_wire::register::{Membership, RegisterValue, Version};
+use pallas_wire::time::Instant;
 
 use super::local_values::{LocalValues, SeedValues};
 use crate::Effect;
 use crate::context::{Context, Session};
+
+/// A device whose disk hangs keeps its connection open, so another is asked for its value after this time.
+const VALUE_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
 pub(crate) struct Discovery {
@@ -35,6 +41,7 @@ pub(crate) struct Discovery {
     pub is_genesis_pinned: bool,
     /// The device that was asked for a newer value. Asking one at a time keeps 600 devices from all sending it.
     value_request: Option<ConnectionId>,
+    value_requested_at: Instant,
 }
 
 impl Discovery {
@@ -181,8 +188,11 @@ impl Discovery {
 
     /// Asks the device with the newest value for it, unless that value is known or a request is outstanding.
     pub fn fetch_newest_value(&mut self, context: &mut Context, order: Option<&RecoveryOrder>) {
-        if self.value_request.is_some_and(|asked| context.sessions.contains_key(&asked)) {
-            return;
+        if let Some(asked) = self.value_request.and_then(|asked| context.sessions.get_mut(&asked)) {
+            if context.now - self.value_requested_at < VALUE_TIMEOUT {
+                return;
+            }
+            asked.value_timeout_count += 1;
         }
         // The device that was asked last may have replaced the value that it had reported.
         self.value.take_if(|value| order.is_some_and(|order| order.request.excludes_version(value.version())));
@@ -200,9 +210,10 @@ impl Discovery {
             .filter(|(_, session)| {
                 order.is_none_or(|order| !order.request.excludes_version(get_value_version(session)))
             })
-            .max_by_key(|(_, session)| get_value_version(session))
+            .max_by_key(|(_, session)| (Reverse(session.value_timeout_count), get_value_version(session)))
             .map(|(&connection, _)| connection);
         if let Some(connection) = self.value_request {
+            self.value_requested_at = context.now;
             self.send_probe(context, connection);
         }
     }

@@ -51,7 +51,11 @@ impl Standby {
             self.first_arrival_at.get_or_insert(context.now);
             self.last_arrival_at = context.now;
             self.prefetcher.on_offline(context.now, member);
-            self.prefetcher.on_online(context.now, member, context.sessions[&connection].peer.name.clone());
+            let session = &context.sessions[&connection];
+            if let Some(store_id) = session.report.as_ref().and_then(|report| report.original_store_id) {
+                self.prefetcher.transfer_fragments(context.now, Member { store_id, ..member }, member);
+            }
+            self.prefetcher.on_online(context.now, member, session.peer.name.clone());
         }
     }
 

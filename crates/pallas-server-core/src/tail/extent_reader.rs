@@ -38,11 +38,16 @@ pub enum Answer {
     Unknown,
 }
 
-#[derive(Clone, Debug, Default)]
+/// A store that may have the fragments of one recorded member.
+#[derive(Clone, Debug)]
 struct MemberState {
+    member: Member,
+    /// The index of the recorded member in the ensemble.
+    fragment_index: usize,
+    /// Whether the store has only the key or only the store id of that member. It never counts as *absent* (rule I2).
+    is_successor: bool,
+    is_inventory_requested: bool,
     inventory: Option<TailInventory>,
-    /// The new identity under which the member's damaged store answers. It never counts as *absent* (rule I2).
-    successor: Option<Member>,
     /// Positions that the inventory lists as present, but whose fragments turned out to be damaged.
     damaged: PositionSet,
     requests: BTreeMap<u64, (TurnId, PositionSet)>,
@@ -50,11 +55,35 @@ struct MemberState {
 }
 
 impl MemberState {
+    fn new(member: Member, fragment_index: usize, is_successor: bool) -> Self {
+        Self {
+            member,
+            fragment_index,
+            is_successor,
+            is_inventory_requested: false,
+            inventory: None,
+            damaged: PositionSet::default(),
+            requests: BTreeMap::new(),
+            last_progress: Instant::default(),
+        }
+    }
+
+    /// Of the stores with one `fragment_index`, the first with the lowest rank answers for `position`.
+    fn rank_answer(&self, position: BatchPosition) -> u8 {
+        match self.get_answer(position) {
+            Some(Answer::Present) => 0,
+            Some(Answer::Absent) => 1,
+            None if self.is_inventory_requested => 2,
+            Some(Answer::Unknown) => 3,
+            None => 4,
+        }
+    }
+
     fn get_answer(&self, position: BatchPosition) -> Option<Answer> {
         let inventory = self.inventory.as_ref()?;
         Some(if inventory.present.contains(position) && !self.damaged.contains(position) {
             Answer::Present
-        } else if inventory.is_absent(position) && self.successor.is_none() {
+        } else if inventory.is_absent(position) && !self.is_successor {
             Answer::Absent
         } else {
             Answer::Unknown
@@ -69,7 +98,7 @@ impl MemberState {
 #[derive(Debug)]
 pub struct ExtentReader {
     extent: Extent,
-    /// In the order of the ensemble's members.
+    /// In the order of the ensemble's members, followed by their successors.
     members: Vec<MemberState>,
     /// The verified fragments, by index, of the batches that are not complete yet.
     fragments: BTreeMap<BatchPosition, BTreeMap<usize, Bytes>>,
@@ -88,8 +117,9 @@ pub struct ExtentReader {
 
 impl ExtentReader {
     pub fn new(extent: Extent) -> Self {
+        let members = extent.ensemble.members.iter().enumerate();
         Self {
-            members: vec![MemberState::default(); extent.ensemble.members.len()],
+            members: members.map(|(index, &member)| MemberState::new(member, index, false)).collect(),
             extent,
             fragments: BTreeMap::new(),
             completed: PositionSet::default(),
@@ -109,21 +139,35 @@ impl ExtentReader {
 
     /// Iterates over the members and their answers for `position`, if they have given one.
     pub fn iter_answers(&self, position: BatchPosition) -> impl Iterator<Item = (&Member, Option<Answer>)> {
-        self.members.iter().enumerate().map(move |(index, state)| (self.get_source(index), state.get_answer(position)))
+        let (recorded, successors) = self.members.split_at(self.extent.ensemble.members.len());
+        recorded.iter().map(move |recorded| {
+            let successors = successors.iter().filter(|state| state.fragment_index == recorded.fragment_index);
+            let stores = std::iter::once(recorded).chain(successors);
+            let state = stores.min_by_key(|state| state.rank_answer(position)).unwrap_or(recorded);
+            (&state.member, state.get_answer(position))
+        })
     }
 
     /// Counts the recorded members that have the batch. A damaged store is a source, but no redundancy.
     pub fn count_holders(&self, position: BatchPosition) -> usize {
-        let recorded = self.members.iter().filter(|state| state.successor.is_none());
+        let recorded = self.members.iter().filter(|state| !state.is_successor);
         recorded.filter(|state| state.get_answer(position) == Some(Answer::Present)).count()
     }
 
     fn get_source(&self, index: usize) -> &Member {
-        self.members[index].successor.as_ref().unwrap_or(&self.extent.ensemble.members[index])
+        &self.members[index].member
     }
 
+    /// A store keeps its id when it releases its member key, and keeps its key when it is damaged.
     fn find_device(&self, member: Member) -> Option<usize> {
-        self.extent.ensemble.members.iter().position(|recorded| recorded.device_key == member.device_key)
+        let members = &self.extent.ensemble.members;
+        (members.iter().position(|&recorded| recorded == member))
+            .or_else(|| members.iter().position(|recorded| recorded.store_id == member.store_id))
+            .or_else(|| members.iter().position(|recorded| recorded.device_key == member.device_key))
+    }
+
+    fn find_source(&self, member: Member) -> Option<usize> {
+        self.members.iter().position(|state| state.member == member)
     }
 
     pub fn count_answers(&self, position: BatchPosition, expected: Option<Answer>) -> usize {
@@ -172,23 +216,25 @@ impl ExtentReader {
 
     /// Asks `member` what it holds. Requests on its former connection are void.
     pub fn request_inventory(&mut self, context: &mut Context, roster: &Roster, member: Member) {
-        let Some(index) = self.find_device(member) else { return };
-        let (recorded, state) = (self.extent.ensemble.members[index], &mut self.members[index]);
-        let successor = Some(member).filter(|&member| member != recorded);
-        // The recorded member's own answer is worth more, because its *absent* counts.
-        if successor.is_some() && roster.is_online(&recorded) {
-            return;
+        let Some(fragment_index) = self.find_device(member) else { return };
+        // The arrival may have replaced an offline store, whose answers are then void.
+        for state in self.members.iter_mut().filter(|state| state.fragment_index == fragment_index) {
+            if state.member != member && !roster.is_online(&state.member) {
+                *state = MemberState::new(state.member, fragment_index, state.is_successor);
+            }
         }
-        if state.successor != successor {
-            *state = MemberState { successor, ..MemberState::default() };
-        }
-        state.requests.clear();
+        let index = self.find_source(member).unwrap_or_else(|| {
+            self.members.push(MemberState::new(member, fragment_index, true));
+            self.members.len() - 1
+        });
+        self.members[index].requests.clear();
+        self.members[index].is_inventory_requested = true;
         roster.send_request(context, member, AcceptorRequest::ListTail(self.extent.id));
     }
 
     /// Ignores a response about another extent, or from a store that was not asked.
     pub fn handle_response(&mut self, context: &mut Context, member: Member, response: &AcceptorResponse) {
-        let Some(index) = self.find_device(member).filter(|&index| *self.get_source(index) == member) else { return };
+        let Some(index) = self.find_source(member) else { return };
         let state = &mut self.members[index];
         match response {
             AcceptorResponse::TailInventory { extent, inventory } if *extent == self.extent.id => {
@@ -217,11 +263,13 @@ impl ExtentReader {
         if self.completed.contains(position) || !self.extent.contains(position) {
             return;
         }
-        let Ok(untagged) = FragmentAuthenticator::new(data_key, batch_hash).verify_fragment(index, data) else {
+        let fragment_index = self.members[index].fragment_index;
+        let Ok(untagged) = FragmentAuthenticator::new(data_key, batch_hash).verify_fragment(fragment_index, data)
+        else {
             return self.mark_damaged(index, position);
         };
         let fragments = self.fragments.entry(position).or_default();
-        fragments.insert(index, data.slice_ref(untagged));
+        fragments.insert(fragment_index, data.slice_ref(untagged));
         if fragments.len() < self.extent.ensemble.data_count {
             return;
         }
@@ -296,12 +344,12 @@ impl ExtentReader {
         let is_received = |index: usize| fragments.is_some_and(|fragments| fragments.contains_key(&index));
         let is_expected =
             |state: &MemberState| now - state.last_progress < STALL_TIMEOUT && state.has_requested(position);
-        let sources =
-            self.members.iter().enumerate().filter(|(index, state)| is_received(*index) || is_expected(state));
         let state = &self.members[index];
-        !is_received(index)
+        let expected = self.members.iter().filter(|other| !is_received(other.fragment_index) && is_expected(other));
+        !is_received(state.fragment_index)
             && !state.damaged.contains(position)
             && !state.has_requested(position)
-            && sources.count() < self.extent.ensemble.data_count
+            && fragments.map_or(0, BTreeMap::len) + expected.clone().count() < self.extent.ensemble.data_count
+            && expected.clone().all(|other| other.fragment_index != state.fragment_index)
     }
 }

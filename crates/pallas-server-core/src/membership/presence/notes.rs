@@ -7,12 +7,13 @@ use pallas_codec::versioned::{DecodeError, Format, migrate};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::ids::Member;
 use pallas_wire::status::archive::AbsenceBound;
+use pallas_wire::stripe::HolderId;
 use serde::{Deserialize, Serialize};
 
 use super::marks::DeviceMarks;
 use super::{DeviceRecord, Presence, PresenceSnapshot};
 
-const PAGE_FORMAT: Format = Format::new("presence statistics", 3);
+const PAGE_FORMAT: Format = Format::new("presence statistics", 4);
 /// Bounds the size of the page at a site whose backups each get a new directory.
 const MAX_BACKUP_PATH_COUNT: usize = 32;
 
@@ -49,12 +50,21 @@ impl SiteNotes {
 }
 
 #[derive(Serialize, Deserialize)]
-struct PresencePage(PresenceSnapshot, SiteNotes, DeviceMarks, BTreeSet<String>);
+struct PresencePage(PresenceSnapshot, SiteNotes, DeviceMarks, BTreeSet<String>, BTreeMap<Member, HolderId>);
+
+/// It has no holder ids.
+type PageVersion3 = (PresenceSnapshot, SiteNotes, DeviceMarks, BTreeSet<String>);
+
+impl From<PageVersion3> for PresencePage {
+    fn from((snapshot, notes, marks, backup_paths): PageVersion3) -> Self {
+        Self(snapshot, notes, marks, backup_paths, BTreeMap::new())
+    }
+}
 
 /// Version 2 has no marks.
 impl From<(PresenceSnapshot, SiteNotes)> for PresencePage {
     fn from((snapshot, notes): (PresenceSnapshot, SiteNotes)) -> Self {
-        Self(snapshot, notes, DeviceMarks::default(), BTreeSet::new())
+        (snapshot, notes, DeviceMarks::default(), BTreeSet::new()).into()
     }
 }
 
@@ -105,6 +115,7 @@ impl Presence {
                 self.notes.clone(),
                 self.list_marks(),
                 self.notes.backup_paths.clone(),
+                self.holder_ids.clone(),
             ))
         } else if level >= FormatLevel::V0_3 {
             Format::new(PAGE_FORMAT.name, 2).encode(&(snapshot, &self.notes))
@@ -114,10 +125,11 @@ impl Presence {
     }
 
     pub fn restore_page(&mut self, payload: &[u8]) -> Result<(), DecodeError> {
-        let PresencePage(snapshot, stored, marks, backup_paths) = PAGE_FORMAT.decode_migrating(
+        let PresencePage(snapshot, stored, marks, backup_paths, holder_ids) = PAGE_FORMAT.decode_migrating(
             payload,
-            &[migrate::<PresenceSnapshot, _>, migrate::<(PresenceSnapshot, SiteNotes), _>],
+            &[migrate::<PresenceSnapshot, _>, migrate::<(PresenceSnapshot, SiteNotes), _>, migrate::<PageVersion3, _>],
         )?;
+        self.restore_holder_ids(&holder_ids);
         self.page_unix_time = stored.unix_time;
         // A process that regains the epoch may read a page that it has written itself.
         if self.inherited_backup == BackupRecord::default() || snapshot.site_second > self.site_second {

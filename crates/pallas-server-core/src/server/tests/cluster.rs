@@ -71,7 +71,11 @@ impl Cluster {
     }
 
     pub fn start_site_with_voters(device_count: u8, max_voter_count: usize) -> Self {
-        let mut cluster = Self { max_voter_count, ..Self::with_devices(device_count) };
+        Self::start_site_with_devices((0..device_count).map(DeviceNode::new).collect(), max_voter_count)
+    }
+
+    pub fn start_site_with_devices(devices: Vec<DeviceNode>, max_voter_count: usize) -> Self {
+        let mut cluster = Self { devices, max_voter_count, ..Self::default() };
         let primary = cluster.add_server(ServerDisk { genesis: GenesisState::Pending, ..ServerDisk::default() });
         cluster.connect_all(primary);
         cluster.wait_for_state(primary, ServerState::Serving);

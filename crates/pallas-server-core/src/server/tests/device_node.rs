@@ -10,6 +10,7 @@ use pallas_device_core::holder;
 use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_device_core::space::FreeSpace;
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRefusal};
+use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::{Peer, Role};
 use pallas_wire::ids::{ConnectionId, StoreId};
 use pallas_wire::message::{DeviceBody, ServerMessage};
@@ -25,25 +26,42 @@ pub struct DeviceNode {
     pub receipts: BTreeMap<WriteId, Receipt>,
     pub read_results: Vec<Result<ReadAnswer, ReadRefusal>>,
     pub replies: Vec<ClientReply>,
+    /// Whether the device answers the reads of standbys.
+    pub serves_prefetches: bool,
+    /// Whether the device ignores all messages, as with a disk that hangs.
+    pub is_stalled: bool,
+    index: u8,
     config: AcceptorConfig,
     last_write: WriteId,
 }
 
 impl DeviceNode {
     pub fn new(index: u8) -> Self {
+        Self::with_credential(index, index)
+    }
+
+    /// Returns a device with a new store and the first credential of the device `credential_index`.
+    pub fn with_credential(index: u8, credential_index: u8) -> Self {
+        Self::with_store_id(index, credential_index, StoreId([1, index, 0, 0, 0, 0, 0, 0]))
+    }
+
+    pub fn with_store_id(index: u8, credential_index: u8, store_id: StoreId) -> Self {
         let config = AcceptorConfig {
-            signing_key: SigningKey::from_seed(&[index; 32]),
+            signing_key: SigningKey::from_seed(&[credential_index; 32]),
             previous_signing_key: None,
             site: create_site(),
         };
         let mut storage = MemoryStorage::default();
         Self {
             peer: Peer::new(config.signing_key.public_key(), format!("device-{index}"), Role::Device),
-            acceptor: Acceptor::load(config.clone(), &mut storage, StoreId([1; 8])).unwrap(),
+            acceptor: Acceptor::load(config.clone(), &mut storage, store_id).unwrap(),
             storage,
             receipts: BTreeMap::new(),
             read_results: Vec::new(),
             replies: Vec::new(),
+            serves_prefetches: false,
+            is_stalled: false,
+            index,
             config,
             last_write: WriteId { producer: ProducerId([index; 12]), sequence: 0 },
         }
@@ -51,7 +69,8 @@ impl DeviceNode {
 
     pub fn restart_with(&mut self, storage: MemoryStorage) {
         self.storage = storage;
-        self.acceptor = Acceptor::load(self.config.clone(), &mut self.storage, StoreId([2; 8])).unwrap();
+        let store_id = StoreId([2, self.index, 0, 0, 0, 0, 0, 0]);
+        self.acceptor = Acceptor::load(self.config.clone(), &mut self.storage, store_id).unwrap();
     }
 
     pub fn replace_credential(&mut self) {
@@ -82,6 +101,9 @@ impl DeviceNode {
     }
 
     pub fn handle_message(&mut self, now: Instant, connection: ConnectionId, message: ServerMessage) {
+        if self.is_stalled {
+            return;
+        }
         let previous_server = self.acceptor.certified_server();
         let delivery = self.acceptor.handle_message(now, &mut self.storage, connection, message).unwrap();
         if let Some(Delivery::Client(reply)) = &delivery {
@@ -96,6 +118,10 @@ impl DeviceNode {
                 self.receipts.extend(receipts.into_iter().map(|receipt| (receipt.write_id, receipt)));
             }
             Some(Delivery::Client(ClientReply::Read { result, .. })) => self.read_results.push(result),
+            Some(Delivery::Prefetch(connection, request @ HolderRequest::Read { .. })) if self.serves_prefetches => {
+                let response = holder::handle_request(&mut self.storage, request).unwrap().pop();
+                self.acceptor.answer_prefetch(connection, response);
+            }
             Some(Delivery::Client(_) | Delivery::Prefetch(..)) | None => {}
         }
         if self.acceptor.certified_server() != previous_server {

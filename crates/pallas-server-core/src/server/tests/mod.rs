@@ -10,6 +10,7 @@ mod forced_recovery;
 mod identity;
 mod returns;
 mod server_node;
+mod shared_keys;
 mod succession;
 mod tail_recovery;
 mod upgrades;

@@ -118,3 +118,126 @@ fn a_stall_of_its_disk_is_no_lasting_fault_of_a_standby() {
 
     assert_eq!(cluster.get_status(standby).fault, None);
 }
+
+#[test]
+fn a_spare_asks_another_device_for_the_value_if_the_first_stalls() {
+    for stalled in 0..7 {
+        let mut cluster = Cluster::start_site(7);
+        let write = cluster.save_write(0);
+        cluster.isolate_server(0);
+        // The voters then grant the first pre-vote.
+        cluster.run_for_seconds(30);
+
+        let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
+        cluster.run_step();
+        cluster.devices[stalled].is_stalled = true;
+
+        cluster.wait_for_state(spare, Serving);
+        assert_eq!(cluster.get_log(spare), [write.id]);
+    }
+}
+
+/// Gives each of `devices` a new store id, one at a time. They keep their fragments.
+fn damage_stores(cluster: &mut Cluster, devices: &[usize]) {
+    for &device in devices {
+        let mut storage = cluster.devices[device].storage.clone();
+        storage.delete(Table::Register, b"value").unwrap();
+        cluster.restart_device(device, storage);
+        assert!(cluster.devices[device].acceptor.original_member().is_some());
+        cluster.connect_devices(0, &[device]);
+        cluster.run_for_seconds(30);
+    }
+}
+
+#[test]
+fn a_standby_prefetches_from_stores_that_were_once_damaged() {
+    let mut cluster = Cluster::start_site(7);
+    let devices = cluster.list_devices_except(&[]);
+    damage_stores(&mut cluster, &devices);
+    cluster.save_write(0);
+    cluster.wait_until_sealed(0);
+    cluster.devices.iter_mut().for_each(|device| device.serves_prefetches = true);
+
+    let standby = cluster.start_spare(&devices);
+
+    cluster.wait_until(|cluster| {
+        cluster.servers[standby].machine.standby.prefetcher.get_status(cluster.now).position == 1
+    });
+}
+
+#[test]
+fn an_absent_store_that_was_once_damaged_is_not_lost_after_a_rebuild() {
+    let mut cluster = Cluster::start_site(9);
+    let holder = cluster.devices[0].acceptor.member().into();
+    damage_stores(&mut cluster, &[0]);
+    cluster.save_write(1);
+    cluster.wait_until_sealed(0);
+
+    for server in 0..2 {
+        cluster.isolate_server(server);
+        let spare = cluster.start_spare(&cluster.list_devices_except(&[0]));
+        cluster.wait_for_state(spare, Serving);
+        cluster.run_for_seconds(120);
+
+        let presence = &cluster.servers[spare].machine.context.presence;
+        assert!(!presence.is_lost(presence.get_device(holder).unwrap()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug")]
+fn a_blocked_spare_asks_for_a_renamed_voter_by_its_new_name() {
+    let mut cluster = Cluster::start_site(7);
+    cluster.disconnect_devices(&[0]);
+    cluster.devices[0].replace_credential();
+    cluster.devices[0].peer.name = "pharmacy".into();
+    cluster.connect_devices(0, &[0]);
+    cluster.run_for_seconds(5);
+    cluster.isolate_server(0);
+
+    let spare = cluster.start_spare(&[3, 4, 5, 6]);
+    cluster.run_for_seconds(30);
+
+    let mut names = cluster.get_status(spare).needed_devices.unwrap().names;
+    names.sort();
+    assert_eq!(names, ["device-1", "device-2", "pharmacy"].map(Into::into), "open bug: a former name");
+}
+
+fn seal_saved_writes(cluster: &mut Cluster) {
+    let context = &mut cluster.servers[0].machine.context;
+    context.archive.request_seal(cluster.now, &mut context.presence);
+    cluster.wait_until_sealed(0);
+}
+
+#[test]
+#[should_panic(expected = "open bug")]
+fn the_returned_devices_know_of_a_seal_that_they_hold_before_the_first_repair() {
+    for seal_delay_ms in [60, 100, 200, 400] {
+        let mut cluster = Cluster::start_site(8);
+        let phones = Vec::from_iter(8..17);
+        cluster.devices.extend((8..17).map(DeviceNode::new));
+        cluster.connect_devices(0, &phones);
+        cluster.run_for_seconds(10);
+        for _ in 0..2 {
+            cluster.save_write(0);
+            seal_saved_writes(&mut cluster);
+            cluster.disconnect_devices(&phones);
+            cluster.run_for_seconds(125);
+        }
+        cluster.save_write(0);
+        cluster.connect_devices(0, &phones);
+        cluster.run_for(Duration::from_millis(seal_delay_ms));
+        seal_saved_writes(&mut cluster);
+        cluster.isolate_server(0);
+
+        let spare = cluster.start_spare(&phones);
+        cluster.run_for_seconds(30);
+
+        let archive = &cluster.get_value(0).archive;
+        let is_phone = |holder| phones.iter().any(|&phone| holder == cluster.devices[phone].acceptor.member().into());
+        let request = cluster.servers[spare].machine.create_recovery_request().unwrap();
+        if archive.manifest.as_ref().unwrap().compute_margin(is_phone) >= 0 {
+            assert_eq!(request.sealed_position, archive.sealed.write, "open bug: no value leads to the phones' seal");
+        }
+    }
+}
