@@ -54,8 +54,8 @@ export async function sendRequest(method, path, body, idempotencyKey) {
   const headers = new Headers({ Authorization: `Bearer ${settings.get("token")}` });
   if (idempotencyKey) headers.set("Idempotency-Key", idempotencyKey);
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const advice = idempotencyKey ? " It may have stored this entry. Sending it again unchanged is safe." : "";
   const reportNoAnswer = () => {
-    const advice = idempotencyKey ? " It may have stored this entry. Sending it again unchanged is safe." : "";
     throw new NoResponseError(`The device does not answer.${advice}`);
   };
   const response = await fetch(deviceUrl + path, { method, headers, body: JSON.stringify(body), signal }).catch(
@@ -64,6 +64,7 @@ export async function sendRequest(method, path, body, idempotencyKey) {
   const result = await response.json().catch(reportNoAnswer);
   if ([401, 403].includes(response.status)) throw new AccessError(result.message);
   if (response.status === 404) throw new NotFoundError(result.message);
+  if (result?.error === "storage_failed") throw new NoResponseError(`${result.message}.${advice}`);
   if (!response.ok) throw new Error(result.message);
   return result;
 }
@@ -93,15 +94,18 @@ export async function listItems(path, parameters, limit) {
 
 /**
  * Lists records from `subscription`. Until that is complete, it asks the server, or takes what the device has.
+ * A subscription with a `failure` keeps its records at an older position, which `warning` reports.
  * @template Item
  * @param {string} subscription
  * @param {string} path
  * @param {Record<string, string>} parameters
  * @param {number} limit
- * @returns {ReturnType<typeof listItems<Item>>}
+ * @returns {Promise<{items: Item[], hasMore: boolean, isComplete: boolean, warning?: string}>}
  */
 export async function listRecords(subscription, path, parameters, limit) {
-  /** @type {{complete: boolean}} */
-  const { complete } = await sendRequest("GET", `/subscriptions/${subscription}`);
-  return listItems(path, complete ? { ...parameters, subscription } : { ...parameters, partial: "true" }, limit);
+  /** @type {{complete: boolean, failure: {message: string} | null}} */
+  const { complete, failure } = await sendRequest("GET", `/subscriptions/${subscription}`);
+  const query = complete ? { ...parameters, subscription } : { ...parameters, partial: "true" };
+  const warning = complete && failure ? `This list may be out of date: ${failure.message}` : undefined;
+  return { ...(await listItems(path, query, limit)), warning };
 }

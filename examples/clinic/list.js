@@ -9,7 +9,7 @@ const PAGE_ROW_COUNT = 100;
  * @template Item
  * @typedef {object} ListOptions
  * @property {string} id The id of the list element. Its note and its button have the suffixes `-note` and `-more`.
- * @property {(limit: number) => Promise<{items: Item[], hasMore: boolean, isComplete: boolean}>} loadItems
+ * @property {(limit: number) => Promise<{items: Item[], hasMore: boolean, isComplete: boolean, warning?: string}>} loadItems
  * @property {(item: Item) => {key: string, label: string, mark: string, details?: string, hasActions?: boolean}} describeItem
  * @property {string} [partialNote] Shown above an incomplete list.
  * @property {Record<string, (item: Item) => unknown>} actions
@@ -49,7 +49,7 @@ export class ListView {
       if (result.error instanceof AccessError) this.renderRows([]);
       return;
     }
-    note.textContent = result.isComplete ? "" : partialNote;
+    note.textContent = result.warning ?? (result.isComplete ? "" : partialNote);
     getElement(`${id}-more`).hidden = !result.hasMore;
     this.renderRows(result.items);
   }

@@ -166,3 +166,26 @@ fn an_unanswered_count_is_added_once_although_its_dialog_was_closed() {
         }
     }
 }
+
+#[test]
+#[ignore = "needs Python, chromium and chromedriver"]
+fn a_decrement_is_retried_under_its_key_after_storage_failed() {
+    let (mut site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "stock/ors", &json!({"name": "ORS", "count": 10}));
+    let tablet = Tablet::start(&mut site);
+    tablet.wait_for_rows("#stock", &["ORS: 10 (saved)"]);
+
+    // The first write takes effect, but the page gets `storage_failed`.
+    tablet.browser.evaluate_expression(
+        "(original => void (window.writeCount = 0, window.fetch = async (url, options) => {
+            const response = await original(url, options);
+            if (!url.endsWith('/increment') || ++writeCount > 1) return response;
+            return Response.json({error: 'storage_failed', message: 'fsync failed'}, {status: 503});
+        }))(window.fetch)",
+    );
+    tablet.click_element("#stock button");
+
+    wait_until("the write is retried", || tablet.browser.evaluate_expression("writeCount") == 2);
+    tablet.device.save_write("PUT", "barrier/1", &json!({}));
+    assert_eq!(devices[0].read_confirmed("stock/ors")["count"], 9);
+}

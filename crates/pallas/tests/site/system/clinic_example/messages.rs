@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::tablet::Tablet;
-use crate::harness::Site;
+use crate::harness::{Site, wait_until};
 
 #[test]
 #[ignore = "needs Python, chromium and chromedriver"]
@@ -62,4 +62,28 @@ fn a_late_failure_names_its_own_card() {
     tablet.device.kill();
 
     tablet.browser.wait_for_text("Earlier entry (Card 1, Ana, fever): The device does not answer.");
+}
+
+#[test]
+#[ignore = "needs Python, chromium and chromedriver"]
+fn the_lists_of_stalled_subscriptions_are_marked_as_out_of_date() {
+    let (mut site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({"name": "Ana"}));
+    let tablet = Tablet::start(&mut site);
+    tablet.wait_for_rows("#patients", &["Ana (saved)"]);
+
+    tablet.browser.evaluate_expression(
+        "(original => void (window.fetch = async (url, options) => {
+            const response = await original(url, options);
+            if (!url.includes('/subscriptions/') || !response.ok) return response;
+            return Response.json({...await response.json(), failure: {error: 'storage_full', message: 'no space'}});
+        }))(window.fetch)",
+    );
+
+    for note in ["#patients-note", "#stock-note"] {
+        wait_until(&format!("{note} has the warning"), || {
+            tablet.evaluate_on_element(note, "element.textContent") == "This list may be out of date: no space"
+        });
+    }
+    tablet.wait_for_rows("#patients", &["Ana (saved)"]);
 }
