@@ -229,7 +229,14 @@ fn assert_rollback_to_backup(is_manifest_readable: bool) {
     site.run_command("backup --data-dir primary --output backup");
     ["patients/later"; 10].into_iter().for_each(&mut save_random_record);
     if is_manifest_readable {
-        wait_until("the segments are merged", || primary.get_status()["archive"]["segment_count"] == 1);
+        wait_until("the segments are merged", || {
+            // A merge needs four segments, and the remainder depends on when the earlier merges started.
+            let segment_count = primary.get_status()["archive"]["segment_count"].as_u64().unwrap();
+            if (2..4).contains(&segment_count) {
+                save_random_record("patients/later");
+            }
+            segment_count == 1
+        });
         site.run_command("backup --data-dir primary --output newer");
         for entry in std::fs::read_dir(site.get_path("newer/stripes")).unwrap().map(Result::unwrap) {
             if entry.metadata().unwrap().len() < 10_000 {
