@@ -22,3 +22,19 @@ They are the starts of 44 ranges, 100,000 apart, from 310,000,000: 692,720 in th
 Seed 313214471 lost four saved entries. A bundle that lacked space before its first chunk marked the chunks of the previous
 bundle as abandoned, and a seal fell between them. That is fixed. The other 24 failures are
 [open](../docs/guarantees.md#known-defects). No campaign ran after these fixes.
+
+## Seeds that failed at the release
+
+Of 821,800 seeds, these 24 failed. They replay at commit ce0d7cc.
+
+| Failed check | Seeds |
+|---|---|
+| A write that no device issued, such as an import, is missing from the log | 312203856 |
+| A write from before an erasure is logged after it, unfiltered | 310707780 |
+| A page matches no state of the log (rule W5) | 310103327 |
+| An extent is closed with a batch that has too few holders (rule S6) | 310413920, 312008876, 312112384, 312805274 |
+| A merge lowers a margin from 15 to 14 (rule T5) | 314206753 with `--floods` |
+| Admitted writes lack the space for their seal (rule B2) | 313800355 with `--erasures` |
+| Writes stay pending | 310111190, 310814575, 312705530; 314000864 with `--floods` |
+| An erasure does not complete | 310313148, 311919261, 313113582; 313811183 with `--erasures` |
+| A forced recovery does not finish | 312212795 |

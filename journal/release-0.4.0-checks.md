@@ -21,3 +21,8 @@ Both stored 337.5 MB, and their times to saved differ by less than those of two 
 
 `machine-faults.toml` ran on one overloaded machine with an unoptimized build of f16683d. The lab's `power_loss` replaced the machines' faults: 32 times, one
 server, ten devices or all nodes lost power for 2 to 20 s. The site reached epoch 44 under about 60,000 writes, with no violation.
+
+## Simulator
+
+Seeds 920000000 to 920007799 ran on d0afe5b. Blocks of 150 took turns at no option, `--floods`, `--erasures`, both, and `--second-addresses`.
+Only 920000465 failed, with both. Its returned phones keep their older register value under rule D3, so none knows of the last seal.

@@ -43,7 +43,7 @@ fn force_recovery(cluster: &mut Cluster, survivors: &[usize]) -> usize {
 }
 
 /// Lists the writes in the log of `server` other than those that a salvage has generated, such as lists of origins.
-fn list_issued_writes(cluster: &Cluster, server: usize) -> Vec<WriteId> {
+pub(super) fn list_issued_writes(cluster: &Cluster, server: usize) -> Vec<WriteId> {
     cluster.get_log(server).into_iter().filter(|&id| !is_generated_by_salvage(id)).collect()
 }
 

@@ -6,6 +6,7 @@ use pallas_device_core::storage::{Storage, Table};
 
 use super::cluster::{Cluster, create_fleet_key};
 use super::device_node::DeviceNode;
+use super::forced_recovery::list_issued_writes;
 use crate::Event;
 use crate::ServerState::{Serving, Standby};
 
@@ -87,7 +88,7 @@ fn a_flood_after_a_commit_that_needed_the_returning_voters_leaves_their_history(
     }
 
     assert_eq!(cluster.get_state(spare), Serving);
-    assert_eq!(cluster.get_log(spare), [evening_write]);
+    assert_eq!(list_issued_writes(&cluster, spare), [evening_write]);
 }
 
 #[test]
