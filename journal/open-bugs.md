@@ -26,6 +26,13 @@ these by reading or saw them once, and none has a test.
 - The import of a history lists, but omits, a photo whose upload had not begun when a device edited its record during an interruption. It misses a gap that ends with 1,000 deletions of its own records.
 - A fork's later enrolment may take an invitation from its earlier owner.
 
+Two known issues are regressions of 6d4a436, and no fix has been tried. That commit stays, because the bugs that it fixed froze devices and gave wrong answers.
+
+| Case | Cause |
+|---|---|
+| `oversized_subscription_stalls_others` | `is_limited_by_disk` also postpones a page of an initial load, so the partial copy is never released. Only a complete subscription should wait |
+| `recreated_record_drops_own_attachment` | `release_hidden_attachment` forgets the descriptor although a later write of the outbox creates the record again |
+
 Time slots settle six of the seven known seeds with hidden stations, but are [not in the product](uplink-slots.md).
 
 Gaps in the checks: the salvage comparison skips the records that an unapplied batch links to a contested one, and the simulator's rule F5 lets a correction drop an edit that a marker covers. Also, the simulator treats keyless markers as equivalent. The answers model does not check the value of `edit_position`.
