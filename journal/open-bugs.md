@@ -16,14 +16,14 @@ these by reading or saw them once, and none has a test.
 - A change stream that was closed during a forced recovery skips changes, because a position names no branch. The clinic's open forms keep their versions too.
 - A subscription still stops if reads bring over 4% of the cap while the outbox is full, or a new record on a full disk.
 - A `put` whose mark is evicted never conflicts with a deletion. An upload of 0.3.0 of a multiple of 256 KiB can be published again, and the retry of any other is refused.
-- Unread own edits from over 16 runs of 0.3.0 count as another device's. A snapshot of a running process is not detected as a copy.
+- A snapshot of a running process is not detected as a copy.
 - A salvaged marker that retains a record is completed only at the end of its source. Phones before 0.4 keep their cached copy. A blind `put` over the later record is erased, also if its author saw that record in the history.
 - A record that changes during every plan can fail all its corrections.
 - A forced recovery ignores the devices' retained values if the newer root is readable but an older page is not.
 - Two orders [share a branch](bug-two-orders-share-a-branch.md) in 1 of 16 million cases, and in 1 of 254 with spares before 0.4. Full phones before 0.4 keep a dead spare's copy.
 - `check` does not see a standby's fault. A device from a rehearsal fences the real site. A drill can fill the server's disk.
 - Below format level 4, an absent store that was once damaged counts as lost after a restart of the server.
-- The import of a history lists, but omits, a photo whose upload had not begun when a device edited its record during an interruption. It misses a gap that ends with 1,000 deletions of its own records.
+- The import of a history misses a gap that ends with 1,000 deletions of its own records.
 - A fork's later enrolment may take an invitation from its earlier owner.
 
 Two known issues are regressions of 6d4a436, and no fix has been tried. That commit stays, because the bugs that it fixed froze devices and gave wrong answers.
