@@ -7,4 +7,4 @@ Found by a model that read the code, and reproduced on real processes.
 - **Fix.** The progress record of each upload is committed with its record. A later run completes such an upload if the record's history has the imported rows and no deletion since.
 - **Test.** `an_edit_during_an_interruption_loses_no_attachment_and_admits_no_other`.
 - **Rejected.** Going by the record's history alone would let any later export add attachments to an edited record.
-- **Limit.** A history is imported in its order, so an upload that had not begun stays out, like the record's other later writes. The import lists it.
+- **Histories** needed [a fix of their own](bug-resumed-history-omits-photo.md).

@@ -13,7 +13,7 @@ use pallas_wire::query::ChangeFilter;
 use crate::export::Format;
 use crate::export::line::{ExportLine, write_history_item, write_part_header};
 use crate::export::output::write_file;
-use crate::export::part::{HistoryItem, PartHeader, PartVisitor, Predecessor};
+use crate::export::part::{HistoryItem, PartHeader, PartVisitor};
 use crate::export::snapshot::{Scope, Snapshot};
 use crate::export::source::Source;
 use crate::export::table::{Columns, HISTORY_COLUMNS, MAX_COLUMN_COUNT, format_history_row};
@@ -166,8 +166,7 @@ impl ExportCommand {
     ) -> Result<()> {
         let (groups, after) = (self.group_filters(scopes), self.get_start(snapshot));
         if after.0 > 0 {
-            let predecessors = groups.iter().map(|filters| Predecessor::read(snapshot, filters, after));
-            write_part_header(&PartHeader { after, predecessors: predecessors.collect::<Result<_>>()? }, output)?;
+            write_part_header(&PartHeader::read(snapshot, scopes, &groups, after)?, output)?;
         }
         let mut part = PartVisitor::new(after, |item| {
             progress.inc(matches!(item, HistoryItem::Write(..)).into());

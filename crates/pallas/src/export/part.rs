@@ -10,7 +10,8 @@ use pallas_wire::query::ChangeFilter;
 use serde::{Deserialize, Serialize};
 
 use super::list_chunk_keys;
-use super::snapshot::Snapshot;
+use super::snapshot::{Scope, Snapshot};
+use super::table::compute_record_digest;
 
 /// Bounds the length of the header after a bulk delete.
 const MAX_DELETION_COUNT: usize = 1000;
@@ -20,6 +21,55 @@ const MAX_DELETION_COUNT: usize = 1000;
 pub struct PartHeader {
     pub after: WritePosition,
     pub predecessors: Vec<Predecessor>,
+    /// The digest of each collection's records at position `after`. It stands in for the positions that a CSV export lacks.
+    #[serde(default)]
+    pub digests: BTreeMap<String, u32>,
+    /// The records that `digests` omits although an earlier export may have them, because they were erased since.
+    #[serde(default)]
+    pub erased_keys: Vec<RecordKey>,
+}
+
+impl PartHeader {
+    /// `filter_groups` select the writes of `scopes`.
+    pub fn read(
+        snapshot: &mut Snapshot,
+        scopes: &[Scope],
+        filter_groups: &[Vec<ChangeFilter>],
+        after: WritePosition,
+    ) -> Result<Self> {
+        let (predecessors, digests, erased_keys) = Default::default();
+        let mut header = Self { after, predecessors, digests, erased_keys };
+        for scope in scopes.iter().filter(|(collection, _)| !is_reserved_collection(collection)) {
+            let mut digest = 0u32;
+            snapshot.visit_records_as_of(std::slice::from_ref(scope), after, |_, record| {
+                digest = digest.wrapping_add(compute_record_digest(&record.id, &record.value));
+                Ok(())
+            })?;
+            header.digests.insert(scope.0.clone(), digest);
+        }
+        for filters in filter_groups {
+            header.predecessors.push(Predecessor::read(snapshot, filters, after)?);
+            header.add_erased_keys(snapshot, &filters[0])?;
+        }
+        Ok(header)
+    }
+
+    /// An erased write reads as a deletion, so such a record has one on each side of position `after`.
+    fn add_erased_keys(&mut self, snapshot: &mut Snapshot, filter: &ChangeFilter) -> Result<()> {
+        let (end, mut visited_keys) = (snapshot.read_saved_position()?, HashSet::new());
+        snapshot.visit_entries(std::slice::from_ref(filter), self.after, end, |snapshot, entry| {
+            let is_deletion = |entry: &LogEntry| entry.operation == Operation::Delete;
+            if entry.outcome.is_effective()
+                && !is_reserved_collection(&entry.key.collection)
+                && visited_keys.insert(entry.key.clone())
+                && is_deletion(entry)
+                && snapshot.read_last_write(&entry.key, self.after)?.as_ref().is_some_and(is_deletion)
+            {
+                self.erased_keys.push(entry.key.clone());
+            }
+            Ok(())
+        })
+    }
 }
 
 /// How the history of a collection and its attachments ends before a part. Chunks do not count.

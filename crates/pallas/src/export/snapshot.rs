@@ -110,7 +110,7 @@ impl Snapshot {
         self.visit_records_as_of(scopes, self.position, visit)
     }
 
-    fn visit_records_as_of(
+    pub(super) fn visit_records_as_of(
         &mut self,
         scopes: &[Scope],
         as_of: WritePosition,
@@ -179,6 +179,10 @@ impl Snapshot {
         let queues = cursors.iter_mut().map(|cursor| &mut cursor.entries);
         let due_queues = queues.filter(|entries| entries.front().is_some_and(|entry| entry.position <= last_position));
         Ok(due_queues.min_by_key(|entries| entries[0].position).and_then(VecDeque::pop_front))
+    }
+
+    pub(super) fn read_saved_position(&mut self) -> Result<WritePosition> {
+        Ok(self.source.run_query(Query::Position)?.position)
     }
 
     /// Returns `None` if the record did not exist at position `as_of`.

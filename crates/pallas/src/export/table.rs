@@ -1,18 +1,21 @@
 //! Records as CSV rows, and back.
 //!
 //! A cell holds a string as it is, and any other value as JSON. The last column lists the strings of its row that would
-//! otherwise be read back as JSON or as a missing member, and the cells that would be taken for rounded numbers.
+//! otherwise be read back as JSON or as a missing member, the cells that would be taken for rounded numbers, and the
+//! patterns of the dates and codes that a spreadsheet would respell.
 
 use std::borrow::Cow;
 
 use anyhow::{Context, Result};
 use csv::StringRecord;
 use indexmap::{IndexMap, IndexSet};
+use jiff::civil::Date;
 use pallas_codec::entry::{LogEntry, RecordKey};
 use pallas_wire::query::Record;
 use serde::de::IgnoredAny;
 use serde_json::from_value;
 use serde_json::value::RawValue;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::line::ExportLine;
 
@@ -49,10 +52,13 @@ impl Cells {
             if text.as_ref().is_some_and(|text| text.is_empty() || is_json(text) || is_spreadsheet_boolean(text)) {
                 cells.text_members.push(name.clone());
             }
+            let pattern_entry = text.as_ref().and_then(|text| format_pattern_entry(&format_column_name(&name), text));
+            cells.text_members.extend(pattern_entry);
             cells.by_member.insert(name, text.map_or_else(|| json.get().to_owned(), |text| guard_text(&text)));
         }
         let all_cells = cells.by_member.values().chain([&record.id]);
         cells.text_members.extend(all_cells.filter(|cell| may_be_rounded(cell)).cloned());
+        cells.text_members.extend(format_pattern_entry(KEY_COLUMNS[1], &record.id));
         Ok(cells)
     }
 }
@@ -151,6 +157,43 @@ pub fn may_be_rounded(cell: &str) -> bool {
     const MIN_EXPONENT: u32 = 11;
     let exponent = cell.split_once('+').and_then(|(_, exponent)| exponent.parse::<u32>().ok());
     exponent >= Some(MIN_EXPONENT) && is_json(cell)
+}
+
+pub fn starts_with_date(text: &str) -> bool {
+    text.get(..10).is_some_and(|start| start.as_bytes()[4] == b'-' && start.parse::<Date>().is_ok())
+}
+
+/// Replaces each digit of `text`, so that the [`TEXT_COLUMN`] keeps no value of a column that a user deletes.
+pub fn create_pattern(text: &str) -> String {
+    text.replace(|character: char| character.is_ascii_digit(), "#")
+}
+
+fn is_pattern(text: &str) -> bool {
+    text.starts_with('#') && text.chars().all(|character| "#-:.T ".contains(character))
+}
+
+/// Returns `COLUMN=PATTERN` if `text` is a date or has zeros that a number would lose.
+fn format_pattern_entry(column: &str, text: &str) -> Option<String> {
+    let is_code = || text.parse::<f64>().is_ok_and(|number| number.to_string().len() < text.len());
+    let pattern = (starts_with_date(text) || is_code()).then(|| create_pattern(text))?;
+    is_pattern(&pattern).then(|| format!("{column}={pattern}"))
+}
+
+/// The inverse of [`format_pattern_entry`].
+pub fn parse_pattern_entry(entry: &str) -> Option<(&str, &str)> {
+    entry.rsplit_once('=').filter(|(_, pattern)| is_pattern(pattern))
+}
+
+/// Returns a hash of a record that depends neither on the order of its members nor on the spelling of their strings
+/// and numbers. The digest of several records is the wrapping sum of theirs.
+pub fn compute_record_digest(id: &str, value: &[u8]) -> u32 {
+    let hash_member = |(name, json): (String, &RawValue)| {
+        let text = serde_json::from_str::<String>(json.get()).map(|text| quote_string(&text));
+        let text = text.or_else(|_| json.get().parse::<f64>().map(|number| number.to_string()));
+        xxh3_64_with_seed(text.as_deref().unwrap_or(json.get()).as_bytes(), xxh3_64(name.as_bytes()))
+    };
+    let members = serde_json::from_slice::<IndexMap<String, &RawValue>>(value).unwrap_or_default();
+    xxh3_64_with_seed(id.as_bytes(), members.into_iter().map(hash_member).fold(0, u64::wrapping_add)) as u32
 }
 
 /// A reader trims the header, so a name that is empty or has white space around it is written as JSON.

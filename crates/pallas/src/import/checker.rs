@@ -92,6 +92,7 @@ impl RowChecker {
     pub(super) fn start_file(&mut self, input: &Input, ids: Arc<IdAssignment>) {
         self.paths.push(input.path.clone());
         self.ids = ids;
+        self.coverage.start_file();
         (self.history.is_same_site, self.history.has_write_in_file) = (false, false);
     }
 
@@ -112,6 +113,7 @@ impl RowChecker {
             row.change.key.id = self.ids.generate_id(&mut self.id_generator, content_hash.current);
         }
         validate_change(&row.change.key, row.change.operation, &row.change.value)?;
+        self.coverage.add_row(&row);
         let is_new = row.content_hash.is_some() || self.check_repetition(line, &row, options.allow_repeated_ids)?;
         Ok(is_new.then_some(row))
     }
@@ -121,7 +123,6 @@ impl RowChecker {
         let (key, file_index) = (&row.change.key, self.paths.len() as u32 - 1);
         let is_dependency = matches!(row.kind, RowKind::Dependency);
         let is_repeated_write = !is_dependency && self.history.record_write(file_index, row);
-        self.coverage.add_row(row);
         let current = PreviousRow {
             file_index,
             line,
@@ -155,6 +156,12 @@ impl RowChecker {
         let is_same_record = match has_history {
             true if !is_in_order || self.rejected_records.contains(&(key_hash, file_index)) => false,
             true if row.previous_position == Some(previous_position) => true,
+            true if row.previous_position.is_some()
+                && !previous.is_history
+                && self.coverage.is_record_confirmed(key) =>
+            {
+                true
+            }
             true => is_same_file || row.is_edit() || (previous.is_history && self.history.is_same_site),
             false => previous.value_hash == current.value_hash,
         };

@@ -7,7 +7,7 @@ use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_server::admin::AdminClient;
 use pallas_server::admin::record_history::RecordSummary;
-use pallas_wire::attachment::Attachment;
+use pallas_wire::attachment::{Attachment, is_progress_key};
 use pallas_wire::collection::{CHUNK_COLLECTION, is_reserved_collection};
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::write::Change;
@@ -16,7 +16,7 @@ use serde::de::IgnoredAny;
 
 use super::checker::RowChecker;
 use super::column_update::convert_to_update;
-use super::csv::respelling::check_replaced_members;
+use super::csv::respelling::{ExportedIds, check_replaced_members};
 use super::lookup::{KEYS_PER_MESSAGE, request_for_keys};
 use super::plan::{Action, Plan, hash_upload, parse_descriptor};
 use super::resumption::{compute_row_fingerprint, count_committed_rows, has_committed_rows};
@@ -127,6 +127,7 @@ pub struct Comparison<'a> {
     resumable_keys: Vec<RecordKey>,
     /// The hashes of the key and the upload of each chunk that the site has and a row deletes.
     deleted_chunks: Vec<(u128, u128)>,
+    exported_ids: ExportedIds,
     row_count: u64,
     plan: Plan,
 }
@@ -148,6 +149,7 @@ impl<'a> Comparison<'a> {
             attachments,
             resumable_keys,
             deleted_chunks: Vec::new(),
+            exported_ids: ExportedIds::default(),
             row_count,
             batch,
             batch_bytes,
@@ -161,6 +163,8 @@ impl<'a> Comparison<'a> {
         if let Some(attachment) = parse_descriptor(&row.change) {
             self.attachments.insert(row.change.key.clone(), attachment.clone());
             self.owner_keys.insert(self.plan.add_attachment(&row, attachment));
+        } else if row.origin.is_some() && is_progress_key(&row.change.key) {
+            self.plan.add_progress_row(&row);
         }
         self.batch_bytes += row.measure_bytes();
         self.batch.push(row);
@@ -173,6 +177,7 @@ impl<'a> Comparison<'a> {
     /// `checker` has read all files.
     pub fn create_plan(mut self, checker: &RowChecker, skips_bad_rows: bool) -> Result<Plan> {
         self.compare_batch()?;
+        self.exported_ids.check_site_ids(self.client, |key| self.records.contains_key(&hash_key(key)))?;
         // Nothing shows that a record of the site is the owner of an attachment that comes without its record.
         self.owner_keys.retain(|key| !self.records.contains_key(&hash_key(key)));
         let summaries = request_for_keys(self.owner_keys.iter().cloned(), |keys| self.client.summarize_records(keys))?;
@@ -227,6 +232,7 @@ impl<'a> Comparison<'a> {
         }
         self.check_attachment_chunks(skips_bad_rows)?;
         self.keep_listed_chunks();
+        self.attachments.into_values().for_each(|attachment| self.plan.require_progress_record(attachment));
         self.plan.updates_columns = self.existing_records == ExistingRecords::UpdateColumns;
         Ok(self.plan)
     }
@@ -234,7 +240,10 @@ impl<'a> Comparison<'a> {
     /// Completes each attachment that an interrupted run has begun, if a device has only edited its record since.
     fn resume_attachments(&mut self, may_restore: bool) -> Result<()> {
         let attachments = Vec::from_iter(self.attachments.iter().filter(|(key, attachment)| {
-            self.records[&hash_key(key)].site_state == SiteState::NeverExisted
+            let descriptor = &self.records[&hash_key(key)];
+            let has_later_version =
+                descriptor.decide_action(self.existing_records).0 == Action::Extend && !descriptor.ends_with_deletion();
+            (descriptor.site_state == SiteState::NeverExisted || has_later_version)
                 && self.plan.get_action(key) == Action::Keep
                 && self.records.contains_key(&hash_key(&attachment.key.create_record_key()))
         }));
@@ -340,7 +349,7 @@ impl<'a> Comparison<'a> {
             self.check_column_names(&row.change)?;
         }
         let equalities = self.compare_values(&rows, &summaries)?;
-        self.check_exported_cells(&rows, &equalities)?;
+        self.check_exported_cells(&rows, &summaries, &equalities)?;
         let mut site_histories = self.read_new_histories(&rows, &summaries)?;
         let erased_rows = rows.iter().zip(&summaries).filter(|(_, summary)| summary.is_erased);
         let mut logged_flags =
@@ -397,9 +406,14 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    /// Fails if one of `rows` would replace a member of its record with a spreadsheet's spelling.
-    fn check_exported_cells(&mut self, rows: &[Row], equalities: &[bool]) -> Result<()> {
+    /// Fails if one of `rows` would replace a member of its record with a spreadsheet's spelling. Notes the new ids.
+    fn check_exported_cells(&mut self, rows: &[Row], summaries: &[RecordSummary], equalities: &[bool]) -> Result<()> {
         let may_replace = matches!(self.existing_records, ExistingRecords::UpdateColumns | ExistingRecords::Replace);
+        for (row, summary) in rows.iter().zip(summaries) {
+            if summary.version.0 == 0 && row.is_from_csv_export && (may_replace || row.is_resaved) {
+                self.exported_ids.add_new_key(&row.change.key, self.options);
+            }
+        }
         let rows =
             rows.iter().zip(equalities).filter(|&(row, is_equal)| may_replace && row.is_from_csv_export && !is_equal);
         let keys = rows.clone().map(|(row, _)| row.change.key.clone());

@@ -37,6 +37,8 @@ fn convert_header(mut header: PartHeader, options: &RowOptions) -> Row {
             predecessor.collection.iter_mut().for_each(|name| name.clone_from(collection));
             predecessor.deletions.values_mut().for_each(|key| rename_key(key, collection));
         }
+        header.digests = [(collection.clone(), header.digests.into_values().fold(0, u32::wrapping_add))].into();
+        header.erased_keys.iter_mut().for_each(|key| rename_key(key, collection));
     }
     let key = RecordKey { collection: CONTEXT_COLLECTION.into(), id: HEADER_ID.into() };
     Row { kind: RowKind::PartHeader(header.into()), ..Row::create_put(key, "") }

@@ -99,8 +99,11 @@ impl Loader {
     }
 
     fn commit_chunk(&mut self) -> Result<()> {
-        let (rows, plan, mut key_hashes) = (std::mem::take(&mut self.chunk), &mut self.plan, HashSet::new());
+        let (mut rows, plan, mut key_hashes) = (std::mem::take(&mut self.chunk), &mut self.plan, HashSet::new());
         self.queued_bytes = 0;
+        let early_rows = plan.take_early_progress_rows(&rows);
+        self.early_key_hashes.extend(early_rows.iter().map(|row| hash_key(&row.change.key)));
+        rows.extend(early_rows);
         let keys = rows.iter().map(|row| &row.change.key);
         let keys =
             Vec::from_iter(keys.filter(|key| plan.get_action(key).is_write() && key_hashes.insert(hash_key(key))));
@@ -118,7 +121,7 @@ impl Loader {
                 let start = client.run_query(Query::Position)?.position;
                 // Until its descriptor is committed, only this record lets an erasure find the chunks of an upload.
                 // It also shows a resumed run that the attachment came with its record.
-                let written_rows = rows.iter().filter(|(action, row)| action.is_write() && row.origin.is_none());
+                let written_rows = rows.iter().filter(|(action, _)| action.is_write());
                 let progress_changes = written_rows.flat_map(|(_, row)| plan.take_progress_changes(&row.change.key));
                 let mut progress_rows =
                     Vec::from_iter(progress_changes.map(|change| (Action::Create, Row::new(change))));

@@ -91,6 +91,8 @@ pub struct Row {
     /// Present with --generate-ids.
     content_hash: Option<ContentHash>,
     is_from_csv_export: bool,
+    /// Whether another program has saved that export.
+    is_resaved: bool,
 }
 
 #[derive(Debug)]
@@ -123,6 +125,7 @@ impl Row {
             origin: None,
             content_hash: None,
             is_from_csv_export: false,
+            is_resaved: false,
         }
     }
 

@@ -58,10 +58,16 @@ pub struct Plan {
     records: HashMap<u128, RecordPlan>,
     /// Maps an upload to its descriptor, and a descriptor to its record.
     owners: HashMap<u128, u128>,
-    /// The attachments from exports of records that have no progress record yet, by the hash of their first chunk's key.
+    /// The attachments whose files have no progress record, until one is written, by the hash of their first chunk's key.
     attachments: HashMap<u128, Attachment>,
     /// Maps a record to its keys in `attachments`.
     first_chunks: HashMap<u128, Vec<u128>>,
+    /// The first write of each progress record of a history, by the hash of its key, until it is in a chunk.
+    progress_rows: HashMap<u128, Row>,
+    /// Maps a record to the keys in `progress_rows` of its attachments.
+    uploads: HashMap<u128, Vec<u128>>,
+    /// The keys in `progress_rows` whose records have been read.
+    due_uploads: Vec<u128>,
     /// The descriptors that are written although a device has edited their record since an interrupted run.
     pub(super) resumed_descriptors: HashSet<u128>,
     pub(super) updates_columns: bool,
@@ -97,11 +103,42 @@ impl Plan {
         self.owners.insert(hash_key(&attachment.create_progress_key()), descriptor_hash);
         self.owners.insert(descriptor_hash, hash_key(&owner_key));
         if descriptor.origin.is_none() {
-            let chunk_hash = hash_key(&attachment.create_chunk_key(0));
-            self.first_chunks.entry(hash_key(&owner_key)).or_default().push(chunk_hash);
-            self.attachments.insert(chunk_hash, attachment);
+            self.require_progress_record(attachment);
         }
         owner_key
+    }
+
+    /// `row` is a write of a history to a progress record.
+    pub(super) fn add_progress_row(&mut self, row: &Row) {
+        let create_copy = || Row { origin: row.origin.clone(), ..Row::new(row.change.clone()) };
+        self.progress_rows.entry(hash_key(&row.change.key)).or_insert_with(create_copy);
+    }
+
+    /// Has a progress record of `attachment` committed with its record: that of a history, or else a new one.
+    pub(super) fn require_progress_record(&mut self, attachment: Attachment) {
+        let [owner_hash, upload_hash, chunk_hash] =
+            [attachment.key.create_record_key(), attachment.create_progress_key(), attachment.create_chunk_key(0)]
+                .map(|key| hash_key(&key));
+        if self.progress_rows.contains_key(&upload_hash) {
+            self.uploads.entry(owner_hash).or_default().push(upload_hash);
+        } else if self.attachments.insert(chunk_hash, attachment).is_none() {
+            self.first_chunks.entry(owner_hash).or_default().push(chunk_hash);
+        }
+    }
+
+    /// Returns the later rows of a history that `chunk` must include: the first progress record of each new attachment
+    /// of the records so far. It shows a resumed run that the attachment came with its record.
+    pub(super) fn take_early_progress_rows(&mut self, chunk: &[Row]) -> Vec<Row> {
+        for key_hash in chunk.iter().map(|row| hash_key(&row.change.key)) {
+            self.progress_rows.remove(&key_hash);
+            self.due_uploads.extend(self.uploads.remove(&key_hash).into_iter().flatten());
+        }
+        if !chunk.iter().any(|row| self.get_action(&row.change.key).is_write()) {
+            return Vec::new();
+        }
+        let mut rows = Vec::from_iter(self.due_uploads.drain(..).filter_map(|hash| self.progress_rows.remove(&hash)));
+        rows.retain(|row| self.get_action(&row.change.key) == Action::Create);
+        rows
     }
 
     /// Returns the progress records of the new uploads whose record or first chunk has `key`, each only once.

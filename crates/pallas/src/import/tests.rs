@@ -600,10 +600,40 @@ fn a_later_header_of_unknown_words_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "open bug")]
+fn a_row_of_words_among_numbers_is_data() {
+    assert_eq!(read_records("t.csv", "id,titre\n1,30\n2,41\ncontrol,negative\n3,70\n", "").len(), 4);
+}
+
+#[test]
 fn an_export_that_is_resaved_with_line_feeds_creates_no_respelled_date() {
-    let export = String::from_utf8(export_table("7", r#"{"born":"1926-01-31"}"#)).unwrap();
-    let result = read_changes("t.csv", export.replace("1926-01-31", "1/31/26"), "");
+    for (text, respelled, edited) in [
+        ("1926-01-31", "1/31/26|31.01.1926|31-Jan|9528", "1926-01-30|unknown"),
+        ("2026-02-01 10:05:33", "2/1/2026 10:05|2026-02-01 10:05", "2026-02-01 11:00:00"),
+        ("007", "7", "008|08|none"),
+        ("1.10", "1.1", "1.11"),
+    ] {
+        for (id, member) in [(text, "x"), ("x", text)] {
+            let export = String::from_utf8(export_table(id, &format!(r#"{{"=a":"{member}"}}"#))).unwrap();
+            for cell in respelled.split('|') {
+                assert_refused("t.csv", &export.replace(text, cell), "", "a spreadsheet may have changed");
+                assert_eq!(read_records("t.csv", export.replace(text, cell), "--text *").len(), 1);
+            }
+            for cell in edited.split('|').chain([text]) {
+                let expected = format!(r#"t/{id} {{"=a":"{member}"}}"#).replace(text, cell);
+                assert_eq!(read_records("t.csv", export.replace(text, cell), ""), [expected]);
+            }
+        }
+        for cell in respelled.split('|') {
+            let value = format!(r#"{{"a":"{cell}","b":"{text}"}}"#);
+            assert_eq!(read_records("t.csv", export_table(cell, &value), ""), [format!("t/{cell} {value}")]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug")]
+fn a_resaved_export_of_release_0_3_creates_no_respelled_date() {
+    let result = read_changes("t.csv", "_collection,_id,born\nt,7,1/31/26\n", "");
     assert!(result.is_err(), "open bug: a new record gets the respelled date");
 }
 

@@ -8,6 +8,7 @@ pub mod respelling;
 mod serial_dates;
 
 use std::borrow::Cow;
+use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -21,13 +22,14 @@ use self::cell_type::{
 };
 use self::footer::FooterDetector;
 use self::inference::TypeInference;
+use self::respelling::has_lost_pattern;
 use self::serial_dates::{DateSystem, refuse_year};
 use super::exported::convert_export_line;
 use super::input::{Input, Text};
 use super::{BadRow, ContentHash, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions};
 use crate::export::table::{
     HISTORY_COLUMNS, KEY_COLUMNS, is_export_header, is_json, is_spreadsheet_boolean, join_members, may_be_rounded,
-    parse_column_name, parse_export_row, parse_history_row, parse_text_members,
+    parse_column_name, parse_export_row, parse_history_row, parse_pattern_entry, parse_text_members,
 };
 use crate::spreadsheet::{SpreadsheetError, SpreadsheetReader, normalize_name};
 
@@ -211,7 +213,9 @@ impl Table {
             }
             let (key, value) = parse_export_row(header, cells)?;
             let collection = super::parse_collection(options.collection.as_ref().unwrap_or(&key.collection))?;
-            return Ok(Row { is_from_csv_export: true, ..Row::create_put(RecordKey { collection, ..key }, value) });
+            let row = Row::create_put(RecordKey { collection, ..key }, value);
+            let is_resaved = matches!(self, Self::Export { is_resaved: true, .. });
+            return Ok(Row { is_from_csv_export: true, is_resaved, ..row });
         };
         serial_date_indexes.iter().try_for_each(|&index| refuse_year(&columns[index].0, &cells[index]))?;
         let (unconverted_cells, cells) = (cells, convert_serial_dates(cells, serial_date_indexes, options));
@@ -271,7 +275,7 @@ fn convert_serial_dates<'a>(
 }
 
 /// Fails if a cell of an export may be a spreadsheet's spelling of another value. Unless the file `is_resaved`, only
-/// a rounded number and a boolean count.
+/// a rounded number, a boolean and a cell with a stated pattern count.
 fn check_export_row(
     header: &[String],
     cells: &csv::StringRecord,
@@ -280,6 +284,7 @@ fn check_export_row(
     options: &RowOptions,
 ) -> Result<()> {
     let text_members = parse_text_members(header, cells)?;
+    let patterns = HashMap::<_, _>::from_iter(text_members.iter().filter_map(|entry| parse_pattern_entry(entry)));
     for (index, (name, cell)) in
         header.iter().zip(cells).enumerate().filter(|(_, (name, _))| !is_text_column(name, options))
     {
@@ -293,6 +298,7 @@ fn check_export_row(
         let mut values = types.into_iter().filter_map(|cell_type| cell_type.convert_cell(cell));
         let is_exact = index < KEY_COLUMNS.len() || (!may_have_decimal_commas && is_json(cell));
         let is_respelled = match index {
+            _ if patterns.get(&**name).is_some_and(|pattern| has_lost_pattern(cell, pattern)) => true,
             _ if may_be_rounded(cell) => !text_members.contains(cell),
             _ if is_resaved => {
                 is_scientific_notation(cell)

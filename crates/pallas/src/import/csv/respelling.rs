@@ -1,13 +1,18 @@
-//! Recognizes what a spreadsheet has done to a CSV export, by the values that its rows would replace.
+//! Recognizes what a spreadsheet has done to a CSV export, by the patterns that it states and by the site's records.
 
-use anyhow::{Result, ensure};
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Result, bail, ensure};
 use indexmap::IndexMap;
-use jiff::civil::Date;
+use pallas_codec::entry::RecordKey;
+use pallas_server::admin::AdminClient;
+use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryResult};
 use pallas_wire::write::Change;
 use serde_json::value::RawValue;
 
 use super::cell_type::{CellType, DateOrder, DecimalSeparator, has_local_date};
 use super::is_text_column;
+use crate::export::table::{KEY_COLUMNS, create_pattern, starts_with_date};
 use crate::import::RowOptions;
 
 /// The precision of a spreadsheet's numbers.
@@ -30,6 +35,77 @@ pub fn check_replaced_members(change: &Change, current_value: &[u8], options: &R
     Ok(())
 }
 
+/// The ids of a CSV export that the site has never had, and that a spreadsheet may have produced. They are grouped by
+/// collection, and then by [`normalize_id`].
+#[derive(Default)]
+pub struct ExportedIds(BTreeMap<String, HashMap<String, Vec<String>>>);
+
+impl ExportedIds {
+    pub fn add_new_key(&mut self, key: &RecordKey, options: &RowOptions) {
+        if let Some(normalized) = normalize_id(&key.id).filter(|_| !is_text_column(KEY_COLUMNS[1], options)) {
+            self.0.entry(key.collection.clone()).or_default().entry(normalized).or_default().push(key.id.clone());
+        }
+    }
+
+    /// Fails if one of the ids is a spreadsheet's spelling of that of a record for which `has_row` is false.
+    pub fn check_site_ids(&self, client: &mut AdminClient, has_row: impl Fn(&RecordKey) -> bool) -> Result<()> {
+        for (collection, new_ids) in &self.0 {
+            let mut cursor = Some(String::new());
+            while cursor.is_some() {
+                let (prefix, order, as_of) = Default::default();
+                let (after, limit) = (cursor, MAX_PAGE_ITEMS);
+                let query = Query::List { collection: collection.clone(), prefix, after, limit, order, as_of };
+                let QueryResult::Records(page) = client.run_query(query)?.result? else {
+                    bail!("the server's answer does not match the query");
+                };
+                cursor = page.next;
+                for old in page.items.into_iter().map(|record| record.id) {
+                    let mut candidates = normalize_id(&old).and_then(|id| new_ids.get(&id)).into_iter().flatten();
+                    let Some(new) = candidates.find(|new| is_respelled(&format!("\"{old}\""), new)) else { continue };
+                    ensure!(
+                        has_row(&RecordKey { collection: collection.clone(), id: old.clone() }),
+                        "a spreadsheet may have changed id {old:?} of collection {collection:?} to {new:?}; have it \
+                         read the export's columns as text, or pass --text _id to create another record"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns one text for all spellings of `id` if it is a number or a date.
+fn normalize_id(id: &str) -> Option<String> {
+    if starts_with_date(id) || has_local_date(id) {
+        let fields = id.split(['-', '/', '.', ' ', 'T']).take(3).filter_map(|field| field.parse::<u16>().ok());
+        let mut fields = Vec::from_iter(fields.map(|field| field % 100));
+        fields.sort_unstable();
+        return Some(format!("{fields:?}"));
+    }
+    id.parse::<f64>().ok().map(|number| number.to_string())
+}
+
+/// Returns whether `cell` is a spreadsheet's spelling of a date or a code that was exported with `pattern`.
+pub fn has_lost_pattern(cell: &str, pattern: &str) -> bool {
+    if pattern.starts_with("####-##-##") {
+        is_respelled_date(cell) || lacks_seconds(pattern, &create_pattern(cell))
+    } else {
+        cell.len() < pattern.len() && cell.parse::<f64>().is_ok_and(|number| number.to_string() == cell)
+    }
+}
+
+fn is_respelled_date(text: &str) -> bool {
+    let is_date = has_local_date(text)
+        || CellType::Date(DateOrder::Dmy).convert_cell(text).is_some()
+        || text.parse::<f64>().is_ok();
+    let lacks_year = has_local_date(&format!("{text}-2000"));
+    lacks_year || is_date && !starts_with_date(text)
+}
+
+fn lacks_seconds(old: &str, new: &str) -> bool {
+    new.contains(':') && old.replacen('T', " ", 1).starts_with(&format!("{new}:"))
+}
+
 fn is_respelled(old_json: &str, new_json: &str) -> bool {
     let [old, new] = [old_json, new_json].map(|json| json.trim_matches('"'));
     let has_type = |cell_type: CellType| cell_type.convert_cell(new).is_some();
@@ -37,10 +113,7 @@ fn is_respelled(old_json: &str, new_json: &str) -> bool {
         return false;
     }
     if starts_with_date(old) {
-        let is_date = has_local_date(new) || has_type(CellType::Date(DateOrder::Dmy)) || new.parse::<f64>().is_ok();
-        let lacks_year = has_local_date(&format!("{new}-2000"));
-        let lacks_seconds = new.contains(':') && old.replacen('T', " ", 1).starts_with(&format!("{new}:"));
-        return lacks_year || lacks_seconds || is_date && !starts_with_date(new);
+        return is_respelled_date(new) || lacks_seconds(old, new);
     }
     let was_text = old != old_json;
     match (old.parse::<f64>(), new.parse::<f64>()) {
@@ -56,10 +129,6 @@ fn is_respelled(old_json: &str, new_json: &str) -> bool {
         }
         _ => !was_text && CellType::Boolean.convert_cell(new).is_some_and(|json| json != new),
     }
-}
-
-fn starts_with_date(text: &str) -> bool {
-    text.get(..10).is_some_and(|start| start.as_bytes()[4] == b'-' && start.parse::<Date>().is_ok())
 }
 
 /// Counts the significant digits of `number`.

@@ -1,6 +1,9 @@
 //! A history is exported in commit order, and nothing is imported without the parts that it builds on.
 
+use pallas_wire::attachment::ATTACHMENT_CHUNK_BYTES;
+
 use super::*;
+use crate::space::generate_photo;
 
 #[test]
 fn a_history_has_its_attachments_in_commit_order() {
@@ -159,17 +162,25 @@ fn the_parts_of_a_history_continue_each_other_across_erasures() {
     assert_eq!(devices[1].retry_get("/v1/records/copy/2?consistency=confirmed").0, 404);
 }
 
+/// Release 0.3 must recognize each line of `part` as a write, and skip those of the collection `_export`.
+#[track_caller]
+fn assert_readable_by_release_0_3(part: &str) {
+    const KNOWN_MEMBERS: &str = "collection id version position write_id device time_ms op outcome value value_base64";
+    for line in part.lines() {
+        let members: serde_json::Map<String, Value> = serde_json::from_str(line).unwrap();
+        assert!(members.keys().all(|name| KNOWN_MEMBERS.split(' ').any(|known| known == name)), "{line}");
+        assert!(["collection", "id", "op"].into_iter().all(|name| members[name].is_string()), "{line}");
+        assert!(members["collection"] != "_export" || members["outcome"] == "refused", "{line}");
+    }
+}
+
 #[test]
 fn a_part_of_a_history_has_only_the_members_that_release_0_3_knows() {
-    const KNOWN_MEMBERS: &str = "collection id version position write_id device time_ms op outcome value value_base64";
     let (site, _primary, devices) = Site::start(7);
     ["soap", "salt"].into_iter().for_each(|id| drop(devices[0].save_write("PUT", &format!("stock/{id}"), &json!({}))));
     for selection in ["", "--collection stock"] {
         let arguments = format!("--data-dir primary --history --after 1 {selection}");
-        for line in site.run_command(&format!("export {arguments}")).lines() {
-            let members: serde_json::Map<String, Value> = serde_json::from_str(line).unwrap();
-            assert!(members.keys().all(|name| KNOWN_MEMBERS.split(' ').any(|known| known == name)), "{line}");
-        }
+        assert_readable_by_release_0_3(&site.run_command(&format!("export {arguments}")));
         let lines = export_members(&site, &arguments, &["id", "outcome"]);
         assert_eq!(lines, [json!(["header", "refused"]), json!(["salt", "applied"])]);
     }
@@ -235,6 +246,33 @@ fn an_export_at_any_position_and_the_later_history_give_the_attachments_of_the_s
 }
 
 #[test]
+fn a_history_finishes_an_upload_that_spans_the_export_of_records() {
+    let (site, _primary, devices) = Site::start(7);
+    let (author, scan) = (&devices[0], generate_photo(3 * ATTACHMENT_CHUNK_BYTES, 0));
+    let path = "/v1/records/scans/1/attachments/scan/uploads";
+    let path = format!("{path}/{}", author.send_request("POST", path, &Value::Null).1["upload_id"].as_str().unwrap());
+    let send_bytes = |query: &str, bytes: &[u8]| {
+        author.build_request("PUT", &format!("{path}?{query}")).body(bytes.to_vec()).send().unwrap().status()
+    };
+    let (first_bytes, last_bytes) = scan.split_at(2 * ATTACHMENT_CHUNK_BYTES);
+    assert!(send_bytes("offset=0&more=true", first_bytes).is_success());
+    // The author's earlier chunks are saved before this write.
+    author.save_write("PUT", "scans/1", &json!({}));
+    site.run_command("export --data-dir primary --collection scans -o records");
+    let position = export_members(&site, "--data-dir primary --collection scans", &["version"])[0][0].take();
+    assert!(send_bytes(&format!("offset={}", first_bytes.len()), last_bytes).is_success());
+    author.save_write("PUT", "scans/2", &json!({}));
+    let part = site.run_command(&format!("export --data-dir primary --collection scans --history --after {position}"));
+    assert!(part.contains("\"dependency\""));
+    assert_readable_by_release_0_3(&part);
+    write_file(&site, "part", part);
+
+    run_import(&site, "--data-dir primary --collection copy records part");
+
+    assert!(devices[1].read_attachment("copy/1/attachments/scan") == Some(scan));
+}
+
+#[test]
 fn a_deletion_before_a_part_overwrites_no_record() {
     let (site, _primary, devices) = Site::start(7);
     devices[0].save_write("PUT", "copy/1", &json!({"name": "Ana"}));
@@ -277,6 +315,47 @@ fn a_continued_history_deletes_no_bytes_of_a_listed_attachment() {
         run_import(&site, &format!("--data-dir primary --collection copy{index} first"));
         run_import(&site, &format!("--data-dir primary --collection copy{index} {arguments}"));
         let export = site.run_command(&format!("export --data-dir primary --collection copy{index}"));
-        assert_eq!(export.contains("\"photo\""), export.contains("aW1hZ2U="), "{arguments}: {export}");
+        assert!(export.contains("\"photo\"") && export.contains("aW1hZ2U="), "{arguments}: {export}");
+    }
+}
+
+#[test]
+fn every_gap_that_changes_the_records_of_a_csv_or_empty_export_is_refused() {
+    let (site, _primary, devices) = Site::start(7);
+    let value = json!({"code": "007", "price": 1.5, "note": "=a\r\n", "tags": ["x"], "empty": ""});
+    let writes = [
+        ("PUT", "stock/a", value.clone()),
+        ("PUT", "stock/b", json!({})),
+        ("PUT", "visits/1", json!({"price": 2, "code": "x"})),
+        ("PATCH", "stock/b", json!({"count": 1})),
+        ("DELETE", "visits/1", Value::Null),
+        ("PUT", "stock/a", value),
+    ];
+    writes.iter().for_each(|(method, key, value)| drop(devices[0].save_write(method, key, value)));
+    for selection in ["", "--collection stock --collection visits"] {
+        let export = format!("export --data-dir primary {selection}");
+        site.run_command(&format!("{export} --as-of 0 -o empty.ndjson"));
+        for position in 0..=writes.len() {
+            site.run_command(&format!("{export} --as-of {position} -o records{position}.csv"));
+            site.run_command(&format!("{export} --history --after {position} -o part{position}"));
+        }
+        site.assert_command_fails("import --dry-run empty.ndjson part1", "a part of the history is missing");
+        for (end, after) in (0..=writes.len()).flat_map(|end| (end..=writes.len()).map(move |after| (end, after))) {
+            for option in ["", "--collection copy"] {
+                let command = format!("import --dry-run {option} records{end}.csv part{after} part6");
+                // The last write leaves the records as they were.
+                if end == after || (end, after) == (5, 6) {
+                    site.run_command(&command);
+                } else {
+                    site.assert_command_fails(&command, "a part of the history is missing");
+                }
+            }
+        }
+    }
+
+    site.run_command("erase --fleet-dir fleet --site north --data-dir primary stock a");
+    for arguments in ["", "--as-of 4", "--collection stock"] {
+        site.run_command(&format!("export --data-dir primary --history --after 3 {arguments} -o part"));
+        site.run_command("import --dry-run records3.csv part");
     }
 }

@@ -154,3 +154,22 @@ fn an_export_that_is_resaved_with_line_feeds_overwrites_no_date() {
     assert_eq!(run_import(&site, "--data-dir primary --update-columns edited.csv"), [1, 0, 0]);
     assert_eq!(run_import(&site, "--data-dir primary --update-columns --text born resaved.csv"), [1, 0, 0]);
 }
+
+#[test]
+fn a_respelled_id_of_an_export_creates_no_second_record() {
+    let (site, _primary, _devices) = Site::start(7);
+    write_file(&site, "stock.csv", "id,count\n007,1\n2026-01-31,1\n008,1\n009,1\n");
+    run_import(&site, "--data-dir primary stock.csv");
+    for id in ["7", "1/31/26"] {
+        write_file(&site, "crlf.csv", format!("_collection,_id,count\r\nstock,{id},2\r\n"));
+        write_file(&site, "lf.csv", format!("_collection,_id,count\nstock,{id},2\n"));
+        for arguments in ["crlf.csv", "--update-columns lf.csv", "--overwrite lf.csv"] {
+            site.assert_command_fails(&format!("import --data-dir primary {arguments}"), "may have changed id");
+        }
+        assert_eq!(run_import(&site, "--data-dir primary --text _id crlf.csv"), [1, 0, 0]);
+    }
+    write_file(&site, "both.csv", "_collection,_id,count\r\nstock,008,1\r\nstock,8,2\r\nstock,10,2\r\n");
+    assert_eq!(run_import(&site, "--data-dir primary --overwrite both.csv"), [3, 0, 0]);
+    write_file(&site, "untouched.csv", "_collection,_id,count\nstock,9,2\n");
+    assert_eq!(run_import(&site, "--data-dir primary untouched.csv"), [1, 0, 0]);
+}

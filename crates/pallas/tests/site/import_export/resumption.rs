@@ -171,3 +171,37 @@ fn an_edit_during_an_interruption_loses_no_attachment_and_admits_no_other() {
         assert_eq!(contents, [Some(b"image".to_vec()), None], "{name}");
     }
 }
+
+#[test]
+fn a_resumed_history_has_the_later_attachments_of_an_edited_record_and_admits_no_other() {
+    let (site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    site.run_command("export --data-dir primary --history --output first");
+    for content in ["draft", "image"] {
+        devices[0].save_attachment("patients/1/attachments/xray", content.into());
+    }
+    let history = site.run_command("export --data-dir primary --history");
+    write_file(&site, "whole", &history);
+    // An upload that release 0.3.0 has imported has no progress record.
+    let lines = history.split_inclusive('\n').filter(|line| !line.contains("_chunks") || line.contains("base64"));
+    write_file(&site, "bare", String::from_iter(lines));
+    devices[0].save_attachment("patients/1/attachments/later", b"later".to_vec());
+    site.run_command("export --data-dir primary --history --output later");
+    std::fs::create_dir(site.get_path("relay")).unwrap();
+    let listener = UnixListener::bind(site.get_path("relay/admin.socket")).unwrap();
+    run_import(&site, "--data-dir primary --collection extended first");
+
+    for (name, file, chunk_count) in
+        [("created", "whole", 1), ("replaced", "whole", 4), ("extended", "whole", 1), ("bare", "bare", 1)]
+    {
+        assert!(!run_interrupted_import(&site, &listener, &format!("--collection {name} {file}"), chunk_count));
+        devices[0].save_write("PATCH", &format!("{name}/1"), &json!({"ward": 2}));
+        for file in [file, "later"] {
+            run_import(&site, &format!("--data-dir primary --collection {name} {file}"));
+        }
+        assert_eq!(devices[1].read_confirmed(&format!("{name}/1")), json!({"ward": 2}));
+        let contents =
+            ["xray", "later"].map(|photo| devices[1].read_attachment(&format!("{name}/1/attachments/{photo}")));
+        assert_eq!(contents, [Some(b"image".to_vec()), None], "{name}");
+    }
+}
