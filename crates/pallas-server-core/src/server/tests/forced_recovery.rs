@@ -5,6 +5,7 @@ mod interruptions;
 mod orders;
 mod returning_devices;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pallas_codec::entry::{WriteId, WritePosition};
@@ -12,6 +13,7 @@ use pallas_codec::signing::SigningKey;
 use pallas_device_core::storage::{Storage, Table};
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::client_message::ClientRequest;
+use pallas_wire::collection::ORIGIN_COLLECTION;
 use pallas_wire::ids::Epoch;
 use pallas_wire::register::EpochStart;
 
@@ -43,8 +45,19 @@ fn force_recovery(cluster: &mut Cluster, survivors: &[usize]) -> usize {
 }
 
 /// Lists the writes in the log of `server` other than those that a salvage has generated, such as lists of origins.
+/// Panics unless the generated writes are distinct, in `ORIGIN_COLLECTION`, and at most 2 plus 2 for each issued write.
 pub(super) fn list_issued_writes(cluster: &Cluster, server: usize) -> Vec<WriteId> {
-    cluster.get_log(server).into_iter().filter(|&id| !is_generated_by_salvage(id)).collect()
+    let (mut issued_ids, mut generated_ids) = (Vec::new(), BTreeSet::new());
+    for entry in &cluster.servers[server].workspace.log {
+        if is_generated_by_salvage(entry.write_id) {
+            assert_eq!(entry.key.collection, ORIGIN_COLLECTION, "unexpected correction {entry:?}");
+            assert!(generated_ids.insert(entry.write_id), "{entry:?} is logged twice");
+        } else {
+            issued_ids.push(entry.write_id);
+        }
+    }
+    assert!(generated_ids.len() <= 2 * (issued_ids.len() + 1), "{generated_ids:?} are generated for {issued_ids:?}");
+    issued_ids
 }
 
 fn apply_new_order(cluster: &mut Cluster, spare: usize) {
@@ -66,6 +79,7 @@ fn sealed_writes_and_outboxes_survive_and_returning_holders_supply_the_rest() {
     cluster.devices[survivors[0]].offer_write(&in_outbox);
     cluster.run_for_seconds(1);
     assert_eq!(list_issued_writes(&cluster, spare), [sealed.id, in_outbox.id]);
+    assert_eq!(cluster.get_log(spare).len(), 3);
     let report = cluster.get_status(spare).forced_recoveries.remove(0);
     assert_eq!((report.restore_point.0, report.excluded_devices.len()), (1, flooded.len()));
     assert_eq!(report.salvage_devices.len(), holders.len());
@@ -98,6 +112,7 @@ fn a_lost_predecessor_is_waived_and_still_logged_once_if_it_turns_up() {
     }
 
     assert_eq!(list_issued_writes(&cluster, spare), [successor.id, lost.id]);
+    assert_eq!(cluster.get_log(spare).len(), 3);
 }
 
 #[test]
@@ -132,6 +147,7 @@ fn returned_voters_cannot_carry_the_old_value_into_the_new_generation() {
     cluster.connect_devices(next_spare, &survivors[1..]);
     cluster.wait_for_state(next_spare, Serving);
     assert_eq!(list_issued_writes(&cluster, next_spare), [write.id]);
+    assert_eq!(cluster.get_log(next_spare).len(), 2);
 }
 
 #[test]
@@ -162,6 +178,7 @@ fn a_second_order_rolls_back_to_an_older_value_if_the_manifest_root_is_lost() {
 
     assert_eq!(cluster.get_state(spare), Serving);
     assert_eq!(list_issued_writes(&cluster, spare), [evening_write.id]);
+    assert_eq!(cluster.get_log(spare).len(), 2);
     assert_eq!(cluster.get_status(spare).forced_recoveries[0].restore_point.0, 1);
 }
 
