@@ -6,14 +6,14 @@ use pallas_wire::erasure::{BranchPosition, InformedWrites};
 
 use super::identities::revoke_key;
 use super::{force_recovery, split_devices};
-use crate::archive::create_annotation_write;
+use crate::archive::{Replay, create_annotation_write};
 use crate::server::tests::cluster::Cluster;
 
 #[test]
 fn the_list_of_informed_writes_is_logged_before_their_device_may_offer_them() {
     let mut cluster = Cluster::start_site(30);
     let (flooded, survivors) = split_devices(&cluster);
-    cluster.save_write(flooded[0]);
+    let sealed = cluster.save_write(flooded[0]);
     cluster.wait_until_sealed(0);
     let (spare, device) = (force_recovery(&mut cluster, &survivors), survivors[0]);
     let write = cluster.devices[device].create_write("{}");
@@ -34,7 +34,9 @@ fn the_list_of_informed_writes_is_logged_before_their_device_may_offer_them() {
         cluster.wait_until_saved(device, &write);
     }
 
-    assert_eq!(cluster.get_log(spare)[2..], [create_annotation_write(&[informed]).unwrap().write.id, write.id]);
+    let [start_id, list_id] =
+        [Replay::create_start_write(), create_annotation_write(&[informed])].map(|list| list.unwrap().write.id);
+    assert_eq!(cluster.get_log(spare), [sealed.id, start_id, list_id, write.id]);
 }
 
 fn is_salvage_pending(cluster: &mut Cluster, device: usize) -> bool {
