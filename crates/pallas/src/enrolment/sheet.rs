@@ -21,6 +21,7 @@ pub fn render_sheet(site_name: &str, invitations: &[Invitation]) -> anyhow::Resu
         html lang="en" {
             head {
                 meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
                 title { "Invitations for " (site_name) }
                 style { (PreEscaped(include_str!("sheet.css"))) }
             }

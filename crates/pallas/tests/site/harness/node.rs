@@ -32,11 +32,18 @@ impl Node {
 
     /// Starts the process, and waits until it answers over HTTP.
     pub fn start(&mut self) {
-        let log = File::options().create(true).append(true).open(self.data_directory.with_extension("log")).unwrap();
+        let log_path = self.data_directory.with_extension("log");
+        let log = File::options().create(true).append(true).open(&log_path).unwrap();
         self.process = Some(self.command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
         wait_until(&format!("{} answers GET /v1/status", self.name), || {
             let exit_status = self.process.as_mut().unwrap().try_wait().unwrap();
-            assert_eq!(exit_status, None, "{} exited during its start", self.name);
+            assert_eq!(
+                exit_status,
+                None,
+                "{} exited during its start: {:?}",
+                self.name,
+                std::fs::read_to_string(&log_path)
+            );
             self.build_request("GET", "/v1/status").send().is_ok_and(|response| response.status().is_success())
         });
     }

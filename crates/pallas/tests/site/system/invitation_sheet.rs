@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::json;
 
-use super::browser::Browser;
+use super::browser::{Browser, SCREEN_WIDTH};
 use crate::harness::Site;
 
 #[test]
@@ -17,6 +17,8 @@ fn device_joins_with_the_code_scanned_from_the_rendered_sheet() {
     site.run_command("invite devices.csv --credential admin.credential --output sheet.html");
     let browser = Browser::start(&mut site);
     browser.open_url(&format!("file://{}", site.get_path("sheet.html").display()));
+    // A wider layout is scaled down to the screen, and some codes are unreadable at 2 pixels per module.
+    assert_eq!(browser.evaluate_expression("document.documentElement.scrollWidth"), SCREEN_WIDTH);
     fs::write(site.get_path("sheet.png"), browser.take_screenshot()).unwrap();
 
     let scan = Command::new("zbarimg")
@@ -24,6 +26,7 @@ fn device_joins_with_the_code_scanned_from_the_rendered_sheet() {
         .arg(site.get_path("sheet.png"))
         .output()
         .unwrap();
+    assert!(scan.status.success(), "zbarimg: {}", String::from_utf8_lossy(&scan.stderr));
     fs::write(site.get_path("tablet.credential"), scan.stdout).unwrap();
     let mut tablet = site.create_device("tablet", "");
     tablet.start();
