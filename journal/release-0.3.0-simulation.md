@@ -36,5 +36,6 @@ Of 821,800 seeds, these 24 failed. They replay at commit ce0d7cc.
 | A merge lowers a margin from 15 to 14 (rule T5) | 314206753 with `--floods` |
 | Admitted writes lack the space for their seal (rule B2) | 313800355 with `--erasures` |
 | Writes stay pending | 310111190, 310814575, 312705530; 314000864 with `--floods` |
+| No confirmed read of the whole log succeeds | 310404063, 310609254, 310613085, 310615990; 314007708 and 314202275 with `--floods` |
 | An erasure does not complete | 310313148, 311919261, 313113582; 313811183 with `--erasures` |
 | A forced recovery does not finish | 312212795 |

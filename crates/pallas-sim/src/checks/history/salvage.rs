@@ -102,9 +102,13 @@ impl History {
     /// It may replace those that a salvaged marker covers, which must then be erased.
     pub(super) fn check_corrected_records(&mut self, environment: &mut Environment, branch: BranchId, id: WriteId) {
         let (log, start_index) = (&self.logs[&branch].entries, self.logs[&branch].first_indexes[&id]);
-        let is_retry = log[start_index..].iter().any(|entry| {
+        let retries = log[start_index..].iter().filter(|entry| {
             entry.key.collection == RESOLVED_CONFLICT_COLLECTION && entry.value.ends_with(br#""is_retry":true}"#)
         });
+        let retried_keys = BTreeSet::from_iter(retries.filter_map(|resolution| {
+            let position = WritePosition(resolution.key.id.parse().ok()?);
+            log.iter().find(|entry| entry.position == position).map(|entry| &entry.key)
+        }));
         let changed = log[start_index..].iter().filter(|entry| entry.outcome.is_effective()).map(|entry| &entry.key);
         let mut replaced_positions = Vec::new();
         for key in BTreeSet::from_iter(changed.filter(|key| !is_reserved_collection(&key.collection))) {
@@ -121,12 +125,16 @@ impl History {
                 let has_operation = |operation| own.iter().any(|entry| entry.operation == operation);
                 let is_replaced = has_operation(Operation::Put) || has_operation(Operation::Delete);
                 // An edit that knew of an erasure had no record to edit.
-                let is_erased_elsewhere =
-                    after.is_none() && self.erasures.marker_writes.values().any(|erased| erased == key);
+                let is_erased_elsewhere = after.is_none()
+                    && self
+                        .erasures
+                        .marker_writes
+                        .iter()
+                        .any(|(&marker_id, erased)| erased == key && self.is_logged(branch, marker_id));
                 if own.is_empty() || before == after || !is_replaced && is_erased_elsewhere {
                     true
                 } else if is_replaced || has_operation(Operation::Patch) {
-                    is_retry && after.is_some()
+                    retried_keys.contains(key) && after.is_some()
                 } else {
                     let own_sum = own.iter().filter_map(|entry| parse_number(&entry.value)).sum();
                     let others = Vec::from_iter(
