@@ -289,3 +289,31 @@ fn reads_that_exceed_the_capacity_of_the_link_keep_succeeding() {
     let is_success = |event: &&crate::Event| matches!(event, crate::Event::ReadFinished { result: Ok(_), .. });
     assert_eq!(fixture.client.events.iter().filter(is_success).count(), 100);
 }
+
+#[test]
+fn an_index_query_does_not_use_a_definition_that_a_pending_write_replaces() {
+    let key = RecordKey { collection: INDEX_COLLECTION.into(), id: "ward".into() };
+    let define_index = |field: Option<&str>| match field {
+        Some(field) => Change::new(key.clone(), Put, json!({"collection": "patients", "field": field}).to_string()),
+        None => Change::new(key.clone(), Delete, ""),
+    };
+    for (saved_field, pending_field, expected_code) in [
+        (None, Some("ward"), Some("index_building")),
+        (Some("bed"), Some("ward"), Some("index_building")),
+        (Some("ward"), None, Some("not_found")),
+        (Some("ward"), Some("ward"), None),
+    ] {
+        let mut fixture = Fixture::create_online();
+        fixture.server.save_change(define_index(saved_field));
+        fixture.submit_changes(vec![define_index(pending_field)]).unwrap();
+        fixture.take_requests();
+        let condition = IndexCondition::Prefix("x".into());
+        let query = Query::Index { name: "ward".into(), condition, after: None, limit: 9, order: Default::default() };
+
+        let read_id = fixture.start_read(query, Consistency::Available);
+        fixture.exchange_messages();
+
+        let code = fixture.find_result(read_id).unwrap().err().map(|error| error.get_code());
+        assert_eq!(code, expected_code, "saved {saved_field:?}, pending {pending_field:?}");
+    }
+}
