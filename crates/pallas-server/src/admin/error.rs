@@ -18,7 +18,10 @@ pub enum AdminError {
          user: {cause}", data_directory.display()
     )]
     Unreachable { data_directory: PathBuf, cause: String },
-    #[error("the server did not answer; check that it is still running, then repeat the command: {cause}")]
+    #[error(
+        "the server closed the connection: it has stopped, or its release is not this program's, {}; repeat the command \
+         once that release is running, or use the server's own program: {cause}", env!("CARGO_PKG_VERSION")
+    )]
     Disconnected { cause: String },
     #[error(transparent)]
     Stopped(#[from] ServerStopped),

@@ -1,7 +1,7 @@
 //! The workspace of a drill.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use pallas_codec::cipher::DataKey;
@@ -10,7 +10,10 @@ use pallas_server_core::archive::worker::{WorkResult, run_work};
 use pallas_server_core::archive::{Work, WorkError, WorkOutput};
 
 use super::workspace::DiskWorkspace;
-use crate::store::RecordStore;
+use crate::store::{RecordStore, read_free_bytes};
+
+/// The free space that a drill leaves for live writes and their seals.
+const RESERVED_BYTES: u64 = 256_000_000;
 
 pub(super) struct ScratchWorkspace {
     directory: PathBuf,
@@ -30,6 +33,11 @@ impl ScratchWorkspace {
         if matches!(work, Work::ListStripes | Work::DiscardScratch) {
             self.discard_files().map_err(WorkError::from_cause)?;
         }
+        match work {
+            Work::DiscardScratch => {}
+            Work::ListStripes => self.check_free_space(measure_directory(self.get_data_directory()))?,
+            _ => self.check_free_space(0)?,
+        }
         match (work, &mut self.workspace) {
             (Work::DiscardScratch, _) => Ok(WorkOutput::Done),
             (Work::ListStripes, slot) => {
@@ -43,10 +51,29 @@ impl ScratchWorkspace {
         }
     }
 
+    fn get_data_directory(&self) -> &Path {
+        self.directory.parent().expect("the workspace is in the data directory")
+    }
+
+    /// Fails unless [`RESERVED_BYTES`] stay free after `added_bytes` are written.
+    fn check_free_space(&self, added_bytes: u64) -> WorkResult<()> {
+        let free_bytes = read_free_bytes(self.get_data_directory()).map_err(WorkError::from_cause)?;
+        match (added_bytes + RESERVED_BYTES).saturating_sub(free_bytes).div_ceil(1_000_000) {
+            0 => Ok(()),
+            count => Err(WorkError::Failed(format!("the drill needs {count} MB more free space on the server's disk"))),
+        }
+    }
+
     fn discard_files(&mut self) -> io::Result<()> {
         self.workspace = None;
         ignore_not_found(std::fs::remove_dir_all(&self.directory))
     }
+}
+
+/// Returns the size of the files under `directory`, except those that are unreadable or are deleted meanwhile.
+fn measure_directory(directory: &Path) -> u64 {
+    let entries = walkdir::WalkDir::new(directory).same_file_system(true).into_iter().flatten();
+    entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
 }
 
 fn compare_stores(restored: &RecordStore, live: &RecordStore) -> WorkResult {

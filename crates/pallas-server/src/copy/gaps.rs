@@ -49,14 +49,21 @@ impl CopySnapshot {
     /// Lists the gaps if `file` is restored. It needs no key, because the summary of `file` describes its batches.
     pub(super) fn list_gaps_of(&self, file: &ValueFile, unreadable_stripe_count: usize) -> Vec<CopyGap> {
         let summary = &file.summary;
-        let last_write = summary.last_write.unwrap_or(summary.sealed_position);
+        let tail = &self.find_tail_value(file).summary;
+        let last_write = tail.last_write.unwrap_or(summary.sealed_position);
         self.list_gaps(ReadableLog {
-            end: LogPoint { batch: summary.last_batch, write: last_write, ..LogPoint::default() },
+            end: LogPoint { batch: tail.last_batch, write: last_write, ..LogPoint::default() },
             last_epoch: Some(EpochStart { epoch: summary.version.epoch, restore_point: WritePosition(0) }),
             unreadable_stripe_count,
             is_truncated: false,
             has_sealed_writes: summary.sealed_position >= self.get_sealed_position(),
         })
+    }
+
+    /// Returns the value whose batches end the log if `file` is restored.
+    pub(super) fn find_tail_value<'a>(&'a self, file: &'a ValueFile) -> &'a ValueFile {
+        let reaching = self.mark.and_then(|mark| mark.find_reaching_value(&self.values));
+        reaching.filter(|reaching| reaching.summary.last_batch > file.summary.last_batch).unwrap_or(file)
     }
 
     pub(super) fn list_gaps(&self, log: ReadableLog) -> Vec<CopyGap> {

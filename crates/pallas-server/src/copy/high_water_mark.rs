@@ -14,8 +14,8 @@ use pallas_wire::register::{EpochStart, Version};
 use serde::{Deserialize, Serialize};
 
 use super::checked_file::{ReadError, append_checksum, read_checked_file, replace_if_changed};
-use super::sync_directory;
 use super::value_file::ValueFile;
+use super::{is_of_newest_branch, sync_directory};
 
 pub(super) const FILE_NAME: &str = "high-water-mark";
 use crate::disk_watchdog::watch_blocking_operation;
@@ -66,6 +66,18 @@ impl HighWaterMark {
         let is_discarded =
             last_epoch.is_some_and(|last| last.epoch > self.batch_epoch && end.write >= last.restore_point);
         self.last_batch > end.batch && !is_discarded
+    }
+
+    pub fn has_later_batch_than(&self, other: &Self) -> bool {
+        (self.batch_epoch, self.last_batch) > (other.batch_epoch, other.last_batch)
+    }
+
+    /// Returns the last of `values` that reaches this mark. A standby's value may follow it, but has no unsealed batch.
+    pub fn find_reaching_value<'a>(&self, values: &'a [ValueFile]) -> Option<&'a ValueFile> {
+        values
+            .iter()
+            .filter(|file| file.summary.is_complete && is_of_newest_branch(file, values))
+            .rfind(|file| file.summary.version.epoch >= self.batch_epoch && file.summary.last_batch >= self.last_batch)
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -105,6 +105,11 @@ pub enum CopyError {
     FaultyDisk(PathBuf),
     #[error("file {} is damaged", .0.display())]
     DamagedFile(PathBuf),
+    #[error(
+        "{} may belong on a disk that is not mounted; mount it, or start a backup on this server's own disk with \
+         `pallas backup`", .0.display()
+    )]
+    PossibleMountPoint(PathBuf),
 }
 
 /// The parts of a copy that change in place, as they were at one moment.
@@ -126,6 +131,9 @@ pub struct CopySnapshot {
     /// Whether some batches are from rows without a checksum, and were read without the key.
     #[serde(skip)]
     has_unchecked_batches: bool,
+    /// Whether the server is a spare, and the site's format level cannot tell it which backups belong on separate disks.
+    #[serde(skip)]
+    lacks_site_destinations: bool,
 }
 
 impl CopySnapshot {

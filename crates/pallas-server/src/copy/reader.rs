@@ -50,9 +50,9 @@ impl CopyReader {
         store.install_segments(&manifest.segments)?;
 
         // A checkpoint may hold batches that a later epoch has discarded.
-        let is_checkpoint = |file: &ValueFile| {
-            base.as_ref().is_some_and(|base| base.summary != file.summary && base.summary.supersedes(&file.summary))
-        };
+        let base_file = base.as_ref().and_then(|base| snapshot.values.iter().find(|file| file.summary == base.summary));
+        let is_checkpoint =
+            |file: &ValueFile| base_file.is_some_and(|base| base.summary != file.summary && base.supersedes(file));
         let files = snapshot.values.iter().filter(|file| !is_checkpoint(file));
         let batches = files.flat_map(|file| &file.batches).chain(&snapshot.batches);
         let value = base.as_ref().map(|base| &base.value);

@@ -100,8 +100,22 @@ impl ValueFile {
 
     /// A value that needs one of `lost_stripes` supersedes nothing.
     pub fn is_superseded_by(&self, later_files: &[Self], lost_stripes: &BTreeSet<Hash>) -> bool {
-        let mut summaries = later_files.iter().map(|later| &later.summary);
-        summaries.any(|later| later.supersedes(&self.summary) && later.stripes.required.is_disjoint(lost_stripes))
+        later_files
+            .iter()
+            .any(|later| later.supersedes(self) && later.summary.stripes.required.is_disjoint(lost_stripes))
+    }
+
+    /// Returns whether this file has every saved write of `older`. Batches whose writes are not counted may be ones that
+    /// the value's epoch has discarded, so their positions prove nothing.
+    pub fn supersedes(&self, older: &Self) -> bool {
+        let position = older.summary.last_batch;
+        let is_position_reliable = self.summary.last_write.is_some()
+            || !self.summary.has_same_branch(&older.summary)
+            || self.batches.first().is_none_or(|first| first.position > position)
+            || older.summary.last_write.is_some_and(|last_write| last_write <= self.summary.sealed_position);
+        let mut last_batches = older.batches.iter().filter(|batch| batch.position == position);
+        self.summary.supersedes(&older.summary)
+            && (is_position_reliable || last_batches.all(|batch| self.batches.contains(batch)))
     }
 
     /// Returns whether a directory with `present_stripes` can restore this value.

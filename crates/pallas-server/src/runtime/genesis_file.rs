@@ -12,6 +12,12 @@ use pallas_wire::genesis::Genesis;
 
 const FORMAT: Format = Format::new("the genesis file", 1);
 const ENCRYPTION_DOMAIN: &str = "pallas genesis file";
+const FILE_NAME: &str = "genesis";
+
+/// Returns whether `site init` has run on the data directory `directory`.
+pub(crate) fn is_first_server(directory: &Path) -> bool {
+    directory.join(FILE_NAME).exists()
+}
 
 pub(super) struct GenesisFile {
     path: PathBuf,
@@ -20,7 +26,7 @@ pub(super) struct GenesisFile {
 
 impl GenesisFile {
     pub fn new(directory: &Path, data_key: DataKey) -> Self {
-        Self { path: directory.join("genesis"), data_key }
+        Self { path: directory.join(FILE_NAME), data_key }
     }
 
     /// A damaged or unreadable file reads as absent, so the server learns the genesis value from the devices, as a spare does.

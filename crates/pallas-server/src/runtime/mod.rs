@@ -1,7 +1,7 @@
 //! Drives the protocol's [`Server`] state machine with real sockets, disks and time.
 
 mod event_loop;
-mod genesis_file;
+pub(crate) mod genesis_file;
 mod read_pool;
 mod storage;
 mod store_worker;

@@ -82,8 +82,7 @@ impl FileSet {
 
     /// Fails unless the disk has `required_bytes` free.
     pub fn check_free_space(&self, required_bytes: u64) -> Result<(), StoreError> {
-        let statistics = rustix::fs::statvfs(self.restore_directory(FileKind::Staged)?).map_err(io::Error::from)?;
-        match statistics.f_bavail.saturating_mul(statistics.f_frsize) {
+        match read_free_bytes(self.restore_directory(FileKind::Staged)?)? {
             free_bytes if free_bytes < required_bytes => Err(StoreError::NoSpaceToMerge { required_bytes, free_bytes }),
             _ => Ok(()),
         }
@@ -122,4 +121,9 @@ impl FileSet {
     fn get_path(&self, name: FileName) -> PathBuf {
         self.directory.join(name.to_string())
     }
+}
+
+pub(crate) fn read_free_bytes(directory: impl AsRef<std::path::Path>) -> io::Result<u64> {
+    let statistics = rustix::fs::statvfs(directory.as_ref())?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }

@@ -64,6 +64,7 @@ use error::Result;
 pub use error::StoreError;
 pub use file_name::{FileKind, FileName};
 use files::FileSet;
+pub(crate) use files::read_free_bytes;
 pub use history_scan::HistoryScan;
 use maintenance::Maintenance;
 pub use pallas_server_core::archive::SegmentListing;

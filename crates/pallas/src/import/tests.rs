@@ -647,3 +647,18 @@ fn a_later_header_that_is_spelled_like_the_first_is_refused() {
 fn an_export_keeps_a_record_whose_id_is_id() {
     assert_eq!(read_records("t.csv", "_collection,_id,label\nfields,age,a\nfields,id,b\n", "").len(), 2);
 }
+
+#[test]
+fn rows_with_full_width_marks_keep_the_generated_ids_of_release_0_3() {
+    let table = "item,received,weight\nrice,２０２６／０１／３１,12\nsalt,2026-02-01,１２．５\n";
+    let ids = read_changes("ledger.csv", table, "--generate-ids").unwrap().into_iter().map(|change| change.key.id);
+    assert_eq!(Vec::from_iter(ids), ["row-23ab906c9003-375a725bad7abfe1faf2", "row-23ab906c9003-e7a2bd38fe134e4c008b"]);
+}
+
+#[test]
+fn an_export_with_moved_or_renamed_key_columns_is_not_read_as_a_plain_table() {
+    for file in ["a,_collection,_id\n'=1,stock,7\n", "_COLLECTION,_ID,A\nstock,7,'=1\n"] {
+        assert_refused("t.csv", file, "", "columns were moved or renamed");
+        assert_eq!(read_records("t.csv", file, "--id _id").len(), 1);
+    }
+}

@@ -150,3 +150,10 @@ fn new_site_has_the_current_format_level_and_admits_previous_devices() {
     site.devices.insert(0, site.site.start_device(""));
     site.save_and_read_records();
 }
+
+#[test]
+#[ignore = "needs PALLAS_PREVIOUS"]
+fn a_command_says_that_it_needs_a_server_of_its_release() {
+    let (site, _primary) = MixedSite::start(Release::Previous, Release::Current);
+    site.site.assert_command_fails("restore request --data-dir primary --output request", "its release is not this");
+}

@@ -52,6 +52,7 @@ impl Destination {
         data_directory: &Path,
         output_directory: &Path,
         trigger: Trigger,
+        lacks_site_destinations: bool,
     ) -> Result<Self, CopyError> {
         let path = std::path::absolute(output_directory).map_err(FileError::wrap("resolve", output_directory))?;
         let get_device = |path: &Path| path.ancestors().find_map(|ancestor| Some(ancestor.metadata().ok()?.dev()));
@@ -68,6 +69,9 @@ impl Destination {
             _ if trigger == Trigger::Command => false,
             Some(Location::IsOnServerDisk(true)) if is_on_server_disk && !ValueDirectory::exists_in(&path) => {
                 return Err(CopyError::BackupVanished(path));
+            }
+            None if lacks_site_destinations && is_on_server_disk && may_be_unmounted(&path) => {
+                return Err(CopyError::PossibleMountPoint(path));
             }
             _ => !path.parent().is_some_and(Path::exists),
         };
@@ -113,6 +117,11 @@ pub(super) fn inherit_destinations(data_directory: &Path, separate_paths: BTreeS
             locations.entry(path.into()).or_insert(Location::IsOnServerDisk(false));
         }
     });
+}
+
+/// Returns whether `path`, or else its nearest existing ancestor, is empty, as a mount point without its disk is.
+fn may_be_unmounted(path: &Path) -> bool {
+    path.ancestors().find_map(|ancestor| ancestor.read_dir().ok()).is_some_and(|mut entries| entries.next().is_none())
 }
 
 /// Returns the mount point of the file system on which `path` is or would be created.

@@ -78,12 +78,12 @@ impl<'a> BackupDirectory<'a> {
         let (stored_digest, digest) = (self.read_erasure_digest(), snapshot.erasure_digest);
         let mut written_bytes = 0;
         for file in &snapshot.values {
-            written_bytes += self.values.write_value(file.clone(), false)?;
+            // Discarded batches can give `file` the name of a state with saved ones.
+            if self.values.values.iter().all(|stored| stored.get_name() != file.get_name() || file.supersedes(stored)) {
+                written_bytes += self.values.write_value(file.clone(), false)?;
+            }
         }
-        // An outdated server must not lower the mark.
-        let is_outdated = self.values.values.last() != snapshot.values.last();
-        let stored_mark = HighWaterMark::read(self.path).ok().flatten().filter(|_| is_outdated);
-        let mark = stored_mark.or(snapshot.mark).unwrap_or_default().with_values(&self.values.values);
+        let mark = self.select_mark(snapshot);
         written_bytes += mark.write_durably(self.path)?;
         let mut checkpoints = BTreeSet::new();
         if digest.is_some() && digest == stored_digest {
@@ -105,6 +105,16 @@ impl<'a> BackupDirectory<'a> {
         self.remove_unlisted_stripes(snapshot)?;
         // The label says that the erased values are gone, so it follows the durable deletions.
         Ok(written_bytes + BackupLabel::new(&self.metadata, digest).write_durably(self.path)?)
+    }
+
+    /// Returns the mark once the values of `snapshot` are written. Neither an outdated server nor a standby lowers it.
+    fn select_mark(&self, snapshot: &CopySnapshot) -> HighWaterMark {
+        let (values, stored) = (&self.values.values, HighWaterMark::read(self.path).ok().flatten());
+        let is_outdated = values.last() != snapshot.values.last();
+        let newest = stored.filter(|_| is_outdated).or(snapshot.mark).unwrap_or_default();
+        let is_higher =
+            |mark: &HighWaterMark| mark.has_later_batch_than(&newest) && mark.find_reaching_value(values).is_some();
+        [stored, snapshot.mark].into_iter().flatten().find(is_higher).unwrap_or(newest).with_values(values)
     }
 
     /// Records the stripes that the states of earlier branches require. It omits those of `absent` that were never here.

@@ -8,6 +8,7 @@ use pallas_codec::hash::Hash;
 use pallas_server_core::Event;
 use pallas_server_core::archive::ArchiveEvent;
 use pallas_server_core::local_copy::LocalManifest;
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::erasure::ErasureReason;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -16,6 +17,7 @@ use super::destination::{inherit_destinations, list_destinations};
 use crate::archive::StripeFiles;
 use crate::copy::{CopyError, CopySnapshot, CopyWriter};
 use crate::handle::{ServerHandle, ServerStopped};
+use crate::runtime::genesis_file::is_first_server;
 use crate::store::{LoggedErasure, RecordStore};
 
 #[derive(Clone)]
@@ -49,7 +51,10 @@ impl BackupSource {
             erasures.and_then(compute_erasure_digest).or_else(|| self.compute_sealed_digest(&snapshot));
         // The writer checks its destination next. A server that has stopped has nothing to add.
         let _ = self.runtime.block_on(exchange_destinations(&self.server, &self.copy.data_directory));
-        Ok(CopySnapshot { erasure_digest, ..snapshot })
+        let value = self.runtime.block_on(self.server.call(|server, _| server.get_followed_value())).ok().flatten();
+        let lacks_site_destinations = !is_first_server(&self.copy.data_directory)
+            && value.is_none_or(|value| value.membership.format_level < FormatLevel::V0_4);
+        Ok(CopySnapshot { erasure_digest, lacks_site_destinations, ..snapshot })
     }
 
     /// A standby has ingested the stripes of `snapshot`, but has installed none.

@@ -16,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 use super::{BackupSummary, BackupWriter, Trigger, verify_backup};
+use crate::copy::batch_log::StoredBatch;
 use crate::copy::high_water_mark::HighWaterMark;
 use crate::copy::value_directory::ValueDirectory;
 use crate::copy::value_file::ValueFile;
@@ -354,4 +355,69 @@ fn a_backup_verifies_without_a_stripe_that_was_lost_before_the_forced_recovery()
     fixture.back_up_stopped_server().unwrap();
 
     assert_eq!(verify_backup(&fixture.backup).unwrap().earlier_state_count, 1);
+}
+
+#[test]
+fn a_standby_does_not_lower_the_mark_of_unsealed_batches() {
+    let mut fixture = Fixture::new();
+    fixture.seal_stripes([1]);
+    (fixture.value.summary.last_batch, fixture.value.summary.last_write) = (BatchPosition(5), Some(WritePosition(6)));
+    fixture.update_backup().unwrap();
+    (fixture.value.summary.last_batch, fixture.value.summary.last_write) = (BatchPosition(0), Some(WritePosition(1)));
+    fixture.value.summary.version.counter += 1;
+    fixture.update_backup().unwrap();
+    let copy = fixture.root.path().join("copy");
+    BackupWriter::new(&fixture.backup, &copy, Trigger::Command).copy_stopped_server().unwrap();
+
+    for directory in [&fixture.backup, &copy] {
+        assert_eq!(verify_backup(directory).unwrap().last_position, Some(WritePosition(6)));
+        fs::remove_file(&list_files(&directory.join("values"))[0]).unwrap();
+        assert_eq!(find_restorable_position(directory), (1, false));
+    }
+}
+
+#[test]
+fn uncounted_batches_replace_only_the_same_batches() {
+    let create_batch =
+        |position, content: &'static str| StoredBatch { position: BatchPosition(position), ciphertext: content.into() };
+    for (content, batch_count, expected_value_count) in [("discarded", 1, 1), ("discarded", 5, 2), ("saved", 5, 1)] {
+        let mut fixture = Fixture { erasure_digest: None, ..Fixture::new() };
+        fixture.seal_stripes([1]);
+        for (content, count, last_write) in [("saved", 1, Some(WritePosition(2))), (content, batch_count, None)] {
+            fixture.value.batches = (1..=count).map(|position| create_batch(position, content)).collect();
+            (fixture.value.summary.last_batch, fixture.value.summary.last_write) = (BatchPosition(count), last_write);
+            fixture.update_backup().unwrap();
+        }
+
+        let values = ValueDirectory::read(&fixture.backup).values;
+        assert!(values[0].batches.contains(&create_batch(1, "saved")), "{batch_count} {content} batches");
+        assert_eq!(values.len(), expected_value_count);
+        verify_backup(&fixture.backup).unwrap();
+    }
+}
+
+#[test]
+fn a_spare_that_lacks_the_destinations_schedules_no_backup_into_an_empty_directory() {
+    let mut fixture = Fixture::new();
+    fixture.seal_stripes([1]);
+    let write_backup = |path: &str, trigger, lacks_site_destinations| {
+        let (values, mark) = (vec![fixture.value.clone()], Some(HighWaterMark::default()));
+        BackupWriter::new(&fixture.server, &fixture.root.path().join(path), trigger).copy_running_server(|_| {
+            Ok::<_, CopyError>(CopySnapshot {
+                values: values.clone(),
+                mark,
+                lacks_site_destinations,
+                ..Default::default()
+            })
+        })
+    };
+    ["usb", "local"].into_iter().for_each(|name| fs::create_dir(fixture.root.path().join(name)).unwrap());
+
+    for path in ["usb", "usb/north"] {
+        assert!(matches!(write_backup(path, Trigger::Schedule, true), Err(CopyError::PossibleMountPoint(_))));
+    }
+    write_backup("new", Trigger::Schedule, true).unwrap();
+    write_backup("local", Trigger::Schedule, false).unwrap();
+    write_backup("usb/north", Trigger::Command, true).unwrap();
+    write_backup("usb/north", Trigger::Schedule, true).unwrap();
 }

@@ -55,7 +55,10 @@ pub fn verify_backup(directory: &Path) -> Result<BackupSummary, CopyError> {
     if let Some(&hash) = (&retained - &intact).intersection(&read_earlier_stripes(directory)).next() {
         return Err(CopyError::LostEarlierStripe { directory: directory.into(), hash });
     }
+    // A later epoch may have discarded some of the batches.
+    let tail = &snapshot.find_tail_value(newest).summary;
     Ok(BackupSummary {
+        last_position: tail.last_write.filter(|_| tail.version.epoch == newest.summary.version.epoch),
         is_partial_transfer: snapshot.is_partial_transfer,
         earlier_state_count: snapshot.count_earlier_states(),
         ..BackupSummary::new(newest)

@@ -67,7 +67,12 @@ impl<'a> BackupWriter<'a> {
     }
 
     fn write_snapshot(&mut self, time: SystemTime, mut snapshot: CopySnapshot) -> Result<BackupSummary, CopyError> {
-        let destination = Destination::identify_directory(self.data_directory, self.output_directory, self.trigger)?;
+        let destination = Destination::identify_directory(
+            self.data_directory,
+            self.output_directory,
+            self.trigger,
+            snapshot.lacks_site_destinations,
+        )?;
         // The source may itself be a backup, whose checkpoints are not copied.
         for index in (0..snapshot.values.len()).rev() {
             if snapshot.values[index].is_superseded_by(&snapshot.values[index + 1..], &BTreeSet::new()) {

@@ -16,6 +16,8 @@ const MAX_INTEGER_DIGITS: usize = 15;
 /// The separators of thousands besides the point or comma.
 const GROUP_SEPARATORS: [char; 4] = ['\u{a0}', '\u{202f}', '\'', '’'];
 
+const FULL_WIDTH_MARKS: [char; 4] = ['，', '－', '．', '／'];
+
 const UNAMBIGUOUS_DATE_FORMATS: [&str; 5] = ["%Y-%m-%d", "%d-%b-%Y", "%d-%B-%Y", "%b-%d-%Y", "%B-%d-%Y"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -59,26 +61,33 @@ impl CellType {
             Self::Boolean => {
                 ["true", "false"].into_iter().find(|text| cell.trim().eq_ignore_ascii_case(text)).map(Cow::from)
             }
-            Self::Number(separator) => convert_number(&convert_digits(cell.trim()), separator).map(Cow::from),
-            Self::Date(order) => Some(format!("\"{}\"", parse_date(&convert_digits(cell.trim()), order)?).into()),
+            Self::Number(separator) => convert_number(&convert_numerals(cell.trim()), separator).map(Cow::from),
+            Self::Date(order) => Some(format!("\"{}\"", parse_date(&convert_numerals(cell.trim()), order)?).into()),
         }
     }
 }
 
 /// Replaces the decimal digits of every script, and the full-width marks between them, with those of ASCII.
-fn convert_digits(cell: &str) -> Cow<'_, str> {
+fn convert_numerals(cell: &str) -> Cow<'_, str> {
+    convert_digits(cell, &FULL_WIDTH_MARKS)
+}
+
+fn convert_digits<'a>(cell: &'a str, marks: &[char]) -> Cow<'a, str> {
     let convert_digit = |character: char| match CodePointMapData::<GeneralCategory>::new().get(character) {
-        category if category != GeneralCategory::DecimalNumber && !"，－．／".contains(character) => character,
+        category if category != GeneralCategory::DecimalNumber && !marks.contains(&character) => character,
         _ => any_ascii::any_ascii_char(character).parse().unwrap_or(character),
     };
     if cell.is_ascii() { cell.into() } else { cell.chars().map(convert_digit).collect() }
 }
 
 /// Removes the differences of encoding that another program leaves when it saves the same text.
+///
+/// Generated ids depend on this function and on [`normalize_cell`], so no release may change their results.
 pub fn normalize_text(cell: &str) -> Cow<'_, str> {
     // A no-break space within a number groups its thousands.
     let has_words = || cell.contains(char::is_alphabetic);
-    if !cell.is_ascii() && has_words() { convert_digits(cell).nfkc().collect() } else { convert_digits(cell) }
+    let text = convert_digits(cell, &[]);
+    if !cell.is_ascii() && has_words() { text.nfkc().collect() } else { text }
 }
 
 /// Returns one text for the spellings of a value that need no other cell to be understood, such as `1,50` and `1.5`.
@@ -86,7 +95,7 @@ pub fn normalize_cell(cell: &str) -> Cow<'_, str> {
     if !cell.contains(|character: char| character.is_ascii_digit()) {
         return CellType::Boolean.convert_cell(cell).unwrap_or(cell.into());
     }
-    let convert_date = |order| CellType::Date(order).convert_cell(cell);
+    let convert_date = |order| CellType::Date(order).convert_cell(cell).filter(|_| !cell.contains(FULL_WIDTH_MARKS));
     match convert_number(cell, DecimalSeparator::Point).or_else(|| convert_number(cell, DecimalSeparator::Comma)) {
         Some(number) if number.contains('.') && !number.contains(['e', 'E']) => {
             number.trim_end_matches('0').trim_end_matches('.').to_owned().into()
@@ -125,7 +134,6 @@ pub fn is_scientific_notation(text: &str) -> bool {
     })
 }
 
-/// A date needs a year of four digits, because no century can be assumed.
 /// Returns whether `cell` is a date with the year last, which may have two digits, and at most a time after it.
 pub fn has_local_date(cell: &str) -> bool {
     let (date, time) = cell.trim().split_once(' ').unwrap_or((cell.trim(), ":"));
@@ -136,6 +144,7 @@ pub fn has_local_date(cell: &str) -> bool {
     has_year_last && has_year && time.contains(':') && ["%d-%m-%Y", "%m-%d-%Y", "%d-%b-%Y"].into_iter().any(is_match)
 }
 
+/// A date needs a year of four digits, because no century can be assumed.
 fn parse_date(cell: &str, order: DateOrder) -> Option<Date> {
     let fields: Vec<_> = cell.split(['-', '/', '.', ' ', ',']).filter(|field| !field.is_empty()).collect();
     let text = fields.join("-");

@@ -106,6 +106,12 @@ impl Table {
         if reader.columns() == HISTORY_COLUMNS && options.id_fields.is_empty() && !options.generate_ids {
             return Ok(Self::History);
         }
+        let has_column = |name: &&str| reader.columns().iter().any(|column| column.eq_ignore_ascii_case(name));
+        ensure!(
+            !KEY_COLUMNS.iter().all(has_column) || !options.id_fields.is_empty() || options.generate_ids,
+            "the file may be an export whose columns were moved or renamed; make {KEY_COLUMNS:?} its first columns, or \
+             pass --id NAME if it is another table"
+        );
         let collection = options.collection.clone().map_or_else(|| input.derive_collection(), Ok)?;
         let id_indexes = find_id_columns(&reader, options)?;
         let text_indexes = if options.csv.text_columns.iter().any(|name| name == "*") {

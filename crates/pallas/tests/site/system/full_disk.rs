@@ -64,3 +64,28 @@ fn a_standby_whose_disk_cannot_hold_the_history_reports_a_fault_until_it_has_spa
     standby.kill();
     run_program(&site, "umount --lazy standby");
 }
+
+#[test]
+#[ignore = "needs a mount namespace"]
+fn a_drill_leaves_space_for_live_writes() {
+    if !enter_namespaces() {
+        return;
+    }
+    let (mut site, mut primary, devices) = Site::start(7);
+    crate::copies::import_rows(&site, "patients");
+    primary.kill();
+    let mut spare = site.create_server("spare", "");
+    run_program(&site, "mkdir spare && mount -t tmpfs -o size=64m tmpfs spare");
+    spare.start();
+    spare.wait_for_state("serving");
+    devices[0].save_write("PUT", "visits/1", &json!({}));
+
+    let output = site.create_command("drill --data-dir spare").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("more free space"), "{output:?}");
+    assert_eq!(output.status.code(), Some(2));
+
+    run_program(&site, "mount -o remount,size=1g -t tmpfs tmpfs spare");
+    site.run_command("drill --data-dir spare");
+    spare.kill();
+    run_program(&site, "umount --lazy spare");
+}
