@@ -48,8 +48,12 @@ impl InformedOutboxes {
         self.pending_replies.retain(|&(other, ..)| other != connection);
     }
 
+    pub fn contains_write(&self, write_id: WriteId) -> bool {
+        self.ranges.iter().any(|range| range.contains(write_id))
+    }
+
     pub fn record_write(&mut self, write_id: WriteId) {
-        self.recent_writes.extend(self.ranges.iter().any(|range| range.contains(write_id)).then_some(write_id));
+        self.recent_writes.extend(self.contains_write(write_id).then_some(write_id));
     }
 
     /// Returns whether the salvaged `write` erases a record, and has to be planned again.

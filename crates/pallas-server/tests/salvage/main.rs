@@ -50,27 +50,23 @@ fn a_repeated_salvage_logs_no_change_that_a_retained_marker_has_removed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_later_put_that_its_outbox_has_logged_as_erased_is_restored() {
-    assert_eq!(list_failed_seeds([919000335]), [0; 0], "known issue");
+    assert_eq!(list_failed_seeds([919000335]), [0; 0]);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_overwrite_that_has_edited_an_erased_value_stays_listed() {
-    assert_eq!(list_failed_seeds([919000224]), [0; 0], "known issue");
+    assert_eq!(list_failed_seeds([919000224]), [0; 0]);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_conflict_that_its_branch_has_resolved_is_resolved_beside_a_rival() {
-    assert_eq!(list_failed_seeds([919000150]), [0; 0], "known issue");
+    assert_eq!(list_failed_seeds([919000150]), [0; 0]);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_repeated_salvage_logs_no_further_resolution() {
-    assert_eq!(list_failed_seeds([919000731]), [0; 0], "known issue");
+    assert_eq!(list_failed_seeds([919000731]), [0; 0]);
 }
 
 fn list_failed_seeds(seeds: impl IntoIterator<Item = u64>) -> Vec<u64> {

@@ -223,19 +223,20 @@ impl<'a> RecoveredSite<'a> {
         }
     }
 
-    /// Logs which marker the author of `write_id`, at `position` of the branch, knew of (rule E7).
-    fn report_known_marker(&mut self, write_id: WriteId, position: WritePosition) {
+    /// Logs which marker the author of `write_id`, at `position` of the branch, knew of (rule E7). Returns false if none.
+    fn report_known_marker(&mut self, write_id: WriteId, position: WritePosition) -> bool {
         let mut markers = self.branch.log.list_entries(Some(ERASURE_COLLECTION));
         markers.retain(|entry| entry.operation == Operation::Put && entry.position < position);
         let newest = markers.pop().filter(|entry| entry.position > self.branch.fork_position);
         let marker = newest.map(|entry| BranchPosition { branch: 0, position: entry.position });
         let range = marker.map(|marker| InformedWrites { first: write_id, last_sequence: write_id.sequence, marker });
         create_annotation_write(range.as_slice()).iter().for_each(|list| self.log.append_write(list));
+        range.is_some()
     }
 
     /// Logs a write of an outbox as its device converts it (rule F7), and as the server filters it (rule E4).
     fn offer_write(&mut self, (mut admitted, position): LoggedWrite) {
-        self.report_known_marker(admitted.write.id, position);
+        let is_informed = self.report_known_marker(admitted.write.id, position);
         let shared = self.branch.fork_position;
         for change in &mut admitted.write.changes {
             if change.if_version > Some(shared) {
@@ -253,6 +254,8 @@ impl<'a> RecoveredSite<'a> {
         filter.filter_write(&mut admitted, |_, erasure| erasure.is_known(known, shared, time_ms));
         if !self.log.has_write(&admitted) {
             self.log.append_write(&admitted);
+            let lists = Replay::create_precondition_lists(is_informed.then_some(&admitted.write).into_iter());
+            lists.iter().for_each(|list| self.log.append_write(list));
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Evaluates the unsealed writes of a branch on the log of that branch, which it rebuilds from this log and the origins.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
@@ -47,12 +47,16 @@ impl Replay {
         let write_ids = self.unevaluated_rank.map(|rank| self.origins.list_unsealed_writes(rank)).unwrap_or_default();
         let (pushed_entries, keys) =
             (self.unsealed_writes.values().flat_map(create_entries).collect(), RefCell::default());
+        let mut skipped_ids = BTreeSet::new();
         for write_id in write_ids {
             let admitted = match self.unsealed_writes.get(&write_id) {
                 Some(admitted) => Some(admitted.clone()),
                 None => self.read_unsealed_write(run_query, write_id)?,
             };
-            let Some(admitted) = admitted else { continue };
+            let Some(admitted) = admitted else {
+                skipped_ids.insert(write_id);
+                continue;
+            };
             let ids = list_change_ids(write_id, admitted.write.changes.iter().map(|change| &change.key));
             let Some(rank) = ids.iter().find_map(|&id| Some(self.origins.find_origin(id)?.rank)) else { continue };
             let log = BranchLog { replay: self, run_query, rank, pushed_entries: &pushed_entries, keys: &keys };
@@ -65,10 +69,11 @@ impl Replay {
                 && find_receipt(run_query, write_id)?.is_some_and(|receipt| receipt.outcome.is_effective())
                 && (rank.get_exact_position().is_none() || log.has_rival(&admitted));
             for (entry, id) in entries.into_iter().zip(ids) {
-                self.origins.set_outcome(id, if is_kept { Outcome::Applied } else { entry.outcome });
+                self.origins.set_outcome(id, Some(if is_kept { Outcome::Applied } else { entry.outcome }));
                 self.schedule_check(&entry.key);
             }
         }
+        self.origins.invalidate_outcomes(&skipped_ids);
         (self.unevaluated_rank, self.unsealed_writes) = Default::default();
         Ok(())
     }
@@ -85,7 +90,13 @@ impl Replay {
             let Some(origin @ Origin { conditions: Some(conditions), .. }) = self.origins.find_origin(id) else {
                 continue;
             };
-            let LogEntry { key, operation, value, .. } = replace_erased_value(entry.clone(), origin.operation);
+            let mut entry = entry.clone();
+            // An erased change may be logged again under an alias.
+            if entry.operation != origin.operation {
+                let aliases = self.origins.list_write_ids(write_id).skip(1);
+                entry = find_change_entry(run_query, id, aliases)?.unwrap_or(entry);
+            }
+            let LogEntry { key, operation, value, .. } = replace_erased_value(entry, origin.operation);
             let (if_version, read_version) = (conditions.if_version, conditions.read_version);
             changes.push(Change { key, operation, value, if_version, read_version });
             authorization = Some(conditions.authorization.clone());
@@ -108,15 +119,24 @@ impl Replay {
         run_query: QueryRunner<'_>,
         id: ChangeId,
     ) -> Result<Option<LogEntry>, QueryFailure> {
-        for write_id in self.origins.list_write_ids(id.write_id) {
-            let entries = read_logged_entries(run_query, write_id)?;
-            let ids = list_change_ids(id.write_id, entries.iter().map(|entry| &entry.key));
-            if let Some((entry, _)) = entries.into_iter().zip(ids).find(|(_, own_id)| *own_id == id) {
-                return Ok(Some(entry));
-            }
-        }
-        Ok(None)
+        find_change_entry(run_query, id, self.origins.list_write_ids(id.write_id))
     }
+}
+
+/// Returns the entry for the change `id` in the first of the writes `write_ids` that has one.
+fn find_change_entry(
+    run_query: QueryRunner<'_>,
+    id: ChangeId,
+    write_ids: impl Iterator<Item = WriteId>,
+) -> Result<Option<LogEntry>, QueryFailure> {
+    for write_id in write_ids {
+        let entries = read_logged_entries(run_query, write_id)?;
+        let ids = list_change_ids(id.write_id, entries.iter().map(|entry| &entry.key));
+        if let Some((entry, _)) = entries.into_iter().zip(ids).find(|(_, own_id)| *own_id == id) {
+            return Ok(Some(entry));
+        }
+    }
+    Ok(None)
 }
 
 fn create_entries(AdmittedWrite { write, device, .. }: &AdmittedWrite) -> impl Iterator<Item = (ChangeId, LogEntry)> {

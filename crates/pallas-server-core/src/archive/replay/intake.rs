@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition};
 use pallas_wire::collection::{
-    ERASURE_COLLECTION, ORIGIN_COLLECTION, RESOLVED_CONFLICT_COLLECTION, is_reserved_collection,
+    ERASURE_COLLECTION, ORIGIN_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection, is_reserved_collection,
 };
-use pallas_wire::erasure::is_marker_write;
+use pallas_wire::erasure::{Erasure, is_marker_write};
 use pallas_wire::write::{AdmittedWrite, Change, Receipt, Write};
 
 use super::Replay;
@@ -112,11 +112,12 @@ impl Replay {
     fn record_origins(&mut self, salvaged: &SalvagedWrite, is_missing: bool) {
         let changes = salvaged.admitted.write.changes.iter().zip(salvaged.list_change_ids());
         for ((Change { key, .. }, id), origin) in changes.zip(&salvaged.origins) {
-            if key.collection == ORIGIN_COLLECTION {
+            if get_owning_collection(key) == ORIGIN_COLLECTION {
                 continue;
             }
+            let is_stale = self.origins.find_origin(id).is_some_and(Origin::is_outcome_stale);
             // The evaluation that follows a sealed source may have been interrupted, so it is always repeated.
-            if self.origins.insert_origin(id, origin) || is_missing || origin.conditions.is_none() {
+            if self.origins.insert_origin(id, origin) || is_missing || is_stale || origin.conditions.is_none() {
                 let rank = self.origins.find_origin(id).unwrap_or(origin).rank;
                 self.unevaluated_rank = Some(self.unevaluated_rank.map_or(rank, |lowest| lowest.min(rank)));
             }
@@ -208,6 +209,20 @@ impl Replay {
                     !salvage_period.contains(&erasure.position)
                 };
         };
-        is_allowed && !change.value.is_empty() && (entry.value.is_empty() || entry.position < erasure.position)
+        (is_allowed || self.is_filtered_despite_knowledge(entry, origin, erasure))
+            && !change.value.is_empty()
+            && (entry.value.is_empty() || entry.position < erasure.position)
+    }
+
+    /// Returns whether `erasure` has filtered `entry` only because the position of its marker in the branch is unknown.
+    fn is_filtered_despite_knowledge(&self, entry: &LogEntry, origin: &Origin, erasure: &Erasure) -> bool {
+        let Some(marker_rank) = self.origins.find_marker_rank(erasure.write_id) else { return false };
+        let mut markers = self.origins.iter_key_origins(&entry.key).filter(|(_, other)| other.is_erasure);
+        marker_rank.get_exact_position().is_none()
+            && !is_reserved_collection(&entry.key.collection)
+            && !entry.outcome.is_effective()
+            && entry.position > erasure.position
+            && self.iter_informed_writes(marker_rank, &[]).any(|range| range.contains(entry.write_id))
+            && !markers.any(|(_, other)| origin.rank.certainly_precedes(other.rank, self.fork.position))
     }
 }

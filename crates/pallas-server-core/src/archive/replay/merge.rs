@@ -29,12 +29,12 @@ pub(super) struct State {
     /// The value before each entry that overwrote one, in this log or in the branch.
     pub overwritten_values: BTreeMap<usize, Option<Bytes>>,
     /// The entries that took effect since the record was last missing, the first of which created it.
-    lifetime_indexes: Vec<usize>,
+    pub lifetime_indexes: Vec<usize>,
 }
 
 impl State {
     /// Skips an edit that cannot take effect, as the record store does beside a lost stripe.
-    fn apply_entry(&mut self, index: usize, logged: &KeyEntry) {
+    pub fn apply_entry(&mut self, index: usize, logged: &KeyEntry) {
         let Ok(value) = apply_operation(self.value.as_ref(), logged.entry.operation, &logged.entry.value) else {
             return;
         };
@@ -60,7 +60,7 @@ pub(super) struct KeyHistory {
     pub expected: Option<State>,
     /// The entries whose values are erased, and `covered_indexes`.
     pub erased_indexes: BTreeSet<usize>,
-    erasure: Option<BranchErasure>,
+    pub erasure: Option<BranchErasure>,
     /// The entries that `erasure` covers, and that are not erased yet.
     pub covered_indexes: BTreeSet<usize>,
     /// Set if the actual value may derive from one of those: the value without them.
@@ -336,7 +336,8 @@ impl Replay {
                 && failed.is_open_conflict()
                 && entry.outcome == Outcome::Conflict
                 && self.unconditional_edits.items.contains(&UnconditionalEdit(entry.write_id))
-                && !erased_indexes.contains(&index);
+                && !erased_indexes.contains(&index)
+                && !expected.applied_indexes.contains(&index);
             let Some((&creation, later)) = expected.lifetime_indexes.split_first().filter(|_| is_candidate) else {
                 continue;
             };

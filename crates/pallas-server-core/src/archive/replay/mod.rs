@@ -26,6 +26,7 @@ mod merge;
 mod origins;
 mod partial_erasure;
 mod queries;
+mod retries;
 #[cfg(test)]
 mod test_replay;
 #[cfg(test)]
@@ -47,6 +48,7 @@ pub use self::annotations::{UnconditionalEdit, create_annotation_write};
 use self::guards::RecordState;
 use self::origins::{Origins, Rank};
 pub use self::queries::{QueryFailure, QueryRunner, SalvagedWrite, read_writes};
+use self::retries::Precondition;
 pub use self::write_ids::{derive_write_id, generate_write_id, is_generated_by_salvage};
 
 /// A plan ends with the write that reaches this size.
@@ -87,6 +89,7 @@ pub struct Replay {
     origin_start: Annotations<Vec<OriginStart>>,
     batch_effects: Annotations<BTreeMap<(BranchId, WriteId), bool>>,
     unconditional_edits: Annotations<BTreeSet<UnconditionalEdit>>,
+    preconditions: Annotations<BTreeMap<WriteId, Precondition>>,
 }
 
 impl Replay {
@@ -136,6 +139,7 @@ impl Replay {
         }
         if !self.unchecked_keys.is_empty() {
             self.unconditional_edits.read_new_lists(run_query)?;
+            self.preconditions.read_new_lists(run_query)?;
             return self.plan_corrections(run_query);
         }
         let planned = self.plan_omitted_uploads(run_query)?;

@@ -86,11 +86,18 @@ pub(super) struct Conditions {
     pub if_version: Option<WritePosition>,
     pub read_version: Option<WritePosition>,
     pub authorization: Authorization,
+    /// Set if earlier writes have returned while the value of the change was in neither the log nor the source.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_outcome_stale: bool,
 }
 
 impl Origin {
     pub fn is_conditional(&self) -> bool {
         self.conditions.as_ref().is_some_and(|conditions| conditions.if_version.is_some())
+    }
+
+    pub fn is_outcome_stale(&self) -> bool {
+        self.conditions.as_ref().is_some_and(|conditions| conditions.is_outcome_stale)
     }
 
     /// Of two sources of a batch, the one that misses an import counts too few positions.
@@ -206,13 +213,22 @@ impl Origins {
         }
     }
 
-    /// Does nothing to a change whose outcome a sealed source has stated.
-    pub fn set_outcome(&mut self, id: ChangeId, outcome: Outcome) {
-        if let Some(known) =
-            self.origins.get(&id).filter(|known| known.conditions.is_some() && known.outcome != outcome)
-        {
-            self.store_origin(id, Origin { outcome, ..known.clone() });
+    /// `None` marks the current outcome as stale. Does nothing to a change whose outcome a sealed source has stated.
+    pub fn set_outcome(&mut self, id: ChangeId, outcome: Option<Outcome>) {
+        let Some(mut origin) = self.origins.get(&id).cloned() else { return };
+        let Some(conditions) = &mut origin.conditions else { return };
+        (conditions.is_outcome_stale, origin.outcome) = (outcome.is_none(), outcome.unwrap_or(origin.outcome));
+        if origin != self.origins[&id] {
+            self.store_origin(id, origin);
             self.unlogged_changes.insert(id);
+        }
+    }
+
+    /// Makes the next source that has one of `write_ids` evaluate it.
+    pub fn invalidate_outcomes(&mut self, write_ids: &BTreeSet<WriteId>) {
+        if !write_ids.is_empty() {
+            let ids = Vec::from_iter(self.origins.keys().copied().filter(|id| write_ids.contains(&id.write_id)));
+            ids.into_iter().for_each(|id| self.set_outcome(id, None));
         }
     }
 
@@ -246,7 +262,7 @@ impl Origins {
         self.origins.insert(id, origin);
     }
 
-    fn resolve_write_id(&self, write_id: WriteId) -> WriteId {
+    pub fn resolve_write_id(&self, write_id: WriteId) -> WriteId {
         self.aliases.get(&write_id).copied().unwrap_or(write_id)
     }
 

@@ -34,7 +34,7 @@ pub(super) struct BranchErasure {
 }
 
 impl BranchErasure {
-    fn is_known_to_author(&self, &LogEntry { write_id, position, .. }: &LogEntry) -> bool {
+    pub fn is_known_to_author(&self, &LogEntry { write_id, position, .. }: &LogEntry) -> bool {
         position > self.position
             || self.informed_writes.iter().any(|(range, first_position)| {
                 let is_same_store = range.first.producer.get_store_tag() == write_id.producer.get_store_tag();

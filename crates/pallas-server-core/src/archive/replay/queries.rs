@@ -54,7 +54,8 @@ impl SalvagedWrite {
     fn from_unsealed_write(admitted: AdmittedWrite, get_rank: impl Fn(u64) -> Rank) -> Self {
         let is_erasure = ErasureMarker::from_write(&admitted.write).is_some();
         let create_origin = |(&Change { ref key, operation, if_version, read_version, .. }, index)| {
-            let conditions = Conditions { if_version, read_version, authorization: admitted.authorization.clone() };
+            let authorization = admitted.authorization.clone();
+            let conditions = Conditions { if_version, read_version, authorization, is_outcome_stale: false };
             let conditions = Some(Box::new(conditions));
             Origin {
                 rank: get_rank(index),

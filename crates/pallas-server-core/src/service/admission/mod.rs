@@ -31,6 +31,7 @@ use super::producer_table::ProducerTable;
 use super::recent_deletions::RecentDeletions;
 use super::shared_tags::SharedTags;
 use super::upgraded_stores::UpgradedStores;
+use crate::archive::Replay;
 use crate::effect::Source;
 use crate::tail::{Chunk, encode_large_write};
 
@@ -239,6 +240,20 @@ impl Admission {
         has_writes
     }
 
+    /// Queues the preconditions of the informed writes of `selection`, and returns whether there were any.
+    fn queue_precondition_lists(&mut self, selection: &Selection) -> bool {
+        let writes = selection.chunked_writes.iter().chain(&selection.writes).map(|admitted| &admitted.write);
+        let lists = Replay::create_precondition_lists(writes.filter(|write| {
+            self.informed_outboxes.contains_write(write.id)
+                && self.receipt_sources.get(&write.id).is_some_and(|sources| sources.first() != Some(&Source::Salvage))
+        }));
+        let has_lists = !lists.is_empty();
+        if has_lists {
+            self.push_recovered(Source::Annotation, lists);
+        }
+        has_lists
+    }
+
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.queues.remove_source(Source::Device(connection));
         self.grants.remove_connection(connection);
@@ -276,6 +291,9 @@ impl Admission {
         // The end of a backlog is saved together with its last write.
         if self.queue_backlog_records() && admits_offers {
             self.serve_turn(Source::Erasure, &mut selection, &mut allowance);
+        }
+        if self.queue_precondition_lists(&selection) && admits_offers {
+            self.serve_turn(Source::Annotation, &mut selection, &mut allowance);
         }
         self.chunk_only_count = if selection.writes.is_empty() {
             self.chunk_only_count + usize::from(selection.chunk.is_some())
@@ -504,6 +522,23 @@ mod tests {
         admission.route_receipts(vec![receipt]);
         admission.forget_applied_deletions();
         assert!(is_admitted(&mut admission, Source::Salvage, &marker));
+    }
+
+    #[test]
+    fn the_precondition_of_an_informed_write_is_saved_in_its_batch() {
+        let key = RecordKey { collection: "patients".into(), id: "1".into() };
+        let creation = Change { if_version: Some(WritePosition(0)), ..Change::new(key, Operation::Put, "{}") };
+        let [informed, uninformed] = [1, 2].map(|producer| create_write(producer, vec![creation.clone()]));
+        let (connection, known) = (ConnectionId(1), BranchPosition { branch: 0, position: WritePosition(2) });
+        let range = InformedWrites { first: informed.write.id, last_sequence: 1, marker: known };
+        let mut admission = Admission::new(&[], ErasureIndex::default(), true);
+        admission.informed_outboxes.record_request(connection, BranchPosition::default(), vec![range]);
+        let [list] = Replay::create_precondition_lists([&informed.write].into_iter()).try_into().unwrap();
+
+        admission.push_recovered(Source::Device(connection), vec![informed.clone(), uninformed.clone()]);
+
+        let selection = admission.select_batch(10_000, true, Allowance::create_unlimited());
+        assert_eq!(selection.writes, [informed, uninformed, list]);
     }
 
     fn offer_write(admission: &mut Admission, connection: u64, producer: ProducerId, value_size: usize) {

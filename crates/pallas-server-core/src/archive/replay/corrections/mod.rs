@@ -146,7 +146,8 @@ impl Replay {
         }
         let (mut copies, mut changes, mut resolutions) = (Vec::new(), Vec::new(), Vec::new());
         for history in &mut histories {
-            let retries = self.retry_edits(history).into_iter().map(|index| (index, true));
+            let retried_indexes = [self.retry_informed_writes(history), self.retry_edits(history)];
+            let retries = retried_indexes.into_iter().flatten().map(|index| (index, true));
             let ConflictChanges { resolved_indexes, copied_indexes } =
                 self.compare_conflicts(run_query, history, &group.retained_batches)?;
             copies.extend(self.create_copies(history, copied_indexes));
@@ -237,7 +238,7 @@ impl Replay {
             let mut open = candidates.iter().copied().filter(|&index| entries[index].is_open_conflict());
             let kept_index =
                 match open.clone().find(|&candidate| is_same_conflict(history, index, candidate, self.format_level)) {
-                    _ if is_as_in_branch && !is_open_in_branch => None,
+                    _ if !is_open_in_branch && (is_as_in_branch || logged.source == Source::Shared) => None,
                     Some(kept_index) => Some(kept_index),
                     None => {
                         changes.copied_indexes.extend((is_as_in_branch && !is_erased && !is_reviewed).then_some(index));

@@ -509,3 +509,54 @@ fn an_overwrite_that_returns_out_of_order_is_listed_below_format_level_4() {
         (&br#"{"a":1}"#[..], None)
     );
 }
+
+#[test]
+fn a_write_that_was_not_logged_when_its_predecessors_returned_is_evaluated_again() {
+    let mut site = Site::with_count(0);
+    site.save_in_branch("ana", vec![create_change("2", Put, "{}")]);
+    let stripes = site.read_stripes();
+    let change = Change { if_version: Some(site.branch.get_position()), ..create_change("2", Put, r#"{"a":1}"#) };
+    let batch = site.save_in_branch("ben", vec![change]);
+    let mut interrupted = Replay::new(Fork { branch: 0, position: site.fork_position }, site.format_level);
+    interrupted.push_writes(vec![batch.clone()]);
+    let origin_lists = interrupted.plan_writes(&|query| Ok(site.log.run_query(query))).unwrap();
+    site.log.append_writes(&origin_lists);
+
+    site.salvage_source(stripes);
+    site.log.append_writes(std::slice::from_ref(&batch.admitted));
+    site.salvage_source(vec![batch]);
+
+    site.assert_log_matches_branch();
+}
+
+#[test]
+fn a_corrected_batch_resolves_a_shared_conflict_whose_value_is_erased() {
+    let mut log = TestLog::default();
+    log.save_change("1", Patch, "{}");
+    log.erase_patient();
+    let mut site = Site::new(log);
+    let creation = site.save_in_branch("ana", vec![create_change("2", Put, "{}")]);
+    let resolution = Change::new(create_resolution_key(WritePosition(1)), Put, "{}");
+    let batch = site.save_in_branch("ben", vec![resolution, create_change("2", Patch, r#"{"a":1}"#)]);
+    site.log.append_writes(std::slice::from_ref(&batch.admitted));
+
+    site.salvage_source(vec![creation, batch]);
+
+    site.assert_log_matches_branch();
+}
+
+#[test]
+fn an_edit_that_is_logged_again_is_evaluated_with_its_value() {
+    let mut site = Site::with_count(0);
+    site.branch.erase_patient();
+    let erasure = site.read_stripes();
+    site.save_in_branch("ana", vec![create_change("1", Put, r#"{"a":1}"#)]);
+    let creation = site.read_stripes();
+    let edit = Change { read_version: Some(WritePosition(1)), ..create_change("1", Patch, r#"{"a":2}"#) };
+    let batch = site.save_in_branch("ben", vec![edit]);
+
+    [vec![batch], erasure, creation].into_iter().for_each(|writes| site.salvage_source(writes));
+
+    assert_eq!(list_conflicts(&site.branch).len(), 1);
+    site.assert_log_matches_branch();
+}

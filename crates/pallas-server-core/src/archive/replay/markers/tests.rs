@@ -1,18 +1,21 @@
 use std::time::Duration;
 
-use pallas_codec::entry::Operation::{Delete, Patch, Put};
+use bytes::Bytes;
+use pallas_codec::entry::Operation::{self, Delete, Increment, Patch, Put};
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::erasure::{
-    BranchPosition, ErasureMarker, ErasureReason, ErasureTarget, InformedWrites, is_marker_write,
+    BranchPosition, ErasureMarker, ErasureReason, ErasureTarget, InformedWrites, WriteFilter, is_marker_write,
 };
 use pallas_wire::execution::QuerySource;
+use pallas_wire::ids::BatchPosition;
+use pallas_wire::query::{ChangeFilter, Query, QueryResult};
 use pallas_wire::record::RecordReplay;
 use pallas_wire::register::fork::Fork;
-use pallas_wire::write::Change;
+use pallas_wire::write::{Change, UNMATCHED_VERSION, Write};
 
 use super::super::test_replay::{read_stripes, salvage_source};
-use super::super::{Replay, create_annotation_write};
+use super::super::{Replay, SalvagedWrite, create_annotation_write};
 use crate::erasure::test_log::{TestLog, create_key, create_photo, create_photo_changes};
 
 /// Salvages `branch` twice, as after a restart.
@@ -214,7 +217,9 @@ fn save_informed_write(log: &mut TestLog, branch: &TestLog, changes: Vec<Change>
     let range = InformedWrites { first, last_sequence: first.sequence, marker };
     log.append_writes(create_annotation_write(&[range]).as_slice());
     assert!(log.entries.last().unwrap().outcome.is_effective());
-    log.save_write("ana", first, changes);
+    log.save_write("ana", first, changes.clone());
+    let write = Write { id: first, previous_producer_write: None, time_ms: 0, changes };
+    log.append_writes(&Replay::create_precondition_lists([&write].into_iter()));
     first
 }
 
@@ -305,7 +310,7 @@ fn a_record_with_an_informed_write_keeps_no_erased_or_uninformed_value() {
     let creation = Change::new(create_key("1"), Put, r#"{"note":"new"}"#);
     let informed_writes = [
         (vec![creation.clone()], Some(creation.value.clone())),
-        (vec![Change { if_version: Some(WritePosition(0)), ..creation.clone() }], None),
+        (vec![Change { if_version: Some(WritePosition(0)), ..creation.clone() }], Some(creation.value.clone())),
         (vec![Change { operation: Patch, ..creation }], None),
         (create_photo_changes("new").into(), None),
     ];
@@ -408,4 +413,131 @@ fn an_informed_deletion_of_a_later_record_stays() {
     salvage_branch(&mut log, &branch, fork_position);
 
     assert!(log.read_value(create_key("1")).is_none() && !log.has_text("old"));
+}
+
+/// Erases the record in `branch`, and salvages that marker from a batch which follows a missing one.
+fn salvage_marker_after_gap(log: &mut TestLog, branch: &mut TestLog, fork_position: WritePosition) {
+    branch.save_change("2", Put, "{}");
+    branch.erase_patient();
+    let marker = read_stripes(branch, 1..=branch.get_position().0).pop().unwrap();
+    let marker = SalvagedWrite::from_batch_after_gap(marker.admitted, BatchPosition(2), 0, None);
+    salvage_source(log, fork_position, vec![marker], FormatLevel::CURRENT);
+}
+
+/// Logs the last write of `branch` as the server admits it from an outbox, and returns it as a stripe has it.
+fn offer_last_write(log: &mut TestLog, branch: &TestLog, fork_position: WritePosition) -> SalvagedWrite {
+    let salvaged = read_stripes(branch, 1..=branch.get_position().0).pop().unwrap();
+    let (mut offered, first) = (salvaged.admitted.clone(), salvaged.admitted.write.id);
+    let marker = BranchPosition { branch: 0, position: branch.entries.get_erasures().find_last_position() };
+    log.append_writes(create_annotation_write(&[InformedWrites { first, last_sequence: 1, marker }]).as_slice());
+    WriteFilter::new(log.entries.get_erasures())
+        .filter_write(&mut offered, |_, erasure| erasure.is_known(marker, fork_position, 0));
+    log.append_writes(&[offered]);
+    salvaged
+}
+
+#[test]
+fn a_source_restores_a_creation_that_was_filtered_by_a_marker_without_a_position() {
+    let (mut log, mut branch, fork_position) = create_fork();
+    salvage_marker_after_gap(&mut log, &mut branch, fork_position);
+    let earlier_state = branch.clone();
+    branch.save_change("1", Put, r#"{"note":"new"}"#);
+    let creation = offer_last_write(&mut log, &branch, fork_position);
+
+    salvage_source(&mut log, fork_position, vec![creation], FormatLevel::CURRENT);
+    salvage_branch(&mut log, &earlier_state, fork_position);
+
+    assert_eq!(log.read_value(create_key("1")), branch.read_value(create_key("1")));
+}
+
+#[test]
+#[should_panic(expected = "has_text")]
+fn a_marker_without_a_position_keeps_a_later_creation_that_only_an_outbox_has() {
+    let (mut log, mut branch, fork_position) = create_fork();
+    salvage_marker_after_gap(&mut log, &mut branch, fork_position);
+    branch.save_change("1", Put, r#"{"note":"new"}"#);
+
+    offer_last_write(&mut log, &branch, fork_position);
+
+    assert!(log.has_text("new"));
+}
+
+fn create_change(operation: Operation, value: &str, if_version: Option<u64>, read_version: Option<u64>) -> Change {
+    let (if_version, read_version) = (if_version.map(WritePosition), read_version.map(WritePosition));
+    Change { if_version, read_version, ..Change::new(create_key("1"), operation, value.to_owned()) }
+}
+
+/// Returns the value of the record, and those of its open conflicts.
+fn read_record_view(log: &TestLog) -> (Option<Bytes>, Vec<Bytes>) {
+    let query = Query::Conflicts { filter: ChangeFilter::default(), after: WritePosition(0), limit: 100 };
+    let QueryResult::Conflicts(page) = log.run_query(query) else { unreachable!() };
+    (log.read_value(create_key("1")), page.items.into_iter().map(|conflict| conflict.entry.value).collect())
+}
+
+#[test]
+fn informed_writes_that_met_the_erased_value_are_applied_unless_they_replace_another_write() {
+    const NOTE: &str = r#"{"note":"new"}"#;
+    const OTHER_NOTE: &str = r#"{"note":"other"}"#;
+    const WARD: &str = r#"{"ward":1}"#;
+    let creation = create_change(Put, NOTE, Some(0), None);
+    let [patch, increment] = [Patch, Increment].map(|operation| create_change(operation, WARD, None, Some(0)));
+    let [note_patch, put] = [Patch, Put].map(|operation| create_change(operation, OTHER_NOTE, None, None));
+    let [own_patch, own_deletion] =
+        [(Patch, WARD), (Delete, "")].map(|(operation, value)| create_change(operation, value, Some(0), Some(0)));
+    let conditional_put = create_change(Put, OTHER_NOTE, Some(UNMATCHED_VERSION.0), None);
+    let edited = Some(r#"{"note":"new","ward":1}"#);
+    // The value that another device has saved in the branch, the outbox, and the expected value and conflicts.
+    let cases = [
+        (Some(NOTE), vec![&patch], edited, vec![]),
+        (Some(NOTE), vec![&increment, &increment], Some(r#"{"note":"new","ward":2}"#), vec![]),
+        (Some(NOTE), vec![&note_patch, &patch], edited, vec![OTHER_NOTE]),
+        (Some(OTHER_NOTE), vec![&creation], Some(OTHER_NOTE), vec![NOTE]),
+        (Some(OTHER_NOTE), vec![&creation, &own_patch], Some(OTHER_NOTE), vec![NOTE, WARD]),
+        (None, vec![&creation, &patch], edited, vec![]),
+        (None, vec![&creation, &own_patch], edited, vec![]),
+        (None, vec![&creation, &note_patch], Some(OTHER_NOTE), vec![]),
+        (None, vec![&creation, &creation], Some(NOTE), vec![NOTE]),
+        (None, vec![&creation, &patch, &own_deletion], None, vec![]),
+        (None, vec![&creation, &patch, &put], Some(OTHER_NOTE), vec![NOTE, WARD]),
+        (None, vec![&patch, &creation], Some(NOTE), vec![WARD]),
+        (None, vec![&conditional_put], None, vec![OTHER_NOTE]),
+    ];
+    for (branch_value, changes, expected_value, expected_conflicts) in cases {
+        for (level, is_marker_separate, has_uninformed_edit) in [
+            (FormatLevel::V0_4, false, false),
+            (FormatLevel::V0_4, false, true),
+            (FormatLevel::V0_4, true, false),
+            (FormatLevel::V0_3, false, false),
+            (FormatLevel::V0_3, true, true),
+        ] {
+            let mut log = TestLog::default();
+            log.save_changes_as("eva", vec![create_change(Put, r#"{"note":"old"}"#, None, None)]);
+            let (mut branch, fork_position) = (log.clone(), log.get_position());
+            branch.erase_patient();
+            let earlier_state = branch.clone();
+            if let Some(value) = branch_value {
+                branch.save_changes_as("ben", vec![create_change(Put, value, Some(0), None)]);
+            }
+            for &change in &changes {
+                if has_uninformed_edit {
+                    log.save_changes_as("eva", vec![create_change(Patch, r#"{"bed":"old"}"#, None, None)]);
+                }
+                save_informed_write(&mut log, &branch, vec![change.clone()]);
+            }
+
+            // A creation that is applied before the other one returns is its rival.
+            if is_marker_separate && branch_value != Some(OTHER_NOTE) {
+                salvage_at_level(&mut log, &earlier_state, fork_position, level);
+            }
+            salvage_source(&mut log, fork_position, read_stripes(&branch, 1..=branch.get_position().0), level);
+
+            let expected =
+                (expected_value.map(Bytes::from), expected_conflicts.iter().copied().map(Bytes::from).collect());
+            let context = format!("{level:?}, {is_marker_separate}, {has_uninformed_edit}, {changes:?}");
+            assert_eq!(read_record_view(&log), expected, "{context}");
+            salvage_at_level(&mut log, &branch, fork_position, level);
+            assert_eq!(read_record_view(&log), expected, "{context}");
+            assert!(!log.has_text("old"), "{context}");
+        }
+    }
 }

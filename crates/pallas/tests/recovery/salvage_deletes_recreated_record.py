@@ -1,7 +1,4 @@
-"""Expected: a record that was knowingly created after an erasure stays, with its later edits, also if an outbox returns first.
-Actual: if the outbox has a patch of the new record, the salvage deletes that record, and the patch is in no conflict. If
-the outbox has its deletion, the record returns, and the deletion is in no conflict.
-"""
+"""A record that was knowingly created after an erasure stays with its edits, also if an outbox returns first."""
 
 import time
 
@@ -50,17 +47,19 @@ with Site(FAST_SEAL) as site:
     require_equal("salvaged last write", {"number": 1}, last_value)
     check_code = poll_value(lambda: site.capture_command("check", "--data-dir", spare.data_directory).returncode, 0, 60)
     require_equal("exit code of check", 0, check_code)
-    time.sleep(3)
 
-    values = {record_id: doctor.read_confirmed(f"patients/{record_id}") for record_id in RECORD_IDS}
-    print("values:", values)
-    print(
-        "conflicts:", [(item["id"], item["outcome"], item.get("value")) for item in doctor.read_pages("/v1/conflicts")]
+    edited_value = {"name": "Ben", "allergy": "penicillin"}
+    expected_values = {
+        "control": {"name": "Ben"},
+        "patched": edited_value,
+        "deleted": None,
+        "offline-control": edited_value,
+        "offline": edited_value,
+    }
+    values = poll_value(
+        lambda: {record_id: doctor.read_confirmed(f"patients/{record_id}") for record_id in RECORD_IDS},
+        expected_values,
+        120,
     )
-    expected = {"name": "Ben", "allergy": "penicillin"}
-    require_equal("saved record without a pending write", {"name": "Ben"}, values["control"])
-    check_equal("pending put and patch", expected, values["offline-control"])
-    check_equal("saved record with a pending patch exists", True, values["patched"] is not None)
-    check_equal("saved record with a pending patch", expected, values["patched"])
-    check_equal("pending put with if_version=0 and patch", expected, values["offline"])
-    check_equal("saved record with a pending deletion", None, values["deleted"])
+    check_equal("records", expected_values, values)
+    check_equal("conflicts", [], poll_value(lambda: doctor.read_pages("/v1/conflicts"), [], 120))
