@@ -212,9 +212,29 @@ impl Cache {
         Ok(is_intact)
     }
 
-    /// Stops one subscription because a row of those in `mask` does not fit, and returns its slot. It selects one that
-    /// is still loading before one in `mask`, and a larger one before a smaller one.
+    /// Makes space for the subscription in `slot` by stopping a larger one that lacks space too, if there is one.
+    pub fn abandon_larger_subscription(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
+        let stalled = self.subscriptions.iter().filter(|&(&other, subscription)| {
+            other != slot && subscription.get_state().is_some() && subscription.error == Some(ClientError::StorageFull)
+        });
+        let mask: u64 = stalled.map(|(slot, _)| slot.mask()).sum();
+        if mask != 0 && self.select_abandoned_slot(storage, mask | slot.mask())? != slot {
+            self.abandon_subscription(storage, mask)?;
+        }
+        Ok(())
+    }
+
+    /// Stops one subscription because a row of those in `mask` does not fit, and returns its slot.
     pub(super) fn abandon_subscription(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<Slot, StorageError> {
+        let slot = self.select_abandoned_slot(storage, mask)?;
+        let failed_load_count = self.subscriptions[&slot].failed_load_count + 1;
+        self.release_entries(storage, slot)?;
+        self.get_subscription_mut(slot).record_overflow(failed_load_count);
+        Ok(slot)
+    }
+
+    /// Selects a subscription that is still loading before one in `mask`, and a larger one before a smaller one.
+    fn select_abandoned_slot(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<Slot, StorageError> {
         let mut candidates = BTreeMap::new();
         for (&slot, subscription) in &self.subscriptions {
             let is_loading = subscription.get_state().is_some() && !has_stored_all_pages(storage, slot)?;
@@ -228,11 +248,7 @@ impl Cache {
             }
             Ok(())
         })?;
-        let (slot, _) = candidates.into_iter().max_by_key(|&(_, rank)| rank).expect("`mask` names a subscription");
-        let failed_load_count = self.subscriptions[&slot].failed_load_count + 1;
-        self.release_entries(storage, slot)?;
-        self.get_subscription_mut(slot).record_overflow(failed_load_count);
-        Ok(slot)
+        Ok(candidates.into_iter().max_by_key(|&(_, rank)| rank).expect("`mask` names a subscription").0)
     }
 
     fn replace_subscription(

@@ -9,7 +9,7 @@ use super::Client;
 use super::observation::{Evidence, Observation};
 use super::reads::Purpose;
 use crate::cache::Slot;
-use crate::storage::{Storage, StorageError};
+use crate::storage::{Storage, StorageError, Table};
 use crate::{ClientError, ReadId};
 
 impl Client {
@@ -121,11 +121,16 @@ impl Client {
             }
         }
         // The subscription keeps its older records until the outbox or another app has returned the space that it took.
-        if (storage.has_excess_outbox() || storage.is_limited_by_disk())
+        let is_complete = self.cache.subscriptions[&slot].get_complete_state().is_some();
+        if (storage.has_excess_outbox() || (is_complete && storage.is_limited_by_disk()))
             && !observation.entries.is_empty()
             && !self.cache.has_space_for_page(storage, observation.entries.values())?
             && !self.is_outbox_awaiting(storage, slot)?
         {
+            // An app that fills the disk also takes the reserve for seals, which a growing subscription cannot.
+            if !storage.has_excess_outbox() && storage.available_bytes(Table::Fragments) > 0 {
+                self.cache.abandon_larger_subscription(storage, slot)?;
+            }
             let subscription = self.cache.get_subscription_mut(slot);
             subscription.error = Some(ClientError::StorageFull);
             subscription.schedule_poll(now, false);

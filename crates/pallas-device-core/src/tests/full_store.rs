@@ -307,6 +307,35 @@ fn a_subscription_waits_for_space_on_a_full_disk() {
 }
 
 #[test]
+fn a_subscription_that_exceeds_the_disk_stops_no_other() {
+    for is_growing in [false, true] {
+        let mut fixture = Fixture::create_online();
+        fixture.storage.is_limited_by_disk = true;
+        set_subscription(&mut fixture, "small", Some("a"));
+        set_free_bytes(&mut fixture, 50_000);
+        if is_growing {
+            set_subscription(&mut fixture, "large", Some("b"));
+        }
+        save_records(&mut fixture, "b", 600);
+        let selection = Selection::Prefix { collection: COLLECTION.into(), prefix: "b".into() };
+        fixture.client.set_subscription(&mut fixture.storage, "large", Some(selection)).unwrap();
+
+        for record_count in [0, 150] {
+            save_records(&mut fixture, "a", record_count);
+            for _ in 0..10 {
+                fixture.now = fixture.now + std::time::Duration::from_secs(5);
+                fixture.run_round_trip();
+            }
+        }
+
+        let errors = Vec::from_iter(fixture.client.list_subscriptions().into_iter().map(|status| status.error));
+        assert_eq!(errors, [None, Some(ClientError::StorageFull)], "growing: {is_growing}");
+        fixture.restart();
+        assert_eq!(count_records(&mut fixture, "a"), Ok(150), "growing: {is_growing}");
+    }
+}
+
+#[test]
 fn a_list_or_a_release_does_not_decode_a_batch_for_each_of_its_records() {
     let mut fixture = Fixture::create_online();
     fixture.storage.cache_capacity_bytes = Some(0);
